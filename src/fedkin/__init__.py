@@ -1,0 +1,1 @@
+"""Asynchronous personalized federated learning."""

@@ -1,0 +1,54 @@
+"""The `fedkin` command. Each subcommand is imported on use, since most need an extra."""
+
+import importlib
+
+import click
+
+from fedkin.protocol.errors import FedkinError
+
+# name: (extra that it needs, summary). The command is `command` in the module `fedkin.cli.<name>`.
+_COMMANDS = {
+    "demo": ("all", "Train a synthetic fleet on a local cluster and compare with baselines."),
+    "cluster": ("server", "Configure, start and inspect a cluster."),
+    "serve": ("server", "Run one node."),
+    "federation": ("server", "Create, list and configure federations."),
+    "client": ("server", "Enroll clients, and rotate or revoke their credentials."),
+    "store": ("forecast", "Read a store's sales, train, sync and forecast."),
+    "simulate": ("all", "Run many synthetic stores against a cluster."),
+    "evaluate": ("all", "Compare weighting rules offline, on synthetic fleets or a sales file."),
+    "bench": ("all", "Measure a cluster under load."),
+    "audit": ("server", "Recompute models from their lineages and verify stored uploads."),
+}
+
+
+class _LazyGroup(click.Group):
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return list(_COMMANDS)
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name not in _COMMANDS:
+            return None
+        try:
+            command: click.Command = importlib.import_module(f"fedkin.cli.{cmd_name}").command
+        except ModuleNotFoundError as error:
+            raise click.ClickException(
+                f"'fedkin {cmd_name}' needs the module {error.name!r}: "
+                f"install fedkin with the extra [{_COMMANDS[cmd_name][0]}]"
+            ) from error
+        return command
+
+    def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
+        with formatter.section("Commands"):
+            formatter.write_dl([(name, summary) for name, (_, summary) in _COMMANDS.items()])
+
+    def invoke(self, ctx: click.Context) -> object:
+        try:
+            return super().invoke(ctx)
+        except FedkinError as error:
+            raise click.ClickException(str(error)) from error
+
+
+@click.group(cls=_LazyGroup)
+@click.version_option(package_name="fedkin")
+def main() -> None:
+    """Personalized federated learning on a replicated cluster."""

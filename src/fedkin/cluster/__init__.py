@@ -1,0 +1,1 @@
+"""Node configuration, peer transport, membership and etcd supervision."""

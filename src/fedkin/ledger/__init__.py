@@ -1,0 +1,1 @@
+"""The replicated log, its records and the state machine that applies them."""

@@ -1,0 +1,1 @@
+"""Wire types, schema validation and errors. Imports nothing else from fedkin."""

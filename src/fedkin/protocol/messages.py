@@ -1,0 +1,110 @@
+"""JSON messages of version 1 of the HTTP API."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from fedkin.protocol.schema import TensorSpec
+
+WeightingRule = Literal["adaptive", "fedamp", "fedaghn"]
+
+
+class FederationSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    weighting_rule: WeightingRule = "adaptive"
+    neighbor_count: Annotated[int, Meta(ge=1, le=256)] = 32
+    rule_parameters: dict[str, float] = {}
+    """Parameters of the `fedamp` and `fedaghn` rules. The `adaptive` rule has none."""
+    upload_retention_s: Annotated[float, Meta(ge=0, le=1e10)] = 24 * 3600.0
+    history_retention_s: Annotated[float, Meta(ge=0, le=1e10)] = 90 * 24 * 3600.0
+
+
+class FederationInfo(Struct, frozen=True):
+    name: str
+    tensors: list[TensorSpec]
+    initial_digest: str
+    settings: FederationSettings
+    client_count: int
+
+
+class Receipt(Struct, frozen=True):
+    """The durable acknowledgement of an upload."""
+
+    client_id: str
+    sequence: int
+    round_id: int
+    digest: str
+
+
+class LineageEntry(Struct, frozen=True, gc=False):
+    """One input of a cloud model."""
+
+    client_id: str
+    sequence: int
+    round_id: int
+    digest: str
+    weight: float
+
+
+class ModelInfo(Struct, frozen=True):
+    """One version of a cloud model. The first lineage entry is the client's own upload."""
+
+    client_id: str
+    version: int
+    digest: str
+    lineage: list[LineageEntry]
+    omitted_weight: float = 0.0
+    """Fraction of the intended neighbor weight whose uploads could not be read in time."""
+
+
+class ModelEnvelope(Struct, frozen=True):
+    """The value of the `fedkin` metadata key in the safetensors body of a model response."""
+
+    model: ModelInfo
+    is_stale: bool = False
+    receipt: Receipt | None = None
+    format_version: Literal[1] = 1
+
+
+class ClientStatus(Struct, frozen=True):
+    """What a client needs to resume without local state. Both numbers are 0 before its first upload."""
+
+    client_id: str
+    highest_sequence: int
+    version: int
+
+
+class ErrorBody(Struct, frozen=True):
+    code: str
+    message: str
+
+
+class NodeStatus(Struct, frozen=True):
+    index: int
+    endpoint: str
+    state: Literal["ready", "repairing", "disk_full", "joining", "unreachable"]
+    applied_position: int = 0
+    repair_backlog: int = 0
+    """Number of retained uploads of which the node lacks its fragment."""
+    fragment_bytes: int = 0
+    cache_bytes: int = 0
+
+
+class ClusterStatus(Struct, frozen=True):
+    nodes: list[NodeStatus]
+    has_quorum: bool
+    tolerable_failure_count: int
+    """Number of further nodes that can be lost now without losing uploads or the quorum."""
+
+
+class FragmentReport(Struct, frozen=True):
+    """The result of reading every node's fragment of one retained upload."""
+
+    upload_id: int
+    federation: str
+    receipt: Receipt
+    data_fragment_count: int
+    holders: list[int]
+    """Indexes of the nodes that returned a correct fragment."""
+    is_readable: bool
+    is_durable: bool
+    """Whether the upload stays readable after the loss of any minority of the nodes."""

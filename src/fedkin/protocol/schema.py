@@ -1,0 +1,218 @@
+"""The tensor schema of a federation and the conversion between tensors, payloads and bodies.
+
+A *payload* is the bytes of all tensors in canonical order: by `DTYPES`, then by name. Digests,
+fragments and blends are defined on the payload, so the tensor order and the padding of a body do not
+matter. A *body* is a safetensors file.
+"""
+
+import itertools
+import math
+from collections.abc import Iterable, Mapping
+from typing import Any, Self, TypeAlias
+
+import blake3
+import ml_dtypes
+import msgspec
+import numpy as np
+import safetensors
+from numpy.typing import ArrayLike, NDArray
+
+from fedkin.protocol.errors import InvalidUploadError, UploadTooLargeError
+
+Parameters: TypeAlias = dict[str, NDArray[Any]]
+Bytes: TypeAlias = NDArray[np.uint8]
+Buffer: TypeAlias = bytes | bytearray | memoryview | Bytes
+
+MAX_PAYLOAD_BYTES = 64 * 2**20
+MAX_TENSOR_COUNT = 2048
+MAX_TENSOR_NAME_LENGTH = 200
+HEADER_ALLOWANCE_BYTES = 16 * 2**10
+METADATA_KEY = "fedkin"
+
+# The order is that of the safetensors writer, so its data section is already a payload. Item sizes
+# descend, so every element is aligned.
+DTYPES: dict[str, np.dtype[Any]] = {
+    "U64": np.dtype("<u8"),
+    "I64": np.dtype("<i8"),
+    "F64": np.dtype("<f8"),
+    "F32": np.dtype("<f4"),
+    "U32": np.dtype("<u4"),
+    "I32": np.dtype("<i4"),
+    "BF16": np.dtype(ml_dtypes.bfloat16),
+    "F16": np.dtype("<f2"),
+    "U16": np.dtype("<u2"),
+    "I16": np.dtype("<i2"),
+    "I8": np.dtype("i1"),
+    "U8": np.dtype("u1"),
+    "BOOL": np.dtype("?"),
+}
+FLOAT_DTYPES = frozenset({"F64", "F32", "BF16", "F16"})
+_DTYPE_NAMES = {dtype.name: name for name, dtype in DTYPES.items()}
+
+
+class TensorSpec(msgspec.Struct, frozen=True):
+    name: str
+    dtype: str
+    shape: tuple[int, ...]
+
+    @property
+    def size_bytes(self) -> int:
+        return math.prod(self.shape) * DTYPES[self.dtype].itemsize
+
+
+class Region(msgspec.Struct, frozen=True):
+    """The byte range of a payload that holds all tensors of one dtype."""
+
+    dtype: str
+    start: int
+    stop: int
+
+
+def view_bytes(buffer: Buffer) -> Bytes:
+    return np.frombuffer(buffer, np.uint8)
+
+
+def compute_digest(payload: Buffer) -> str:
+    """Return the hexadecimal BLAKE3 hash of a payload."""
+    return blake3.blake3(view_bytes(payload).data).hexdigest()
+
+
+class Schema:
+    """Tensor names, dtypes and shapes, with their offsets in the payload."""
+
+    def __init__(self, tensors: Iterable[TensorSpec]) -> None:
+        dtype_order = list(DTYPES)
+        self.tensors = sorted(tensors, key=lambda tensor: (dtype_order.index(tensor.dtype), tensor.name))
+        self.offsets: dict[str, tuple[int, int]] = {}
+        self.regions: list[Region] = []
+        offset = 0
+        for dtype, group in itertools.groupby(self.tensors, key=lambda tensor: tensor.dtype):
+            region_start = offset
+            for tensor in group:
+                self.offsets[tensor.name] = (offset, offset + tensor.size_bytes)
+                offset += tensor.size_bytes
+            self.regions.append(Region(dtype, region_start, offset))
+        self.size_bytes = offset
+        self.float_regions = [region for region in self.regions if region.dtype in FLOAT_DTYPES]
+        self._header_json = msgspec.json.encode(
+            {
+                tensor.name: {
+                    "dtype": tensor.dtype,
+                    "shape": tensor.shape,
+                    "data_offsets": self.offsets[tensor.name],
+                }
+                for tensor in self.tensors
+            }
+        )
+        self.header = _frame_header(self._header_json)
+        self.max_body_bytes = 2 * len(self.header) + HEADER_ALLOWANCE_BYTES + self.size_bytes
+
+    @classmethod
+    def from_parameters(cls, parameters: Mapping[str, ArrayLike]) -> Self:
+        """Derive the schema of a new federation and check it against the limits."""
+        if len(parameters) > MAX_TENSOR_COUNT:
+            raise InvalidUploadError(f"model has {len(parameters)} tensors; the limit is {MAX_TENSOR_COUNT}")
+        schema = cls(_describe_tensor(name, np.asarray(value)) for name, value in parameters.items())
+        if schema.size_bytes > MAX_PAYLOAD_BYTES:
+            raise UploadTooLargeError(f"model has {schema.size_bytes} bytes; the limit is {MAX_PAYLOAD_BYTES}")
+        if not any(region.stop > region.start for region in schema.float_regions):
+            raise InvalidUploadError("model has no floating-point parameter")
+        return schema
+
+    def pack(self, parameters: Mapping[str, ArrayLike]) -> Bytes:
+        """Return the payload of `parameters`. Raises `InvalidUploadError` if they differ from the schema."""
+        missing_names = sorted(self.offsets.keys() - parameters.keys())
+        unexpected_names = sorted(map(str, parameters.keys() - self.offsets.keys()))
+        if missing_names or unexpected_names:
+            raise InvalidUploadError(
+                f"tensor names differ from the schema: missing {missing_names[:10]}, "
+                f"unexpected {[name[:MAX_TENSOR_NAME_LENGTH] for name in unexpected_names[:10]]}"
+            )
+        payload = np.empty(self.size_bytes, np.uint8)
+        for expected, target in zip(self.tensors, self.unpack(payload).values(), strict=True):
+            array = np.asarray(parameters[expected.name])
+            if array.shape != target.shape:
+                raise InvalidUploadError(
+                    f"tensor {expected.name!r} has shape {array.shape}, expected {target.shape}"
+                )
+            if array.dtype != target.dtype and array.dtype.name != target.dtype.name:
+                raise InvalidUploadError(
+                    f"tensor {expected.name!r} has dtype {array.dtype.name}, expected {target.dtype.name}"
+                )
+            target[...] = array
+        return payload
+
+    def unpack(self, payload: Buffer) -> Parameters:
+        """Return the tensors of a payload as views of it."""
+        data = view_bytes(payload)
+        return {
+            tensor.name: data[slice(*self.offsets[tensor.name])]
+            .view(DTYPES[tensor.dtype])
+            .reshape(tensor.shape)
+            for tensor in self.tensors
+        }
+
+    def check_finite(self, payload: Buffer) -> None:
+        """Raise `InvalidUploadError`, naming the tensor, if the payload holds NaN or infinity."""
+        data = view_bytes(payload)
+        if all(
+            np.isfinite(data[region.start : region.stop].view(DTYPES[region.dtype])).all()
+            for region in self.float_regions
+        ):
+            return
+        name = next(name for name, array in self.unpack(data).items() if not np.isfinite(array).all())
+        raise InvalidUploadError(f"tensor {name!r} contains NaN or infinity")
+
+    def check_body_size(self, size_bytes: int) -> None:
+        if size_bytes > self.max_body_bytes:
+            raise UploadTooLargeError(f"body has {size_bytes} bytes; the limit is {self.max_body_bytes}")
+
+    def parse_body(self, body: Buffer) -> Bytes:
+        """Return the payload of a safetensors body. Metadata in the body is discarded."""
+        data = view_bytes(body)
+        header_size = len(self.header)
+        if len(data) == header_size + self.size_bytes and data[:header_size].tobytes() == self.header:
+            return data[header_size:]
+        self.check_body_size(len(data))
+        return self.pack(load_parameters(data.tobytes()))
+
+    def create_header(self, metadata: bytes) -> bytes:
+        """Return a safetensors header with `metadata` under `METADATA_KEY`. The payload follows it."""
+        entry = msgspec.json.encode({"__metadata__": {METADATA_KEY: metadata.decode()}})
+        return _frame_header(entry[:-1] + b"," + self._header_json[1:])
+
+
+def load_parameters(body: bytes) -> Parameters:
+    """Parse any safetensors body. Unlike `safetensors.numpy.load`, this supports bfloat16."""
+    try:
+        tensors = safetensors.deserialize(body)
+    except safetensors.SafetensorError as error:
+        raise InvalidUploadError(
+            f"body of {len(body)} bytes is truncated or not a safetensors file: {str(error)[:300]}"
+        ) from error
+    parameters = {}
+    for name, tensor in tensors:
+        try:
+            parameters[name] = np.frombuffer(tensor["data"], DTYPES[tensor["dtype"]]).reshape(tensor["shape"])
+        except (KeyError, ValueError) as error:
+            raise InvalidUploadError(
+                f"tensor {name[:MAX_TENSOR_NAME_LENGTH]!r} has an unsupported dtype or shape: "
+                f"{tensor['dtype']} {tensor['shape'][:10]}"
+            ) from error
+    return parameters
+
+
+def _describe_tensor(name: str, array: NDArray[Any]) -> TensorSpec:
+    if not isinstance(name, str) or not 1 <= len(name) <= MAX_TENSOR_NAME_LENGTH or name == "__metadata__":
+        raise InvalidUploadError(
+            f"tensor name {str(name)[:80]!r} is invalid: expected a string of 1 to "
+            f"{MAX_TENSOR_NAME_LENGTH} characters other than '__metadata__'"
+        )
+    if array.dtype.name not in _DTYPE_NAMES:
+        raise InvalidUploadError(f"tensor {name!r} has the unsupported dtype {array.dtype.name}")
+    return TensorSpec(name, _DTYPE_NAMES[array.dtype.name], array.shape)
+
+
+def _frame_header(header_json: bytes) -> bytes:
+    padded = header_json + b" " * (-len(header_json) % 8)
+    return len(padded).to_bytes(8, "little") + padded

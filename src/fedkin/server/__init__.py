@@ -1,0 +1,1 @@
+"""A server node: the sync service, its background tasks and the HTTP interface."""
