@@ -1,0 +1,1 @@
+"""Synthetic fleets, load generation and offline evaluation."""
