@@ -1,0 +1,1 @@
+"""The demand forecaster and the store agent. Needs the extra `forecast`."""

@@ -1,0 +1,194 @@
+"""Model inputs for a product, a forecast origin and a target period.
+
+The *origin* is the number of periods whose sales are known. The *level* is the product's mean sales in a
+window before the origin. Sales and prices enter as ratios and the model predicts a ratio to the level, so
+parameters are comparable between stores of any size and currency, and no scale is stored in them.
+"""
+
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedkin.forecast.history import Floats, Indexes, SalesHistory
+from fedkin.protocol.errors import ConfigurationError
+
+FEATURE_COUNT = 48
+WEEKDAY_FEATURE_INDEX = 0
+CALENDAR_SIZE = 366 + 53
+MAX_HORIZON = {1: 28, 7: 8}
+"""The longest forecast, in periods, by `period_days`."""
+
+# Window lengths in periods by `period_days`: the level's window, then three others.
+_WINDOWS = {1: (56, 1, 7, 21), 7: (13, 1, 2, 5)}
+_HARMONICS = np.arange(1, 4)
+_MIN_LEVEL = 0.005
+# Index of each series in the last axis of `FeatureTable._sums`.
+_UNITS, _COUNT, _LOG_PRICE, _PROMOTION = range(4)
+
+
+class Examples(NamedTuple):
+    features: Floats
+    product_indexes: NDArray[np.int32]
+    calendar_indexes: NDArray[np.int32]
+    levels: Floats
+    units: Floats
+    """The observed sales, or NaN."""
+
+
+class FeatureTable:
+    """Prefix sums over one history, from which any example is computed in constant time."""
+
+    def __init__(self, history: SalesHistory) -> None:
+        self.history = history
+        self.max_horizon = MAX_HORIZON[history.period_days]
+        period_count = history.period_count
+        row_count = period_count + self.max_horizon
+        is_observed = ~np.isnan(history.units)
+        self.observed_cells = np.flatnonzero(is_observed)
+        self._units = _resize_rows(history.units, row_count, np.nan)
+        self._promotions = _resize_rows(history.promotions, row_count, 0)
+        self._log_prices = _fill_log_prices(_resize_rows(history.prices, row_count, np.nan))
+        series = (history.units, is_observed, self._log_prices, self._promotions)
+        self._sums = np.zeros((period_count + 1, history.units.shape[1], len(series)))
+        for index, values in enumerate(series):
+            observed_values = np.where(is_observed, values[:period_count], 0)
+            np.cumsum(observed_values, axis=0, dtype=np.float64, out=self._sums[1:, :, index])
+        self._store_sums = self._sums.sum(axis=1)
+        # Prefix sums over every seventh period. Row t + 7 includes period t.
+        self._weekday_sums = np.zeros((period_count + 7, history.units.shape[1], 2))
+        for weekday in range(7):
+            self._weekday_sums[weekday + 7 :: 7] = np.diff(self._sums[..., :2], axis=0)[weekday::7].cumsum(0)
+        price_changes = np.diff(self._log_prices, axis=0, prepend=self._log_prices[:1])
+        self._store_log_prices = price_changes.mean(axis=1).cumsum()
+        self._store_price_sums = np.concatenate([[0], self._store_log_prices.cumsum()])
+        self._store_promotions = self._promotions.mean(axis=1)
+        self._build_calendar(row_count)
+
+    def _build_calendar(self, row_count: int) -> None:
+        dates = self.history.get_dates(np.arange(row_count))
+        months = dates.astype("datetime64[M]")
+        day_of_year = (dates - dates.astype("datetime64[Y]")).astype(np.int64)
+        day_of_month = (dates - months).astype(np.int64)
+        angles = 2 * np.pi * day_of_year[:, None] / 365.25 * _HARMONICS
+        self._seasons = np.hstack([np.sin(angles), np.cos(angles)])
+        self._season_sums = np.vstack([np.zeros(self._seasons.shape[1]), self._seasons.cumsum(axis=0)])
+        self._calendar = np.zeros((row_count, 11), np.float32)
+        if self.history.period_days == 1:
+            self._calendar[np.arange(row_count), (dates.astype(np.int64) + 3) % 7] = 1
+            self._calendar[:, 7] = np.exp(-day_of_month / 2)
+            self._calendar[:, 8] = np.exp(((dates + 1) - (months + 1)).astype(np.int64) / 2)
+            # The index in a leap year, so that a fixed holiday has the same index every year.
+            leap_year_months = np.datetime64("2000-01") + months.astype(np.int64) % 12
+            self._calendar_indexes = (leap_year_months - np.datetime64("2000-01-01")).astype(np.int64)
+            self._calendar_indexes += day_of_month
+        else:
+            self._calendar_indexes = 366 + day_of_year // 7
+        self._calendar[:, 9] = np.sin(2 * np.pi * day_of_month / 30.5) / 2
+        self._calendar[:, 10] = np.cos(2 * np.pi * day_of_month / 30.5) / 2
+
+    def sample_examples(self, example_count: int, generator: np.random.Generator) -> Examples:
+        """Draw observed targets, each with a random horizon, from the periods after the first open one."""
+        column_count = self._units.shape[1]
+        first_period = self.observed_cells[0] // column_count if len(self.observed_cells) else 0
+        cells = self.observed_cells[np.searchsorted(self.observed_cells, (first_period + 1) * column_count) :]
+        if not len(cells):
+            raise ConfigurationError("training needs sales in at least 2 periods; the history has fewer")
+        targets, columns = np.divmod(cells[generator.integers(len(cells), size=example_count)], column_count)
+        # A level from very few periods is noisier than any that a forecast will use.
+        max_horizons = ((targets - first_period) // 2).clip(1, self.max_horizon)
+        return self.create_examples(columns, targets - generator.integers(max_horizons), targets)
+
+    def create_examples(self, columns: Indexes, origins: Indexes, targets: Indexes) -> Examples:
+        """Return the inputs for predicting `targets` from the sales of the periods before `origins`."""
+        period_days = self.history.period_days
+        level_window, *other_windows = _WINDOWS[period_days]
+        totals = self._sums[origins, columns]
+
+        def sum_window(stops: Indexes, length: int) -> NDArray[np.float64]:
+            stops = stops.clip(0, origins)
+            sums: NDArray[np.float64] = self._sums[stops, columns]
+            return sums - self._sums[np.maximum(stops - length, 0), columns]  # type: ignore[no-any-return]
+
+        # A product without sales starts from the store's mean, and one without recent sales from its own.
+        store_totals = self._store_sums[origins]
+        store_mean = store_totals[:, _UNITS] / store_totals[:, _COUNT].clip(1)
+        overall_mean = np.where(totals[:, _COUNT], totals[:, _UNITS] / totals[:, _COUNT].clip(1), store_mean)
+        window = sum_window(origins, level_window)
+        window_count = window[:, _COUNT] + 0.5
+        levels = ((window[:, _UNITS] + 0.5 * overall_mean) / window_count).clip(_MIN_LEVEL)
+        log_price = self._log_prices[targets, columns]
+        overall_log_price = np.where(
+            totals[:, _COUNT], totals[:, _LOG_PRICE] / totals[:, _COUNT].clip(1), log_price
+        )
+        level_log_price = (window[:, _LOG_PRICE] + 0.5 * overall_log_price) / window_count
+        level_promotion = window[:, _PROMOTION] / window_count
+
+        def compare_sales(sums: NDArray[np.float64]) -> NDArray[np.float64]:
+            # The added units shrink ratios of small counts toward 1.
+            prior = 2 + 0.1 * levels
+            return np.log((sums[:, _UNITS] + prior) / (sums[:, _COUNT] * levels + prior))
+
+        def describe_window(sums: NDArray[np.float64]) -> list[NDArray[np.float64]]:
+            count = sums[:, _COUNT].clip(1)
+            return [
+                compare_sales(sums),
+                4 * (sums[:, _LOG_PRICE] - sums[:, _COUNT] * level_log_price) / count,
+                (sums[:, _PROMOTION] - sums[:, _COUNT] * level_promotion) / count,
+            ]
+
+        last_weekday = targets - 7 * ((targets - origins) // 7)
+        weekday_sums = self._weekday_sums[last_weekday, columns]
+        weekday_sums -= self._weekday_sums[np.maximum(last_weekday - 56, 0), columns]
+        year = 364 // period_days
+        last_year = sum_window(targets - year + 7 // period_days + 1, 14 // period_days + 1)
+        last_year_level = sum_window(origins - year, level_window)
+        has_last_year = (last_year[:, _COUNT] > 0) & (last_year_level[:, _COUNT] > 0)
+        window_starts = np.maximum(origins - level_window, 0)
+        window_lengths = (origins - window_starts).clip(1)
+        store_price_sum = self._store_price_sums[origins] - self._store_price_sums[window_starts]
+        season_sums = self._season_sums[origins] - self._season_sums[window_starts]
+        previous_periods = np.maximum(targets - 1, 0)
+        inputs: list[NDArray[Any]] = [
+            compare_sales(weekday_sums) * (period_days == 1),
+            *(values for length in other_windows for values in describe_window(sum_window(origins, length))),
+            *describe_window(totals),
+            *describe_window(last_year),
+            (compare_sales(last_year) - compare_sales(last_year_level)) * has_last_year,
+            4 * (log_price - level_log_price),
+            4 * (log_price - self._log_prices[previous_periods, columns]),
+            8 * (self._store_log_prices[targets] - store_price_sum / window_lengths),
+            self._promotions[targets, columns],
+            self._promotions[previous_periods, columns],
+            self._store_promotions[targets],
+            level_promotion,
+            (targets - origins) / self.max_horizon,
+            np.exp(origins - targets),
+            1 / np.sqrt(1 + window[:, _COUNT]),
+            1 / (1 + levels),
+            totals[:, _COUNT] == 0,
+            np.full(len(targets), period_days == 7),
+            np.ones(len(targets)),
+            *((self._seasons[targets] - season_sums / window_lengths[:, None]).T / 4),
+            *self._calendar[targets].T,
+        ]
+        return Examples(
+            np.array(inputs, np.float32).clip(-4, 4).T,
+            self.history.product_indexes[columns].astype(np.int32),
+            self._calendar_indexes[targets].astype(np.int32),
+            levels.astype(np.float32),
+            self._units[targets, columns],
+        )
+
+
+def _resize_rows(values: Floats, row_count: int, fill_value: float) -> Floats:
+    resized = np.full((row_count, values.shape[1]), fill_value, np.float32)
+    resized[: len(values)] = values[:row_count]
+    return resized
+
+
+def _fill_log_prices(prices: Floats) -> Floats:
+    """Return log prices. A gap takes the previous known price, or the first one if there is none."""
+    is_known = ~np.isnan(prices)
+    rows = np.where(is_known, np.arange(len(prices))[:, None], is_known.argmax(axis=0))
+    return np.nan_to_num(np.log(np.take_along_axis(prices, np.maximum.accumulate(rows, axis=0), axis=0)))

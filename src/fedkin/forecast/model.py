@@ -1,0 +1,135 @@
+"""The demand model: its parameters, its forward pass and multi-period forecasts."""
+
+import math
+from collections.abc import Mapping
+from typing import Any, Literal, TypeAlias
+
+import jax
+import numpy as np
+
+from fedkin.forecast.features import (
+    CALENDAR_SIZE,
+    FEATURE_COUNT,
+    WEEKDAY_FEATURE_INDEX,
+    Examples,
+    FeatureTable,
+)
+from fedkin.forecast.history import Floats, SalesHistory
+from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.schema import Parameters
+
+ModelSize: TypeAlias = Literal["tiny", "small", "large"]
+
+# The prefix versions the meaning of the features. A model with other inputs needs another prefix.
+_PREFIX = "demand1."
+_WIDTHS: dict[ModelSize, tuple[int, int]] = {"tiny": (4, 8), "small": (8, 32), "large": (48, 128)}
+_LARGE_MIN_PRODUCT_COUNT = 500
+_PREDICTION_BATCH_SIZE = 1024
+_MAX_LOG_RATIO = 6.0
+
+
+def create_initial_parameters(
+    product_count: int, *, product_capacity: int | None = None, size: ModelSize | None = None, seed: int = 0
+) -> Parameters:
+    """Return a federation's initial parameters, which forecast the level adjusted for the weekday.
+
+    `product_capacity` is the number of products to which the catalog can grow. The default leaves 10% spare,
+    and at least 16. `size` defaults to "large" from 500 products, and to "small" below.
+    """
+    if product_capacity is None:
+        product_capacity = product_count + max(16, math.ceil(product_count / 10))
+    if not 1 <= product_count <= product_capacity:
+        raise ConfigurationError(
+            f"product_count {product_count} is outside the range 1 to product_capacity {product_capacity}"
+        )
+    default_size: ModelSize = "large" if product_count >= _LARGE_MIN_PRODUCT_COUNT else "small"
+    embedding_size, hidden_size = _WIDTHS[size or default_size]
+    generator = np.random.default_rng(seed)
+
+    def draw_weights(input_size: int, output_size: int) -> Any:
+        return generator.normal(0, input_size**-0.5, (input_size, output_size))
+
+    linear = np.zeros(FEATURE_COUNT)
+    linear[WEEKDAY_FEATURE_INDEX] = 0.5
+    tensors = {
+        # A product that no store has trained keeps a zero embedding and behaves as an average product.
+        "embedding": np.zeros((product_capacity, embedding_size)),
+        "calendar": np.zeros(CALENDAR_SIZE),
+        "linear": linear,
+        "interaction": draw_weights(embedding_size, FEATURE_COUNT) / 2,
+        "hidden1": draw_weights(FEATURE_COUNT + embedding_size, hidden_size),
+        "hidden2": draw_weights(hidden_size, hidden_size),
+        "output": np.zeros(hidden_size),
+    }
+    return {_PREFIX + name: tensor.astype(np.float32) for name, tensor in tensors.items()}
+
+
+def get_product_capacity(parameters: Mapping[str, Any]) -> int:
+    if _PREFIX + "embedding" not in parameters:
+        raise ConfigurationError(
+            f"the model is not fedkin's demand forecaster: it has no tensor '{_PREFIX}embedding'"
+        )
+    return len(parameters[_PREFIX + "embedding"])
+
+
+def check_product_capacity(parameters: Parameters, history: SalesHistory) -> None:
+    """Refuse product indexes without an embedding, which JAX would clamp silently."""
+    product_capacity = get_product_capacity(parameters)
+    if history.product_indexes.max() >= product_capacity:
+        raise ConfigurationError(
+            f"product index {history.product_indexes.max()} exceeds the model's product_capacity "
+            f"{product_capacity}: create a federation with a larger capacity"
+        )
+
+
+def compute_log_ratios(parameters: Mapping[str, Any], examples: Examples) -> jax.Array:
+    """Return the logarithm of expected sales divided by the level."""
+    tensors = {name.removeprefix(_PREFIX): tensor for name, tensor in parameters.items()}
+    embeddings = tensors["embedding"][examples.product_indexes]
+    coefficients = tensors["linear"] + embeddings @ tensors["interaction"]
+    hidden = jax.nn.relu(jax.numpy.hstack([examples.features, embeddings]) @ tensors["hidden1"])
+    hidden = jax.nn.relu(hidden @ tensors["hidden2"])
+    log_ratios = (coefficients * examples.features).sum(axis=1) + hidden @ tensors["output"]
+    log_ratios += tensors["calendar"][examples.calendar_indexes]
+    return _MAX_LOG_RATIO * jax.numpy.tanh(log_ratios / _MAX_LOG_RATIO)
+
+
+_compute_log_ratios_compiled = jax.jit(compute_log_ratios)
+
+
+def predict_units(parameters: Parameters, examples: Examples) -> Floats:
+    """Return expected sales. Batches are padded to one size, so one compilation serves every store."""
+    example_count = len(examples.levels)
+    log_ratios = np.empty(example_count, np.float32)
+    for start in range(0, example_count, _PREDICTION_BATCH_SIZE):
+        rows = np.arange(start, start + _PREDICTION_BATCH_SIZE).clip(max=example_count - 1)
+        batch = Examples(*(values[rows] for values in examples))
+        log_ratios[rows] = _compute_log_ratios_compiled(parameters, batch)
+    return examples.levels * np.exp(log_ratios)
+
+
+def forecast_demand(parameters: Parameters, table: FeatureTable, horizon: int) -> Floats:
+    """Return expected sales in the `horizon` periods after the history, as (period, product).
+
+    The forecast is 0 for discontinued products, and for weekdays on which the store is regularly closed.
+    """
+    history = table.history
+    check_product_capacity(parameters, history)
+    if not 1 <= horizon <= table.max_horizon:
+        raise ConfigurationError(
+            f"horizon {horizon} is outside the range 1 to {table.max_horizon} "
+            f"for periods of {history.period_days} days"
+        )
+    steps, columns = np.indices((horizon, len(history.product_indexes))).reshape(2, -1)
+    origins = np.full(len(steps), history.period_count)
+    forecast = predict_units(parameters, table.create_examples(columns, origins, origins + steps))
+    forecast = forecast.reshape(horizon, -1)
+    is_observed = ~np.isnan(history.units)
+    is_open = is_observed.any(axis=1)
+    if is_open.any():
+        forecast[:, is_observed.any(axis=0) & ~is_observed[is_open][-1]] = 0
+    if history.period_days == 1 and history.period_count >= 21:
+        is_weekday_open = is_open[-21:].reshape(3, 7).any(axis=0)
+        if is_weekday_open.sum() >= 4:
+            forecast[~is_weekday_open[np.arange(horizon) % 7]] = 0
+    return forecast
