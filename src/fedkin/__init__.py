@@ -1,1 +1,75 @@
 """Asynchronous personalized federated learning."""
+
+import importlib
+from typing import TYPE_CHECKING
+
+from fedkin.protocol.errors import (
+    AuthenticationError,
+    ConfigurationError,
+    ConflictError,
+    ExpiredError,
+    FedkinError,
+    InvalidRequestError,
+    InvalidUploadError,
+    NotFoundError,
+    OutcomeUnknownError,
+    OverloadedError,
+    RateLimitedError,
+    SequenceConflictError,
+    UnavailableError,
+    UploadRefusedError,
+    UploadTooLargeError,
+)
+
+if TYPE_CHECKING:
+    from fedkin.client.async_client import AsyncClient
+    from fedkin.client.client import Client
+    from fedkin.client.credentials import Credentials, load_credentials
+    from fedkin.client.model import Model
+    from fedkin.protocol.messages import LineageEntry, Receipt
+
+__all__ = [
+    "AsyncClient",
+    "AuthenticationError",
+    "Client",
+    "ConfigurationError",
+    "ConflictError",
+    "Credentials",
+    "ExpiredError",
+    "FedkinError",
+    "InvalidRequestError",
+    "InvalidUploadError",
+    "LineageEntry",
+    "Model",
+    "NotFoundError",
+    "OutcomeUnknownError",
+    "OverloadedError",
+    "RateLimitedError",
+    "Receipt",
+    "SequenceConflictError",
+    "UnavailableError",
+    "UploadRefusedError",
+    "UploadTooLargeError",
+    "load_credentials",
+]
+
+# Imported on first use, so that nodes and `fedkin --help` do not load the HTTP client.
+_MODULES = {
+    "AsyncClient": "fedkin.client.async_client",
+    "Client": "fedkin.client.client",
+    "Credentials": "fedkin.client.credentials",
+    "LineageEntry": "fedkin.protocol.messages",
+    "Model": "fedkin.client.model",
+    "Receipt": "fedkin.protocol.messages",
+    "load_credentials": "fedkin.client.credentials",
+}
+
+
+def __getattr__(name: str) -> object:
+    if name not in _MODULES:
+        raise AttributeError(f"module 'fedkin' has no attribute {name!r}")
+    return getattr(importlib.import_module(_MODULES[name]), name)
+
+
+def __dir__() -> list[str]:
+    return list(__all__)

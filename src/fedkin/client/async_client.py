@@ -1,0 +1,268 @@
+"""The client's side of a sync. `Client` runs the same code on a background event loop."""
+
+import logging
+import os
+from collections.abc import Mapping
+from contextlib import suppress
+from pathlib import Path
+from typing import Self
+
+from numpy.typing import ArrayLike
+
+from fedkin.client.credentials import Credentials, load_credentials
+from fedkin.client.model import Model, parse_model
+from fedkin.client.state import StateDirectory, get_schema
+from fedkin.client.transport import DEFAULT_TIMEOUT_S, Request, Response, Transport, decode_json
+from fedkin.protocol.errors import (
+    ConfigurationError,
+    ExpiredError,
+    FedkinError,
+    InvalidUploadError,
+    OutcomeUnknownError,
+    SequenceConflictError,
+    UnavailableError,
+    UploadRefusedError,
+)
+from fedkin.protocol.messages import ClientStatus, LineageEntry, ModelInfo, Receipt
+from fedkin.protocol.schema import Bytes, Schema, TensorSpec, compute_digest
+
+MAX_SEQUENCE_CONFLICT_COUNT = 8
+READ_RECOVERY_TIMEOUT_S = 1.0
+
+_logger = logging.getLogger("fedkin.client")
+
+
+class AsyncClient:
+    """One client of a federation. Concurrent calls on it run one after another.
+
+    A request is retried for `timeout_s` while the cluster is unreachable or refuses it, and for up to
+    ten times as long while the cluster works but is overloaded. `keep_alive` is that of `Transport`.
+    """
+
+    def __init__(
+        self,
+        credentials: Credentials,
+        state_directory: str | os.PathLike[str],
+        *,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+        keep_alive: bool = True,
+    ) -> None:
+        self.credentials = credentials
+        self.transport = Transport(
+            credentials.endpoints,
+            credentials.token,
+            credentials.ca_certificate,
+            seed=credentials.client_id,
+            timeout_s=timeout_s,
+            keep_alive=keep_alive,
+        )
+        self._directory = StateDirectory(Path(state_directory), credentials.federation, credentials.client_id)
+        self._path = f"/v1/federations/{credentials.federation}/clients/{credentials.client_id}"
+        self._is_reconciled = False
+
+    @classmethod
+    def from_credentials(
+        cls,
+        path: str | os.PathLike[str],
+        state_directory: str | os.PathLike[str],
+        *,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+    ) -> Self:
+        return cls(load_credentials(path), state_directory, timeout_s=timeout_s)
+
+    async def get_model(self) -> Model:
+        """Return the current cloud model, after completing an upload whose outcome is unknown.
+
+        Without a quorum the model may be stale, but is never below a version returned before.
+        """
+        async with self._directory.lock(self.transport.timeout_s):
+            recovery_timeout_s = min(READ_RECOVERY_TIMEOUT_S, self.transport.timeout_s)
+            with suppress(UnavailableError, OutcomeUnknownError):  # A stale read needs no quorum.
+                await self._reconcile_state(recovery_timeout_s)
+                await self._complete_pending_upload(recovery_timeout_s)
+            return await self._read_model()
+
+    async def sync(self, parameters: Mapping[str, ArrayLike]) -> Model:
+        """Upload `parameters` and return the model blended from them and their neighbors."""
+        result = await self._submit_upload(parameters, returns_model=True)
+        assert isinstance(result, Model)
+        return result
+
+    async def upload(self, parameters: Mapping[str, ArrayLike]) -> Receipt:
+        """Upload `parameters` and return the durable acknowledgement."""
+        result = await self._submit_upload(parameters, returns_model=False)
+        assert isinstance(result, Receipt)
+        return result
+
+    async def get_lineage(self, version: int) -> list[LineageEntry]:
+        """Return the inputs of one version of this client's model."""
+        request = Request("GET", f"{self._path}/models/{version:d}/lineage")
+        return await self.transport.send(
+            request, lambda response: decode_json(response.body, ModelInfo).lineage
+        )
+
+    async def close(self) -> None:
+        await self.transport.close()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self.close()
+
+    async def _submit_upload(
+        self, parameters: Mapping[str, ArrayLike], returns_model: bool
+    ) -> Model | Receipt:
+        if not isinstance(parameters, Mapping):
+            raise InvalidUploadError(
+                f"parameters is a {type(parameters).__name__}, expected a mapping from tensor name to array"
+            )
+        async with self._directory.lock(self.transport.timeout_s):
+            try:
+                if not self._directory.state.tensors:
+                    await self._read_model()
+                payload = self._get_schema().pack(parameters)
+                self._get_schema().check_finite(payload)
+                return await self._deliver_payload(payload, returns_model)
+            except UnavailableError as error:
+                state = self._directory.state
+                if state.pending_digest is not None:
+                    raise OutcomeUnknownError(
+                        f"the outcome of upload {state.highest_sequence} is still unknown: {error}"
+                    ) from error
+                if isinstance(error, UploadRefusedError):
+                    raise
+                raise UploadRefusedError(f"the upload was not sent: {error}") from error
+
+    async def _deliver_payload(self, payload: Bytes, returns_model: bool) -> Model | Receipt:
+        digest = compute_digest(payload)
+        for _ in range(MAX_SEQUENCE_CONFLICT_COUNT):
+            await self._reconcile_state()
+            is_retry = self._directory.state.pending_digest == digest
+            if not is_retry:
+                await self._complete_pending_upload()
+                await self._reconcile_state()
+                await self._directory.add_pending_upload(payload, digest)
+            try:
+                return await self._send_pending_upload(payload, returns_model, is_retry)
+            except (SequenceConflictError, ExpiredError) as error:
+                _logger.warning("%s: %s; retrying with a higher sequence", self.credentials.client_id, error)
+        raise SequenceConflictError(
+            f"{MAX_SEQUENCE_CONFLICT_COUNT} sequences in a row were already used: another process uploads "
+            f"as client {self.credentials.client_id!r} with another state_directory"
+        )
+
+    async def _complete_pending_upload(self, timeout_s: float | None = None) -> None:
+        """Retry the upload whose outcome an earlier call or process did not learn."""
+        state = self._directory.state
+        if state.pending_digest is None:
+            return
+        payload = self._directory.read_pending_payload()
+        if payload is None:
+            _logger.warning("%s: the outbox of upload %d is corrupt", state.client_id, state.highest_sequence)
+            await self._directory.update(pending_digest=None)
+            return
+        try:
+            await self._send_pending_upload(payload, returns_model=False, is_retry=True, timeout_s=timeout_s)
+        except (SequenceConflictError, ExpiredError, InvalidUploadError) as error:
+            _logger.warning("%s: upload %d is dropped: %s", state.client_id, state.highest_sequence, error)
+
+    async def _send_pending_upload(
+        self, payload: Bytes, returns_model: bool, is_retry: bool, timeout_s: float | None = None
+    ) -> Model | Receipt:
+        """Send the outbox. It stays pending exactly as long as its outcome is unknown."""
+        sequence = self._directory.state.highest_sequence
+        path = f"{self._path}/uploads/{sequence}{'?return=model' if returns_model else ''}"
+        request = Request("PUT", path, (self._get_schema().header, payload), may_be_applied=is_retry)
+        parse = self._parse_sync_response if returns_model else self._parse_upload_response
+        try:
+            result: Model | Receipt = await self.transport.send(request, parse, timeout_s=timeout_s)
+        except FedkinError as error:
+            is_sequence_used = isinstance(error, SequenceConflictError | ExpiredError)
+            self._is_reconciled &= not is_sequence_used
+            if is_sequence_used or isinstance(error, InvalidUploadError) or not request.may_be_applied:
+                await self._directory.update(pending_digest=None)
+            raise
+        if isinstance(result, Model):
+            # Another copy of this client may have uploaded a higher sequence.
+            sequence = max(sequence, result.lineage[0].sequence)
+            changes = {"version": result.version, "version_digest": result.digest}
+        else:
+            changes = {}
+        await self._directory.update(
+            pending_digest=None, highest_sequence=sequence, acknowledged_sequence=sequence, **changes
+        )
+        return result
+
+    async def _reconcile_state(self, timeout_s: float | None = None) -> None:
+        """Compare the state with the cluster's, once: it may be lost, restored or another cluster's."""
+        if self._is_reconciled and self._directory.state.tensors:
+            return
+        status = await self.transport.send(
+            Request("GET", self._path),
+            lambda response: decode_json(response.body, ClientStatus),
+            timeout_s=timeout_s,
+        )
+        state = self._directory.state
+        if status.version < (state.version or 0) or status.highest_sequence < state.acknowledged_sequence:
+            raise self._create_foreign_state_error(
+                f"it has version {state.version} and sequence {state.acknowledged_sequence}, but the cluster "
+                f"has only version {status.version} and sequence {status.highest_sequence}"
+            )
+        if status.highest_sequence > state.highest_sequence:
+            # A pending upload is superseded, so that a retry could not change any model.
+            await self._directory.update(highest_sequence=status.highest_sequence, pending_digest=None)
+        if state.version is not None and status.version > state.version:
+            await self._directory.update(version=status.version, version_digest=None)
+        self._is_reconciled = True
+
+    async def _read_model(self) -> Model:
+        floor = self._directory.state.version
+        query = "" if floor is None else f"?min_version={floor}"
+        model, tensors = await self.transport.send(
+            Request("GET", f"{self._path}/model{query}"), self._parse_model
+        )
+        await self._directory.update(version=model.version, version_digest=model.digest, tensors=tensors)
+        return model
+
+    def _parse_model(self, response: Response) -> tuple[Model, tuple[TensorSpec, ...]]:
+        state = self._directory.state
+        model, schema = parse_model(
+            response.body, state.client_id, self._get_schema() if state.tensors else None
+        )
+        tensors = tuple(schema.tensors)
+        if state.tensors not in ((), tensors):
+            raise self._create_foreign_state_error("its tensors differ from those of the federation")
+        if state.version is not None and model.version < state.version:
+            raise UnavailableError(
+                f"model version {model.version} is below the version floor {state.version}"
+            )
+        if model.version == state.version and state.version_digest not in (None, model.digest):
+            raise self._create_foreign_state_error(f"it has another digest for model version {model.version}")
+        return model, tensors
+
+    def _parse_sync_response(self, response: Response) -> Model:
+        model, _ = self._parse_model(response)
+        receipt = self._check_receipt(model.receipt)
+        if not model.lineage or model.lineage[0].sequence < receipt.sequence:
+            raise UnavailableError(f"model version {model.version} is older than upload {receipt.sequence}")
+        return model
+
+    def _parse_upload_response(self, response: Response) -> Receipt:
+        return self._check_receipt(decode_json(response.body, Receipt))
+
+    def _check_receipt(self, receipt: Receipt | None) -> Receipt:
+        state = self._directory.state
+        expected = (state.client_id, state.highest_sequence, state.pending_digest)
+        if receipt is None or (receipt.client_id, receipt.sequence, receipt.digest) != expected:
+            raise UnavailableError(f"response has the receipt {receipt}, expected one for {expected}")
+        return receipt
+
+    def _get_schema(self) -> Schema:
+        return get_schema(self._directory.state.tensors)
+
+    def _create_foreign_state_error(self, cause: str) -> ConfigurationError:
+        return ConfigurationError(
+            f"state_directory {self._directory.path} was used with another cluster: {cause}. "
+            "If the cluster was replaced on purpose, use an empty state_directory."
+        )

@@ -1,0 +1,228 @@
+"""The retry loop of one request: failover, backoff, hedging and the deadline."""
+
+import asyncio
+import random
+import time
+from collections.abc import Callable, Sequence
+from typing import Generic, TypeVar
+
+import aiohttp
+
+from fedkin.client.attempt import Attempt, Request, Response
+from fedkin.client.connections import Endpoint
+from fedkin.client.monitor import FIRST_PROBE_DELAY_S, MAX_PROBE_INTERVAL_S, compare_endpoints
+from fedkin.protocol.errors import (
+    FedkinError,
+    OutcomeUnknownError,
+    OverloadedError,
+    RateLimitedError,
+    UnavailableError,
+    UploadRefusedError,
+)
+
+T = TypeVar("T")
+
+AVOID_DURATION_S = 30.0
+FIRST_BACKOFF_S = 0.1
+MAX_BACKOFF_S = 4.0
+MAX_TIMEOUT_FACTOR = 10
+MAX_CONCURRENT_ATTEMPTS = 2
+ACCEPT_TIMEOUT_S = 1.0
+MAX_RECONNECT_COUNT = 2
+STALL_TIMEOUT_S = 10.0
+MIN_LINK_BYTES_PER_S = 32_000
+
+_jitter = random.SystemRandom()  # Independent of `random.seed` and of forks, so that clients spread out.
+
+
+class Call(Generic[T]):
+    """Repeats a request until it succeeds, fails permanently or the deadline passes.
+
+    The deadline is `timeout_s` after the last evidence that the cluster works (an overload reply, or a
+    ready probe during a silent attempt), and at most `MAX_TIMEOUT_FACTOR * timeout_s` after the start.
+    """
+
+    def __init__(
+        self,
+        session: aiohttp.ClientSession,
+        endpoints: Sequence[Endpoint],
+        token: str,
+        request: Request,
+        parse: Callable[[Response], T],
+        timeout_s: float,
+    ) -> None:
+        self._session = session
+        self._endpoints = endpoints
+        self._token = token
+        self._request = request
+        self._parse = parse
+        self._timeout_s = timeout_s
+        self._started_at = time.monotonic()
+        self._deadline = self._started_at + timeout_s
+        self._final_deadline = self._started_at + MAX_TIMEOUT_FACTOR * timeout_s
+        self._attempts: dict[Attempt, asyncio.Task[T]] = {}
+        self._retry_times: dict[Endpoint, float] = {}
+        self._errors: dict[Endpoint, FedkinError] = {}
+        self._backoff_s = FIRST_BACKOFF_S
+        self._reconnect_count = 0
+        self.attempt_count = 0
+
+    async def run(self) -> T:
+        endpoint: Endpoint | None = self._rank_endpoints()[0]
+        while endpoint is not None:
+            current = self._start_attempt(endpoint)
+            # `scheduler` returns the endpoint of the next attempt when that is due, or None at the deadline.
+            scheduler = asyncio.create_task(self._monitor_attempt(current))
+            try:
+                while not scheduler.done():
+                    await asyncio.wait(
+                        [scheduler, *self._attempts.values()], return_when=asyncio.FIRST_COMPLETED
+                    )
+                    for attempt in [attempt for attempt, task in self._attempts.items() if task.done()]:
+                        try:
+                            return self._attempts[attempt].result()
+                        except FedkinError as error:
+                            if not error.is_retryable:
+                                raise
+                            self._record_failure(attempt, error)
+                            self._end_attempt(attempt)
+                            if attempt is current:
+                                scheduler.cancel()
+                                scheduler = asyncio.create_task(self._back_off(attempt, error))
+                endpoint = scheduler.result()
+            finally:
+                scheduler.cancel()
+        self.close()
+        raise self._create_timeout_error()
+
+    def close(self) -> None:
+        for attempt in list(self._attempts):
+            self._end_attempt(attempt)
+
+    def _rank_endpoints(self) -> list[Endpoint]:
+        """Order the endpoints: idle before in use, untried before tried, healthy before avoided."""
+        now = time.monotonic()
+        busy_endpoints = {attempt.endpoint for attempt in self._attempts}
+        return sorted(
+            self._endpoints,
+            key=lambda endpoint: (
+                endpoint in busy_endpoints,
+                self._retry_times.get(endpoint, 0.0),
+                max(now, endpoint.avoid_until),
+            ),
+        )
+
+    def _start_attempt(self, endpoint: Endpoint) -> Attempt:
+        for earlier in [attempt for attempt in self._attempts if not attempt.is_accepted]:
+            self._end_attempt(earlier)
+        if len(self._attempts) == MAX_CONCURRENT_ATTEMPTS:
+            self._end_attempt(next(iter(self._attempts)))
+        attempt = Attempt(endpoint, self._request)
+        self._attempts[attempt] = asyncio.create_task(self._send(attempt))
+        self.attempt_count += 1
+        return attempt
+
+    async def _send(self, attempt: Attempt) -> T:
+        expects_continue = self._reconnect_count < MAX_RECONNECT_COUNT
+        result = self._parse(await attempt.send(self._session, self._token, expects_continue))
+        attempt.endpoint.avoid_until = 0.0
+        return result
+
+    def _end_attempt(self, attempt: Attempt) -> None:
+        task = self._attempts.pop(attempt)
+        if not task.cancel() and not task.cancelled():
+            task.exception()  # Marks the error of a losing attempt as retrieved.
+        # aiohttp's writer can send one more chunk before it sees the cancellation.
+        is_sending = attempt.is_accepted and not task.done() and bool(self._request.body)
+        self._request.may_be_applied |= attempt.may_be_applied or is_sending
+
+    def _record_failure(self, attempt: Attempt, error: FedkinError) -> None:
+        now = time.monotonic()
+        self._errors[attempt.endpoint] = error
+        self._retry_times[attempt.endpoint] = now + attempt.retry_after_s
+        if not isinstance(error, OverloadedError | RateLimitedError):
+            attempt.endpoint.avoid_until = now + AVOID_DURATION_S
+
+    def _extend_deadline(self, delay_s: float = 0.0) -> None:
+        self._deadline = min(self._final_deadline, time.monotonic() + delay_s + self._timeout_s)
+
+    async def _back_off(self, attempt: Attempt, error: FedkinError) -> Endpoint | None:
+        endpoint = self._rank_endpoints()[0]
+        delay_s = 0.0
+        is_overloaded = isinstance(error, OverloadedError | RateLimitedError)
+        if is_overloaded:
+            # Failing over at once would multiply the handshakes of an overloaded cluster by its size.
+            delay_s = attempt.retry_after_s
+            self._extend_deadline(delay_s)
+        if is_overloaded or endpoint in self._retry_times:
+            delay_s = max(delay_s, self._retry_times.get(endpoint, 0.0) - time.monotonic())
+            delay_s += _jitter.uniform(0, self._backoff_s)
+            self._backoff_s = min(MAX_BACKOFF_S, 1.5 * self._backoff_s)
+        remaining_s = self._deadline - time.monotonic()
+        await asyncio.sleep(min(delay_s, remaining_s))
+        return endpoint if delay_s < remaining_s else None
+
+    async def _monitor_attempt(self, attempt: Attempt) -> Endpoint | None:
+        # Socket buffers and proxies hide the progress of a body, so allow for all of it on a slow link.
+        stall_timeout_s = STALL_TIMEOUT_S + self._request.size_bytes / MIN_LINK_BYTES_PER_S
+        interval_s = FIRST_PROBE_DELAY_S
+        while True:
+            await asyncio.sleep(interval_s)
+            silence_s = time.monotonic() - attempt.progressed_at
+            if silence_s < FIRST_PROBE_DELAY_S:
+                interval_s = FIRST_PROBE_DELAY_S - silence_s
+                continue
+            interval_s = min(MAX_PROBE_INTERVAL_S, max(FIRST_PROBE_DELAY_S, silence_s / 2))
+            is_ready, alternative = await self._probe_endpoints(attempt)
+            if is_ready:
+                self._extend_deadline()
+            now = time.monotonic()
+            if alternative is None and is_ready is not None and self._is_connection_stuck(attempt):
+                self._reconnect_count += 1
+                alternative = self._rank_endpoints()[0]
+            if alternative is None and now - attempt.progressed_at > stall_timeout_s:
+                alternative = self._rank_endpoints()[0]
+            # Past the deadline, wait for a live node that has the request: it will state the outcome.
+            is_live = is_ready is not None or now - attempt.progressed_at < self._timeout_s
+            is_answer_expected = (
+                attempt.is_accepted
+                and is_live
+                and now - attempt.progressed_at < MAX_TIMEOUT_FACTOR * self._timeout_s
+            )
+            if alternative is not None or (now >= self._deadline and not is_answer_expected):
+                error = UnavailableError(f"no response for {now - attempt.progressed_at:.1f} s")
+                self._record_failure(attempt, error)
+                return alternative if now < self._deadline else None
+
+    async def _probe_endpoints(self, attempt: Attempt) -> tuple[bool | None, Endpoint | None]:
+        alternatives = [endpoint for endpoint in self._rank_endpoints() if endpoint is not attempt.endpoint]
+        try:
+            async with asyncio.timeout(max(MAX_PROBE_INTERVAL_S, self._deadline - time.monotonic())):
+                return await compare_endpoints(self._session, attempt, alternatives)
+        except TimeoutError:
+            return None, None
+
+    def _is_connection_stuck(self, attempt: Attempt) -> bool:
+        """Whether an endpoint that answers probes has left the request itself unaccepted.
+
+        A load balancer has then chosen a failed node, or an intermediary ignores `Expect: 100-continue`.
+        The request is repeated on another connection, the last time without that header.
+        """
+        return (
+            not attempt.is_accepted
+            and self._reconnect_count < MAX_RECONNECT_COUNT
+            and (bool(self._request.body) or len(self._endpoints) == 1)
+            and time.monotonic() - attempt.started_at > ACCEPT_TIMEOUT_S
+        )
+
+    def _create_timeout_error(self) -> FedkinError:
+        causes = "; ".join(f"{endpoint.url}: {error}" for endpoint, error in list(self._errors.items())[:5])
+        summary = (
+            f"{self._request.method} {self._request.path} failed {self.attempt_count} times in "
+            f"{time.monotonic() - self._started_at:.1f} s (timeout_s={self._timeout_s:g})"
+        )
+        if self._request.may_be_applied:
+            return OutcomeUnknownError(f"{summary} and may have been applied: {causes}")
+        if self._request.method == "GET":
+            return UnavailableError(f"{summary}: {causes}")
+        return UploadRefusedError(f"{summary} and was not applied: {causes}")

@@ -1,0 +1,73 @@
+"""The blocking client."""
+
+import asyncio
+import os
+import weakref
+from collections.abc import Mapping
+from typing import Self
+
+from numpy.typing import ArrayLike
+
+from fedkin.client.async_client import AsyncClient
+from fedkin.client.credentials import Credentials, load_credentials
+from fedkin.client.event_loop import get_background_loop, run_blocking
+from fedkin.client.model import Model
+from fedkin.client.transport import DEFAULT_TIMEOUT_S
+from fedkin.protocol.messages import LineageEntry, Receipt
+
+
+class Client:
+    """`AsyncClient` with blocking methods. Usable from several threads and inside a running event loop."""
+
+    def __init__(
+        self,
+        credentials: Credentials,
+        state_directory: str | os.PathLike[str],
+        *,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+        keep_alive: bool = True,
+    ) -> None:
+        self.credentials = credentials
+        self._client = AsyncClient(credentials, state_directory, timeout_s=timeout_s, keep_alive=keep_alive)
+        self.transport = self._client.transport
+        weakref.finalize(self, _close_abandoned_client, self._client, get_background_loop()).atexit = False
+
+    @classmethod
+    def from_credentials(
+        cls,
+        path: str | os.PathLike[str],
+        state_directory: str | os.PathLike[str],
+        *,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+    ) -> Self:
+        return cls(load_credentials(path), state_directory, timeout_s=timeout_s)
+
+    def get_model(self) -> Model:
+        """Return the current cloud model. Version 0 holds the federation's initial parameters."""
+        return run_blocking(self._client.get_model())
+
+    def sync(self, parameters: Mapping[str, ArrayLike]) -> Model:
+        """Upload `parameters` and return the model blended from them and their neighbors."""
+        return run_blocking(self._client.sync(parameters))
+
+    def upload(self, parameters: Mapping[str, ArrayLike]) -> Receipt:
+        """Upload `parameters` and return the durable acknowledgement."""
+        return run_blocking(self._client.upload(parameters))
+
+    def get_lineage(self, version: int) -> list[LineageEntry]:
+        """Return the inputs of one version of this client's model."""
+        return run_blocking(self._client.get_lineage(version))
+
+    def close(self) -> None:
+        run_blocking(self._client.close())
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+
+def _close_abandoned_client(client: AsyncClient, loop: asyncio.AbstractEventLoop) -> None:
+    """Release the connection pool without waiting: the garbage collector may run on the loop's thread."""
+    loop.call_soon_threadsafe(lambda: loop.create_task(client.close()))

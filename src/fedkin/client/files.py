@@ -1,0 +1,39 @@
+"""Durable file writes."""
+
+import os
+import secrets
+from pathlib import Path
+
+
+def write_atomically(path: Path, content: bytes, mode: int = 0o666) -> None:
+    """Replace `path` so that a crash at any point leaves the old or the new content.
+
+    `mode` is reduced by the umask.
+    """
+    temporary_path = path.with_name(f".{path.name}.{secrets.token_hex(4)}.tmp")
+    try:
+        with open(temporary_path, "xb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
+            file.write(content)
+            file.flush()
+            os.fsync(file.fileno())
+        os.replace(temporary_path, path)
+    except BaseException:
+        temporary_path.unlink(missing_ok=True)
+        raise
+    sync_directory(path.parent)
+
+
+def remove_temporary_files(directory: Path) -> None:
+    """Delete what killed `write_atomically` calls left. The caller must be the directory's only writer."""
+    for path in directory.glob(".*.????????.tmp"):
+        path.unlink()
+
+
+def sync_directory(directory: Path) -> None:
+    if os.name == "nt":  # Windows cannot open a directory; NTFS journals the rename.
+        return
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

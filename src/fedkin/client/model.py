@@ -1,0 +1,76 @@
+"""A cloud model, and its verification."""
+
+from dataclasses import dataclass, field
+
+import msgspec
+
+from fedkin.client.transport import decode_json
+from fedkin.protocol.errors import InvalidUploadError, UnavailableError
+from fedkin.protocol.messages import LineageEntry, ModelEnvelope, Receipt
+from fedkin.protocol.schema import (
+    METADATA_KEY,
+    Parameters,
+    Schema,
+    compute_digest,
+    load_parameters,
+    view_bytes,
+)
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Model:
+    """One version of a client's cloud model. The arrays are writable and belong to the caller."""
+
+    parameters: Parameters = field(repr=False)
+    version: int
+    digest: str
+    is_stale: bool
+    """Whether a node without a quorum served it, so that a higher version may exist."""
+    lineage: list[LineageEntry] = field(repr=False)
+    """The uploads whose weighted sum is the model, the client's own first. Empty for version 0."""
+    omitted_weight: float
+    """Fraction of the intended neighbor weight whose uploads the node could not read in time."""
+    receipt: Receipt | None
+    """The acknowledgement of the upload, if the model came from `sync`."""
+
+
+class _Header(msgspec.Struct):
+    metadata: dict[str, str] = msgspec.field(name="__metadata__")
+
+
+def parse_model(body: bytearray, client_id: str, schema: Schema | None) -> tuple[Model, Schema]:
+    """Return the model of a response body and its schema, which is `schema` itself if it matches.
+
+    Raises `UnavailableError` if the body is malformed, corrupt or another client's.
+    """
+    payload_start = 8 + int.from_bytes(body[:8], "little")
+    metadata = decode_json(body[8:payload_start], _Header).metadata.get(METADATA_KEY, "")
+    envelope = decode_json(metadata, ModelEnvelope)
+    info = envelope.model
+    if info.client_id != client_id:
+        raise UnavailableError(f"model belongs to client {info.client_id!r}, expected {client_id!r}")
+    payload = view_bytes(body)[payload_start:]
+    is_expected_layout = (
+        schema is not None
+        and len(payload) == schema.size_bytes
+        and body[:payload_start] == schema.create_header(metadata.encode())
+    )
+    if schema is None or not is_expected_layout:
+        try:
+            parameters = load_parameters(bytes(body))
+            schema = Schema.from_parameters(parameters)
+        except InvalidUploadError as error:
+            raise UnavailableError(f"model version {info.version} is malformed: {error}") from error
+        payload = schema.pack(parameters)
+    if (digest := compute_digest(payload)) != info.digest:
+        raise UnavailableError(f"model version {info.version} has digest {digest}, expected {info.digest}")
+    model = Model(
+        parameters=schema.unpack(payload),
+        version=info.version,
+        digest=info.digest,
+        is_stale=envelope.is_stale,
+        lineage=info.lineage,
+        omitted_weight=info.omitted_weight,
+        receipt=envelope.receipt,
+    )
+    return model, schema

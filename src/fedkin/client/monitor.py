@@ -1,0 +1,85 @@
+"""Decides when a silent attempt is hedged.
+
+Silence alone does not tell a failed node from a slow link or a long queue, and sending the body again
+makes the last two worse. So a silent attempt triggers `GET /readyz` probes of a few hundred bytes, and
+is hedged only when another node is ready while its own node is not, or is much slower to answer.
+journal/failover-and-hedging.md compares this with fixed timers.
+"""
+
+import asyncio
+import time
+from collections.abc import Sequence
+
+import aiohttp
+
+from fedkin.client.attempt import Attempt
+from fedkin.client.connections import Endpoint
+
+FIRST_PROBE_DELAY_S = 0.2
+MAX_PROBE_INTERVAL_S = 1.0
+PROBE_STAGGER_S = 0.12
+PROBE_TIMEOUT_S = 5.0
+
+
+async def probe_endpoint(session: aiohttp.ClientSession, endpoint: Endpoint) -> bool | None:
+    """Return whether the endpoint is ready, or None if it does not answer."""
+    try:
+        async with (
+            asyncio.timeout(PROBE_TIMEOUT_S),
+            session.get(
+                f"{endpoint.url}/readyz", allow_redirects=False, ssl=endpoint.tls, proxy=endpoint.proxy
+            ) as response,
+        ):
+            await response.read()
+            return response.status < 500
+    except (aiohttp.ClientError, OSError):
+        return None
+
+
+async def compare_endpoints(
+    session: aiohttp.ClientSession, attempt: Attempt, alternatives: Sequence[Endpoint]
+) -> tuple[bool | None, Endpoint | None]:
+    """Return the probe result of the attempt's endpoint, and the alternative to hedge to, if any."""
+    progressed_at = attempt.progressed_at
+    own_probe = asyncio.create_task(probe_endpoint(session, attempt.endpoint))
+    search = asyncio.create_task(_find_ready_endpoint(session, alternatives, own_probe))
+    try:
+        await asyncio.wait([own_probe, search], return_when=asyncio.FIRST_COMPLETED)
+        if own_probe.done() and own_probe.result():
+            return True, None
+        alternative, probe_duration_s = await search
+        if alternative is None:
+            return await own_probe, None
+        # A slow or lossy link delays every probe and has already made the transfer slow.
+        transfer_duration_s = progressed_at - attempt.started_at
+        await asyncio.wait(
+            [own_probe], timeout=PROBE_STAGGER_S + 3 * probe_duration_s + transfer_duration_s / 2
+        )
+        is_ready = own_probe.result() if own_probe.done() else None
+        return is_ready, None if is_ready or attempt.progressed_at > progressed_at else alternative
+    finally:
+        own_probe.cancel()
+        search.cancel()
+
+
+async def _find_ready_endpoint(
+    session: aiohttp.ClientSession, endpoints: Sequence[Endpoint], own_probe: asyncio.Task[bool | None]
+) -> tuple[Endpoint | None, float]:
+    """Start one probe every `PROBE_STAGGER_S`. Return the first ready endpoint and its probe's duration."""
+    await asyncio.wait([own_probe], timeout=PROBE_STAGGER_S)
+    remaining = list(endpoints)
+    probes: dict[asyncio.Task[bool | None], tuple[Endpoint, float]] = {}
+    try:
+        while (remaining or probes) and not (own_probe.done() and own_probe.result()):
+            if remaining:
+                endpoint = remaining.pop(0)
+                probes[asyncio.create_task(probe_endpoint(session, endpoint))] = endpoint, time.monotonic()
+            done, _ = await asyncio.wait(probes, timeout=PROBE_STAGGER_S, return_when=asyncio.FIRST_COMPLETED)
+            for probe in done:
+                endpoint, started_at = probes.pop(probe)
+                if probe.result():
+                    return endpoint, time.monotonic() - started_at
+        return None, 0.0
+    finally:
+        for probe in probes:
+            probe.cancel()

@@ -1,0 +1,116 @@
+"""Authenticated requests to any node of a cluster."""
+
+import asyncio
+import math
+import random
+import time
+from collections.abc import Callable, Sequence
+from typing import TypeVar
+
+import aiohttp
+import msgspec
+
+from fedkin.client.attempt import Request, Response
+from fedkin.client.call import AVOID_DURATION_S, Call
+from fedkin.client.connections import SharedSession, create_endpoint, create_session
+from fedkin.protocol.errors import ConfigurationError, UnavailableError
+
+__all__ = ["DEFAULT_TIMEOUT_S", "Request", "Response", "Transport", "decode_json"]
+
+T = TypeVar("T")
+
+DEFAULT_TIMEOUT_S = 15.0
+
+
+def decode_json(body: bytes | bytearray | str, message_type: type[T]) -> T:
+    """Decode a response body. A malformed one counts as a failure of its node and is retried."""
+    try:
+        return msgspec.json.decode(body, type=message_type)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise UnavailableError(f"response is malformed: {error}") from error
+
+
+class Transport:
+    """Sends requests with failover, backoff and hedging. Holds no socket while idle.
+
+    `seed` fixes the order in which endpoints are preferred. With the client id as seed, clients spread
+    evenly over the nodes, and a failed node's clients spread evenly over the others.
+
+    With `keep_alive`, all transports of an event loop share one connection pool. Without it each request
+    opens its own connections, as separate machines that call once in 15 minutes do.
+    """
+
+    def __init__(
+        self,
+        endpoints: Sequence[str],
+        token: str,
+        ca_certificate: str | None = None,
+        *,
+        seed: str | None = None,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+        keep_alive: bool = True,
+    ) -> None:
+        if not endpoints:
+            raise ConfigurationError("endpoints is empty")
+        if not (token and token.isascii() and token.isprintable()):
+            raise ConfigurationError("token is empty or has characters other than printable ASCII")
+        if not 0 < timeout_s <= math.inf:
+            raise ConfigurationError(f"timeout_s is {timeout_s}, expected a positive number")
+        self._endpoints = [create_endpoint(url, ca_certificate) for url in dict.fromkeys(endpoints)]
+        random.Random(seed).shuffle(self._endpoints)
+        self._token = token
+        self._keep_alive = keep_alive
+        self._shared_session: SharedSession | None = None
+        self.timeout_s = timeout_s
+        self.attempt_count = 0
+        """Number of attempts over all requests, without probes."""
+
+    async def send(
+        self, request: Request, parse: Callable[[Response], T], *, timeout_s: float | None = None
+    ) -> T:
+        """Return `parse` of the first successful response. If `parse` raises a retryable error, retry.
+
+        A permanent error is raised at once. At the deadline the error is `OutcomeUnknownError` if any
+        attempt may have been applied, else `UnavailableError` (GET) or `UploadRefusedError`.
+        """
+        if not self._keep_alive:
+            async with create_session() as session:
+                return await self._run_call(session, request, parse, timeout_s)
+        if self._shared_session is not None and self._shared_session.loop is not asyncio.get_running_loop():
+            await self.close()
+        if self._shared_session is None:
+            self._shared_session = SharedSession.acquire()
+        return await self._run_call(self._shared_session.session, request, parse, timeout_s)
+
+    async def close(self) -> None:
+        shared_session, self._shared_session = self._shared_session, None
+        if shared_session is not None:
+            await shared_session.release()
+
+    async def _run_call(
+        self,
+        session: aiohttp.ClientSession,
+        request: Request,
+        parse: Callable[[Response], T],
+        timeout_s: float | None,
+    ) -> T:
+        def parse_response(response: Response) -> T:
+            self._avoid_unhealthy_endpoints(response)
+            return parse(response)
+
+        call = Call(
+            session, self._endpoints, self._token, request, parse_response, timeout_s or self.timeout_s
+        )
+        try:
+            return await call.run()
+        finally:
+            call.close()
+            self.attempt_count += call.attempt_count
+
+    def _avoid_unhealthy_endpoints(self, response: Response) -> None:
+        """Use the node's list of healthy endpoints to reorder the configured ones, never to add any."""
+        healthy_urls = response.headers.get("Fedkin-Endpoints", "").replace(",", " ").split()
+        if response.endpoint in healthy_urls:
+            for endpoint in self._endpoints:
+                if endpoint.url not in healthy_urls:
+                    endpoint.avoid_until = time.monotonic() + AVOID_DURATION_S
