@@ -41,7 +41,7 @@ class Sketcher:
 
     def compute_sketch(self, payload: Buffer) -> Sketch:
         """Return the sketch of `payload`. It is finite for every finite payload."""
-        return _subtract_and_clip(self._project(payload), self._initial_projection)  # type: ignore[no-any-return]
+        return _subtract_and_clip(self._project(payload), self._initial_projection)
 
     def _project(self, payload: Buffer) -> NDArray[np.float64]:
         data = view_bytes(payload)
@@ -71,7 +71,7 @@ def _list_compared_ranges(schema: Schema) -> list[tuple[np.dtype[Any], int, int]
     return ranges
 
 
-@numba.njit(cache=True, nogil=True)  # type: ignore[untyped-decorator]
+@numba.njit(cache=True, nogil=True)
 def _accumulate_blocks(
     values: NDArray[Any],
     position: int,
@@ -92,7 +92,7 @@ def _accumulate_blocks(
         start += count
 
 
-@numba.njit(cache=True, nogil=True)  # type: ignore[untyped-decorator]
+@numba.njit(cache=True, nogil=True)
 def _subtract_and_clip(sums: NDArray[np.float64], initial_sums: NDArray[np.float64]) -> Sketch:
     sketch = np.empty(SKETCH_SIZE, np.float32)
     for index in range(SKETCH_SIZE):

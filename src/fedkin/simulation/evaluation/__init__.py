@@ -1,0 +1,1 @@
+"""Offline comparison of the server's weighting rule with baselines and an oracle."""
