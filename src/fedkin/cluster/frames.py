@@ -1,0 +1,105 @@
+"""The framing of the peer protocol.
+
+A frame is a fixed prefix, the size of each attachment, a MessagePack message, and the attachments.
+Each attachment is received directly into its own array, so a node caches a slice without copying it.
+"""
+
+import struct
+from collections.abc import Callable, Generator, Sequence
+from enum import IntEnum
+from typing import NamedTuple, TypeAlias
+
+import numpy as np
+
+from fedkin.protocol.schema import MAX_PAYLOAD_BYTES, Buffer, Bytes
+
+PROTOCOL_VERSION = 1
+MAX_FRAME_BYTES = 3 * MAX_PAYLOAD_BYTES
+_PREFIX = struct.Struct("<BBHIQ")  # version, kind, attachment count, message size, call id
+_READ_AHEAD_BYTES = 8192
+
+# A list of buffers is sent as one attachment, their concatenation.
+Attachment: TypeAlias = Buffer | list[Buffer]
+
+
+class FrameKind(IntEnum):
+    REQUEST = 1
+    REPLY = 2
+    ERROR = 3
+
+
+class Frame(NamedTuple):
+    kind: FrameKind
+    call_id: int
+    message: bytearray
+    attachments: list[Bytes]
+
+
+class FrameError(Exception):
+    """The byte stream is not a valid frame. The connection must be closed."""
+
+
+def encode_frame(
+    kind: FrameKind, call_id: int, message: bytes, attachments: Sequence[Attachment] = ()
+) -> list[bytes | memoryview]:
+    sizes = []
+    views: list[bytes | memoryview] = []
+    for attachment in attachments:
+        parts = attachment if isinstance(attachment, list) else [attachment]
+        part_views = [part.data if isinstance(part, np.ndarray) else memoryview(part) for part in parts]
+        sizes.append(sum(view.nbytes for view in part_views))
+        views += part_views
+    prefix = _PREFIX.pack(PROTOCOL_VERSION, kind, len(sizes), len(message), call_id)
+    return [prefix + struct.pack(f"<{len(sizes)}I", *sizes) + message, *views]
+
+
+class FrameParser:
+    """Incremental parser with the `get_buffer` and `buffer_updated` of `asyncio.BufferedProtocol`."""
+
+    def __init__(self, on_frame: Callable[[Frame], None], max_frame_bytes: int) -> None:
+        self.max_frame_bytes = max_frame_bytes
+        self._on_frame = on_frame
+        self._read_ahead = memoryview(bytearray(_READ_AHEAD_BYTES))
+        self._targets = self._generate_targets()
+        self._target = next(self._targets)
+
+    def get_buffer(self) -> memoryview:
+        return self._target if len(self._target) >= _READ_AHEAD_BYTES else self._read_ahead
+
+    def buffer_updated(self, byte_count: int) -> None:
+        if len(self._target) >= _READ_AHEAD_BYTES:
+            self._advance(byte_count)
+            return
+        offset = 0
+        while offset < byte_count:
+            size = min(len(self._target), byte_count - offset)
+            self._target[:size] = self._read_ahead[offset : offset + size]
+            offset += size
+            self._advance(size)
+
+    def _advance(self, byte_count: int) -> None:
+        self._target = self._target[byte_count:]
+        while not self._target:
+            self._target = next(self._targets)
+
+    def _generate_targets(self) -> Generator[memoryview, None, None]:
+        """Yield each buffer to fill, and deliver a frame when its last buffer is full."""
+        prefix = bytearray(_PREFIX.size)
+        while True:
+            yield memoryview(prefix)
+            version, kind, attachment_count, message_size, call_id = _PREFIX.unpack(prefix)
+            if version != PROTOCOL_VERSION or not FrameKind.REQUEST <= kind <= FrameKind.ERROR:
+                raise FrameError(f"unsupported protocol version {version} or frame kind {kind}")
+            self._check_size(4 * attachment_count + message_size)
+            header = bytearray(4 * attachment_count + message_size)
+            yield memoryview(header)
+            sizes = struct.unpack_from(f"<{attachment_count}I", header)
+            self._check_size(len(header) + sum(sizes))
+            attachments = [np.empty(size, np.uint8) for size in sizes]
+            for attachment in attachments:
+                yield attachment.data
+            self._on_frame(Frame(FrameKind(kind), call_id, header[4 * attachment_count :], attachments))
+
+    def _check_size(self, size_bytes: int) -> None:
+        if size_bytes > self.max_frame_bytes:
+            raise FrameError(f"frame has {size_bytes} bytes; the limit is {self.max_frame_bytes}")

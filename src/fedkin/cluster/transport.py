@@ -1,0 +1,192 @@
+"""Multiplexed request and reply connections between nodes."""
+
+import asyncio
+import hmac
+import itertools
+from collections.abc import Awaitable, Callable, Sequence
+from typing import Any, TypeAlias, cast
+
+import msgspec
+import structlog
+from prometheus_client import Counter
+
+from fedkin.cluster.frames import (
+    MAX_FRAME_BYTES,
+    Attachment,
+    Frame,
+    FrameError,
+    FrameKind,
+    FrameParser,
+    encode_frame,
+)
+from fedkin.protocol.errors import FedkinError
+from fedkin.protocol.schema import Bytes
+
+MAX_WRITE_BUFFER_BYTES = 512 * 2**20
+MAX_CONCURRENT_REQUESTS = 4096
+HANDSHAKE_TIMEOUT_S = 5.0
+_MAX_HANDSHAKE_BYTES = 256
+
+Handler: TypeAlias = Callable[[Any, list[Bytes]], Awaitable[tuple[Any, Sequence[Attachment]]]]
+Handlers: TypeAlias = dict[str, tuple[type[msgspec.Struct], Handler]]
+
+_SENT_BYTES = Counter("fedkin_peer_sent_bytes", "Bytes sent to other nodes, without etcd's traffic.")
+_REQUEST_DECODER = msgspec.msgpack.Decoder(tuple[str, msgspec.Raw])
+_logger = structlog.get_logger()
+
+
+class PeerError(Exception):
+    """A call failed or timed out. The peer may or may not have processed it."""
+
+
+async def run_handler(
+    handler: Handler, request: msgspec.Struct, attachments: list[Bytes]
+) -> tuple[Any, Sequence[Attachment]]:
+    """Run `handler` and report each of its failures as `PeerError`."""
+    try:
+        return await handler(request, attachments)
+    except (PeerError, FedkinError) as error:
+        raise PeerError(str(error)) from error
+    except Exception as error:
+        _logger.exception("peer_handler_failed", request=type(request).__name__)
+        raise PeerError(repr(error)) from error
+
+
+class _Connection(asyncio.BufferedProtocol):
+    def __init__(self, max_frame_bytes: int) -> None:
+        self.is_open = False
+        self._parser = FrameParser(self._receive_frame, max_frame_bytes)
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self.is_open = True
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.is_open = False
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return self._parser.get_buffer()
+
+    def buffer_updated(self, nbytes: int) -> None:
+        if not self.is_open:
+            return
+        try:
+            self._parser.buffer_updated(nbytes)
+        except FrameError as error:
+            _logger.warning("peer_frame_rejected", cause=str(error))
+            self.close()
+
+    def close(self) -> None:
+        self.is_open = False
+        self._transport.abort()
+
+    def _send_frame(
+        self, kind: FrameKind, call_id: int, message: bytes, attachments: Sequence[Attachment] = ()
+    ) -> None:
+        if not self.is_open:
+            return
+        if self._transport.is_closing() or self._transport.get_write_buffer_size() > MAX_WRITE_BUFFER_BYTES:
+            self.close()
+            return
+        parts = encode_frame(kind, call_id, message, attachments)
+        _SENT_BYTES.inc(sum(map(len, parts)))
+        self._transport.writelines(parts)
+
+    def _receive_frame(self, frame: Frame) -> None:
+        raise NotImplementedError
+
+
+class OutboundConnection(_Connection):
+    """Sends requests to one peer. Its first frame is the handshake, which proves membership."""
+
+    def __init__(self, handshake: bytes) -> None:
+        super().__init__(MAX_FRAME_BYTES)
+        self._handshake = handshake
+        self._call_ids = itertools.count(1)
+        self._calls: dict[int, tuple[asyncio.Future[Any], Any]] = {}
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        self._send_frame(FrameKind.REQUEST, 0, self._handshake)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        super().connection_lost(exc)
+        for future, _ in self._calls.values():
+            if not future.done():
+                future.set_exception(PeerError("the connection was closed"))
+        self._calls.clear()
+
+    def start_call(
+        self, request: msgspec.Struct, reply_type: Any, attachments: Sequence[Attachment]
+    ) -> asyncio.Future[Any]:
+        future = asyncio.get_running_loop().create_future()
+        call_id = next(self._call_ids)
+        self._calls[call_id] = (future, reply_type)
+        message = msgspec.msgpack.encode((type(request).__name__, request))
+        self._send_frame(FrameKind.REQUEST, call_id, message, attachments)
+        return future
+
+    def _receive_frame(self, frame: Frame) -> None:
+        if frame.call_id not in self._calls:
+            raise FrameError(f"reply to the unknown call {frame.call_id}")
+        future, reply_type = self._calls.pop(frame.call_id)
+        if future.done():
+            return
+        if frame.kind != FrameKind.REPLY:
+            future.set_exception(PeerError(frame.message.decode(errors="replace")))
+            return
+        try:
+            future.set_result((msgspec.msgpack.decode(frame.message, type=reply_type), frame.attachments))
+        except ValueError as error:
+            future.set_exception(PeerError(f"invalid reply: {error}"))
+
+
+class InboundConnection(_Connection):
+    """Serves the requests of one peer, after it has sent `expected_handshake`."""
+
+    def __init__(
+        self, expected_handshake: bytes, handlers: Handlers, open_connections: set["InboundConnection"]
+    ) -> None:
+        super().__init__(_MAX_HANDSHAKE_BYTES)
+        self._expected_handshake = expected_handshake
+        self._handlers = handlers
+        self._open_connections = open_connections
+        self._is_authenticated = False
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        self._open_connections.add(self)
+        self._handshake_timer = asyncio.get_running_loop().call_later(HANDSHAKE_TIMEOUT_S, self.close)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        super().connection_lost(exc)
+        self._open_connections.discard(self)
+        self._handshake_timer.cancel()
+
+    def _receive_frame(self, frame: Frame) -> None:
+        if not self._is_authenticated:
+            if not hmac.compare_digest(frame.message, self._expected_handshake):
+                raise FrameError("the peer has another cluster_id, peer_secret or member list")
+            self._is_authenticated = True
+            self._parser.max_frame_bytes = MAX_FRAME_BYTES
+            self._handshake_timer.cancel()
+        elif len(self._tasks) >= MAX_CONCURRENT_REQUESTS:
+            self._send_frame(FrameKind.ERROR, frame.call_id, b"too many concurrent requests")
+        else:
+            task = asyncio.create_task(self._serve_request(frame))
+            self._tasks.add(task)
+            task.add_done_callback(self._tasks.discard)
+
+    async def _serve_request(self, frame: Frame) -> None:
+        try:
+            name, encoded_request = _REQUEST_DECODER.decode(frame.message)
+            request_type, handler = self._handlers[name]
+            request = msgspec.msgpack.decode(encoded_request, type=request_type)
+            reply, attachments = await run_handler(handler, request, frame.attachments)
+        except (KeyError, ValueError, RecursionError) as error:
+            self._send_frame(FrameKind.ERROR, frame.call_id, f"invalid request: {error!r:.200}".encode())
+        except PeerError as error:
+            self._send_frame(FrameKind.ERROR, frame.call_id, str(error).encode())
+        else:
+            self._send_frame(FrameKind.REPLY, frame.call_id, msgspec.msgpack.encode(reply), attachments)
