@@ -108,7 +108,7 @@ class FeatureTable:
         def sum_window(stops: Indexes, length: int) -> NDArray[np.float64]:
             stops = stops.clip(0, origins)
             sums: NDArray[np.float64] = self._sums[stops, columns]
-            return sums - self._sums[np.maximum(stops - length, 0), columns]  # type: ignore[no-any-return]
+            return sums - self._sums[np.maximum(stops - length, 0), columns]
 
         # A product without sales starts from the store's mean, and one without recent sales from its own.
         store_totals = self._store_sums[origins]
@@ -127,7 +127,8 @@ class FeatureTable:
         def compare_sales(sums: NDArray[np.float64]) -> NDArray[np.float64]:
             # The added units shrink ratios of small counts toward 1.
             prior = 2 + 0.1 * levels
-            return np.log((sums[:, _UNITS] + prior) / (sums[:, _COUNT] * levels + prior))
+            ratios: NDArray[np.float64] = (sums[:, _UNITS] + prior) / (sums[:, _COUNT] * levels + prior)
+            return np.log(ratios)
 
         def describe_window(sums: NDArray[np.float64]) -> list[NDArray[np.float64]]:
             count = sums[:, _COUNT].clip(1)

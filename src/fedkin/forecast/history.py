@@ -93,7 +93,8 @@ class SalesHistory:
 
     def get_dates(self, periods: ArrayLike) -> Dates:
         """Return the first date of each period. `periods` may lie past the end of the history."""
-        return self.start_date + (np.asarray(periods) * self.period_days).astype("timedelta64[D]")
+        dates: Dates = self.start_date + (np.asarray(periods) * self.period_days).astype("timedelta64[D]")
+        return dates
 
     def slice_periods(self, start: int, stop: int) -> Self:
         """Keep the sales of periods `start` to `stop`. Later prices and promotions remain as a plan."""

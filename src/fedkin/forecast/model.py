@@ -125,11 +125,11 @@ def forecast_demand(parameters: Parameters, table: FeatureTable, horizon: int) -
     forecast = predict_units(parameters, table.create_examples(columns, origins, origins + steps))
     forecast = forecast.reshape(horizon, -1)
     is_observed = ~np.isnan(history.units)
-    is_open = is_observed.any(axis=1)
+    is_open = np.any(is_observed, axis=1)
     if is_open.any():
         forecast[:, is_observed.any(axis=0) & ~is_observed[is_open][-1]] = 0
     if history.period_days == 1 and history.period_count >= 21:
-        is_weekday_open = is_open[-21:].reshape(3, 7).any(axis=0)
+        is_weekday_open = np.any(is_open[-21:].reshape(3, 7), axis=0)
         if is_weekday_open.sum() >= 4:
             forecast[~is_weekday_open[np.arange(horizon) % 7]] = 0
     return forecast

@@ -47,7 +47,7 @@ def train_model(
     table: FeatureTable,
     *,
     seed: int | np.random.Generator,
-    settings: TrainingSettings = TrainingSettings(),  # noqa: B008
+    settings: TrainingSettings = TrainingSettings(),
 ) -> Parameters:
     """Return new parameters, trained from the cloud model `parameters` and kept near it."""
     check_product_capacity(parameters, table.history)
