@@ -1,0 +1,15 @@
+"""Errors of the fragment store. A write that raises one of them is not acknowledged."""
+
+from fedkin.protocol.errors import OverloadedError, UploadRefusedError
+
+
+class DiskFullError(UploadRefusedError):
+    """The write would exceed the disk's free space, its reserve or the configured size limit."""
+
+
+class WriteQueueFullError(OverloadedError):
+    """Too many bytes are waiting for the disk."""
+
+
+class StoreClosedError(UploadRefusedError):
+    """The fragment store was closed, or stopped after an I/O error."""

@@ -1,0 +1,86 @@
+import ml_dtypes
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from fedkin.attention.blend import blend_parameters, blend_range
+from fedkin.protocol.schema import DTYPES, FLOAT_DTYPES, Schema
+from fedkin.storage.erasure import get_slice_size
+
+
+def create_parameters(generator, sizes):
+    parameters = {
+        name: (generator.normal(size=size) * 50).astype(np.int64 if name not in FLOAT_DTYPES else np.float64)
+        for name, size in sizes.items()
+    }
+    return {name: values.astype(DTYPES[name]) for name, values in parameters.items()}
+
+
+def blend_reference(models, weights):
+    result = dict(models[0])
+    for name in FLOAT_DTYPES & result.keys():
+        total = weights[0] * models[0][name].astype(np.float64)
+        for model, weight in zip(models[1:], weights[1:], strict=True):
+            total = total + weight * model[name].astype(np.float64)
+        result[name] = (total if name == "F64" else total.astype(np.float32)).astype(DTYPES[name])
+    return result
+
+
+@settings(derandomize=True, deadline=None, max_examples=60)
+@given(
+    sizes=st.dictionaries(st.sampled_from(list(DTYPES)), st.integers(0, 300)),
+    float_size=st.sampled_from([1, 17, 4096, 20_001]),
+    input_count=st.integers(1, 35),
+    node_count=st.sampled_from([1, 3, 5, 15, 31]),
+    seed=st.integers(0, 1000),
+)
+def test_every_slicing_equals_the_reference_bit_for_bit(sizes, float_size, input_count, node_count, seed):
+    generator = np.random.default_rng(seed)
+    models = [create_parameters(generator, sizes | {"F32": float_size}) for _ in range(input_count)]
+    weights = generator.dirichlet(np.ones(input_count)).tolist()
+    schema = Schema.from_parameters(models[0])
+    payloads = [schema.pack(model) for model in models]
+    expected = schema.pack(blend_reference(models, weights)).tobytes()
+
+    assert (
+        blend_parameters(schema, [payload.tobytes() for payload in payloads], weights).tobytes() == expected
+    )
+
+    slice_size = get_slice_size(schema.size_bytes, node_count)
+    padded = [np.pad(payload, (0, node_count * slice_size - len(payload))) for payload in payloads]
+    output = np.full(node_count * slice_size, 0xFF, np.uint8)
+    for start in range(0, len(output), slice_size):
+        span = slice(start, start + slice_size)
+        blend_range(schema, start, [payload[span] for payload in padded], weights, output[span])
+    assert output.tobytes() == expected.ljust(len(output), b"\0")
+
+
+@pytest.mark.parametrize("dtype_name", sorted(FLOAT_DTYPES))
+def test_extreme_values_stay_finite_and_a_single_input_is_unchanged(dtype_name):
+    info = ml_dtypes.finfo(DTYPES[dtype_name])
+    values = np.array([info.max, info.min, info.smallest_subnormal, -0.0], DTYPES[dtype_name])
+    schema = Schema.from_parameters({"weights": values})
+    payload = schema.pack({"weights": values})
+
+    assert blend_parameters(schema, [payload], [1.0]).tobytes() == payload.tobytes()
+    blended = blend_parameters(schema, [payload] * 3, [0.34] * 3)
+    assert schema.unpack(blended)["weights"][:2].tolist() == values[:2].tolist()
+
+
+def test_unaligned_inputs_are_blended():
+    values = np.arange(1000, dtype=np.float32)
+    schema = Schema.from_parameters({"weights": values})
+    unaligned = np.frombuffer(b"x" + values.tobytes(), np.uint8)[1:]
+    assert blend_parameters(schema, [unaligned] * 4, [0.25] * 4).tobytes() == values.tobytes()
+
+
+def test_inputs_that_do_not_match_the_output_are_rejected():
+    schema = Schema.from_parameters({"weights": np.zeros(16, np.float32)})
+    output = np.empty(64, np.uint8)
+    with pytest.raises(ValueError, match=r"inputs have \[32, 64\] bytes, expected 64"):
+        blend_range(schema, 0, [np.zeros(64, np.uint8), np.zeros(32, np.uint8)], [0.5, 0.5], output)
+    with pytest.raises(ValueError, match="1 inputs and 2 weights"):
+        blend_range(schema, 0, [np.zeros(64, np.uint8)], [0.5, 0.5], output)
+    with pytest.raises(TypeError):
+        blend_range(schema, 0, [np.zeros(128, np.uint8)[::2]], [1.0], output)
