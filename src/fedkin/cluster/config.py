@@ -1,7 +1,8 @@
 """The configuration file of one node."""
 
+import ipaddress
 from pathlib import Path
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -19,6 +20,9 @@ class Member(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     etcd_client_port: int
     etcd_peer_port: int
 
+    def get_address(self, port: int) -> str:
+        return format_address(self.host, port)
+
 
 class TlsFiles(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     ca_file: str
@@ -32,6 +36,7 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     node_index: int
     members: list[Member]
     data_directory: str
+    """In a file, this path and those in `tls` are relative to the file's directory."""
     admin_token_hash: str
     peer_secret: str
     listen_host: str | None = None
@@ -44,12 +49,26 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     max_fragment_bytes: int | None = None
     """Limit of the segment files' total size, in addition to `disk_reserve_bytes`."""
     scrub_bytes_per_s: int = 8 * 2**20
+    client_rate_per_s: Annotated[float, msgspec.Meta(gt=0)] = 50.0
+    """Sustained limit of one client's requests to this node."""
+    client_timeout_s: Annotated[float, msgspec.Meta(ge=1, le=3600)] = 30.0
+    """Time after which a client that sends no request or reads nothing of a response is disconnected."""
+    max_admitted_bytes: Annotated[int, msgspec.Meta(ge=2**20)] = 2**30
+    """Limit of the bodies and responses of the HTTP requests in progress."""
+    election_timeout_ms: Annotated[int, msgspec.Meta(ge=100, le=50_000)] = 500
+    """Time without a heartbeat after which etcd elects a new leader. Keep it above 10 round-trip times."""
+    etcd_quota_bytes: Annotated[int, msgspec.Meta(ge=2**20)] = 8 * 2**30
+    """Size of etcd's database at which it refuses appends until the log is trimmed."""
 
     def __post_init__(self) -> None:
         if self.node_count % 2 == 0 or self.node_count > MAX_NODE_COUNT:
             raise ValueError(f"members has {self.node_count} entries, expected an odd number up to 31")
         if not 0 <= self.node_index < self.node_count:
             raise ValueError(f"node_index {self.node_index} is outside 0 to {self.node_count - 1}")
+        if self.tls is None:
+            for host in [self.bind_host, *(member.host for member in self.members)]:
+                if not is_loopback(host):
+                    raise ValueError(f"host {host!r} is not a loopback address, so the tls table is required")
 
     @property
     def node_count(self) -> int:
@@ -60,16 +79,39 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         return self.members[self.node_index]
 
     @property
+    def bind_host(self) -> str:
+        return self.listen_host or self.member.host
+
+    @property
+    def url_scheme(self) -> str:
+        return "https" if self.tls else "http"
+
+    @property
     def data_path(self) -> Path:
         return Path(self.data_directory)
 
     def get_endpoint(self, node_index: int) -> str:
         member = self.members[node_index]
-        return f"{'https' if self.tls else 'http'}://{member.host}:{member.http_port}"
+        return f"{self.url_scheme}://{member.get_address(member.http_port)}"
+
+
+def format_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
 
 
 def load_config(path: Path) -> NodeConfig:
+    """Read a node's configuration and make its paths absolute."""
     try:
-        return msgspec.toml.decode(path.read_bytes(), type=NodeConfig)
-    except (OSError, msgspec.DecodeError) as error:
+        config = msgspec.toml.decode(path.read_bytes(), type=NodeConfig)
+    except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
         raise ConfigurationError(f"cannot load the node configuration {path}: {error}") from error
+    directory = path.absolute().parent
+    tls = config.tls and TlsFiles(*(str(directory / name) for name in msgspec.structs.astuple(config.tls)))
+    return msgspec.structs.replace(config, data_directory=str(directory / config.data_directory), tls=tls)

@@ -1,0 +1,175 @@
+"""The administrator's client: federations, credentials, cluster status and audits."""
+
+import os
+from collections.abc import Iterable, Mapping, Sequence
+from pathlib import Path
+from typing import Annotated, Any, Literal, Self, TypeVar
+from urllib.parse import urlencode
+
+import msgspec
+from numpy.typing import ArrayLike
+
+from fedkin.client.credentials import Credentials
+from fedkin.client.event_loop import run_blocking
+from fedkin.client.transport import Request, Response, Transport, decode_json
+from fedkin.protocol.admin import MAX_CLIENT_PAGE_SIZE, MAX_CREDENTIAL_COUNT, ClientSummary, CredentialsUpdate
+from fedkin.protocol.errors import ConfigurationError, InvalidRequestError
+from fedkin.protocol.messages import (
+    ClientStatus,
+    ClusterStatus,
+    FederationInfo,
+    FederationSettings,
+    FragmentReport,
+    ModelInfo,
+)
+from fedkin.protocol.names import generate_token, hash_token, validate_name
+from fedkin.protocol.schema import Parameters, Schema, load_parameters
+
+T = TypeVar("T")
+
+DEFAULT_TIMEOUT_S = 30.0
+
+
+class AdminFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The content of `admin.toml`."""
+
+    format_version: Literal[1]
+    endpoints: Annotated[list[str], msgspec.Meta(min_length=1)]
+    admin_token: str
+    ca_certificate: str | None = None
+
+
+class AdminClient:
+    """Blocking calls that retry and fail over until `timeout_s`. Every call is safe to repeat."""
+
+    def __init__(
+        self,
+        endpoints: Sequence[str],
+        admin_token: str,
+        ca_certificate: str | None = None,
+        *,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+    ) -> None:
+        self.endpoints = list(endpoints)
+        self.ca_certificate = ca_certificate
+        self._transport = Transport(endpoints, admin_token, ca_certificate, timeout_s=timeout_s)
+
+    @classmethod
+    def from_file(cls, path: str | os.PathLike[str], *, timeout_s: float = DEFAULT_TIMEOUT_S) -> Self:
+        try:
+            file = msgspec.toml.decode(Path(path).read_text("utf-8-sig"), type=AdminFile)
+        except (OSError, ValueError, msgspec.DecodeError) as error:
+            raise ConfigurationError(f"cannot read the admin file {path}: {error}") from error
+        return cls(file.endpoints, file.admin_token, file.ca_certificate, timeout_s=timeout_s)
+
+    def create_federation(
+        self, name: str, parameters: Mapping[str, ArrayLike], settings: FederationSettings | None = None
+    ) -> FederationInfo:
+        """Create a federation whose schema and initial parameters are those of `parameters`."""
+        schema = Schema.from_parameters(parameters)
+        query = urlencode({"settings": _encode_settings(settings or FederationSettings())})
+        request = Request("PUT", f"{_get_path(name)}?{query}", [schema.header, schema.pack(parameters)])
+        return self._send(request, FederationInfo)
+
+    def update_settings(self, name: str, settings: FederationSettings | Mapping[str, Any]) -> FederationInfo:
+        """Replace all settings, or with a mapping only those that it names."""
+        request = Request(
+            "PATCH", f"{_get_path(name)}/settings", [_encode_settings(settings)], "application/json"
+        )
+        return self._send(request, FederationInfo)
+
+    def get_federation(self, name: str) -> FederationInfo:
+        return self._send(Request("GET", _get_path(name)), FederationInfo)
+
+    def list_federations(self) -> list[FederationInfo]:
+        return self._send(Request("GET", "/v1/federations"), list[FederationInfo])
+
+    def enroll_clients(self, federation: str, client_ids: Iterable[str]) -> list[Credentials]:
+        """Enroll new clients and return their credentials. Only the tokens' hashes leave this process."""
+        credentials = [self.generate_credentials(federation, client_id) for client_id in client_ids]
+        self.register_credentials(federation, credentials)
+        return credentials
+
+    def rotate_client(self, federation: str, client_id: str) -> Credentials:
+        """Give a client a new token. The old one stops working, and a revoked client is readmitted."""
+        credentials = self.generate_credentials(federation, client_id)
+        self.register_credentials(federation, [credentials], replace=True)
+        return credentials
+
+    def generate_credentials(self, federation: str, client_id: str) -> Credentials:
+        """Return credentials with a new token, which is invalid until `register_credentials`."""
+        return Credentials(self.endpoints, federation, client_id, generate_token(), self.ca_certificate)
+
+    def register_credentials(
+        self, federation: str, credentials: Sequence[Credentials], *, replace: bool = False
+    ) -> None:
+        """Make tokens valid, in atomic batches. Without `replace`, an existing other token is a conflict."""
+        if len({item.client_id for item in credentials}) < len(credentials):
+            raise InvalidRequestError("client_ids contains duplicates")
+        for start in range(0, len(credentials), MAX_CREDENTIAL_COUNT):
+            batch = credentials[start : start + MAX_CREDENTIAL_COUNT]
+            update = CredentialsUpdate({item.client_id: hash_token(item.token) for item in batch}, replace)
+            path = f"{_get_path(federation)}/credentials"
+            self._fetch(Request("POST", path, [msgspec.json.encode(update)], "application/json"))
+
+    def revoke_client(self, federation: str, client_id: str) -> None:
+        self._fetch(Request("DELETE", f"{_get_path(federation, client_id)}/credential"))
+
+    def list_clients(self, federation: str) -> list[ClientSummary]:
+        """Return all clients, including revoked ones, in the order of their enrollment."""
+        clients: list[ClientSummary] = []
+        while True:
+            path = f"{_get_path(federation)}/clients?offset={len(clients)}&limit={MAX_CLIENT_PAGE_SIZE}"
+            page = self._send(Request("GET", path), list[ClientSummary])
+            clients += page
+            if len(page) < MAX_CLIENT_PAGE_SIZE:
+                return clients
+
+    def get_cluster_status(self) -> ClusterStatus:
+        return self._send(Request("GET", "/v1/cluster"), ClusterStatus)
+
+    def get_client_status(self, federation: str, client_id: str) -> ClientStatus:
+        return self._send(Request("GET", _get_path(federation, client_id)), ClientStatus)
+
+    def get_lineage(self, federation: str, client_id: str, version: int) -> ModelInfo:
+        return self._send(
+            Request("GET", f"{_get_path(federation, client_id)}/models/{version:d}/lineage"), ModelInfo
+        )
+
+    def get_upload(self, federation: str, client_id: str, sequence: int) -> Parameters:
+        response = self._fetch(Request("GET", f"{_get_path(federation, client_id)}/uploads/{sequence:d}"))
+        return load_parameters(bytes(response.body))
+
+    def verify_uploads(self, after_upload_id: int = 0, limit: int = 100) -> list[FragmentReport]:
+        """Report on the fragments of the next `limit` retained uploads. An empty list marks the end."""
+        path = f"/v1/cluster/uploads?after_upload_id={after_upload_id:d}&limit={limit:d}"
+        return self._send(Request("GET", path), list[FragmentReport])
+
+    def close(self) -> None:
+        run_blocking(self._transport.close())
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def _send(self, request: Request, message_type: type[T]) -> T:
+        return run_blocking(
+            self._transport.send(request, lambda response: decode_json(response.body, message_type))
+        )
+
+    def _fetch(self, request: Request) -> Response:
+        return run_blocking(self._transport.send(request, lambda response: response))
+
+
+def _get_path(federation: str, client_id: str | None = None) -> str:
+    validate_name("federation", federation)
+    if client_id is None:
+        return f"/v1/federations/{federation}"
+    validate_name("client_id", client_id)
+    return f"/v1/federations/{federation}/clients/{client_id}"
+
+
+def _encode_settings(settings: FederationSettings | Mapping[str, Any]) -> bytes:
+    return msgspec.json.encode(settings if isinstance(settings, FederationSettings) else dict(settings))

@@ -1,0 +1,28 @@
+"""JSON messages of the admin routes."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+MAX_CREDENTIAL_COUNT = 2000
+MAX_CLIENT_PAGE_SIZE = 2000
+
+TokenHash = Annotated[str, Meta(pattern="^[0-9a-f]{64}$", max_length=64)]
+
+
+class CredentialsUpdate(Struct, frozen=True, forbid_unknown_fields=True):
+    """Maps each client_id to the hexadecimal SHA-256 of its token."""
+
+    token_hashes: Annotated[dict[str, TokenHash], Meta(min_length=1, max_length=MAX_CREDENTIAL_COUNT)]
+    replace: bool = False
+
+
+class ClientSummary(Struct, frozen=True):
+    client_id: str
+    token_hash: str | None
+    """None if the client is revoked."""
+    sequence: int
+    """Sequence of the latest upload, or 0."""
+    version: int
+    last_upload_time_s: float | None
+    """Unix time of the latest upload, by the clock of the node that received it."""

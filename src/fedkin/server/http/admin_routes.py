@@ -1,0 +1,125 @@
+"""The routes behind the admin token: federations, credentials and the cluster."""
+
+from typing import Any
+
+import msgspec
+import structlog
+
+from fedkin.ledger.state import Client
+from fedkin.protocol.admin import MAX_CLIENT_PAGE_SIZE, MAX_CREDENTIAL_COUNT, ClientSummary, CredentialsUpdate
+from fedkin.protocol.messages import ClusterStatus, FederationInfo, FederationSettings, FragmentReport
+from fedkin.protocol.names import validate_name
+from fedkin.protocol.schema import MAX_PAYLOAD_BYTES
+from fedkin.server.http.client_routes import CLIENT_PATH
+from fedkin.server.http.exchange import Request, Response, create_json_response, decode_json
+from fedkin.server.http.routing import route
+from fedkin.server.node import Node
+
+FEDERATION_PATH = "/v1/federations/{federation}"
+MAX_FEDERATION_BODY_BYTES = MAX_PAYLOAD_BYTES + 4 * 2**20
+MAX_SETTINGS_BYTES = 16 * 2**10
+MAX_CREDENTIALS_BYTES = 256 * MAX_CREDENTIAL_COUNT
+MAX_REPORT_COUNT = 1000
+
+_logger = structlog.get_logger()
+
+
+class AdminRoutes:
+    def __init__(self, node: Node) -> None:
+        self._node = node
+
+    @route("GET", "/v1/federations", "admin", list[FederationInfo])
+    async def list_federations(self, request: Request) -> Response:
+        """List the federations."""
+        return create_json_response(await self._node.admin.list_federations())
+
+    @route("PUT", FEDERATION_PATH, "admin", FederationInfo, bytes, query=("settings",))
+    async def create_federation(self, request: Request) -> Response:
+        """Create a federation from its initial parameters. Repeating the same request changes nothing."""
+        name = request.get_name("federation")
+        settings = decode_json("settings", request.parameters.get("settings", "{}"), FederationSettings)
+        body = await request.receive_body(None, MAX_FEDERATION_BODY_BYTES)
+        federation = await self._node.admin.create_federation(name, body, settings)
+        _logger.info("federation_created", federation=name)
+        return create_json_response(federation)
+
+    @route("GET", FEDERATION_PATH, "admin", FederationInfo)
+    async def get_federation(self, request: Request) -> Response:
+        """Get a federation's schema, settings and client count."""
+        return create_json_response(await self._node.admin.get_federation(request.get_name("federation")))
+
+    @route("PATCH", FEDERATION_PATH + "/settings", "admin", FederationInfo, FederationSettings)
+    async def update_settings(self, request: Request) -> Response:
+        """Change the settings that the body names. A new `weighting_rule` resets `rule_parameters`."""
+        name = request.get_name("federation")
+        changes = decode_json("body", await request.receive_body(None, MAX_SETTINGS_BYTES), dict[str, Any])
+        current = msgspec.structs.asdict((await self._node.admin.get_federation(name)).settings)
+        if changes.get("weighting_rule", current["weighting_rule"]) != current["weighting_rule"]:
+            current["rule_parameters"] = {}
+        settings = decode_json("body", msgspec.json.encode(current | changes), FederationSettings)
+        federation = await self._node.admin.update_settings(name, settings)
+        _logger.info("settings_updated", federation=name, settings=msgspec.to_builtins(settings))
+        return create_json_response(federation)
+
+    @route("POST", FEDERATION_PATH + "/credentials", "admin", None, CredentialsUpdate)
+    async def set_credentials(self, request: Request) -> Response:
+        """Enroll clients, or with `replace` rotate their tokens. Repeating the request changes nothing."""
+        name = request.get_name("federation")
+        update = decode_json(
+            "body", await request.receive_body(None, MAX_CREDENTIALS_BYTES), CredentialsUpdate
+        )
+        for client_id in update.token_hashes:
+            validate_name("client_id", client_id)
+        await self._node.admin.set_credentials(name, update.token_hashes, update.replace)
+        client_ids = list(update.token_hashes)
+        _logger.info(
+            "credentials_set",
+            federation=name,
+            replace=update.replace,
+            client_count=len(client_ids),
+            first_client_id=client_ids[0],
+        )
+        return Response(b"", status=204)
+
+    @route("GET", FEDERATION_PATH + "/clients", "admin", list[ClientSummary], query=("offset", "limit"))
+    async def list_clients(self, request: Request) -> Response:
+        """List up to `limit` clients (default and maximum 2,000) in the order of their enrollment."""
+        name = request.get_name("federation")
+        offset = request.get_integer("offset")
+        limit = request.get_integer(
+            "limit", minimum=1, maximum=MAX_CLIENT_PAGE_SIZE, default=MAX_CLIENT_PAGE_SIZE
+        )
+        await self._node.admin.get_federation(name)  # A linearizable read, so the state below is current.
+        clients = self._node.ledger.state.federations[name].clients_by_index[offset : offset + limit]
+        return create_json_response(list(map(summarize_client, clients)))
+
+    @route("DELETE", CLIENT_PATH + "/credential", "admin", None)
+    async def revoke_client(self, request: Request) -> Response:
+        """Revoke a client's token and stop blending its upload into new models."""
+        federation, client_id = request.get_name("federation"), request.get_name("client_id")
+        await self._node.admin.revoke_client(federation, client_id)
+        _logger.info("client_revoked", federation=federation, client_id=client_id)
+        return Response(b"", status=204)
+
+    @route("GET", "/v1/cluster", "admin", ClusterStatus)
+    async def get_cluster_status(self, request: Request) -> Response:
+        """Get each node's state and the number of further nodes that can be lost."""
+        return create_json_response(await self._node.get_cluster_status())
+
+    @route("GET", "/v1/cluster/uploads", "admin", list[FragmentReport], query=("after_upload_id", "limit"))
+    async def verify_uploads(self, request: Request) -> Response:
+        """Read every fragment of the next `limit` retained uploads (default 100) and report on each."""
+        after_upload_id = request.get_integer("after_upload_id")
+        limit = request.get_integer("limit", minimum=1, maximum=MAX_REPORT_COUNT, default=100)
+        return create_json_response(await self._node.verify_uploads(after_upload_id, limit))
+
+
+def summarize_client(client: Client) -> ClientSummary:
+    upload = client.upload
+    return ClientSummary(
+        client.client_id,
+        client.token_hash,
+        upload.sequence if upload else 0,
+        client.version,
+        upload.received_at_s if upload else None,
+    )

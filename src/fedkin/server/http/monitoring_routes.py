@@ -1,0 +1,49 @@
+"""The routes that need no token: health checks, metrics and the API description."""
+
+from collections.abc import Callable
+
+import prometheus_client
+
+from fedkin.server import metrics
+from fedkin.server.http.admission import Admission
+from fedkin.server.http.exchange import JSON_TYPE, Request, Response, create_json_response
+from fedkin.server.http.openapi import create_openapi_document
+from fedkin.server.http.routing import Router, route
+from fedkin.server.node import Node
+
+TEXT_TYPE = "text/plain"
+
+
+class MonitoringRoutes:
+    def __init__(self, node: Node, admission: Admission, get_router: Callable[[], Router]) -> None:
+        self._node = node
+        self._admission = admission
+        self._get_router = get_router
+        self._openapi_body = b""
+
+    @route("GET", "/healthz", "public", TEXT_TYPE)
+    async def check_health(self, request: Request) -> Response:
+        """Answer 200 while the process and its event loop run."""
+        return Response(b"ok\n", TEXT_TYPE)
+
+    @route("GET", "/readyz", "public", TEXT_TYPE)
+    async def check_readiness(self, request: Request) -> Response:
+        """Answer 200 if the node has joined, has caught up, sees a quorum and is not stopping; else 503."""
+        if self._node.is_ready and not self._admission.is_draining:
+            return Response(b"ready\n", TEXT_TYPE)
+        return Response(b"not ready\n", TEXT_TYPE, 503)
+
+    @route("GET", "/metrics", "public", TEXT_TYPE)
+    async def get_metrics(self, request: Request) -> Response:
+        """Get the node's metrics in the Prometheus text format. They name no client."""
+        metrics.ADMITTED_BYTES.set(self._admission.admitted_bytes)
+        metrics.ADMITTED_REQUESTS.set(self._admission.request_count)
+        await metrics.update_node_metrics(self._node)
+        return Response(prometheus_client.generate_latest(), "text/plain; version=0.0.4; charset=utf-8")
+
+    @route("GET", "/openapi.json", "public", JSON_TYPE)
+    async def get_openapi_document(self, request: Request) -> Response:
+        """Get this description of the API."""
+        if not self._openapi_body:
+            self._openapi_body = create_json_response(create_openapi_document(self._get_router())).body
+        return Response(self._openapi_body)

@@ -1,0 +1,126 @@
+"""Derives the OpenAPI 3.1 document from the route table and the message types."""
+
+import importlib.metadata
+import inspect
+import types
+import typing
+from typing import Any
+
+import msgspec
+
+from fedkin.protocol.messages import ErrorBody, ModelEnvelope
+from fedkin.protocol.names import MAX_SEQUENCE
+from fedkin.server.http.exchange import JSON_TYPE, SAFETENSORS_TYPE
+from fedkin.server.http.routing import PATH_PARAMETER_PATTERN, Access, Handler, Route, Router
+
+_NAME = {"type": "string", "pattern": "^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$"}
+_COUNTER = {"type": "integer", "minimum": 0, "maximum": MAX_SEQUENCE}
+_PARAMETERS: dict[str, tuple[str, dict[str, Any]]] = {
+    "federation": ("Name of the federation.", _NAME),
+    "client_id": ("Id of the client.", _NAME),
+    "sequence": ("Number of the upload, chosen by the client. Gaps are allowed.", _COUNTER | {"minimum": 1}),
+    "version": ("Version of the cloud model. Version 0 holds the initial parameters.", _COUNTER),
+    "min_version": ("Lowest version that the client accepts. It permits a stale answer.", _COUNTER),
+    "return": ("What the response holds.", {"enum": ["receipt", "model"], "default": "receipt"}),
+    "settings": ("FederationSettings as JSON.", {"type": "string", "contentMediaType": JSON_TYPE}),
+    "after_upload_id": ("Last upload_id of the previous page.", _COUNTER),
+    "offset": ("Number of items to skip.", _COUNTER),
+    "limit": ("Largest number of items to return.", {"type": "integer", "minimum": 1}),
+}
+_MODEL_HEADERS = {
+    "Fedkin-Version": "Version of the model in the body.",
+    "Fedkin-Stale": "`true` if the node had no quorum and a newer version may exist.",
+    "Fedkin-Round-Id": "Round id of the upload, if the request was one.",
+    "Fedkin-Endpoints": "Comma-separated endpoints of the healthy nodes.",
+}
+_SECURITY: dict[Access, list[str]] = {
+    "public": [],
+    "client": ["clientToken"],
+    "client_or_admin": ["clientToken", "adminToken"],
+    "admin": ["adminToken"],
+}
+
+
+class _Schemas:
+    """Collects the JSON schemas of the message types that the operations refer to."""
+
+    def __init__(self) -> None:
+        self.components: dict[str, Any] = {}
+
+    def describe_content(self, content_type: Any) -> dict[str, Any]:
+        if isinstance(content_type, types.UnionType):
+            options = map(self.describe_content, typing.get_args(content_type))
+            return {media_type: content for option in options for media_type, content in option.items()}
+        if content_type is bytes:
+            return {
+                SAFETENSORS_TYPE: {"schema": {"type": "string", "format": "binary", "title": "safetensors"}}
+            }
+        if isinstance(content_type, str):
+            return {content_type: {}}
+        (schema,), components = msgspec.json.schema_components(
+            [content_type], ref_template="#/components/schemas/{name}"
+        )
+        self.components |= components
+        return {JSON_TYPE: {"schema": schema}}
+
+
+def create_openapi_document(router: Router) -> dict[str, Any]:
+    schemas = _Schemas()
+    schemas.describe_content(ModelEnvelope)
+    paths: dict[str, dict[str, Any]] = {}
+    for route, handler in router.routes:
+        paths.setdefault(route.path, {})[route.method.lower()] = _describe_operation(route, handler, schemas)
+    error_response = {
+        "description": "The request failed. Retry it unchanged if the response has a Retry-After header.",
+        "headers": {"Retry-After": {"description": "Delay in seconds.", "schema": {"type": "integer"}}},
+        "content": schemas.describe_content(ErrorBody),
+    }
+    return {
+        "openapi": "3.1.0",
+        "info": {"title": "fedkin", "version": importlib.metadata.version("fedkin")},
+        "paths": paths,
+        "components": {
+            "schemas": schemas.components,
+            "responses": {"Error": error_response},
+            "securitySchemes": {
+                name: {"type": "http", "scheme": "bearer"} for name in _SECURITY["client_or_admin"]
+            },
+        },
+    }
+
+
+def _describe_operation(route: Route, handler: Handler, schemas: _Schemas) -> dict[str, Any]:
+    summary, _, description = (inspect.getdoc(handler) or "").partition("\n\n")
+    success: dict[str, Any] = {"description": "Success."}
+    if route.response_type is not None:
+        success["content"] = schemas.describe_content(route.response_type)
+    if {"return", "min_version"} & set(route.query):
+        success["headers"] = {
+            name: {"description": text, "schema": {"type": "string"}} for name, text in _MODEL_HEADERS.items()
+        }
+    locations = dict.fromkeys(PATH_PARAMETER_PATTERN.findall(route.path), "path") | dict.fromkeys(
+        route.query, "query"
+    )
+    operation: dict[str, Any] = {
+        "operationId": handler.__name__,
+        "summary": summary,
+        "description": description,
+        "security": [{name: []} for name in _SECURITY[route.access]],
+        "parameters": [
+            {
+                "name": name,
+                "in": location,
+                "required": location == "path",
+                "description": _PARAMETERS[name][0],
+                "schema": _PARAMETERS[name][1],
+            }
+            for name, location in locations.items()
+        ],
+        "responses": {
+            "204" if route.response_type is None else "200": success,
+            "default": {"$ref": "#/components/responses/Error"},
+        },
+    }
+    if route.request_type is not None:
+        operation["requestBody"] = {"required": True, "content": schemas.describe_content(route.request_type)}
+    return operation

@@ -1,0 +1,125 @@
+"""Prometheus metrics of the HTTP interface and of the node as a whole. No label names a client."""
+
+import asyncio
+import contextlib
+import shutil
+import time
+from collections.abc import Iterator
+
+import prometheus_client
+import psutil
+from prometheus_client import Counter, Gauge, Histogram
+from prometheus_client.core import CounterMetricFamily
+from prometheus_client.registry import Collector
+
+from fedkin.server.node import Node
+
+DURATION_BUCKETS_S = (
+    0.005,
+    0.01,
+    0.015,
+    0.02,
+    0.03,
+    0.05,
+    0.075,
+    0.1,
+    0.15,
+    0.25,
+    0.5,
+    1.0,
+    2.0,
+    3.0,
+    5.0,
+    10.0,
+)
+LOOP_PROBE_INTERVAL_S = 0.25
+
+prometheus_client.disable_created_metrics()  # type: ignore[no-untyped-call]
+
+REQUESTS = Counter("fedkin_requests", "Requests that were served without an error.", ["operation"])
+REQUEST_ERRORS = Counter(
+    "fedkin_request_errors", "Requests that were answered with an error.", ["operation", "code"]
+)
+SYNC_DURATION = Histogram(
+    "fedkin_sync_duration_seconds",
+    "Time from a sync's last body byte to its response.",
+    buckets=DURATION_BUCKETS_S,
+)
+UPLOAD_DURATION = Histogram(
+    "fedkin_upload_duration_seconds",
+    "The same for uploads that request no model.",
+    buckets=DURATION_BUCKETS_S,
+)
+ADMITTED_BYTES = Gauge("fedkin_admitted_bytes", "Memory reserved by admitted requests.")
+ADMITTED_REQUESTS = Gauge("fedkin_admitted_requests", "Admitted requests in progress.")
+
+_LOOP_DELAY = Histogram(
+    "fedkin_event_loop_delay_seconds", "Lateness of a periodic timer.", buckets=DURATION_BUCKETS_S
+)
+_READY = Gauge("fedkin_node_ready", "1 if the node has joined, has caught up and sees a quorum.")
+_DISK_FULL = Gauge("fedkin_disk_full", "1 if the node stores no new fragments.")
+_HAS_QUORUM = Gauge("fedkin_has_quorum", "1 if the node sees a quorum.")
+_TOLERABLE_FAILURES = Gauge("fedkin_tolerable_failures", "Further nodes that can be lost now.")
+_NODES = Gauge("fedkin_nodes", "Configured nodes.")
+_READY_NODES = Gauge("fedkin_ready_nodes", "Nodes that this node sees as ready.")
+_APPLIED_POSITION = Gauge("fedkin_applied_position", "Last ledger position that the node has applied.")
+_REPAIR_BACKLOG = Gauge("fedkin_repair_backlog", "Retained uploads of which the node lacks its fragment.")
+_FRAGMENT_BYTES = Gauge("fedkin_fragment_bytes", "Size of the node's segment files.")
+_CACHE_BYTES = Gauge("fedkin_cache_bytes", "Size of the node's slice cache.")
+_DISK_FREE_BYTES = Gauge("fedkin_disk_free_bytes", "Free space on the data directory's file system.")
+_DISK_TOTAL_BYTES = Gauge("fedkin_disk_total_bytes", "Size of the data directory's file system.")
+
+
+class _CpuCollector(Collector):
+    """Reports the CPU time of the node and its etcd child, including children that have exited."""
+
+    def __init__(self) -> None:
+        self.cpu_seconds = 0.0
+
+    def update(self) -> None:
+        process = psutil.Process()
+        cpu_seconds = sum(process.cpu_times()[:4])
+        for child in process.children():
+            with contextlib.suppress(psutil.NoSuchProcess):
+                cpu_seconds += sum(child.cpu_times()[:2])
+        self.cpu_seconds = max(self.cpu_seconds, cpu_seconds)
+
+    def collect(self) -> Iterator[CounterMetricFamily]:
+        yield CounterMetricFamily(
+            "fedkin_node_cpu_seconds", "CPU time of the node and its etcd.", self.cpu_seconds
+        )
+
+
+_CPU = _CpuCollector()
+prometheus_client.REGISTRY.register(_CPU)
+
+
+async def update_node_metrics(node: Node) -> None:
+    """Refresh the gauges before a scrape."""
+    await asyncio.to_thread(_update_system_metrics, node)
+    status = node.get_local_status()
+    _READY.set(node.is_ready)
+    _DISK_FULL.set(status.state == "disk_full")
+    _APPLIED_POSITION.set(status.applied_position)
+    _REPAIR_BACKLOG.set(status.repair_backlog)
+    _FRAGMENT_BYTES.set(status.fragment_bytes)
+    _CACHE_BYTES.set(status.cache_bytes)
+    cluster = await node.get_cluster_status()
+    _HAS_QUORUM.set(cluster.has_quorum)
+    _TOLERABLE_FAILURES.set(cluster.tolerable_failure_count)
+    _NODES.set(len(cluster.nodes))
+    _READY_NODES.set(sum(item.state == "ready" for item in cluster.nodes))
+
+
+async def measure_event_loop_delay() -> None:
+    while True:
+        due_time = time.monotonic() + LOOP_PROBE_INTERVAL_S
+        await asyncio.sleep(LOOP_PROBE_INTERVAL_S)
+        _LOOP_DELAY.observe(max(0.0, time.monotonic() - due_time))
+
+
+def _update_system_metrics(node: Node) -> None:
+    _CPU.update()
+    usage = shutil.disk_usage(node.config.data_path)
+    _DISK_FREE_BYTES.set(usage.free)
+    _DISK_TOTAL_BYTES.set(usage.total)
