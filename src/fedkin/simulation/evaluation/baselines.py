@@ -96,7 +96,7 @@ class FedAghn(SequentialAggregator):
     def __init__(self, fleet: Fleet, p: float, q: float, learning_rate: float) -> None:
         super().__init__(fleet)
         self._learning_rate = learning_rate
-        self._scalars = np.tile([p, q], (len(self.models), len(self.columns), 1))
+        self._scalars = np.tile([float(p), q], (len(self.models), len(self.columns), 1))
         self._directions = np.zeros_like(self.models)
         self._jacobians = np.zeros((len(self.models), 2, len(self.initial)), np.float32)
 

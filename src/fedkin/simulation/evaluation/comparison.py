@@ -83,7 +83,7 @@ def evaluate_method(name: str, fleets: Sequence[Fleet]) -> MethodResult:
 
 
 def tune_method(method: Method, fleet: Fleet) -> dict[str, float]:
-    """Coordinate descent on `method.grid`, until no step to an adjacent value lowers the error."""
+    """Scan the first hyperparameter, then descend by adjacent grid values until none lowers the error."""
     errors: dict[tuple[float, ...], float] = {}
 
     def get_error(hyperparameters: dict[str, float]) -> float:
@@ -93,6 +93,8 @@ def tune_method(method: Method, fleet: Fleet) -> dict[str, float]:
         return errors[key]
 
     best, previous = method.start, None
+    for name in list(method.grid)[:1]:
+        best = min((best | {name: value} for value in method.grid[name][::2]), key=get_error)
     while best != previous:
         previous = best
         for name, values in method.grid.items():

@@ -123,19 +123,19 @@ def _create_faults(generator: Generator, fault: Fault) -> _Layout:
 class FleetDefinition:
     create_layout: Callable[[Generator], _Layout]
     training: Training
-    row_count: int = 120
+    row_count: int = 160
     is_held_out: bool = False
     """Whether the fleet was kept out of the development of the default rule."""
 
 
-_LINEAR_SGD = Training("linear", "sgd", 0.25)
-_LINEAR_ADAM = Training("linear", "adam", 0.01, proximal_weight=0.01)
-_FACTORIZED_SGD = Training("factorized", "sgd", 0.15, proximal_weight=0.02)
-_FACTORIZED_ADAM = Training("factorized", "adam", 0.01)
-_MLP_SGD = Training("mlp", "sgd", 0.15)
-_MLP_ADAM = Training("mlp", "adam", 0.015, proximal_weight=0.01)
-_DEEP_SGD = Training("deep", "sgd", 0.1)
-_DEEP_ADAM = Training("deep", "adam", 0.01)
+_LINEAR_SGD = Training("linear", "sgd", 0.4)
+_LINEAR_ADAM = Training("linear", "adam", 0.02, proximal_weight=0.01)
+_FACTORIZED_SGD = Training("factorized", "sgd", 0.4, proximal_weight=0.02)
+_FACTORIZED_ADAM = Training("factorized", "adam", 0.015)
+_MLP_SGD = Training("mlp", "sgd", 0.6)
+_MLP_ADAM = Training("mlp", "adam", 0.02, proximal_weight=0.01)
+_DEEP_SGD = Training("deep", "sgd", 0.5)
+_DEEP_ADAM = Training("deep", "adam", 0.02)
 
 FLEETS = {
     "types": FleetDefinition(_create_types, _MLP_ADAM),
@@ -158,7 +158,7 @@ FAULT_FLEETS = {
 }
 _HELD_OUT_FLEETS = {
     "types-deep": FleetDefinition(_create_types, _DEEP_ADAM, row_count=200),
-    "types-few-steps": FleetDefinition(_create_types, replace(_LINEAR_SGD, step_count=4, learning_rate=0.3)),
+    "types-few-steps": FleetDefinition(_create_types, replace(_LINEAR_SGD, step_count=5)),
     "small-fleet": FleetDefinition(lambda g: _create_types(g, (8, 6, 4, 2)), _FACTORIZED_ADAM),
     "plane": FleetDefinition(lambda g: _create_continuum(g, is_ring=False), _LINEAR_ADAM),
     "changes-sgd": FleetDefinition(_create_changes, _FACTORIZED_SGD),
