@@ -1,0 +1,104 @@
+"""Checks a cluster from outside: recomputes models from their lineages and verifies stored uploads.
+
+The blend here is a plain reference on purpose. It shares no code with the kernel that it checks.
+"""
+
+from collections.abc import Iterator
+
+import ml_dtypes
+import msgspec
+import numpy as np
+
+from fedkin.client.admin import AdminClient
+from fedkin.protocol.errors import ExpiredError, NotFoundError
+from fedkin.protocol.messages import FragmentReport, ModelInfo
+from fedkin.protocol.schema import DTYPES, FLOAT_DTYPES, Parameters, Schema, compute_digest
+
+WEIGHT_SUM_TOLERANCE = 1e-6
+MAX_LISTED_FAILURES = 100
+
+
+class ModelAudit(msgspec.Struct, frozen=True):
+    federation: str
+    model: ModelInfo
+    recomputed_digest: str
+    problems: list[str]
+    """Empty if the listed uploads reproduce the model bit for bit."""
+
+
+class UploadAudit(msgspec.Struct):
+    upload_count: int = 0
+    unreadable_count: int = 0
+    not_durable_count: int = 0
+    failures: list[FragmentReport] = []
+    """The first `MAX_LISTED_FAILURES` uploads that are unreadable or not durable."""
+
+
+def audit_model(
+    admin: AdminClient, federation: str, client_id: str, version: int | None = None
+) -> ModelAudit:
+    """Recompute a version, by default the current one. Raises `ExpiredError` if it is no longer retained."""
+    info = admin.get_federation(federation)
+    if version is None:
+        version = admin.get_client_status(federation, client_id).version
+    model = admin.get_lineage(federation, client_id, version)
+    digest, problems = info.initial_digest, list[str]()
+    if version > 0:
+        digest, problems = _recompute_digest(admin, federation, Schema(info.tensors), model)
+    if digest != model.digest:
+        problems.append(f"the inputs give digest {digest}, expected {model.digest}")
+    return ModelAudit(federation, model, digest, problems)
+
+
+def audit_uploads(admin: AdminClient) -> UploadAudit:
+    """Have the cluster read every node's fragment of every retained upload."""
+    audit = UploadAudit()
+    for report in iterate_fragment_reports(admin):
+        audit.upload_count += 1
+        audit.unreadable_count += not report.is_readable
+        audit.not_durable_count += not report.is_durable
+        if not (report.is_readable and report.is_durable) and len(audit.failures) < MAX_LISTED_FAILURES:
+            audit.failures.append(report)
+    return audit
+
+
+def iterate_fragment_reports(admin: AdminClient) -> Iterator[FragmentReport]:
+    after_upload_id = 0
+    while reports := admin.verify_uploads(after_upload_id):
+        yield from reports
+        after_upload_id = reports[-1].upload_id
+
+
+def _recompute_digest(
+    admin: AdminClient, federation: str, schema: Schema, model: ModelInfo
+) -> tuple[str, list[str]]:
+    problems = []
+    weights = [entry.weight for entry in model.lineage]
+    if not abs(sum(weights) - 1) <= WEIGHT_SUM_TOLERANCE or min(weights) <= 0:
+        problems.append(f"the weights {weights} are not all positive with sum 1")
+    if [entry.client_id for entry in model.lineage[:1]] != [model.client_id]:
+        return "", [*problems, f"the first input is not an upload of {model.client_id}"]
+    float_names = [tensor.name for tensor in schema.tensors if tensor.dtype in FLOAT_DTYPES]
+    result: Parameters = {}
+    for entry in model.lineage:
+        name = f"upload {entry.sequence} of {entry.client_id}"
+        try:
+            upload = admin.get_upload(federation, entry.client_id, entry.sequence)
+        except NotFoundError:
+            return "", [*problems, f"{name} does not exist"]
+        except ExpiredError as error:
+            raise ExpiredError(
+                f"version {model.version} cannot be recomputed: {name} is older than upload_retention_s"
+            ) from error
+        if (digest := compute_digest(schema.pack(upload))) != entry.digest:
+            problems.append(f"{name} has digest {digest}, expected {entry.digest}")
+        terms = {name: entry.weight * upload[name].astype(np.float64) for name in float_names}
+        result |= {name: result[name] + term for name, term in terms.items()} if result else upload | terms
+    for tensor in schema.tensors:
+        if tensor.dtype in FLOAT_DTYPES:
+            dtype = DTYPES[tensor.dtype]
+            limit = float(ml_dtypes.finfo(dtype).max)  # type: ignore[no-untyped-call]
+            values = np.clip(result[tensor.name], -limit, limit)
+            # The 16-bit types are defined as rounded through float32.
+            result[tensor.name] = (values.astype(np.float32) if dtype.itemsize == 2 else values).astype(dtype)
+    return compute_digest(schema.pack(result)), problems

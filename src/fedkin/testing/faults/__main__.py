@@ -1,0 +1,199 @@
+"""The commands of the fault tests. Each exits with status 1 if a promise was violated."""
+
+import asyncio
+import contextlib
+import functools
+import os
+import signal
+import subprocess
+import sys
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import click
+import msgspec
+
+from fedkin.client.admin import AdminClient
+from fedkin.protocol.errors import FedkinError
+from fedkin.testing.faults.history import load_history
+from fedkin.testing.faults.report import Report, create_report, format_report
+from fedkin.testing.faults.runner import run_faults
+from fedkin.testing.faults.schedule import generate_episodes
+from fedkin.testing.faults.traffic import TrafficSettings, open_traffic, verify_durability
+
+SUITE_NODE_COUNTS = (3, 5, 9)
+_COMMAND = (sys.executable, "-m", "fedkin.testing.faults")
+_ISOLATION_VARIABLE = "FEDKIN_FAULTS_PARENT_NAMESPACE"
+_EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+
+
+def _add_traffic_options(function: Callable[..., None]) -> Callable[..., None]:
+    """Give a command one option for each field of `TrafficSettings`, and pass them as `settings`."""
+    fields = msgspec.structs.fields(TrafficSettings)
+
+    @functools.wraps(function)
+    def call_with_settings(**options: Any) -> None:
+        function(
+            settings=TrafficSettings(**{item.name: options.pop(item.name) for item in fields}), **options
+        )
+
+    for field in reversed(fields):
+        click.option(f"--{field.name.replace('_', '-')}", default=field.default)(call_with_settings)
+    return call_with_settings
+
+
+def _enter_namespaces() -> None:
+    """Run this command again in new network and mount namespaces, unless it already runs in them."""
+    namespace = os.readlink("/proc/self/ns/net")
+    if os.environ.get(_ISOLATION_VARIABLE, namespace) != namespace:
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        return
+    if os.geteuid() != 0:
+        raise click.UsageError("disk and network faults need root; pass --no-isolate to run without them")
+    os.environ[_ISOLATION_VARIABLE] = namespace
+    os.execvp("unshare", ["unshare", "--net", "--mount", *_COMMAND, *sys.argv[1:]])
+
+
+def _create_output_directory(path: Path) -> Path:
+    try:
+        path.mkdir(parents=True)
+    except OSError as error:
+        raise click.UsageError(f"cannot create the new directory {path}: {error}") from error
+    return path.resolve()
+
+
+def _exit_with_report(report: Report) -> None:
+    click.echo(format_report(report))
+    sys.exit(bool(report.violations))
+
+
+@click.group(context_settings={"show_default": True})
+def main() -> None:
+    """Inject faults under load, record what the clients see, and check it against each promise."""
+
+
+@main.command("run")
+@click.argument("output_directory", type=click.Path(path_type=Path))
+@click.option("--nodes", "node_count", type=click.IntRange(3, 31), default=5)
+@click.option("--faults", "fault_count", default=70, help="Minimum number of faults. 0 runs only the load.")
+@click.option("--syncs", "sync_count", default=0, help="Minimum number of syncs.")
+@click.option("--duration-s", default=0.0, help="Minimum duration.")
+@click.option("--only", multiple=True, help="Run only the episodes that include this fault.")
+@click.option("--isolate/--no-isolate", default=True, help="Add disk and network faults, which need root.")
+@click.option("--tls/--no-tls", default=True)
+@_add_traffic_options
+def run_local(
+    output_directory: Path,
+    node_count: int,
+    fault_count: int,
+    sync_count: int,
+    duration_s: float,
+    only: tuple[str, ...],
+    isolate: bool,
+    tls: bool,
+    settings: TrafficSettings,
+) -> None:
+    """Run seeded faults on one local cluster."""
+    if isolate:
+        _enter_namespaces()
+    try:
+        episodes = generate_episodes(node_count, isolate, settings.seed, only)
+    except ValueError as error:
+        raise click.BadParameter(str(error), param_hint="--only") from error
+    report = run_faults(
+        _create_output_directory(output_directory),
+        node_count,
+        episodes if fault_count else [],
+        settings,
+        is_isolated=isolate,
+        tls=tls,
+        min_fault_count=fault_count,
+        min_sync_count=sync_count,
+        min_duration_s=duration_s,
+    )
+    _exit_with_report(report)
+
+
+@main.command("suite")
+@click.argument("output_directory", type=click.Path(path_type=Path))
+@click.option("--seed", default=1)
+def run_suite(output_directory: Path, seed: int) -> None:
+    """Run at least 70 faults and 67,000 syncs on each of 3, 5 and 9 nodes, in parallel. Needs root."""
+    output_directory = _create_output_directory(output_directory)
+    processes = {}
+    for node_count in SUITE_NODE_COUNTS:
+        directory = output_directory / f"nodes-{node_count}"
+        options = [
+            f"--nodes={node_count}",
+            "--faults=70",
+            "--syncs=67000",
+            f"--seed={100 * seed + node_count}",
+        ]
+        with (
+            directory.with_suffix(".json").open("w") as report,
+            directory.with_suffix(".log").open("w") as log,
+        ):
+            processes[directory] = subprocess.Popen(
+                [*_COMMAND, "run", directory, *options], stdout=report, stderr=log
+            )
+    for directory, process in processes.items():
+        click.echo(f"{directory} exited with status {process.wait()}")
+        click.echo(directory.with_suffix(".json").read_text())
+    sys.exit(any(process.returncode for process in processes.values()))
+
+
+@main.command("load")
+@click.argument("admin_file", type=_EXISTING_FILE)
+@click.argument("history_path", type=click.Path(path_type=Path))
+@click.option("--duration-s", default=60.0, help="SIGUSR1 ends the traffic earlier.")
+@click.option("--read-back-delay-s", default=0.0, help="Wait before the read-back. SIGUSR1 ends the wait.")
+@click.option(
+    "--verify/--no-verify", default=True, help="Also require every upload to be durable at the end."
+)
+@_add_traffic_options
+def load_cluster(
+    admin_file: Path,
+    history_path: Path,
+    duration_s: float,
+    read_back_delay_s: float,
+    verify: bool,
+    settings: TrafficSettings,
+) -> None:
+    """Create a federation on an existing cluster, load it, and read back. The faults are up to you."""
+
+    async def wait_for_signal(timeout_s: float) -> None:
+        event = asyncio.Event()
+        asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, event.set)
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(event.wait(), timeout_s)
+
+    async def run_traffic(admin: AdminClient) -> None:
+        async with open_traffic(admin, settings, history_path) as traffic:
+            async with traffic.run_clients():
+                await wait_for_signal(duration_s)
+            click.echo("the traffic has ended", err=True)
+            await wait_for_signal(read_back_delay_s)
+            await traffic.read_back()
+            if verify:
+                traffic.recorder.writer.write_event(verify_durability(admin))
+
+    if history_path.exists():
+        raise click.UsageError(f"history_path {history_path} already exists")
+    with AdminClient.from_file(admin_file) as admin:
+        asyncio.run(run_traffic(admin))
+    _exit_with_report(create_report(load_history([history_path])))
+
+
+@main.command("check")
+@click.argument("history_paths", nargs=-1, required=True, type=_EXISTING_FILE)
+def check_files(history_paths: tuple[Path, ...]) -> None:
+    """Merge saved histories of one federation and check them."""
+    _exit_with_report(create_report(load_history(history_paths)))
+
+
+if __name__ == "__main__":
+    try:
+        main()
+    except FedkinError as error:
+        sys.exit(f"Error: {error}")

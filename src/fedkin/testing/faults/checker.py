@@ -1,0 +1,320 @@
+"""Checks a history against the promises of docs/promises.md, with one function for each promise."""
+
+import bisect
+import itertools
+import math
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
+
+import msgspec
+
+from fedkin.protocol.messages import LineageEntry, ModelInfo, Receipt
+from fedkin.testing.faults.history import (
+    CLOCK_UNCERTAINTY_S,
+    NO_RESPONSE,
+    NOT_SENT,
+    Completion,
+    DurabilityEvent,
+    FaultEvent,
+    History,
+    Incident,
+    Operation,
+)
+
+REFUSAL_ERRORS = frozenset({NOT_SENT, "upload_refused", "overloaded", "rate_limited", "unavailable"})
+RETRYABLE_ERRORS = REFUSAL_ERRORS | {NO_RESPONSE, "outcome_unknown"}
+STALL_TIMEOUT_S = 60.0
+"""A sync that takes longer while a quorum exists has failed. The report has the actual latencies."""
+# Rounding each element to float32 changes a projection by a normal error whose standard deviation is below
+# 2**-24 times the norm, so this tolerance is more than 16 standard deviations.
+PROJECTION_TOLERANCE = 2**-20
+
+UploadKey = tuple[str, int | None]
+
+
+class Violation(msgspec.Struct, frozen=True):
+    promise: str
+    message: str
+
+
+class _RunningMaximum:
+    """For each client, the largest value that was observed before a given time."""
+
+    def __init__(self, observations: Iterable[tuple[str, float, int]]) -> None:
+        self._times: dict[str, list[float]] = defaultdict(list)
+        self._maxima: dict[str, list[int]] = defaultdict(lambda: [0])
+        for client_id, time_s, value in sorted(observations):
+            self._times[client_id].append(time_s)
+            self._maxima[client_id].append(max(value, self._maxima[client_id][-1]))
+
+    def get_maximum(self, client_id: str, time_s: float) -> int:
+        return self._maxima[client_id][bisect.bisect_left(self._times[client_id], time_s)]
+
+
+class _Index:
+    """Lookup tables over the operations of a history."""
+
+    def __init__(self, history: History) -> None:
+        self.history = history
+        self.operations = sorted(history.select_events(Operation), key=lambda operation: operation.end_s)
+        self.attempts: dict[UploadKey, list[Operation]] = defaultdict(list)
+        self.commits: dict[UploadKey, tuple[Receipt | LineageEntry, Operation]] = {}
+        """The first response that shows each upload as committed."""
+        self.models = [(operation, operation.model) for operation in self.operations if operation.model]
+        for operation in self.operations:
+            if operation.sent:
+                self.attempts[operation.client_id, operation.sequence].append(operation)
+            for commit in _list_commits(operation):
+                self.commits.setdefault((commit.client_id, commit.sequence), (commit, operation))
+        self.sequences = _RunningMaximum(
+            (operation.client_id, operation.end_s, operation.receipt.sequence)
+            for operation in self.operations
+            if operation.receipt
+        )
+        self.versions = _RunningMaximum(
+            (operation.client_id, operation.end_s, model.version) for operation, model in self.models
+        )
+
+    def find_attempts(self, key: UploadKey, digest: str) -> list[Operation]:
+        return [item for item in self.attempts.get(key, []) if item.sent and item.sent.digest == digest]
+
+    def get_age_s(self, operation: Operation) -> float:
+        """Return an upper bound of the age of the upload that `operation` names."""
+        attempts = self.attempts.get((operation.client_id, operation.sequence), [])
+        return operation.end_s - min((attempt.start_s for attempt in attempts), default=-math.inf)
+
+    def list_reads_of_commits(self) -> Iterator[tuple[Operation, Receipt | LineageEntry]]:
+        """Yield the reads of uploads that were known to be committed before the read began."""
+        for operation in self.operations:
+            known = self.commits.get((operation.client_id, operation.sequence))
+            if operation.kind == "get_upload" and known:
+                commit, witness = known
+                slack_s = 0 if witness.client_id == operation.client_id else CLOCK_UNCERTAINTY_S
+                if witness.end_s + slack_s < operation.start_s:
+                    yield operation, commit
+
+
+def _list_commits(operation: Operation) -> list[Receipt | LineageEntry]:
+    receipts = [operation.receipt] if operation.receipt else []
+    return [*receipts, *(operation.model.lineage if operation.model else [])]
+
+
+def _get_own_sequence(model: ModelInfo) -> int:
+    return model.lineage[0].sequence if model.lineage else 0
+
+
+def _describe(operation: Operation) -> str:
+    return (
+        f"{operation.kind} of {operation.client_id} (sequence {operation.sequence}, node "
+        f"{operation.node_index}, {operation.start_s:.3f} to {operation.end_s:.3f})"
+    )
+
+
+def _check_saved(index: _Index) -> Iterator[str]:
+    for operation in index.operations:
+        is_acknowledged = operation.sent and operation.error is None
+        if is_acknowledged and (operation.receipt is None or operation.receipt.round_id < 1):
+            yield f"{_describe(operation)} was acknowledged without a round id"
+        acknowledged_sequence = index.sequences.get_maximum(operation.client_id, operation.start_s)
+        if operation.status and operation.status.highest_sequence < acknowledged_sequence:
+            yield f"{_describe(operation)} returned {operation.status} after sequence {acknowledged_sequence}"
+    for operation, commit in index.list_reads_of_commits():
+        if operation.error == "not_found":
+            yield f"{_describe(operation)} did not find the committed upload {commit}"
+        if operation.received and operation.received.digest != commit.digest:
+            yield f"{_describe(operation)} returned digest {operation.received.digest} for {commit}"
+
+
+def _check_any_minority(index: _Index) -> Iterator[str]:
+    last_reads = {
+        (operation.client_id, operation.sequence): operation
+        for operation, _ in index.list_reads_of_commits()
+        if operation.is_final
+    }
+    for operation in last_reads.values():
+        if operation.error in RETRYABLE_ERRORS:
+            yield f"{_describe(operation)} failed on every retry: {operation.error}: {operation.message}"
+    for event in index.history.select_events(DurabilityEvent):
+        for failure in event.failures:
+            yield f"verification at {event.time_s:.3f} found {failure}"
+
+
+def _check_retention(index: _Index) -> Iterator[str]:
+    header = index.history.header
+    current_inputs = {
+        (entry.client_id, entry.sequence)
+        for operation, model in index.models
+        if operation.is_final
+        for entry in model.lineage
+    }
+    attempted_sequences = _RunningMaximum(
+        (operation.client_id, operation.start_s, operation.sequence or 0)
+        for operation in index.operations
+        if operation.sent and operation.error not in REFUSAL_ERRORS
+    )
+    for operation in index.operations:
+        key = (operation.client_id, operation.sequence)
+        if operation.error != "expired" or key not in index.commits:
+            continue
+        retention_s = header.history_retention_s if operation.sent else header.upload_retention_s
+        if index.get_age_s(operation) < retention_s - CLOCK_UNCERTAINTY_S:
+            yield f"{_describe(operation)} expired after {index.get_age_s(operation):.1f} of {retention_s} s"
+        elif operation.sequence == attempted_sequences.get_maximum(operation.client_id, operation.end_s):
+            yield f"{_describe(operation)} expired although it is the client's latest upload"
+        elif operation.is_final and key in current_inputs:
+            yield f"{_describe(operation)} expired although it is an input of a current model"
+
+
+def _check_exactly_once(index: _Index) -> Iterator[str]:
+    for operation in index.operations:
+        for commit in _list_commits(operation):
+            first = index.commits[commit.client_id, commit.sequence][0]
+            if (commit.round_id, commit.digest) != (first.round_id, first.digest):
+                yield f"{_describe(operation)} returned {commit}, but an earlier response had {first}"
+        if operation.sent is None:
+            continue
+        key, receipt = (operation.client_id, operation.sequence), operation.receipt
+        if receipt and (receipt.client_id, receipt.sequence, receipt.digest) != (*key, operation.sent.digest):
+            yield f"{_describe(operation)} sent digest {operation.sent.digest} and got {receipt}"
+        if operation.error == "sequence_conflict" and (
+            all(attempt.sent == operation.sent for attempt in index.attempts[key])
+            or (key in index.commits and index.commits[key][0].digest == operation.sent.digest)
+        ):
+            yield f"{_describe(operation)} got a conflict although no other bytes were committed"
+    own_sequences = {(model.client_id, model.version): _get_own_sequence(model) for _, model in index.models}
+    for (older_key, older), (newer_key, newer) in itertools.pairwise(sorted(own_sequences.items())):
+        if older_key[0] == newer_key[0] and newer < older:
+            yield f"model {newer_key} is built on sequence {newer}, which displaced sequence {older}"
+
+
+def _check_never_backward(index: _Index) -> Iterator[str]:
+    first_models: dict[tuple[str, int], ModelInfo] = {}
+    for operation, model in index.models:
+        first = first_models.setdefault((model.client_id, model.version), model)
+        if (model.digest, model.lineage) != (first.digest, first.lineage):
+            yield f"{_describe(operation)} returned {model}, but that version was {first}"
+    for operation in index.operations:
+        result = operation.status or operation.model
+        if result and not operation.is_stale and operation.kind != "get_lineage":
+            floor = index.versions.get_maximum(operation.client_id, operation.start_s)
+            if result.version < floor:
+                yield f"{_describe(operation)} returned version {result.version} after version {floor}"
+        if operation.kind == "get_lineage" and operation.error == "not_found":
+            yield f"{_describe(operation)} did not find version {operation.version}, which was served"
+    completions = [item for item in index.history.select_events(Completion) if item.version is not None]
+    returned = _RunningMaximum((item.client_id, item.end_s, item.version or 0) for item in completions)
+    for item in completions:
+        if (item.version or 0) <= (floor := returned.get_maximum(item.client_id, item.start_s)):
+            yield f"{item} did not advance beyond version {floor}"
+
+
+def _check_lineage(index: _Index) -> Iterator[str]:
+    for operation, model in index.models:
+        if operation.received and operation.received.digest != model.digest:
+            yield f"{_describe(operation)} returned digest {operation.received.digest}, not {model.digest}"
+        if model.version == 0:
+            continue
+        weights = [entry.weight for entry in model.lineage]
+        if not math.isclose(sum(weights), 1, abs_tol=1e-6) or min(weights) <= 0:
+            yield f"{_describe(operation)} has weights {weights}, expected positive weights with sum 1"
+        projection = 0.0
+        for entry in model.lineage:
+            attempts = index.find_attempts((entry.client_id, entry.sequence), entry.digest)
+            if not any(attempt.start_s < operation.end_s + CLOCK_UNCERTAINTY_S for attempt in attempts):
+                yield f"{_describe(operation)} lists {entry}, which no client had sent"
+                break
+            projection += entry.weight * next(item.sent.projection for item in attempts if item.sent)
+        else:
+            received = operation.received
+            if received and not abs(received.projection - projection) <= PROJECTION_TOLERANCE * received.norm:
+                yield f"{_describe(operation)} has projection {received.projection}, expected {projection}"
+
+
+def _check_refusal(index: _Index) -> Iterator[str]:
+    applied: set[tuple[UploadKey, str]] = {(key, commit.digest) for key, (commit, _) in index.commits.items()}
+    for operation in index.operations:
+        if operation.kind == "get_upload" and operation.received:
+            applied.add(((operation.client_id, operation.sequence), operation.received.digest))
+        if operation.status:
+            key: UploadKey = (operation.client_id, operation.status.highest_sequence)
+            if _are_all_refused(index.attempts.get(key, [])):
+                yield f"{_describe(operation)} shows the refused upload {key} as applied"
+    for key, digest in applied:
+        if _are_all_refused(index.find_attempts(key, digest)):
+            yield f"upload {key} with digest {digest} was applied although every attempt was refused"
+    outages = [fault for fault in index.history.select_events(FaultEvent) if not fault.has_quorum]
+    for (commit, witness), fault in itertools.product(index.commits.values(), outages):
+        if fault.injected_s < witness.end_s < fault.healing_s:
+            attempts = index.find_attempts((commit.client_id, commit.sequence), commit.digest)
+            if attempts and all(attempt.start_s > fault.injected_s for attempt in attempts):
+                yield f"{commit} was sent and committed during {fault.names}, without a quorum"
+
+
+def _are_all_refused(attempts: list[Operation]) -> bool:
+    return bool(attempts) and all(attempt.error in REFUSAL_ERRORS for attempt in attempts)
+
+
+def _check_availability(index: _Index) -> Iterator[str]:
+    outages = [fault for fault in index.history.select_events(FaultEvent) if not fault.has_quorum]
+    for item in index.history.select_events(Completion):
+        outage_s = sum(
+            max(0.0, min(item.end_s, fault.recovered_s) - max(item.start_s, fault.start_s))
+            for fault in outages
+        )
+        if item.end_s - item.start_s - outage_s > STALL_TIMEOUT_S or (item.error and not outage_s):
+            yield f"{item} failed or took more than {STALL_TIMEOUT_S} s although a quorum existed"
+    expected_errors = RETRYABLE_ERRORS | {None, "expired", "not_found", "sequence_conflict"}
+    for operation in index.operations:
+        if operation.error not in expected_errors:
+            yield f"{_describe(operation)} failed with {operation.error}: {operation.message}"
+    for incident in index.history.select_events(Incident):
+        yield f"{incident.message} (at {incident.time_s:.3f})"
+
+
+def _check_older_reads(index: _Index) -> Iterator[str]:
+    for operation, model in index.models:
+        if operation.kind == "get_lineage":
+            continue
+        if operation.is_stale and operation.version is None:
+            yield f"{_describe(operation)} is stale although it stated no min_version"
+        if model.version < (operation.version or 0):
+            yield f"{_describe(operation)} returned version {model.version}, below {operation.version}"
+        sequence = index.sequences.get_maximum(operation.client_id, operation.start_s)
+        expected_sequence = max(sequence, operation.sequence or 0)
+        if not operation.is_stale and _get_own_sequence(model) < expected_sequence:
+            yield f"{_describe(operation)} is not labeled stale, but lacks sequence {expected_sequence}"
+
+
+def _check_only_parameters(index: _Index) -> Iterator[str]:
+    for operation in index.operations:
+        if operation.extra_fields:
+            yield f"{_describe(operation)} sent {operation.extra_fields} in addition to the parameters"
+
+
+def _check_no_global_model(index: _Index) -> Iterator[str]:
+    for operation, model in index.models:
+        if model.version == 0 and (model.lineage or model.digest != index.history.header.initial_digest):
+            yield f"{_describe(operation)} returned a version 0 that differs from the initial parameters"
+        owners = {model.client_id, *(entry.client_id for entry in model.lineage[:1])}
+        if owners != {operation.client_id}:
+            yield f"{_describe(operation)} returned a model of {sorted(owners)}"
+
+
+INVARIANTS: dict[str, Callable[[_Index], Iterator[str]]] = {
+    "saved": _check_saved,
+    "any_minority": _check_any_minority,
+    "retention": _check_retention,
+    "exactly_once": _check_exactly_once,
+    "never_backward": _check_never_backward,
+    "lineage": _check_lineage,
+    "refusal": _check_refusal,
+    "availability": _check_availability,
+    "older_reads": _check_older_reads,
+    "only_parameters": _check_only_parameters,
+    "no_global_model": _check_no_global_model,
+}
+
+
+def check_history(history: History) -> list[Violation]:
+    index = _Index(history)
+    return [Violation(name, message) for name, check in INVARIANTS.items() for message in check(index)]

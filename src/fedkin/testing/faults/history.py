@@ -1,0 +1,156 @@
+"""The events of a fault test and their file format: JSON lines, with a `Header` in the first line.
+
+Times are Unix times. All requests of one client come from one machine, so the checker compares the
+times of one client exactly, and those of different clients with `CLOCK_UNCERTAINTY_S` of slack.
+"""
+
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Literal, Self, TypeAlias, TypeVar
+
+import msgspec
+
+from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.messages import ClientStatus, FragmentReport, ModelInfo, Receipt
+
+CLOCK_UNCERTAINTY_S = 0.25
+NOT_SENT = "not_sent"
+"""The `error` of a request for which no connection was established."""
+NO_RESPONSE = "no_response"
+"""The `error` of a request that may have been sent and got no complete response."""
+
+OperationKind = Literal["upload", "sync", "get_model", "get_status", "get_lineage", "get_upload"]
+
+
+class Fingerprint(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A summary of a payload. `projection` is linear, so a blend can be checked without the payloads."""
+
+    digest: str
+    projection: float
+    norm: float
+
+
+class Header(msgspec.Struct, frozen=True, tag=True, kw_only=True):
+    format_version: Literal[1] = 1
+    federation: str
+    node_count: int
+    initial_digest: str
+    upload_retention_s: float
+    history_retention_s: float
+
+
+class Operation(msgspec.Struct, tag=True, kw_only=True, omit_defaults=True, gc=False):
+    """One HTTP request and its response."""
+
+    kind: OperationKind
+    client_id: str
+    node_index: int
+    start_s: float
+    end_s: float
+    sequence: int | None = None
+    version: int | None = None
+    """The `min_version` of a model read, or the version of a lineage read."""
+    sent: Fingerprint | None = None
+    extra_fields: tuple[str, ...] = ()
+    """The headers, query parameters and metadata that the client library sent and the API does not need."""
+    error: str | None = None
+    """The error code of the response, `NOT_SENT`, `NO_RESPONSE`, or None on success."""
+    message: str = ""
+    receipt: Receipt | None = None
+    model: ModelInfo | None = None
+    is_stale: bool = False
+    received: Fingerprint | None = None
+    status: ClientStatus | None = None
+    is_final: bool = False
+    """Whether the request was sent after the traffic and the faults had ended."""
+
+
+class Completion(msgspec.Struct, frozen=True, tag=True, kw_only=True, gc=False):
+    """One sync as the application sees it, with all of its retries."""
+
+    client_id: str
+    source: Literal["http", "library"]
+    start_s: float
+    end_s: float
+    version: int | None = None
+    error: str | None = None
+
+
+class FaultEvent(msgspec.Struct, frozen=True, tag=True, kw_only=True):
+    """A set of simultaneous faults, all of which are in force from `injected_s` to `healing_s`."""
+
+    names: list[str]
+    node_indexes: list[int]
+    has_quorum: bool
+    start_s: float
+    injected_s: float
+    healing_s: float
+    recovered_s: float
+
+
+class DurabilityEvent(msgspec.Struct, frozen=True, tag=True, kw_only=True):
+    """The result of reading every fragment of every retained upload."""
+
+    time_s: float
+    upload_count: int
+    failures: list[FragmentReport]
+
+
+class Incident(msgspec.Struct, frozen=True, tag=True, kw_only=True):
+    """A failure that no response shows: a node exited by itself, or the cluster did not recover."""
+
+    time_s: float
+    message: str
+
+
+class ResourceSample(msgspec.Struct, frozen=True, tag=True, kw_only=True):
+    time_s: float
+    node_index: int
+    sizes_bytes: dict[str, int]
+
+
+Event: TypeAlias = Operation | Completion | FaultEvent | DurabilityEvent | Incident | ResourceSample
+EventT = TypeVar("EventT", bound=Event)
+
+
+class History(msgspec.Struct, frozen=True):
+    header: Header
+    events: list[Event]
+
+    def select_events(self, event_type: type[EventT]) -> list[EventT]:
+        return [event for event in self.events if isinstance(event, event_type)]
+
+
+class HistoryWriter:
+    """Appends events to a file. Each event is one unbuffered write, so a killed writer loses none."""
+
+    def __init__(self, path: Path, header: Header) -> None:
+        self.header = header
+        self._file = path.open("xb", buffering=0)
+        self.write_event(header)
+
+    def write_event(self, event: Event | Header) -> None:
+        self._file.write(msgspec.json.encode(event) + b"\n")
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self._file.close()
+
+
+def load_history(paths: Iterable[Path]) -> History:
+    """Merge the files that one or several machines recorded for one federation."""
+    decoder: msgspec.json.Decoder[Event] = msgspec.json.Decoder(Event)
+    headers = set()
+    events = []
+    for path in paths:
+        try:
+            with path.open("rb") as file:
+                headers.add(msgspec.json.decode(file.readline(), type=Header))
+                events += [decoder.decode(line) for line in file]
+        except (OSError, msgspec.DecodeError) as error:
+            raise ConfigurationError(f"cannot load the history {path}: {error}") from error
+    if len(headers) != 1:
+        raise ConfigurationError(f"the histories have {len(headers)} distinct headers, expected 1: {headers}")
+    return History(headers.pop(), events)

@@ -1,0 +1,288 @@
+"""The faults. Each is a context manager over a list of nodes: entering injects it and leaving heals it."""
+
+import contextlib
+import itertools
+import os
+import random
+import shutil
+import signal
+import ssl
+import threading
+import time
+import urllib.request
+from collections.abc import Iterator
+from contextlib import AbstractContextManager, contextmanager
+from pathlib import Path
+
+from fedkin.testing.faults.disk import LoopDisk, run_command
+from fedkin.testing.faults.launcher import get_clock_offset_path
+from fedkin.testing.faults.network import CLIENTS, Link, Network
+from fedkin.testing.local_cluster import LocalCluster
+from fedkin.testing.node_process import wait_until
+
+DISK_SIZE_BYTES = 4 * 2**30
+FLIPPED_BIT_COUNT = 50
+
+
+class Injector:
+    """Faults that need no privileges."""
+
+    def __init__(self, cluster: LocalCluster, seed: int) -> None:
+        self.cluster = cluster
+        self._random = random.Random(seed)
+
+    def find_leader(self) -> int | None:
+        """Return the index of the node whose etcd member leads."""
+        for config in self.cluster.configs:
+            context = None
+            if config.tls:
+                context = ssl.create_default_context(cafile=config.tls.ca_file)
+                context.load_cert_chain(config.tls.certificate_file, config.tls.key_file)
+            url = f"http{'s' * bool(context)}://{config.member.host}:{config.member.etcd_client_port}/metrics"
+            handlers = (urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context))
+            with (
+                contextlib.suppress(OSError),
+                urllib.request.build_opener(*handlers).open(url, timeout=2) as reply,
+            ):
+                if b"\netcd_server_is_leader 1" in reply.read():
+                    return config.node_index
+        return None
+
+    @contextmanager
+    def kill(self, nodes: list[int]) -> Iterator[None]:
+        for index in nodes:
+            self.cluster.kill_node(index)
+        yield
+        self._start_nodes(nodes)
+
+    @contextmanager
+    def terminate(self, nodes: list[int]) -> Iterator[None]:
+        for index in nodes:
+            self.cluster.stop_node(index)
+        yield
+        self._start_nodes(nodes)
+
+    @contextmanager
+    def pause(self, nodes: list[int]) -> Iterator[None]:
+        for index in nodes:
+            self.cluster.pause_node(index)
+        yield
+        for index in nodes:
+            self.cluster.resume_node(index)
+
+    def pause_server(self, nodes: list[int]) -> AbstractContextManager[None]:
+        return _pause_processes([self.cluster.get_node_pid(index) for index in nodes])
+
+    def pause_etcd(self, nodes: list[int]) -> AbstractContextManager[None]:
+        return _pause_processes([self._get_etcd_pid(index) for index in nodes])
+
+    @contextmanager
+    def kill_etcd(self, nodes: list[int]) -> Iterator[None]:
+        """Kill only etcd, which the node must restart."""
+        for index in nodes:
+            os.kill(self._get_etcd_pid(index), signal.SIGKILL)
+        yield
+
+    @contextmanager
+    def wipe(self, nodes: list[int]) -> Iterator[None]:
+        with self.kill(nodes):
+            for index in nodes:
+                self.cluster.wipe_node(index)
+            yield
+
+    @contextmanager
+    def wipe_and_interrupt(self, nodes: list[int]) -> Iterator[None]:
+        """Wipe the nodes, and kill them once more while they rejoin."""
+        with self.wipe(nodes):
+            yield
+        time.sleep(self._random.uniform(1, 5))
+        with self.kill(nodes):
+            pass
+
+    @contextmanager
+    def roll_back(self, nodes: list[int]) -> Iterator[None]:
+        """Copy the disks, let the nodes acknowledge more uploads, then restore the copies."""
+        directories = [self.cluster.get_data_directory(index) for index in nodes]
+        with self.pause(nodes):
+            for directory in directories:
+                _copy_directory(directory, directory.with_suffix(".backup"))
+        time.sleep(self._random.uniform(0.5, 3))
+        with self.wipe(nodes):
+            for directory in directories:
+                _copy_directory(directory.with_suffix(".backup"), directory)
+                shutil.rmtree(directory.with_suffix(".backup"))
+            yield
+
+    @contextmanager
+    def flip_bits(self, nodes: list[int]) -> Iterator[None]:
+        """Flip bits in the segments of running nodes."""
+        for index, _ in itertools.product(nodes, range(FLIPPED_BIT_COUNT)):
+            path = self._random.choice(self._list_segments(index))
+            with contextlib.suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
+                offset = self._random.randrange(_get_written_size(path) or 1)
+                if byte := os.pread(file.fileno(), 1, offset):
+                    os.pwrite(file.fileno(), bytes([byte[0] ^ 1 << self._random.randrange(8)]), offset)
+                    os.fsync(file.fileno())
+        yield
+
+    @contextmanager
+    def tear_tail(self, nodes: list[int]) -> Iterator[None]:
+        """Kill the nodes, then replace the synced end of their newest segment with random bytes."""
+        with self.kill(nodes):
+            for index in nodes:
+                path = [path for path in self._list_segments(index) if _get_written_size(path)][-1]
+                os.truncate(path, max(0, _get_written_size(path) - self._random.randrange(1, 100_000)))
+                with path.open("ab") as file:
+                    file.write(self._random.randbytes(self._random.randrange(5000)))
+            yield
+
+    @contextmanager
+    def skew_clock(self, nodes: list[int]) -> Iterator[None]:
+        paths = [get_clock_offset_path(self.cluster.configs[index]) for index in nodes]
+        for path in paths:
+            path.write_text(str(self._random.choice([-1, 1]) * self._random.randint(2, 72) * 3600))
+        yield
+        for path in paths:
+            path.write_text("0")
+
+    def _start_nodes(self, nodes: list[int]) -> None:
+        for index in nodes:
+            if not self.cluster.is_node_running(index):
+                self.cluster.start_node(index, wait=False)
+
+    def _get_etcd_pid(self, node_index: int) -> int:
+        return wait_until(lambda: self.cluster.get_etcd_pid(node_index), f"node {node_index} runs etcd")
+
+    def _list_segments(self, node_index: int) -> list[Path]:
+        return sorted((self.cluster.get_data_directory(node_index) / "fragments").glob("*.segment"))
+
+
+class IsolatedInjector(Injector):
+    """Adds disk and network faults. The process must be root in its own network and mount namespaces."""
+
+    def __init__(self, cluster: LocalCluster, seed: int) -> None:
+        super().__init__(cluster, seed)
+        self._nodes = list(range(len(cluster.configs)))
+        with self.kill(self._nodes):
+            self._network = Network(cluster.configs[0].members)
+            self._disks = [
+                LoopDisk(config.data_path, config.data_path.with_suffix(".image"), DISK_SIZE_BYTES)
+                for config in cluster.configs
+            ]
+        cluster.wait_until_ready()
+
+    @contextmanager
+    def cut_power(self, nodes: list[int]) -> Iterator[None]:
+        for index in nodes:
+            self.cluster.pause_node(index)
+        for index in nodes:
+            self._disks[index].cut_power()
+        with self.kill(nodes):
+            for index in nodes:
+                self._disks[index].unmount()
+                self._disks[index].mount()
+            yield
+
+    def fill_disk_reserve(self, nodes: list[int]) -> AbstractContextManager[None]:
+        """Leave less free space than `disk_reserve_bytes`."""
+        return self._fill_disks(nodes, self.cluster.configs[0].disk_reserve_bytes // 2)
+
+    @contextmanager
+    def fill_disk(self, nodes: list[int]) -> Iterator[None]:
+        """Leave no free space. A node that stops is restarted afterwards, as a service manager would do."""
+        with self._fill_disks(nodes, 0):
+            yield
+        time.sleep(1)
+        self._start_nodes(nodes)
+
+    @contextmanager
+    def freeze_disk(self, nodes: list[int]) -> Iterator[None]:
+        with contextlib.ExitStack() as stack:
+            for index in nodes:
+                self._disks[index].freeze()
+                stack.callback(self._disks[index].unfreeze)
+            yield
+
+    @contextmanager
+    def slow_disk(self, nodes: list[int]) -> Iterator[None]:
+        """Let the disks write only for a few milliseconds in every 300."""
+        stop_event = threading.Event()
+
+        def throttle_disks() -> None:
+            while not stop_event.wait(0.005):
+                with self.freeze_disk(nodes):
+                    stop_event.wait(0.3)
+
+        thread = threading.Thread(target=throttle_disks)
+        thread.start()
+        try:
+            yield
+        finally:
+            stop_event.set()
+            thread.join()
+
+    def partition(self, nodes: list[int]) -> AbstractContextManager[None]:
+        """Separate the nodes from the other nodes. Clients reach both sides."""
+        links = self._list_outbound_links(nodes)
+        return self._network.drop_packets(links + _reverse_links(links))
+
+    def isolate(self, nodes: list[int]) -> AbstractContextManager[None]:
+        """Separate each node from all other nodes and from the clients."""
+        links = [(index, other) for index in nodes for other in [*self._nodes, CLIENTS] if other != index]
+        return self._network.drop_packets(links + _reverse_links(links))
+
+    def split_all(self, nodes: list[int]) -> AbstractContextManager[None]:
+        """Separate the nodes from each other only. Any other node still reaches all of them."""
+        return self._network.drop_packets(itertools.permutations(nodes, 2))
+
+    def drop_outbound(self, nodes: list[int]) -> AbstractContextManager[None]:
+        return self._network.drop_packets(self._list_outbound_links(nodes))
+
+    def drop_inbound(self, nodes: list[int]) -> AbstractContextManager[None]:
+        return self._network.drop_packets(_reverse_links(self._list_outbound_links(nodes)))
+
+    def block_outbound_connections(self, nodes: list[int]) -> AbstractContextManager[None]:
+        return self._network.drop_packets(self._list_outbound_links(nodes), keep_replies=True)
+
+    def block_inbound_connections(self, nodes: list[int]) -> AbstractContextManager[None]:
+        return self._network.drop_packets(_reverse_links(self._list_outbound_links(nodes)), keep_replies=True)
+
+    def cut_one_link(self, nodes: list[int]) -> AbstractContextManager[None]:
+        """Separate each node from one other node."""
+        others = [index for index in self._nodes if index not in nodes]
+        links = [(index, self._random.choice(others)) for index in nodes]
+        return self._network.drop_packets(links + _reverse_links(links))
+
+    def _list_outbound_links(self, nodes: list[int]) -> list[Link]:
+        return [(index, other) for index in nodes for other in self._nodes if other not in nodes]
+
+    @contextmanager
+    def _fill_disks(self, nodes: list[int], free_bytes: int) -> Iterator[None]:
+        for index in nodes:
+            self._disks[index].fill(free_bytes)
+        yield
+        for index in nodes:
+            self._disks[index].free_space()
+
+
+def _reverse_links(links: list[Link]) -> list[Link]:
+    return [(target, source) for source, target in links]
+
+
+@contextmanager
+def _pause_processes(pids: list[int]) -> Iterator[None]:
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    yield
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):  # A node may replace a frozen etcd process.
+            os.kill(pid, signal.SIGCONT)
+
+
+def _copy_directory(source: Path, target: Path) -> None:
+    run_command("cp", "--archive", "--sparse=always", "--no-target-directory", source, target)
+
+
+def _get_written_size(path: Path) -> int:
+    """Return the size of a segment without the zeros of its preallocated end."""
+    return len(path.read_bytes().rstrip(b"\0"))

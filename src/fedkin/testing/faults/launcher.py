@@ -1,0 +1,57 @@
+"""Starts a node for a fault test. It takes the arguments of `fedkin`, which end in the configuration file.
+
+The node's wall clock is offset by the seconds in `get_clock_offset_path(config)`, which may change while it
+runs. As root, the node runs under the group id by which `network.py` recognizes its packets.
+"""
+
+import ctypes
+import os
+import signal
+import sys
+import threading
+import time
+from pathlib import Path
+
+from fedkin.cli import main
+from fedkin.cluster.config import NodeConfig, load_config
+from fedkin.testing.faults.network import FIRST_GROUP_ID
+
+_POLL_INTERVAL_S = 0.2
+_PR_SET_PDEATHSIG = 1
+
+
+def get_clock_offset_path(config: NodeConfig) -> Path:
+    return config.data_path.with_suffix(".clock-offset")
+
+
+def _offset_wall_clock(path: Path) -> None:
+    get_time_ns = time.time_ns
+    offset_ns = 0
+
+    def read_offset() -> None:
+        nonlocal offset_ns
+        offset_ns = 10**9 * int(path.read_text() or 0)
+
+    def poll_offset() -> None:
+        while True:
+            time.sleep(_POLL_INTERVAL_S)
+            read_offset()
+
+    path.touch()
+    read_offset()
+    threading.Thread(target=poll_offset, daemon=True).start()
+    time.time_ns = lambda: get_time_ns() + offset_ns
+    time.time = lambda: time.time_ns() / 1e9
+
+
+def launch_node() -> None:
+    config = load_config(Path(sys.argv[-1]))
+    if os.geteuid() == 0:
+        os.setgid(FIRST_GROUP_ID + config.node_index)
+        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)  # setgid has cleared it.
+    _offset_wall_clock(get_clock_offset_path(config))
+    main()
+
+
+if __name__ == "__main__":
+    launch_node()

@@ -1,0 +1,107 @@
+"""Traffic through the real client library, and the faults that can happen to a client."""
+
+import asyncio
+import itertools
+import random
+import shutil
+import signal
+import sys
+import time
+from pathlib import Path
+
+import msgspec
+
+from fedkin import AsyncClient, FedkinError
+from fedkin.client.credentials import Credentials, save_credentials
+from fedkin.testing.faults.checker import STALL_TIMEOUT_S
+from fedkin.testing.faults.history import Completion, Incident
+from fedkin.testing.faults.recorder import Recorder
+
+
+class LibraryClient:
+    """An `AsyncClient` whose syncs give the latency that an application sees."""
+
+    def __init__(self, recorder: Recorder, credentials: Credentials, directory: Path) -> None:
+        self.client = AsyncClient(
+            credentials, directory / credentials.client_id, timeout_s=2 * STALL_TIMEOUT_S
+        )
+        self._recorder = recorder
+        self._client_id = credentials.client_id
+        self._nonces = itertools.count()
+
+    async def sync(self) -> None:
+        parameters = self._recorder.workload.create_parameters(self._client_id, next(self._nonces))
+        start_s, version, error = time.time(), None, None
+        try:
+            version = (await self.client.sync(parameters)).version
+        except FedkinError as exception:
+            error = f"{exception.code}: {exception}"
+        self._recorder.writer.write_event(
+            Completion(
+                client_id=self._client_id,
+                source="library",
+                start_s=start_s,
+                end_s=time.time(),
+                version=version,
+                error=error,
+            )
+        )
+
+
+class FaultyClient:
+    """A client in child processes. It is killed, loses its state, runs twice and returns to older state."""
+
+    def __init__(self, recorder: Recorder, credentials: Credentials, directory: Path, seed: int) -> None:
+        self._recorder = recorder
+        self._random = random.Random(seed)
+        self._state_directory = directory / credentials.client_id
+        self._credentials_path = directory / f"{credentials.client_id}.toml"
+        self._nonces = itertools.count()
+        self.line_count = 0
+        """The number of lines of the library that the last complete sync executed."""
+        save_credentials(credentials, self._credentials_path)
+
+    async def inject_fault(self) -> None:
+        """Inject one randomly chosen fault, then sync."""
+        if self.line_count:
+            actions = [self.kill_during_sync, self.lose_state, self.run_two_copies]
+            await self._random.choices(actions, [6, 1, 1])[0]()
+        await self.sync()
+
+    async def kill_during_sync(self, line_count: int | None = None) -> None:
+        await self._run_process(self._state_directory, line_count or self._random.randint(1, self.line_count))
+
+    async def lose_state(self) -> None:
+        shutil.rmtree(self._state_directory)
+
+    async def run_two_copies(self) -> None:
+        """Sync from two copies of the state at once. The original then falls one more sync behind."""
+        copy_directory = self._state_directory.with_suffix(".copy")
+        shutil.copytree(self._state_directory, copy_directory)
+        await asyncio.gather(self._run_process(copy_directory, 0), self.sync())
+        await self._run_process(copy_directory, 0)
+        shutil.rmtree(copy_directory)
+
+    async def sync(self) -> None:
+        await self._run_process(self._state_directory, 0)
+
+    async def _run_process(self, state_directory: Path, kill_after_line_count: int) -> None:
+        numbers = (self._recorder.workload.parameter_count, next(self._nonces), kill_after_line_count)
+        process = await asyncio.create_subprocess_exec(
+            *(sys.executable, "-m", "fedkin.testing.faults.client_process"),
+            *map(str, (self._credentials_path, state_directory, *numbers)),
+            stdout=asyncio.subprocess.PIPE,
+            stderr=asyncio.subprocess.PIPE,
+        )
+        try:
+            output, errors = await process.communicate()
+        except asyncio.CancelledError:
+            process.kill()
+            raise
+        if process.returncode == 0:
+            completion, line_count = msgspec.json.decode(output, type=tuple[Completion, int])
+            self._recorder.writer.write_event(completion)
+            self.line_count = min(line_count, self.line_count or line_count)
+        elif process.returncode != -signal.SIGKILL:
+            message = f"client process exited with {process.returncode}: {errors.decode()[-2000:]}"
+            self._recorder.writer.write_event(Incident(time_s=time.time(), message=message))

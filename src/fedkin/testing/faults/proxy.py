@@ -1,0 +1,90 @@
+"""A recording proxy between the client library and the nodes. It loses some responses on purpose."""
+
+import contextlib
+import functools
+import random
+import re
+import socket
+from collections.abc import AsyncIterator
+
+from aiohttp import web
+
+from fedkin.protocol.schema import MAX_PAYLOAD_BYTES
+from fedkin.testing.faults.history import OperationKind
+from fedkin.testing.faults.recorder import Recorder, Request
+
+LOST_RESPONSE_FRACTION = 0.02
+_PATH_PATTERN = re.compile(
+    r"/v1/federations/[^/]+/clients/(?P<client_id>[^/]+)"
+    r"(?:/uploads/(?P<sequence>\d+)|/models/(?P<version>\d+)/lineage|(?P<model>/model))?"
+)
+_NECESSARY_FIELDS = frozenset(
+    {"authorization", "content-length", "content-type", "expect", "host", "return", "min_version"}
+)
+
+
+@contextlib.asynccontextmanager
+async def run_proxy(recorder: Recorder, seed: int) -> AsyncIterator[list[str]]:
+    """Listen on one loopback port for each node, and yield the endpoints in the order of the nodes."""
+    generator = random.Random(seed)
+    listeners = [socket.create_server(("127.0.0.1", 0)) for _ in recorder.endpoints]
+    endpoints = [f"http://127.0.0.1:{listener.getsockname()[1]}" for listener in listeners]
+    proxy_endpoints = dict(zip(recorder.endpoints, endpoints, strict=True))
+
+    async def forward_request(node_index: int, http_request: web.Request) -> web.Response:
+        try:
+            request = await _parse_request(http_request, recorder)
+        except ConnectionError:
+            return web.Response(status=400)  # The client was killed while it sent the body.
+        response = await recorder.send_request(node_index, request)
+        if response.http_status is None or generator.random() < LOST_RESPONSE_FRACTION:
+            if http_request.transport:
+                http_request.transport.abort()
+            return web.Response(status=502)
+        headers = {
+            name: re.sub(r"https?://[^,\s]+", lambda match: proxy_endpoints[match[0]], value)
+            for name, value in response.headers.items()
+            if name.startswith("fedkin-") or name in ("content-type", "retry-after")
+        }
+        return web.Response(status=response.http_status, headers=headers, body=response.body)
+
+    async def forward_probe(node_index: int, _: web.Request) -> web.Response:
+        return web.Response(status=await recorder.probe_readiness(node_index))
+
+    async with contextlib.AsyncExitStack() as stack:
+        for node_index, listener in enumerate(listeners):
+            application = web.Application(client_max_size=2 * MAX_PAYLOAD_BYTES)
+            application.router.add_get("/readyz", functools.partial(forward_probe, node_index))
+            application.router.add_route("*", "/{path:.*}", functools.partial(forward_request, node_index))
+            runner = web.AppRunner(application, access_log=None, shutdown_timeout=1)
+            await runner.setup()
+            stack.push_async_callback(runner.cleanup)
+            await web.SockSite(runner, listener).start()
+        yield endpoints
+
+
+async def _parse_request(http_request: web.Request, recorder: Recorder) -> Request:
+    match = _PATH_PATTERN.fullmatch(http_request.path)
+    if match is None:
+        raise web.HTTPNotFound(text=f"path {http_request.path} is not a resource of a client")
+    body = await http_request.read() or None
+    kind: OperationKind
+    if body:
+        kind = "sync" if http_request.query.get("return") == "model" else "upload"
+    elif match["sequence"]:
+        kind = "get_upload"
+    else:
+        kind = "get_lineage" if match["version"] else "get_model" if match["model"] else "get_status"
+    fields = {name.lower() for name in (*http_request.headers, *http_request.query)}
+    if body and not body.startswith(recorder.workload.schema.header):
+        fields.add("safetensors header")
+    version = match["version"] or http_request.query.get("min_version")
+    return Request(
+        kind,
+        match["client_id"],
+        http_request.headers["Authorization"].removeprefix("Bearer "),
+        sequence=int(match["sequence"]) if match["sequence"] else None,
+        version=int(version) if version else None,
+        body=body,
+        extra_fields=tuple(sorted(fields - _NECESSARY_FIELDS)),
+    )

@@ -1,0 +1,159 @@
+"""Sends single HTTP requests and records them. It has no retries and no checks that could hide a fault."""
+
+import ssl
+import time
+from typing import Self
+
+import aiohttp
+import msgspec
+
+from fedkin.protocol.messages import ClientStatus, ErrorBody, ModelEnvelope, ModelInfo, Receipt
+from fedkin.protocol.schema import METADATA_KEY
+from fedkin.testing.faults.history import NO_RESPONSE, NOT_SENT, HistoryWriter, Operation, OperationKind
+from fedkin.testing.faults.workload import Workload
+
+REQUEST_TIMEOUT_S = 15.0
+INVALID_RESPONSE = "invalid_response"
+
+
+class Request(msgspec.Struct, frozen=True):
+    kind: OperationKind
+    client_id: str
+    token: str
+    sequence: int | None = None
+    version: int | None = None
+    body: bytes | None = None
+    extra_fields: tuple[str, ...] = ()
+
+    @property
+    def path(self) -> str:
+        """The path below the client's resource."""
+        return {
+            "upload": f"/uploads/{self.sequence}",
+            "sync": f"/uploads/{self.sequence}?return=model",
+            "get_upload": f"/uploads/{self.sequence}",
+            "get_model": "/model" if self.version is None else f"/model?min_version={self.version}",
+            "get_lineage": f"/models/{self.version}/lineage",
+            "get_status": "",
+        }[self.kind]
+
+
+class Response(msgspec.Struct):
+    """The recorded operation and the raw response. `http_status` is None if there was no response."""
+
+    operation: Operation
+    http_status: int | None = None
+    headers: dict[str, str] = {}
+    body: bytes = b""
+
+
+class Recorder:
+    """An asynchronous context manager that owns the connections to the nodes."""
+
+    def __init__(
+        self, endpoints: list[str], ca_certificate: str | None, workload: Workload, writer: HistoryWriter
+    ) -> None:
+        self.endpoints = endpoints
+        self.workload = workload
+        self.writer = writer
+        self.is_final = False
+        self.synced_uploads: set[tuple[str, int]] = set()
+        connector = aiohttp.TCPConnector(
+            limit=0, keepalive_timeout=2, ssl=ssl.create_default_context(cadata=ca_certificate)
+        )
+        self._session = aiohttp.ClientSession(connector=connector, middlewares=(_forbid_retry,))
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self._session.close()
+
+    async def send_request(
+        self, node_index: int, request: Request, timeout_s: float = REQUEST_TIMEOUT_S
+    ) -> Response:
+        """Send `request` once. A cancelled call is recorded with the error `NO_RESPONSE`."""
+        operation = Operation(
+            kind=request.kind,
+            client_id=request.client_id,
+            node_index=node_index,
+            sequence=request.sequence,
+            version=request.version,
+            sent=self.workload.compute_fingerprint(request.body) if request.body else None,
+            extra_fields=request.extra_fields,
+            start_s=time.time(),
+            end_s=0.0,
+            error=NO_RESPONSE,
+            is_final=self.is_final,
+        )
+        response = Response(operation)
+        federation = self.writer.header.federation
+        try:
+            async with self._session.request(
+                "PUT" if request.body else "GET",
+                f"{self.endpoints[node_index]}/v1/federations/{federation}"
+                f"/clients/{request.client_id}{request.path}",
+                data=request.body,
+                headers={"Authorization": f"Bearer {request.token}"},
+                timeout=aiohttp.ClientTimeout(total=timeout_s),
+            ) as http_response:
+                response.body = await http_response.read()
+            response.http_status = http_response.status
+            response.headers = {name.lower(): value for name, value in http_response.headers.items()}
+            self._parse_response(response)
+        except aiohttp.ClientConnectorError as error:
+            operation.error, operation.message = NOT_SENT, repr(error.os_error)
+        except (aiohttp.ClientError, TimeoutError) as error:
+            operation.message = repr(error)[:200]
+        except (msgspec.DecodeError, ValueError, KeyError) as error:
+            operation.error = INVALID_RESPONSE
+            operation.message = f"status {response.http_status}, body {response.body[:100]!r}: {error!r}"
+        finally:
+            operation.end_s = time.time()
+            self.writer.write_event(operation)
+        return response
+
+    async def probe_readiness(self, node_index: int) -> int:
+        """Return the HTTP status of a node's `/readyz`, or 502 if it does not answer. Nothing is recorded."""
+        timeout = aiohttp.ClientTimeout(total=REQUEST_TIMEOUT_S)
+        try:
+            async with self._session.get(f"{self.endpoints[node_index]}/readyz", timeout=timeout) as response:
+                await response.read()
+                return response.status
+        except (aiohttp.ClientError, TimeoutError):
+            return 502
+
+    def _parse_response(self, response: Response) -> None:
+        operation, body = response.operation, response.body
+        if response.http_status not in (200, 201):
+            error = msgspec.json.decode(body, type=ErrorBody)
+            operation.error, operation.message = error.code, error.message
+            return
+        operation.error = None
+        if operation.kind == "upload":
+            operation.receipt = msgspec.json.decode(body, type=Receipt)
+        elif operation.kind == "get_status":
+            operation.status = msgspec.json.decode(body, type=ClientStatus)
+        elif operation.kind == "get_lineage":
+            operation.model = msgspec.json.decode(body, type=ModelInfo)
+        else:
+            operation.received = self.workload.compute_fingerprint(body)
+        if operation.kind in ("sync", "get_model"):
+            header = msgspec.json.decode(body[8 : 8 + int.from_bytes(body[:8], "little")])
+            envelope = msgspec.json.decode(header["__metadata__"][METADATA_KEY], type=ModelEnvelope)
+            operation.model, operation.is_stale = envelope.model, envelope.is_stale
+            operation.receipt = envelope.receipt
+            if envelope.receipt:
+                self.synced_uploads.add((envelope.receipt.client_id, envelope.receipt.sequence))
+
+
+async def _forbid_retry(
+    request: aiohttp.ClientRequest, handler: aiohttp.ClientHandlerType
+) -> aiohttp.ClientResponse:
+    """Stop aiohttp from resending a PUT after a disconnect, which would record two attempts as one."""
+    try:
+        return await handler(request)
+    except aiohttp.ClientConnectorError:
+        raise
+    except (aiohttp.ClientOSError, aiohttp.ServerDisconnectedError) as error:
+        raise aiohttp.ClientError(repr(error)) from error

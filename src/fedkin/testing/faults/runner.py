@@ -1,0 +1,196 @@
+"""One fault run: a local cluster, traffic, and a sequence of faults with a recovery after each."""
+
+import asyncio
+import contextlib
+import random
+import sys
+import time
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import Any
+
+import psutil
+
+from fedkin.protocol.errors import FedkinError
+from fedkin.testing.faults.history import FaultEvent, HistoryWriter, Incident, ResourceSample, load_history
+from fedkin.testing.faults.injector import Injector, IsolatedInjector
+from fedkin.testing.faults.report import Report, create_report
+from fedkin.testing.faults.schedule import DATA_FAULTS, Episode
+from fedkin.testing.faults.traffic import Traffic, TrafficSettings, open_traffic, verify_durability
+from fedkin.testing.local_cluster import LocalCluster
+
+HISTORY_NAME = "history.jsonl"
+RECOVERY_TIMEOUT_S = 120.0
+SAMPLE_INTERVAL_S = 5.0
+NODE_SETTINGS = {"disk_reserve_bytes": 256 * 2**20, "cache_bytes": 32 * 2**20}
+LAUNCHER = [sys.executable, "-m", "fedkin.testing.faults.launcher", "serve"]
+# Like a reboot, each start gives the node's monotonic clock another origin.
+_TIME_NAMESPACE = ["sh", "-c", 'exec unshare --time --monotonic=$(($$ % 97 * 86400)) "$@"', "sh"]
+_CORRUPTING_FAULTS = frozenset({"flip_bits", "tear_tail"})
+
+
+class RecoveryError(Exception):
+    """The cluster did not return to full health, so further faults would exceed what it tolerates."""
+
+
+class EpisodeRunner:
+    def __init__(self, injector: Injector, writer: HistoryWriter, seed: int) -> None:
+        self._injector = injector
+        self._cluster = injector.cluster
+        self._node_count = len(self._cluster.configs)
+        self._writer = writer
+        self._random = random.Random(seed)
+
+    def run_episode(self, episode: Episode) -> None:
+        order = self._random.sample(range(self._node_count), self._node_count)
+        if episode.is_leader_first:
+            leader = self._injector.find_leader()
+            order.sort(key=lambda index: index != leader)
+        faults = [(fault.name, [order[rank] for rank in fault.ranks]) for fault in episode.faults]
+        names = [name for name, _ in faults]
+        print(f"{time.time():.3f} {faults}, leader first: {episode.is_leader_first}", file=sys.stderr)
+        start_s = time.time()
+        with contextlib.ExitStack() as stack:
+            for name, nodes in faults:
+                stack.enter_context(getattr(self._injector, name)(nodes))
+            injected_s = time.time()
+            time.sleep(episode.duration_s)
+            healing_s = time.time()
+        try:
+            self._wait_until("recover", self._describe_cluster_problem)
+        finally:
+            event = FaultEvent(
+                names=names,
+                node_indexes=sorted({index for _, nodes in faults for index in nodes}),
+                has_quorum=episode.has_quorum,
+                start_s=start_s,
+                injected_s=injected_s,
+                healing_s=healing_s,
+                recovered_s=time.time(),
+            )
+            self._writer.write_event(event)
+        if _CORRUPTING_FAULTS.intersection(names):
+            # The status cannot show corruption that no node has read yet.
+            self._wait_until("repair corruption", lambda: verify_durability(self._cluster.admin).failures[:3])
+        elif {*DATA_FAULTS, "cut_power"}.intersection(names):
+            self._writer.write_event(verify_durability(self._cluster.admin))
+        time.sleep(1)
+
+    def _describe_cluster_problem(self) -> object:
+        for index in range(self._node_count):
+            if not self._cluster.is_node_running(index):
+                self._writer.write_event(
+                    Incident(time_s=time.time(), message=f"node {index} exited by itself")
+                )
+                self._cluster.start_node(index, wait=False)
+        status = self._cluster.admin.get_cluster_status()
+        is_healthy = all(node.state == "ready" for node in status.nodes)
+        return None if is_healthy and status.tolerable_failure_count == self._node_count // 2 else status
+
+    def _wait_until(self, goal: str, describe_problem: Callable[[], object]) -> None:
+        deadline_s = time.monotonic() + RECOVERY_TIMEOUT_S
+        while True:
+            try:
+                problem = describe_problem()
+            except FedkinError as error:
+                problem = error
+            if not problem:
+                return
+            if time.monotonic() > deadline_s:
+                raise RecoveryError(f"the cluster did not {goal} within {RECOVERY_TIMEOUT_S} s: {problem}")
+            time.sleep(0.25)
+
+
+def run_faults(
+    directory: Path,
+    node_count: int,
+    episodes: Iterable[Episode],
+    settings: TrafficSettings,
+    *,
+    is_isolated: bool = False,
+    tls: bool = False,
+    min_fault_count: int | None = None,
+    min_sync_count: int = 0,
+    min_duration_s: float = 0.0,
+    launcher: list[str] = LAUNCHER,
+    node_settings: dict[str, Any] = NODE_SETTINGS,
+) -> Report:
+    """Run `episodes` under load and check the history, which stays in `directory` with the nodes' logs.
+
+    Without `min_fault_count` all episodes are run. With it they are run until every minimum is reached.
+    `is_isolated` must only be set for root in private network and mount namespaces.
+    """
+
+    def inject_faults(injector: Injector, traffic: Traffic) -> None:
+        writer = traffic.recorder.writer
+        runner = EpisodeRunner(injector, writer, settings.seed)
+        deadline_s = time.monotonic() + min_duration_s
+
+        def has_enough_load() -> bool:
+            return len(traffic.recorder.synced_uploads) >= min_sync_count and time.monotonic() >= deadline_s
+
+        fault_count = 0
+        time.sleep(settings.client_count / settings.syncs_per_s)
+        for episode in episodes:
+            if min_fault_count is not None and fault_count >= min_fault_count and has_enough_load():
+                break
+            runner.run_episode(episode)
+            fault_count += len(episode.faults)
+        while not has_enough_load():
+            time.sleep(0.25)
+
+    async def run_traffic(injector: Injector) -> None:
+        async with open_traffic(injector.cluster.admin, settings, directory / HISTORY_NAME) as traffic:
+            writer = traffic.recorder.writer
+            sampler = asyncio.create_task(_sample_resources(injector.cluster, writer))
+            try:
+                async with traffic.run_clients():
+                    await asyncio.to_thread(inject_faults, injector, traffic)
+                await traffic.read_back()
+                writer.write_event(await asyncio.to_thread(verify_durability, injector.cluster.admin))
+            except* (RecoveryError, FedkinError) as errors:
+                writer.write_event(Incident(time_s=time.time(), message=repr(errors.exceptions)))
+            finally:
+                sampler.cancel()
+
+    with LocalCluster(
+        node_count,
+        directory=directory / "cluster",
+        tls=tls,
+        node_settings=node_settings,
+        node_command=_TIME_NAMESPACE * is_isolated + launcher,
+    ) as cluster:
+        asyncio.run(run_traffic((IsolatedInjector if is_isolated else Injector)(cluster, settings.seed)))
+    return create_report(load_history([directory / HISTORY_NAME]))
+
+
+async def _sample_resources(cluster: LocalCluster, writer: HistoryWriter) -> None:
+    while True:
+        for index in range(len(cluster.configs)):
+            # A node that is down or being wiped gives no sample.
+            with contextlib.suppress(OSError, psutil.Error, ValueError):
+                sizes_bytes = await asyncio.to_thread(_measure_node, cluster, index)
+                writer.write_event(
+                    ResourceSample(time_s=time.time(), node_index=index, sizes_bytes=sizes_bytes)
+                )
+        await asyncio.sleep(SAMPLE_INTERVAL_S)
+
+
+def _measure_node(cluster: LocalCluster, index: int) -> dict[str, int]:
+    directory = cluster.get_data_directory(index)
+    patterns = {
+        "fragments": "fragments/*",
+        "ledger": "ledger.sqlite*",
+        "etcd_database": "etcd/**/snap/db",
+        "etcd_directory": "etcd/**/*",
+    }
+    if (etcd_pid := cluster.get_etcd_pid(index)) is None:
+        raise ProcessLookupError(f"node {index} runs no etcd")
+    return {
+        "node_memory": psutil.Process(cluster.get_node_pid(index)).memory_info().rss,
+        "etcd_memory": psutil.Process(etcd_pid).memory_info().rss,
+        **{
+            name: sum(path.stat().st_size for path in directory.glob(pattern))
+            for name, pattern in patterns.items()
+        },
+    }

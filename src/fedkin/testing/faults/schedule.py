@@ -1,0 +1,93 @@
+"""Chooses the faults of a run from its seed. It does no I/O."""
+
+import itertools
+import random
+from collections.abc import Collection, Iterator
+
+import msgspec
+
+# Each name is a method of `IsolatedInjector`. One node can have one fault of each group at a time.
+PROCESS_FAULTS = ("kill", "terminate", "pause", "pause_server", "pause_etcd", "kill_etcd")
+DATA_FAULTS = ("wipe", "wipe_and_interrupt", "roll_back", "flip_bits", "tear_tail")
+DISK_FAULTS = ("cut_power", "fill_disk_reserve", "fill_disk", "freeze_disk", "slow_disk")
+NETWORK_FAULTS = (
+    *("partition", "isolate", "cut_one_link", "drop_outbound", "drop_inbound"),
+    *("block_outbound_connections", "block_inbound_connections"),
+)
+OUTAGE_DURATION_S = 7.0
+"""Longer than the 5 s within which an upload must be refused."""
+
+
+class Fault(msgspec.Struct, frozen=True):
+    name: str
+    ranks: list[int]
+    """Positions in an order of the nodes that is drawn when the episode starts."""
+
+
+class Episode(msgspec.Struct, frozen=True):
+    """Faults that are injected in order, held for `duration_s`, and healed in reverse order."""
+
+    faults: list[Fault]
+    duration_s: float
+    has_quorum: bool = True
+    """Whether a majority of the nodes remains connected and able to store uploads."""
+    is_leader_first: bool = False
+
+
+def generate_episodes(
+    node_count: int, is_isolated: bool, seed: int, only: Collection[str] = ()
+) -> Iterator[Episode]:
+    """Return endless rounds. Each has every fault alone, random combinations, and losses of the quorum.
+
+    A nonempty `only` keeps just the episodes that include one of these faults.
+    """
+    generator = random.Random(seed)
+
+    def create_round() -> list[Episode]:
+        episodes = [
+            *_create_minority_episodes(node_count, is_isolated, generator),
+            *_create_majority_episodes(node_count, is_isolated, generator),
+        ]
+        generator.shuffle(episodes)
+        return [item for item in episodes if not only or any(fault.name in only for fault in item.faults)]
+
+    if not (first_round := create_round()):
+        raise ValueError(f"no episode includes any of the faults {sorted(only)}")
+    return itertools.chain(first_round, itertools.chain.from_iterable(iter(create_round, None)))
+
+
+def _create_minority_episodes(node_count: int, is_isolated: bool, generator: random.Random) -> list[Episode]:
+    minority = list(range((node_count - 1) // 2))
+    local_names = PROCESS_FAULTS + DATA_FAULTS + DISK_FAULTS * is_isolated
+    network_names = NETWORK_FAULTS * is_isolated
+    fault_lists = [[Fault(name, minority)] for name in (*local_names, *network_names)]
+    fault_lists.append([Fault("skew_clock", list(range(node_count)))])
+    for _ in range(len(fault_lists) // 3):
+        faults = [Fault("skew_clock", generator.sample(range(node_count), generator.randint(1, node_count)))]
+        if network_names:
+            ranks = generator.sample(minority, generator.randint(1, len(minority)))
+            faults.append(Fault(generator.choice(network_names), ranks))
+        fault_lists.append(faults + [Fault(generator.choice(local_names), [rank]) for rank in minority])
+    return [
+        Episode(faults, generator.uniform(1, 6), is_leader_first=generator.random() < 0.6)
+        for faults in fault_lists
+    ]
+
+
+def _create_majority_episodes(node_count: int, is_isolated: bool, generator: random.Random) -> list[Episode]:
+    everyone = list(range(node_count))
+    minority, majority = everyone[: node_count // 2], everyone[node_count // 2 :]
+    crash = "cut_power" if is_isolated else "kill"
+    fault_lists = [
+        *([Fault(name, majority)] for name in (crash, "pause", "pause_etcd")),
+        [Fault(crash, everyone)],
+        [Fault("wipe", minority), Fault(crash, majority)],
+        [Fault("roll_back", minority), Fault(crash, majority)],
+    ]
+    if is_isolated:
+        fault_lists += [[Fault(name, everyone)] for name in ("split_all", "fill_disk_reserve")]
+        fault_lists.append([Fault("freeze_disk", majority)])
+    return [
+        Episode(faults, OUTAGE_DURATION_S, has_quorum=False, is_leader_first=generator.random() < 0.5)
+        for faults in fault_lists
+    ]

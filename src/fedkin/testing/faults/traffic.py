@@ -1,0 +1,153 @@
+"""Runs a mix of clients against any cluster, then reads back what the cluster acknowledged."""
+
+import asyncio
+import contextlib
+import random
+import tempfile
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable
+from pathlib import Path
+
+import msgspec
+
+from fedkin.client.admin import AdminClient
+from fedkin.client.audit import iterate_fragment_reports
+from fedkin.client.credentials import Credentials
+from fedkin.protocol.messages import FederationSettings
+from fedkin.testing.faults.history import DurabilityEvent, Header, HistoryWriter, Operation, load_history
+from fedkin.testing.faults.http_traffic import HttpClient
+from fedkin.testing.faults.library_traffic import FaultyClient, LibraryClient
+from fedkin.testing.faults.proxy import run_proxy
+from fedkin.testing.faults.recorder import Recorder
+from fedkin.testing.faults.workload import Workload
+
+FAULTY_CLIENT_INTERVAL_S = 3.0
+READ_BACK_CONCURRENCY = 32
+
+
+class TrafficSettings(msgspec.Struct, frozen=True, kw_only=True):
+    federation: str = "faults"
+    client_prefix: str = "store"
+    """Machines that load one federation together need distinct prefixes."""
+    client_count: int = 200
+    syncs_per_s: float = 100.0
+    parameter_count: int = 2048
+    neighbor_count: int = 8
+    upload_retention_s: float = 20.0
+    history_retention_s: float = 300.0
+    seed: int = 1
+
+
+class Traffic:
+    """Of each 8 clients, 5 sync over raw HTTP, 2 use the library, and 1 never retries."""
+
+    def __init__(
+        self, recorder: Recorder, credentials: list[Credentials], settings: TrafficSettings, path: Path
+    ) -> None:
+        self.recorder = recorder
+        self.credentials = credentials
+        self._settings = settings
+        self._history_path = path
+        self._http_clients = {
+            item.client_id: HttpClient(recorder, item.client_id, item.token, settings.seed)
+            for item in credentials
+        }
+
+    @contextlib.asynccontextmanager
+    async def run_clients(self) -> AsyncIterator[None]:
+        """Generate load while the context is open. On exit, each client finishes its current action."""
+        settings = self._settings
+        interval_s = settings.client_count / settings.syncs_per_s
+        stop_event = asyncio.Event()
+
+        async def repeat_action(action: Callable[[], Awaitable[None]], mean_gap_s: float, seed: str) -> None:
+            generator = random.Random(f"{settings.seed}/{seed}")
+            while True:
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(stop_event.wait(), generator.expovariate(1 / mean_gap_s))
+                    return
+                await action()
+
+        async with contextlib.AsyncExitStack() as stack:
+            directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=self._history_path.parent)))
+            endpoints = await stack.enter_async_context(run_proxy(self.recorder, settings.seed))
+            actions: list[tuple[Callable[[], Awaitable[None]], float]] = []
+            for index, credentials in enumerate(self.credentials):
+                proxied = msgspec.structs.replace(credentials, endpoints=endpoints, ca_certificate=None)
+                http_client = self._http_clients[credentials.client_id]
+                if index == 0:
+                    faulty_client = FaultyClient(self.recorder, proxied, directory, settings.seed)
+                    actions.append((faulty_client.inject_fault, FAULTY_CLIENT_INTERVAL_S))
+                elif index % 8 in (1, 2):
+                    library_client = LibraryClient(self.recorder, proxied, directory)
+                    stack.push_async_callback(library_client.client.close)
+                    actions.append((library_client.sync, interval_s))
+                else:
+                    write_once = http_client.probe_once if index % 8 == 3 else http_client.write_once
+                    actions += [(write_once, interval_s), (http_client.read_once, 3 * interval_s)]
+            async with asyncio.TaskGroup() as tasks:
+                for index, (action, mean_gap_s) in enumerate(actions):
+                    tasks.create_task(repeat_action(action, mean_gap_s, str(index)))
+                yield
+                stop_event.set()
+
+    async def read_back(self) -> None:
+        """Read each client's model, its inputs, and each upload that was sent within the retention."""
+        self.recorder.is_final = True
+        horizon_s = time.time() - self._settings.upload_retention_s
+        operations = load_history([self._history_path]).select_events(Operation)
+        keys = {
+            (item.client_id, item.sequence) for item in operations if item.sent and item.end_s > horizon_s
+        }
+        semaphore = asyncio.Semaphore(READ_BACK_CONCURRENCY)
+
+        async def read_model(client: HttpClient) -> None:
+            async with semaphore:
+                await client.send_with_retries(client.create_read("get_status"))
+                model = (await client.send_with_retries(client.create_read("get_model"))).model
+                keys.update((entry.client_id, entry.sequence) for entry in (model.lineage if model else []))
+
+        async def read_upload(client: HttpClient, sequence: int | None) -> None:
+            async with semaphore:
+                await client.send_with_retries(client.create_read("get_upload", sequence))
+
+        await asyncio.gather(*map(read_model, self._http_clients.values()))
+        await asyncio.gather(
+            *(
+                read_upload(self._http_clients[client_id], sequence)
+                for client_id, sequence in keys
+                if client_id in self._http_clients
+            )
+        )
+        self.recorder.is_final = False
+
+
+@contextlib.asynccontextmanager
+async def open_traffic(admin: AdminClient, settings: TrafficSettings, path: Path) -> AsyncIterator[Traffic]:
+    """Create the federation, enroll the clients, and record their history in the new file `path`."""
+    workload = Workload(settings.parameter_count)
+    federation_settings = FederationSettings(
+        neighbor_count=settings.neighbor_count,
+        upload_retention_s=settings.upload_retention_s,
+        history_retention_s=settings.history_retention_s,
+    )
+    admin.create_federation(settings.federation, workload.initial_parameters, federation_settings)
+    client_ids = [f"{settings.client_prefix}-{index}" for index in range(settings.client_count)]
+    credentials = admin.enroll_clients(settings.federation, client_ids)
+    endpoints = [node.endpoint for node in admin.get_cluster_status().nodes]
+    header = Header(
+        federation=settings.federation,
+        node_count=len(endpoints),
+        initial_digest=workload.initial_digest,
+        upload_retention_s=settings.upload_retention_s,
+        history_retention_s=settings.history_retention_s,
+    )
+    with HistoryWriter(path, header) as writer:
+        async with Recorder(endpoints, credentials[0].ca_certificate, workload, writer) as recorder:
+            yield Traffic(recorder, credentials, settings, path)
+
+
+def verify_durability(admin: AdminClient) -> DurabilityEvent:
+    reports = list(iterate_fragment_reports(admin))
+    failures = [report for report in reports if not (report.is_readable and report.is_durable)]
+    return DurabilityEvent(time_s=time.time(), upload_count=len(reports), failures=failures)

@@ -1,0 +1,210 @@
+"""The checker accepts a correct history, and names the right promise for each way to break it."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from fedkin import ConfigurationError
+from fedkin.protocol.messages import ClientStatus, FragmentReport, LineageEntry, ModelInfo, Receipt
+from fedkin.testing.faults.checker import INVARIANTS, check_history
+from fedkin.testing.faults.history import (
+    Completion,
+    DurabilityEvent,
+    Event,
+    FaultEvent,
+    Fingerprint,
+    Header,
+    History,
+    HistoryWriter,
+    Incident,
+    Operation,
+    load_history,
+)
+
+HEADER = Header(
+    federation="test",
+    node_count=3,
+    initial_digest="initial",
+    upload_retention_s=100,
+    history_retention_s=1000,
+)
+UPLOADS = {"a1": 1.0, "b1": 2.0, "a2": 4.0, "a3": 8.0}
+"""The projection of each upload, by its digest: the client id and the sequence."""
+
+
+def create_receipt(digest: str) -> Receipt:
+    return Receipt(digest[0], int(digest[1]), list(UPLOADS).index(digest) + 1, digest)
+
+
+def create_entry(digest: str, weight: float) -> LineageEntry:
+    receipt = create_receipt(digest)
+    return LineageEntry(receipt.client_id, receipt.sequence, receipt.round_id, digest, weight)
+
+
+def create_model(version: int, *digests: str) -> dict[str, object]:
+    lineage = [create_entry(digest, 1 / len(digests)) for digest in digests]
+    name = "+".join(digests)
+    projection = sum(UPLOADS[digest] for digest in digests) / len(digests)
+    return {
+        "model": ModelInfo(digests[0][0], version, name, lineage),
+        "received": Fingerprint(name, projection, 1),
+    }
+
+
+def create_operation(kind: str, time_s: float = 10, client_id: str = "a", **fields: object) -> Operation:
+    return Operation(
+        kind=kind, client_id=client_id, node_index=0, start_s=time_s, end_s=time_s + 0.5, **fields
+    )
+
+
+def create_upload(digest: str, time_s: float = 10, **fields: object) -> Operation:
+    defaults = {"sent": Fingerprint(digest, UPLOADS[digest], 1), "sequence": int(digest[1])}
+    if "error" not in fields:
+        defaults["receipt"] = create_receipt(digest)
+    return create_operation("sync" if "model" in fields else "upload", time_s, digest[0], **defaults | fields)
+
+
+def create_outage(start_s: float, end_s: float) -> FaultEvent:
+    times = {"start_s": start_s, "injected_s": start_s, "healing_s": end_s, "recovered_s": end_s}
+    return FaultEvent(names=["kill"], node_indexes=[0, 1], has_quorum=False, **times)
+
+
+def create_completion(start_s: float, end_s: float, **fields: object) -> Completion:
+    return Completion(client_id="a", source="library", start_s=start_s, end_s=end_s, **fields)
+
+
+def read_changed_model(change: Callable[[ModelInfo], ModelInfo]) -> list[Event]:
+    """Return a correct upload, and a first read of its model that `change` has altered."""
+    fields = create_model(3, "a3", "b1")
+    return [
+        create_upload("a3", 8),
+        create_operation("get_model", **fields | {"model": change(fields["model"])}),
+    ]
+
+
+VERSION_1, VERSION_2 = create_model(1, "a1"), create_model(2, "a2", "b1")
+OTHER_BYTES = Fingerprint("other", 0, 1)
+CORRECT_EVENTS = [
+    create_upload("a1", 1, **VERSION_1),
+    create_upload("b1", 2),
+    create_upload("a2", 3, **VERSION_2),
+    create_completion(3, 3.5, version=2),
+]
+PERMITTED_EVENTS: dict[str, list[Event]] = {
+    "retry of an old upload": [create_upload("a1", **VERSION_2)],
+    "conflict": [create_upload("a2", sent=OTHER_BYTES, error="sequence_conflict")],
+    "stale read at min_version": [create_operation("get_model", version=1, is_stale=True, **VERSION_1)],
+    "read concurrent with a sync": [create_operation("get_model", 3.2, **VERSION_1)],
+    "unknown outcome, refusal, commit": [
+        create_upload("a3", 8, error="outcome_unknown"),
+        create_upload("a3", 9, error="upload_refused"),
+        create_operation("get_model", **create_model(3, "a3")),
+    ],
+    "expiry of a displaced upload": [create_operation("get_upload", 200, sequence=1, error="expired")],
+    "replayed receipt without a quorum": [create_outage(9, 20), create_upload("a2")],
+    "long sync during an outage": [create_outage(9, 200), create_completion(10, 201, version=3)],
+}
+BROKEN_EVENTS: dict[str, list[Event]] = {
+    "saved: no round id": [create_upload("a3", receipt=replace(create_receipt("a3"), round_id=0))],
+    "saved: lost upload": [create_operation("get_upload", sequence=2, error="not_found")],
+    "saved: other bytes": [create_operation("get_upload", sequence=2, received=OTHER_BYTES)],
+    "saved: lost sequence": [create_operation("get_status", status=ClientStatus("a", 1, 2))],
+    "any_minority: unreadable": [
+        create_operation("get_upload", sequence=2, error="unavailable", is_final=True)
+    ],
+    "any_minority: too few fragments": [
+        DurabilityEvent(
+            time_s=9,
+            upload_count=1,
+            failures=[FragmentReport(1, "test", create_receipt("a1"), 2, [0, 1], True, False)],
+        )
+    ],
+    "retention: young upload": [create_operation("get_upload", 50, sequence=1, error="expired")],
+    "retention: young receipt": [create_upload("a1", 500, error="expired")],
+    "retention: latest upload": [create_operation("get_upload", 200, sequence=2, error="expired")],
+    "retention: current input": [
+        create_upload("b1", 150, sequence=2, error="outcome_unknown"),
+        create_operation("get_model", 199, is_final=True, **VERSION_2),
+        create_operation("get_upload", 200, "b", sequence=1, error="expired", is_final=True),
+    ],
+    "exactly_once: second round id": [create_upload("a2", receipt=replace(create_receipt("a2"), round_id=9))],
+    "exactly_once: conflict accepted": [create_upload("a2", sent=OTHER_BYTES)],
+    "exactly_once: false conflict": [create_upload("a2", error="sequence_conflict")],
+    "exactly_once: displaced upload": [
+        create_operation("get_model", version=0, is_stale=True, **create_model(3, "a1"))
+    ],
+    "never_backward: lower version": [create_operation("get_status", status=ClientStatus("a", 2, 1))],
+    "never_backward: reused version": [create_operation("get_model", **create_model(2, "a2"))],
+    "never_backward: lost version": [create_operation("get_lineage", version=2, error="not_found")],
+    "never_backward: library": [create_completion(9, 10, version=1)],
+    "lineage: other payload": read_changed_model(lambda model: replace(model, digest="other")),
+    "lineage: other weights": read_changed_model(
+        lambda model: replace(model, lineage=[create_entry("a3", 0.501), create_entry("b1", 0.499)])
+    ),
+    "lineage: unlisted input": read_changed_model(lambda model: replace(model, lineage=model.lineage[:1])),
+    "lineage: input from the future": [
+        create_operation("get_model", **create_model(3, "a3")),
+        create_upload("a3", 20),
+    ],
+    "refusal: blended": [
+        create_upload("a3", 8, error="upload_refused"),
+        create_operation("get_model", **create_model(3, "a3")),
+    ],
+    "refusal: stored": [
+        create_upload("a3", 8, error="overloaded"),
+        create_operation("get_upload", sequence=3, received=Fingerprint("a3", 8, 1)),
+    ],
+    "refusal: counted": [
+        create_upload("a3", 8, error="upload_refused"),
+        create_operation("get_status", status=ClientStatus("a", 3, 2)),
+    ],
+    "refusal: acknowledged without a quorum": [create_outage(9, 20), create_upload("a3")],
+    "availability: stall": [create_completion(10, 100, version=3)],
+    "availability: failed sync": [create_completion(10, 11, error="upload_refused")],
+    "availability: internal error": [create_operation("get_model", error="internal_error")],
+    "availability: incident": [Incident(time_s=9, message="node 1 exited by itself")],
+    "older_reads: no min_version": [create_operation("get_model", is_stale=True, **VERSION_2)],
+    "older_reads: below min_version": [create_operation("get_model", version=2, is_stale=True, **VERSION_1)],
+    "older_reads: not labeled": [create_upload("a3", 8), create_operation("get_model", **VERSION_2)],
+    "only_parameters: header": [create_upload("a3", extra_fields=("sample-count",))],
+    "no_global_model: changed initial parameters": [
+        create_operation("get_model", 0, model=ModelInfo("a", 0, "average", []))
+    ],
+    "no_global_model: another client's model": [create_operation("get_model", client_id="c", **VERSION_2)],
+}
+
+
+@pytest.mark.parametrize("name", PERMITTED_EVENTS)
+def test_permitted_history_has_no_violation(name: str) -> None:
+    assert check_history(History(HEADER, CORRECT_EVENTS + PERMITTED_EVENTS[name])) == []
+
+
+@pytest.mark.parametrize("name", BROKEN_EVENTS)
+def test_broken_history_violates_exactly_its_promise(name: str) -> None:
+    violations = check_history(History(HEADER, CORRECT_EVENTS + BROKEN_EVENTS[name]))
+    assert {violation.promise for violation in violations} == {name.partition(":")[0]}
+
+
+def test_every_invariant_has_a_broken_history() -> None:
+    assert {name.partition(":")[0] for name in BROKEN_EVENTS} == set(INVARIANTS)
+
+
+def test_histories_of_several_machines_are_merged(tmp_path: Path) -> None:
+    paths = {client_id: tmp_path / client_id for client_id in "ab"}
+    for client_id, path in paths.items():
+        with HistoryWriter(path, HEADER) as writer:
+            for event in CORRECT_EVENTS:
+                if event.client_id == client_id:
+                    writer.write_event(event)
+    assert check_history(load_history(paths.values())) == []
+    assert [violation.promise for violation in check_history(load_history([paths["a"]]))] == ["lineage"]
+
+
+def test_histories_of_different_federations_are_rejected(tmp_path: Path) -> None:
+    for name in ("first", "second"):
+        with HistoryWriter(tmp_path / name, replace(HEADER, federation=name)):
+            pass
+    with pytest.raises(ConfigurationError, match="2 distinct headers"):
+        load_history(tmp_path.iterdir())
