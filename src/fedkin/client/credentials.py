@@ -6,8 +6,8 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from fedkin.client.files import write_atomically
 from fedkin.protocol.errors import ConfigurationError, InvalidRequestError
+from fedkin.protocol.files import write_atomically
 from fedkin.protocol.names import validate_name
 
 

@@ -12,8 +12,8 @@ from typing import Literal
 import filelock
 import msgspec
 
-from fedkin.client.files import remove_temporary_files, sync_directory, write_atomically
 from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.files import remove_temporary_files, sync_directory, write_atomically
 from fedkin.protocol.schema import Bytes, Schema, TensorSpec, compute_digest, view_bytes
 
 LOCK_POLL_INTERVAL_S = 0.02

@@ -10,15 +10,22 @@ from fedkin.protocol.errors import ConfigurationError
 
 MAX_NODE_COUNT = 31
 
+Host = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9:][A-Za-z0-9.:_-]*\Z", max_length=253)]
+Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
+
 
 class Member(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The addresses of one node."""
 
-    host: str
-    http_port: int
-    peer_port: int
-    etcd_client_port: int
-    etcd_peer_port: int
+    host: Host
+    http_port: Port
+    peer_port: Port
+    etcd_client_port: Port
+    etcd_peer_port: Port
+
+    @property
+    def ports(self) -> tuple[int, ...]:
+        return self.http_port, self.peer_port, self.etcd_client_port, self.etcd_peer_port
 
     def get_address(self, port: int) -> str:
         return format_address(self.host, port)
@@ -41,6 +48,8 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     peer_secret: str
     listen_host: str | None = None
     """The address to bind. The default is the member's `host`."""
+    public_endpoint: Annotated[str, msgspec.Meta(pattern=r"^https?://[][A-Za-z0-9.:_-]+\Z")] | None = None
+    """The URL of a load balancer. Clients are then told this endpoint instead of the nodes' own."""
     tls: TlsFiles | None = None
     cache_bytes: int | None = None
     """Limit of the slice cache. The default is half of the machine's memory."""
@@ -65,6 +74,9 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
             raise ValueError(f"members has {self.node_count} entries, expected an odd number up to 31")
         if not 0 <= self.node_index < self.node_count:
             raise ValueError(f"node_index {self.node_index} is outside 0 to {self.node_count - 1}")
+        addresses = [member.get_address(port) for member in self.members for port in member.ports]
+        if duplicates := [address for address in addresses if addresses.count(address) > 1]:
+            raise ValueError(f"members uses the address {duplicates[0]} more than once")
         if self.tls is None:
             for host in [self.bind_host, *(member.host for member in self.members)]:
                 if not is_loopback(host):
@@ -93,6 +105,10 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     def get_endpoint(self, node_index: int) -> str:
         member = self.members[node_index]
         return f"{self.url_scheme}://{member.get_address(member.http_port)}"
+
+    def get_etcd_peer_url(self, node_index: int) -> str:
+        member = self.members[node_index]
+        return f"{self.url_scheme}://{member.get_address(member.etcd_peer_port)}"
 
 
 def format_address(host: str, port: int) -> str:

@@ -23,6 +23,14 @@ def write_atomically(path: Path, content: bytes, mode: int = 0o666) -> None:
     sync_directory(path.parent)
 
 
+def create_directory(directory: Path, mode: int = 0o777) -> None:
+    """Create `directory` and its missing parents so that they survive a power loss."""
+    if not directory.is_dir():
+        create_directory(directory.parent)
+        directory.mkdir(mode, exist_ok=True)
+        sync_directory(directory.parent)
+
+
 def remove_temporary_files(directory: Path) -> None:
     """Delete what killed `write_atomically` calls left. The caller must be the directory's only writer."""
     for path in directory.glob(".*.????????.tmp"):

@@ -1,0 +1,172 @@
+"""Starts the local etcd member once its data is known to be current, restarts it, and replaces it."""
+
+import asyncio
+import contextlib
+import shutil
+import time
+from typing import Any
+
+import structlog
+
+from fedkin.cluster.config import NodeConfig
+from fedkin.cluster.etcd_maintenance import EtcdMaintenance
+from fedkin.cluster.etcd_process import (
+    ExitCause,
+    connect_to_members,
+    get_member_directory,
+    get_member_name,
+    start_etcd,
+)
+from fedkin.cluster.membership_replacement import MemberReplacement
+from fedkin.cluster.membership_state import StateFile
+from fedkin.cluster.membership_witness import DiskWitness
+from fedkin.cluster.peers import Peers
+from fedkin.ledger.etcd_connection import EtcdError
+from fedkin.protocol.files import sync_directory
+
+_MIN_BACKOFF_S = 0.1
+_MAX_BACKOFF_S = 5.0
+_STABLE_RUN_S = 30.0
+_MAX_CRASH_COUNT = 3
+"""Consecutive short runs with an unknown cause after which etcd's data counts as corrupt."""
+
+_logger = structlog.get_logger()
+
+
+class EtcdSupervisor:
+    def __init__(self, config: NodeConfig, peers: Peers, state_file: StateFile, witness: DiskWitness) -> None:
+        self.connections = connect_to_members(config)
+        self.is_voting = False
+        self._config = config
+        self._state_file = state_file
+        self._state = state_file.state
+        self._witness = witness
+        self._peer_url = config.get_etcd_peer_url(config.node_index)
+        self._replacement = MemberReplacement(config, peers, self.connections)
+        self._maintenance = EtcdMaintenance(config, self.connections)
+        self._is_verified = False
+        self._has_joined = asyncio.Event()
+        self.task = asyncio.create_task(self._supervise())
+
+    async def wait_until_joined(self) -> None:
+        await _wait_for_first(self._has_joined.wait(), asyncio.shield(self.task))
+
+    async def close(self) -> None:
+        if self.is_voting:
+            await self._maintenance.transfer_leadership()
+        self.task.cancel()
+        await asyncio.wait([self.task])
+        for connection in self.connections:
+            await connection.close()
+
+    async def _supervise(self) -> None:
+        backoff_s, crash_count = _MIN_BACKOFF_S, 0
+        while True:
+            start_time = time.monotonic()
+            try:
+                await self._verify_disk()
+                cause = await self._run_member()
+                if time.monotonic() - start_time > _STABLE_RUN_S:
+                    backoff_s, crash_count = _MIN_BACKOFF_S, 0
+                crash_count = crash_count + 1 if cause == "unknown" else 0
+                # Without a quorum of the others the data is the only way back, however it looks.
+                if cause == "invalid_member" or (
+                    crash_count >= _MAX_CRASH_COUNT and await self._replacement.has_remote_quorum()
+                ):
+                    crash_count = 0
+                    await self._abandon_member("etcd cannot run on its data")
+            except OSError as error:
+                _logger.error("etcd_supervision_failed", error=str(error))
+            await asyncio.sleep(backoff_s)
+            backoff_s = min(2 * backoff_s, _MAX_BACKOFF_S)
+
+    async def _verify_disk(self) -> None:
+        """Runs once per process: a disk is not rolled back below a running node."""
+        if self._is_verified or self._state.phase == "replace":
+            return
+        if not await self._witness.verify_disk():
+            self._state.incarnation = 0
+            await self._abandon_member("the disk is older than the peers remember")
+        elif self._state.etcd_peer_url != self._peer_url:
+            await self._abandon_member("the node's address has changed")
+        else:
+            await self._witness.record_start()
+        self._is_verified = True
+
+    async def _abandon_member(self, reason: str) -> None:
+        _logger.warning("etcd_member_abandoned", reason=reason)
+        self._state.phase = "replace"
+        await self._state_file.save()
+
+    async def _run_member(self) -> ExitCause:
+        """Run etcd until it exits."""
+        config, generation = self._config, 0
+        if self._state.phase == "replace":
+            _logger.warning(
+                "rejoining_cluster",
+                hint="needs a quorum of the other nodes; for a new cluster run 'fedkin cluster bootstrap'",
+            )
+            await self._state_file.save()
+            peer_urls, generation = await self._replacement.add_learner()
+            await asyncio.to_thread(self._delete_member_directory)
+        elif self._state.phase == "bootstrap":
+            peer_urls = {get_member_name(i): config.get_etcd_peer_url(i) for i in range(config.node_count)}
+        else:
+            # With no peer to ask, an etcd whose data has disappeared exits instead of voting with an
+            # empty log.
+            peer_urls = {get_member_name(config.node_index): self._peer_url}
+        process = await start_etcd(config, peer_urls, is_new_cluster=self._state.phase == "bootstrap")
+        try:
+            cause: ExitCause = await _wait_for_first(process.wait(), self._operate_member(generation))
+            return cause
+        finally:
+            self.is_voting = False
+            await process.kill()
+
+    async def _operate_member(self, generation: int) -> ExitCause:
+        """Accompany a running etcd. Returns only if the cluster no longer accepts the member."""
+        if self._state.phase == "replace":
+            await self._replacement.wait_until_caught_up()
+            # Saved before the promotion, because a voter's data must survive a restart of the node.
+            self._state.phase, self._state.etcd_peer_url = "member", self._peer_url
+            self._state.incarnation = self._state.incarnation or generation
+            self._is_verified = True
+            await self._witness.record_start(generation)
+        elif self._state.phase == "member":
+            self._has_joined.set()
+        status = await self._wait_for_status()
+        if status.is_learner and not await self._replacement.promote_learner(status.header.member_id):
+            return "invalid_member"
+        if self._state.phase == "bootstrap":
+            self._state.phase = "member"
+            await self._state_file.save()
+        self.is_voting = True
+        self._has_joined.set()
+        _logger.info("etcd_member_voting", member_id=f"{status.header.member_id:x}")
+        await _wait_for_first(self._maintenance.run(), self._witness.announce_versions())
+        raise AssertionError("maintenance and announcements run until cancelled")
+
+    async def _wait_for_status(self) -> Any:
+        """etcd opens its client port once it has applied an entry of its own, which needs a quorum."""
+        while True:
+            with contextlib.suppress(EtcdError):
+                return await self._maintenance.get_status()
+            await asyncio.sleep(_MIN_BACKOFF_S)
+
+    def _delete_member_directory(self) -> None:
+        directory = get_member_directory(self._config)
+        if directory.exists():
+            shutil.rmtree(directory)
+            sync_directory(directory.parent)
+
+
+async def _wait_for_first(*awaitables: Any) -> Any:
+    """Return the result of the first awaitable to finish, and cancel the others."""
+    tasks = [asyncio.ensure_future(awaitable) for awaitable in awaitables]
+    try:
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        return done.pop().result()
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)

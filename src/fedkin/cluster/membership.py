@@ -1,0 +1,73 @@
+"""Decides when a node may vote and answer, and keeps its etcd member running. See docs/recovery.md."""
+
+import asyncio
+import contextlib
+
+from fedkin.cluster.config import NodeConfig
+from fedkin.cluster.etcd_process import (
+    find_etcd,
+)
+from fedkin.cluster.etcd_supervisor import EtcdSupervisor
+from fedkin.cluster.membership_state import StateFile, get_etcd_directory
+from fedkin.cluster.membership_witness import DiskWitness
+from fedkin.cluster.peers import Peers
+from fedkin.ledger.embedded_log import EmbeddedLog
+from fedkin.ledger.etcd_log import EtcdLog
+from fedkin.ledger.log import Log
+from fedkin.protocol.errors import ConfigurationError
+
+
+class Membership:
+    """Construct it before `peers.start()`, then call `join`, `run` and `close`."""
+
+    def __init__(self, config: NodeConfig, peers: Peers) -> None:
+        self._config = config
+        self._state_file = StateFile(config)
+        self._witness = DiskWitness(config, peers, self._state_file)
+        self._peers = peers
+        self._supervisor: EtcdSupervisor | None = None
+        self._resources = contextlib.AsyncExitStack()
+
+    @property
+    def incarnation(self) -> int:
+        """Positive after `join`. It rises whenever the disk was empty or old."""
+        return self._state_file.state.incarnation
+
+    @property
+    def is_voting(self) -> bool:
+        """Whether the local member is a voter and its process is running."""
+        return self._supervisor.is_voting if self._supervisor else self._config.node_count == 1
+
+    async def join(self) -> Log:
+        """Return the log once the node may vote and answer."""
+        log: Log
+        if self._config.node_count == 1:
+            log = await self._open_embedded_log()
+        else:
+            find_etcd()
+            self._supervisor = EtcdSupervisor(self._config, self._peers, self._state_file, self._witness)
+            self._resources.push_async_callback(self._supervisor.close)
+            await self._supervisor.wait_until_joined()
+            log = EtcdLog(self._supervisor.connections, self._config.node_index)
+        self._resources.push_async_callback(log.close)
+        return log
+
+    async def run(self) -> None:
+        """Wait until cancelled. Raises if supervision fails."""
+        await (asyncio.shield(self._supervisor.task) if self._supervisor else asyncio.Future())
+
+    async def close(self) -> None:
+        """Close the log, hand over etcd's leadership and stop etcd."""
+        await self._resources.aclose()
+
+    async def _open_embedded_log(self) -> EmbeddedLog:
+        state, path = self._state_file.state, get_etcd_directory(self._config) / "log.sqlite"
+        if state.phase != "bootstrap" and not (state.phase == "member" and path.exists()):
+            raise ConfigurationError(
+                f"data_directory {self._config.data_path} holds no log, and one node has no peer to "
+                "recover from: restore a backup, or run 'fedkin cluster bootstrap' for a new cluster"
+            )
+        log = await asyncio.to_thread(EmbeddedLog, path)
+        state.phase = "member"
+        await self._state_file.save()
+        return log

@@ -1,0 +1,163 @@
+"""Writes a cluster directory: admin.toml, the CA, and one directory per node to copy to its machine."""
+
+import secrets
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlsplit
+
+import msgspec
+
+from fedkin.cluster.config import Member, NodeConfig, load_config
+from fedkin.cluster.tls import KeyPair, create_authority, get_host_names, issue_certificate
+from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.files import create_directory, write_atomically
+from fedkin.protocol.names import generate_token, hash_token
+
+_TLS_FILES = {"ca_file": "ca.pem", "certificate_file": "certificate.pem", "key_file": "key.pem"}
+
+
+def create_member(host: str, first_port: int) -> Member:
+    """Return a member with four consecutive ports."""
+    try:
+        fields = dict(zip(Member.__struct_fields__, [host, *range(first_port, first_port + 4)], strict=True))
+        return msgspec.convert(fields, Member)
+    except msgspec.ValidationError as error:
+        raise ConfigurationError(f"invalid address {host!r} with first port {first_port}: {error}") from error
+
+
+class ClusterDirectory:
+    def __init__(self, path: Path) -> None:
+        self.path = path.absolute()
+        self.admin_path = self.path / "admin.toml"
+
+    def get_config_path(self, node_index: int) -> Path:
+        return self.path / f"node-{node_index}" / "node.toml"
+
+    def load_configs(self) -> list[NodeConfig]:
+        node_count = load_config(self.get_config_path(0)).node_count
+        return [load_config(self.get_config_path(index)) for index in range(node_count)]
+
+    def load_admin_file(self) -> dict[str, Any]:
+        return _read_toml(self.admin_path)
+
+    def create(
+        self,
+        members: Sequence[Member],
+        *,
+        tls: bool,
+        extra_names: Sequence[str] = (),
+        node_settings: Mapping[str, Any] | None = None,
+    ) -> None:
+        """Generate the secrets and write all files.
+
+        No node can found the cluster until it is bootstrapped.
+        """
+        if self.admin_path.exists() or self.get_config_path(0).exists():
+            raise ConfigurationError(f"{self.path} already holds a cluster: choose another directory")
+        cluster_id, admin_token = secrets.token_hex(8), generate_token()
+        common_fields = {
+            "format_version": 1,
+            "cluster_id": cluster_id,
+            "data_directory": "data",
+            "admin_token_hash": hash_token(admin_token),
+            "peer_secret": secrets.token_urlsafe(32),
+            "members": msgspec.to_builtins(members),
+            **({"tls": _TLS_FILES} if tls else {}),
+            **(node_settings or {}),
+        }
+        configs = [_convert_config({**common_fields, "node_index": i}) for i in range(max(1, len(members)))]
+        admin_fields = {
+            "format_version": 1,
+            "endpoints": _get_endpoints(configs[0]),
+            "admin_token": admin_token,
+        }
+        if tls:
+            authority = create_authority(cluster_id)
+            admin_fields["ca_certificate"] = authority.certificate
+            _write_secret(self.path / "ca-key.pem", authority.key.encode())
+            _write_secret(self.path / "ca.pem", authority.certificate.encode())
+        for config in configs:
+            self._write_config(config)
+            if tls:
+                self._write_certificate(config, extra_names)
+        _write_secret(self.admin_path, msgspec.toml.encode(admin_fields))
+
+    def update_settings(self, node_settings: Mapping[str, Any]) -> None:
+        """Change `NodeConfig` fields in every node's file."""
+        paths = [self.get_config_path(config.node_index) for config in self.load_configs()]
+        for config in [_convert_config({**_read_toml(path), **node_settings}) for path in paths]:
+            self._write_config(config)
+
+    def renew_certificates(self, extra_names: Sequence[str] = ()) -> None:
+        """Give every node a new key and certificate, for its present names and `extra_names`."""
+        for config in self.load_configs():
+            self._write_certificate(config, [*self._get_host_names(config), *extra_names])
+
+    def move_node(self, node_index: int, member: Member) -> None:
+        """Record a new address for one node in all files."""
+        configs = self.load_configs()
+        if not 0 <= node_index < len(configs):
+            raise ConfigurationError(f"node index {node_index} is outside 0 to {len(configs) - 1}")
+        old_config, members = configs[node_index], list(configs[0].members)
+        members[node_index] = member
+        self.update_settings({"members": msgspec.to_builtins(members)})
+        new_config = load_config(self.get_config_path(node_index))
+        if new_config.tls:
+            self._write_certificate(new_config, self._get_host_names(old_config)[1:])
+        admin_fields = self.load_admin_file()
+        admin_fields["endpoints"] = _get_endpoints(new_config)
+        _write_secret(self.admin_path, msgspec.toml.encode(admin_fields))
+
+    def _write_config(self, config: NodeConfig) -> None:
+        _write_secret(self.get_config_path(config.node_index), msgspec.toml.encode(config))
+
+    def _get_host_names(self, config: NodeConfig) -> list[str]:
+        if config.tls is None:
+            raise ConfigurationError(f"the cluster in {self.path} does not use TLS")
+        return get_host_names(_read_text(Path(config.tls.certificate_file)))
+
+    def _write_certificate(self, config: NodeConfig, extra_names: Sequence[str]) -> None:
+        authority = KeyPair(_read_text(self.path / "ca.pem"), _read_text(self.path / "ca-key.pem"))
+        public_names = [urlsplit(config.public_endpoint).hostname or ""] if config.public_endpoint else []
+        host_names = [config.member.host, *public_names, *extra_names]
+        key_pair = issue_certificate(authority, f"fedkin node {config.node_index}", host_names)
+        directory = self.get_config_path(config.node_index).parent
+        contents = (authority.certificate, key_pair.certificate, key_pair.key)
+        for name, content in zip(_TLS_FILES.values(), contents, strict=True):
+            _write_secret(directory / name, content.encode())
+
+
+def _get_endpoints(config: NodeConfig) -> list[str]:
+    if config.public_endpoint:
+        return [config.public_endpoint]
+    return [config.get_endpoint(index) for index in range(config.node_count)]
+
+
+def _convert_config(fields: Mapping[str, Any]) -> NodeConfig:
+    try:
+        return msgspec.convert(fields, NodeConfig)
+    except msgspec.ValidationError as error:
+        raise ConfigurationError(f"invalid node configuration: {error}") from error
+
+
+def _read_text(path: Path) -> str:
+    try:
+        return path.read_text()
+    except OSError as error:
+        raise ConfigurationError(f"cannot read {path}: {error}") from error
+
+
+def _read_toml(path: Path) -> dict[str, Any]:
+    try:
+        return msgspec.toml.decode(_read_text(path), type=dict[str, Any])
+    except msgspec.DecodeError as error:
+        raise ConfigurationError(f"cannot parse {path}: {error}") from error
+
+
+def _write_secret(path: Path, content: bytes) -> None:
+    try:
+        create_directory(path.parent, 0o700)
+        write_atomically(path, content, mode=0o600)
+    except OSError as error:
+        raise ConfigurationError(f"cannot write {path}: {error}") from error

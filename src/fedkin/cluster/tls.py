@@ -1,0 +1,128 @@
+"""The cluster's certificate authority and the TLS contexts of a node."""
+
+import ipaddress
+import ssl
+from collections.abc import Sequence
+from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from fedkin.cluster.config import NodeConfig
+from fedkin.protocol.errors import ConfigurationError
+
+CA_VALIDITY = timedelta(days=20 * 365)
+NODE_VALIDITY = timedelta(days=825)
+_CLOCK_SKEW_MARGIN = timedelta(days=2)
+
+
+@dataclass(frozen=True, repr=False)
+class KeyPair:
+    """A certificate and its ECDSA P-256 private key, both as PEM text."""
+
+    certificate: str
+    key: str
+
+
+def create_authority(cluster_id: str) -> KeyPair:
+    key = ec.generate_private_key(ec.SECP256R1())
+    name = _create_name(f"fedkin CA {cluster_id}")
+    builder = _create_builder(name, name, key, CA_VALIDITY, is_authority=True)
+    return _encode_key_pair(builder.sign(key, hashes.SHA256()), key)
+
+
+def issue_certificate(authority: KeyPair, common_name: str, host_names: Sequence[str]) -> KeyPair:
+    """Issue a node's certificate, which it presents both as a server and as a client of its peers."""
+    issuer = x509.load_pem_x509_certificate(authority.certificate.encode())
+    issuer_key = serialization.load_pem_private_key(authority.key.encode(), password=None)
+    if (
+        not isinstance(issuer_key, ec.EllipticCurvePrivateKey)
+        or issuer_key.public_key() != issuer.public_key()
+    ):
+        raise ConfigurationError("the CA key does not belong to the CA certificate")
+    key = ec.generate_private_key(ec.SECP256R1())
+    purposes = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
+    alternative_names = [_create_alternative_name(host) for host in dict.fromkeys(host_names)]
+    builder = (
+        _create_builder(_create_name(common_name), issuer.subject, key, NODE_VALIDITY, is_authority=False)
+        .add_extension(x509.ExtendedKeyUsage(purposes), critical=False)
+        .add_extension(x509.SubjectAlternativeName(alternative_names), critical=False)
+        .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(issuer_key.public_key()), False)
+    )
+    return _encode_key_pair(builder.sign(issuer_key, hashes.SHA256()), key)
+
+
+def get_host_names(certificate: str) -> list[str]:
+    """Return the DNS names and IP addresses for which a PEM `certificate` is valid."""
+    extensions = x509.load_pem_x509_certificate(certificate.encode()).extensions
+    return [str(name.value) for name in extensions.get_extension_for_class(x509.SubjectAlternativeName).value]
+
+
+def create_peer_contexts(config: NodeConfig) -> tuple[ssl.SSLContext, ssl.SSLContext] | None:
+    """Return the server context and the client context for mutual TLS, or None if TLS is off."""
+    if config.tls is None:
+        return None
+    contexts = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    try:
+        for context in contexts:
+            context.minimum_version = ssl.TLSVersion.TLSv1_3
+            context.verify_mode = ssl.CERT_REQUIRED
+            context.load_verify_locations(config.tls.ca_file)
+            context.load_cert_chain(config.tls.certificate_file, config.tls.key_file)
+    except OSError as error:
+        raise ConfigurationError(f"cannot load {config.tls}: {error}") from error
+    return contexts
+
+
+def _create_name(common_name: str) -> x509.Name:
+    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
+
+
+def _create_alternative_name(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)
+
+
+def _create_builder(
+    subject: x509.Name,
+    issuer: x509.Name,
+    key: ec.EllipticCurvePrivateKey,
+    validity: timedelta,
+    *,
+    is_authority: bool,
+) -> x509.CertificateBuilder:
+    now = datetime.now(UTC)
+    usage = x509.KeyUsage(
+        digital_signature=not is_authority,
+        key_cert_sign=is_authority,
+        crl_sign=is_authority,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        encipher_only=False,
+        decipher_only=False,
+    )
+    return (
+        x509.CertificateBuilder()
+        .subject_name(subject)
+        .issuer_name(issuer)
+        .public_key(key.public_key())
+        .serial_number(x509.random_serial_number())
+        .not_valid_before(now - _CLOCK_SKEW_MARGIN)
+        .not_valid_after(now + validity)
+        .add_extension(x509.BasicConstraints(ca=is_authority, path_length=0 if is_authority else None), True)
+        .add_extension(usage, critical=True)
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
+    )
+
+
+def _encode_key_pair(certificate: x509.Certificate, key: ec.EllipticCurvePrivateKey) -> KeyPair:
+    encoding = serialization.Encoding.PEM
+    key_bytes = key.private_bytes(encoding, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
+    return KeyPair(certificate.public_bytes(encoding).decode(), key_bytes.decode())

@@ -1,0 +1,140 @@
+"""The replicated log: the revision history of one etcd key. Nothing else in etcd is ever written."""
+
+import asyncio
+import time
+import zlib
+from collections.abc import AsyncGenerator, Sequence
+from typing import Any
+
+import grpc
+import structlog
+
+from fedkin.ledger.etcd_connection import EtcdConnection, EtcdError
+from fedkin.ledger.etcd_selector import PROBE_KEY, MemberSelector
+from fedkin.ledger.log import LogTimeoutError, LogTrimmedError, LogUnavailableError
+
+_LOG_KEY = b"log/1"
+"""The 1 is the format version.
+
+A value is the entry's CRC-32 and the entry: etcd's database has no checksums.
+"""
+_EMPTY_REVISION = 1
+"""The revision of an empty etcd. An entry's position is its revision less this, so positions have no gaps."""
+_TRIM_TIMEOUT_S = 5.0
+
+_logger = structlog.get_logger()
+
+
+class _CorruptEntryError(Exception):
+    """A member delivered an entry with a wrong checksum, or skipped one."""
+
+
+class EtcdLog:
+    """Implements `Log` over `connections`, one per member, which the caller closes after the log."""
+
+    def __init__(self, connections: Sequence[EtcdConnection], local_index: int) -> None:
+        self._watches: set[grpc.aio.UnaryStreamCall] = set()
+        self._selector = MemberSelector(connections, local_index, self._cancel_watches)
+
+    async def append(self, entry: bytes, timeout_s: float) -> None:
+        try:
+            await self._call("KV/Put", timeout_s, key=_LOG_KEY, value=_compute_checksum(entry) + entry)
+        except EtcdError as error:
+            raise (LogUnavailableError if error.is_rejected else LogTimeoutError)(str(error)) from error
+
+    async def subscribe(self, after_position: int) -> AsyncGenerator[tuple[int, bytes], None]:
+        while True:
+            connection = await self._selector.get_connection(None)
+            watch = connection.open_watch(_LOG_KEY, after_position + 1 + _EMPTY_REVISION)
+            self._watches.add(watch)
+            try:
+                while (entries := await _read_entries(watch, after_position)) is not None:
+                    self._selector.report_activity()
+                    for entry in entries:
+                        after_position += 1
+                        yield after_position, entry
+                if not watch.cancelled():
+                    self._selector.report_failure(connection)
+            except _CorruptEntryError as error:
+                _logger.error("etcd_member_corrupt", target=connection.target, error=str(error))
+                self._selector.exclude_member(connection)
+            finally:
+                self._watches.discard(watch)
+                watch.cancel()
+
+    async def get_committed_position(self, timeout_s: float) -> int:
+        deadline = time.monotonic() + timeout_s
+        while True:
+            try:
+                response = await self._call("KV/Range", deadline - time.monotonic(), key=PROBE_KEY)
+                return int(response.header.revision) - _EMPTY_REVISION
+            except EtcdError as error:
+                if time.monotonic() >= deadline:
+                    raise LogUnavailableError(str(error)) from error
+
+    async def trim(self, position: int) -> None:
+        try:
+            await self._call("KV/Compact", _TRIM_TIMEOUT_S, revision=position + _EMPTY_REVISION)
+        except EtcdError as error:
+            if "has been compacted" not in error.details:
+                raise LogUnavailableError(str(error)) from error
+
+    async def close(self) -> None:
+        await self._selector.close()
+        self._cancel_watches()
+
+    async def _call(self, method: str, timeout_s: float, **fields: Any) -> Any:
+        """Send one request. Raises `LogUnavailableError` if it was not sent and `EtcdError` if it was."""
+        deadline = time.monotonic() + timeout_s
+        try:
+            # Half of the timeout stays for the request, because one that expires has an unknown outcome.
+            connection = await self._selector.get_connection(timeout_s / 2)
+        except TimeoutError:
+            raise LogUnavailableError("no etcd member with a quorum is reachable") from None
+        if not connection.is_connected:
+            self._selector.report_failure(connection)
+            raise LogUnavailableError(f"the connection to etcd at {connection.target} is closed")
+        try:
+            return await connection.call(method, deadline - time.monotonic(), **fields)
+        except EtcdError:
+            self._selector.report_failure(connection)
+            raise
+
+    def _cancel_watches(self) -> None:
+        for watch in self._watches:
+            watch.cancel()
+
+
+async def _read_entries(watch: grpc.aio.UnaryStreamCall, after_position: int) -> list[bytes] | None:
+    """Return the entries of the next response, or None if the watch has to be opened again."""
+    try:
+        response = await watch.read()
+    except grpc.aio.AioRpcError:
+        return None
+    except asyncio.CancelledError:
+        # gRPC raises this both for a cancelled call and for a cancelled task.
+        task = asyncio.current_task()
+        if task is not None and task.cancelling():
+            raise
+        return None
+    if response is grpc.aio.EOF:
+        return None
+    if response.compact_revision:
+        raise LogTrimmedError(
+            f"position {after_position + 1} was trimmed: "
+            f"the log starts at {response.compact_revision - _EMPTY_REVISION}"
+        )
+    if response.canceled:
+        return None
+    entries = []
+    for position, event in enumerate(response.events, after_position + 1):
+        value = event.kv.value
+        entry = value[4:]
+        if event.kv.mod_revision != position + _EMPTY_REVISION or value[:4] != _compute_checksum(entry):
+            raise _CorruptEntryError(f"the entry at position {position} is missing or has a wrong checksum")
+        entries.append(entry)
+    return entries
+
+
+def _compute_checksum(entry: bytes) -> bytes:
+    return zlib.crc32(entry).to_bytes(4)

@@ -1,0 +1,80 @@
+"""A node reduced to its peers, membership and log, with the log's methods exposed over HTTP."""
+
+import asyncio
+import contextlib
+import signal
+import sys
+from pathlib import Path
+
+from aiohttp import web
+
+from fedkin.cluster.config import load_config
+from fedkin.cluster.membership import Membership
+from fedkin.cluster.peers import Peers
+from fedkin.cluster.tls import create_peer_contexts
+from fedkin.ledger.log import Log, LogTimeoutError, LogTrimmedError, LogUnavailableError
+
+
+def create_application(log: Log, membership: Membership) -> web.Application:
+    async def get_readiness(request: web.Request) -> web.Response:
+        await log.get_committed_position(0.5)
+        return web.json_response(membership.incarnation, status=200 if membership.is_voting else 503)
+
+    async def append_entry(request: web.Request) -> web.Response:
+        await log.append(await request.read(), float(request.query["timeout_s"]))
+        return web.json_response(None)
+
+    async def read_entries(request: web.Request) -> web.Response:
+        position, entries = int(request.query["after_position"]), []
+        last_position = int(request.query.get("last_position") or await log.get_committed_position(5))
+        async with contextlib.aclosing(log.subscribe(position)) as subscription:
+            while position < last_position:
+                position, entry = await anext(subscription)
+                entries.append((position, entry.decode()))
+        return web.json_response(entries)
+
+    async def trim_entries(request: web.Request) -> web.Response:
+        position = await log.get_committed_position(5)
+        await log.trim(position)
+        return web.json_response(position)
+
+    @web.middleware
+    async def report_errors(request: web.Request, handler) -> web.Response:
+        try:
+            return await handler(request)
+        except (LogUnavailableError, LogTimeoutError, LogTrimmedError) as error:
+            return web.json_response(type(error).__name__, status=503)
+
+    application = web.Application(middlewares=[report_errors], client_max_size=2**21)
+    application.router.add_get("/readyz", get_readiness)
+    application.router.add_post("/append", append_entry)
+    application.router.add_get("/entries", read_entries)
+    application.router.add_post("/trim", trim_entries)
+    return application
+
+
+async def serve_log(config_path: Path) -> None:
+    config = load_config(config_path)
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
+    peers = Peers(config)
+    membership = Membership(config, peers)
+    await peers.start()
+    try:
+        runner = web.AppRunner(create_application(await membership.join(), membership))
+        await runner.setup()
+        ssl_context = None
+        if contexts := create_peer_contexts(config):
+            ssl_context = contexts[0]
+            ssl_context.verify_mode = 0
+        await web.TCPSite(
+            runner, config.member.host, config.member.http_port, ssl_context=ssl_context
+        ).start()
+        await membership.run()
+    finally:
+        await membership.close()
+        await peers.close()
+
+
+if __name__ == "__main__":
+    with contextlib.suppress(asyncio.CancelledError):
+        asyncio.run(serve_log(Path(sys.argv[-1])))
