@@ -13,7 +13,7 @@ import filelock
 import msgspec
 
 from fedkin.protocol.errors import ConfigurationError
-from fedkin.protocol.files import remove_temporary_files, sync_directory, write_atomically
+from fedkin.protocol.files import create_directory, remove_temporary_files, write_atomically
 from fedkin.protocol.schema import Bytes, Schema, TensorSpec, compute_digest, view_bytes
 
 LOCK_POLL_INTERVAL_S = 0.02
@@ -54,7 +54,7 @@ class StateDirectory:
         self._write: asyncio.Future[None] | None = None
         self._is_cleaned = False
         with self._translate_os_errors():
-            self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+            create_directory(self.path, 0o700)
         self.state = self._read_state()
 
     @asynccontextmanager
@@ -129,8 +129,7 @@ class StateDirectory:
 
     def _write_state(self, state: ClientState) -> None:
         if not self._is_cleaned:
-            remove_temporary_files(self.path)
-            sync_directory(self.path.parent)
+            remove_temporary_files(self.path, "state.json")
             self._is_cleaned = True
         write_atomically(self.path / "state.json", msgspec.json.encode(state))
 

@@ -72,6 +72,13 @@ def get_product_capacity(parameters: Mapping[str, Any]) -> int:
     return len(parameters[_PREFIX + "embedding"])
 
 
+def resize_product_capacity(parameters: Parameters, product_capacity: int) -> Parameters:
+    """Return `parameters` with embeddings dropped from the end, or with zero embeddings appended."""
+    embedding = parameters[_PREFIX + "embedding"][:product_capacity]
+    padding = ((0, product_capacity - len(embedding)), (0, 0))
+    return parameters | {_PREFIX + "embedding": np.pad(embedding, padding)}
+
+
 def check_product_capacity(parameters: Parameters, history: SalesHistory) -> None:
     """Refuse product indexes without an embedding, which JAX would clamp silently."""
     product_capacity = get_product_capacity(parameters)

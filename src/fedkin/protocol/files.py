@@ -1,5 +1,6 @@
 """Durable file writes."""
 
+import glob
 import os
 import secrets
 from pathlib import Path
@@ -31,9 +32,12 @@ def create_directory(directory: Path, mode: int = 0o777) -> None:
         sync_directory(directory.parent)
 
 
-def remove_temporary_files(directory: Path) -> None:
-    """Delete what killed `write_atomically` calls left. The caller must be the directory's only writer."""
-    for path in directory.glob(".*.????????.tmp"):
+def remove_temporary_files(directory: Path, name: str | None = None) -> None:
+    """Delete what killed `write_atomically` calls left of the file `name`, or of every file.
+
+    The caller must be the only writer of those files.
+    """
+    for path in directory.glob(f".{glob.escape(name) if name else '*'}.????????.tmp"):
         path.unlink()
 
 

@@ -1,0 +1,61 @@
+"""What the store agent keeps between cycles: the adopted model and the catalog it was trained with."""
+
+import logging
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from fedkin.protocol.errors import ConfigurationError, InvalidUploadError
+from fedkin.protocol.files import remove_temporary_files, write_atomically
+from fedkin.protocol.schema import Parameters, Schema, compute_digest, load_parameters
+
+_logger = logging.getLogger("fedkin.store")
+
+
+@dataclass(frozen=True)
+class AdoptedModel:
+    parameters: Parameters
+    cloud_version: int | None
+    """The cloud model that it descends from. None if the store has never reached the cluster."""
+    products: list[str]
+
+
+class _Version(msgspec.Struct):
+    format_version: int
+
+
+class _AdoptedModelFile(msgspec.Struct):
+    cloud_version: int | None
+    products: list[str]
+    body: bytes
+    digest: str
+    format_version: Literal[1] = 1
+
+
+def save_adopted_model(path: Path, model: AdoptedModel) -> None:
+    schema = Schema.from_parameters(model.parameters)
+    body = schema.header + schema.pack(model.parameters).tobytes()
+    remove_temporary_files(path.parent, path.name)
+    content = _AdoptedModelFile(model.cloud_version, model.products, body, compute_digest(body))
+    write_atomically(path, msgspec.msgpack.encode(content))
+
+
+def load_adopted_model(path: Path) -> AdoptedModel | None:
+    """Return None if the file is missing or corrupt, since the model can be trained again."""
+    try:
+        data = path.read_bytes()
+        if (version := msgspec.msgpack.decode(data, type=_Version).format_version) != 1:
+            raise ConfigurationError(
+                f"{path} has format_version {version}, expected 1: upgrade fedkin or delete it"
+            )
+        content = msgspec.msgpack.decode(data, type=_AdoptedModelFile)
+        if compute_digest(content.body) != content.digest:
+            raise ValueError("the digest does not match")
+        return AdoptedModel(load_parameters(content.body), content.cloud_version, content.products)
+    except FileNotFoundError:
+        return None
+    except (ValueError, msgspec.DecodeError, InvalidUploadError) as error:
+        _logger.warning("%s is corrupt and will be replaced: %s", path, error)
+        return None

@@ -1,0 +1,68 @@
+"""The files that the store agent writes. Each is replaced atomically."""
+
+import datetime
+import io
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+import polars as pl
+import xlsxwriter
+
+from fedkin.forecast.local_data import Backtest
+from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.files import remove_temporary_files, write_atomically
+
+
+class CycleReport(msgspec.Struct, kw_only=True):
+    format_version: Literal[1] = 1
+    created_at: datetime.datetime
+    product_count: int
+    first_date: datetime.date
+    last_date: datetime.date
+    period_days: int
+    adopted_model: str
+    holdout_wapes: dict[str, float]
+    backtest: Backtest | None
+    cloud_version: int | None
+    """The version that this cycle's sync returned, or None if it did not sync."""
+    warnings: list[str]
+
+
+def get_report_path(forecast_path: Path) -> Path:
+    return forecast_path.with_suffix(".report.json")
+
+
+def write_forecast(path: Path, forecast: pl.DataFrame, report: CycleReport) -> None:
+    """Write an Excel workbook if `path` ends in .xlsx, else CSV, and the report beside it."""
+    content = _encode_workbook(forecast) if path.suffix.lower() == ".xlsx" else _encode_csv(forecast)
+    report_content = msgspec.json.format(msgspec.json.encode(report)) + b"\n"
+    for target, data in ((path, content), (get_report_path(path), report_content)):
+        try:
+            target.parent.mkdir(parents=True, exist_ok=True)
+            remove_temporary_files(target.parent, target.name)
+            write_atomically(target, data)
+        except OSError as error:
+            raise ConfigurationError(f"cannot write {target}: {error.strerror}") from error
+
+
+def _encode_csv(forecast: pl.DataFrame) -> bytes:
+    # The apostrophe keeps a spreadsheet from running a product code as a formula. A semicolon starts a
+    # cell where it is the list separator.
+    product = pl.col("product").str.replace_all(r'(^|[;\t\r\n])([\s"]*[=+\-@])', "${1}'${2}")
+    return forecast.with_columns(product).write_csv().encode()
+
+
+def _encode_workbook(forecast: pl.DataFrame) -> bytes:
+    buffer = io.BytesIO()
+    options = {"in_memory": True, "default_date_format": "yyyy-mm-dd"}
+    with xlsxwriter.Workbook(buffer, options) as workbook:
+        sheet = workbook.add_worksheet("forecast")
+        sheet.set_column(0, 2, 16)
+        sheet.freeze_panes(1, 0)
+        sheet.write_row(0, 0, forecast.columns)
+        for row_index, (date, product, units) in enumerate(forecast.iter_rows(), start=1):
+            sheet.write_datetime(row_index, 0, date)
+            sheet.write_string(row_index, 1, product)
+            sheet.write_number(row_index, 2, units)
+    return buffer.getvalue()
