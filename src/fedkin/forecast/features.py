@@ -5,7 +5,8 @@ window before the origin. Sales and prices enter as ratios and the model predict
 parameters are comparable between stores of any size and currency, and no scale is stored in them.
 """
 
-from typing import Any, NamedTuple
+import copy
+from typing import Any, NamedTuple, Self
 
 import numpy as np
 from numpy.typing import NDArray
@@ -86,6 +87,14 @@ class FeatureTable:
             self._calendar_indexes = 366 + day_of_year // 7
         self._calendar[:, 9] = np.sin(2 * np.pi * day_of_month / 30.5) / 2
         self._calendar[:, 10] = np.cos(2 * np.pi * day_of_month / 30.5) / 2
+
+    def truncate(self, period_count: int) -> Self:
+        """Return the table of the first `period_count` periods, which shares this table's arrays."""
+        table = copy.copy(self)
+        table.history = self.history.slice_periods(0, period_count)
+        cell_count = np.searchsorted(self.observed_cells, table.history.units.size)
+        table.observed_cells = self.observed_cells[:cell_count]
+        return table
 
     def sample_examples(self, example_count: int, generator: np.random.Generator) -> Examples:
         """Draw observed targets, each with a random horizon, from the periods after the first open one."""

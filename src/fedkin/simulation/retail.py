@@ -11,8 +11,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedkin.forecast.history import SalesHistory
-from fedkin.simulation.stores import Store
+from fedkin.forecast.model import ModelSize, create_initial_parameters
+from fedkin.simulation.stores import Store, StoreTask
 
+DEFAULT_STORE_COUNT = 60
 DEFAULT_PRODUCT_COUNT = 24
 HORIZON_DAYS = 14
 
@@ -117,8 +119,21 @@ def generate_history(seed: int, store_index: int, product_count: int) -> SalesHi
     )
 
 
-def generate_store(seed: int, store_index: int, product_count: int = DEFAULT_PRODUCT_COUNT) -> Store:
+def generate_store(seed: int, store_index: int, product_count: int) -> Store:
     history = generate_history(seed, store_index, product_count)
-    group = get_store_type(store_index).name
-    client_id = f"{group.replace(' ', '-')}-{store_index}"
-    return Store.from_history(client_id, group, history, history.period_count - HORIZON_DAYS, HORIZON_DAYS)
+    label = get_store_type(store_index).name
+    client_id = f"{label.replace(' ', '-')}-{store_index}"
+    return Store.from_history(client_id, label, history, history.period_count - HORIZON_DAYS, HORIZON_DAYS)
+
+
+def create_retail_task(
+    seed: int,
+    store_count: int = DEFAULT_STORE_COUNT,
+    product_count: int = DEFAULT_PRODUCT_COUNT,
+    size: ModelSize | None = None,
+) -> StoreTask:
+    get_store = functools.cache(lambda store_index: generate_store(seed, store_index, product_count))
+    parameters = create_initial_parameters(
+        product_count, product_capacity=product_count, size=size, seed=seed
+    )
+    return StoreTask(store_count, get_store, parameters, seed)

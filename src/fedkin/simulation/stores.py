@@ -1,22 +1,25 @@
-"""A store with held-out sales, as simulations and evaluations use it."""
+"""Stores with held-out sales, and their training as a task that simulations and evaluations share."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Self
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedkin.forecast.accuracy import compute_wape, forecast_seasonal_naive
 from fedkin.forecast.features import FeatureTable
-from fedkin.forecast.history import Floats, SalesHistory
+from fedkin.forecast.history import Floats, Indexes, SalesHistory
 from fedkin.forecast.model import forecast_demand
+from fedkin.forecast.training import train_model
 from fedkin.protocol.schema import Parameters
 
 
 @dataclass(frozen=True)
 class Store:
     client_id: str
-    group: str
-    """The store type of a synthetic store, for reports only."""
+    label: str
+    """The type of a synthetic store, or a real store's code. Used in reports only."""
     table: FeatureTable
     """The sales that training may use."""
     backtests: list[tuple[FeatureTable, Floats]]
@@ -24,34 +27,59 @@ class Store:
 
     @classmethod
     def from_history(
-        cls, client_id: str, group: str, history: SalesHistory, training_period_count: int, horizon: int
+        cls, client_id: str, label: str, history: SalesHistory, training_period_count: int, horizon: int
     ) -> Self:
         """Hold out the periods after `training_period_count`, to be forecast `horizon` periods at a time."""
+        table = FeatureTable(history)
         backtests = [
-            (FeatureTable(history.slice_periods(0, origin)), history.units[origin : origin + horizon])
+            (table.truncate(origin), history.units[origin : origin + horizon])
             for origin in range(training_period_count, history.period_count, horizon)
         ]
-        return cls(client_id, group, backtests[0][0], backtests)
+        return cls(client_id, label, backtests[0][0], backtests)
 
     def compute_error(self, parameters: Parameters) -> float:
         """Return the WAPE of the model's forecasts of the held-out sales."""
-        return self._score(
-            [forecast_demand(parameters, table, len(units)) for table, units in self.backtests]
-        )
+        return self._compute_wape(lambda table, horizon: forecast_demand(parameters, table, horizon))
 
     def compute_naive_error(self) -> float:
-        return self._score(
-            [forecast_seasonal_naive(table.history, len(units)) for table, units in self.backtests]
+        return self._compute_wape(lambda table, horizon: forecast_seasonal_naive(table.history, horizon))
+
+    def _compute_wape(self, forecast: Callable[[FeatureTable, int], Floats]) -> float:
+        return compute_wape(
+            np.vstack([forecast(table, len(units)) for table, units in self.backtests]),
+            np.vstack([units for _, units in self.backtests]),
         )
 
-    def _score(self, forecasts: list[Floats]) -> float:
-        return compute_wape(np.vstack(forecasts), np.vstack([units for _, units in self.backtests]))
+
+@dataclass(frozen=True)
+class StoreTask:
+    """The demand forecaster on a set of stores. Implements `evaluation.task.Task`."""
+
+    client_count: int
+    get_store: Callable[[int], Store]
+    """Called on use, so that a shard generates only its own stores."""
+    initial_parameters: Parameters
+    seed: int
+
+    def train_store(self, store_index: int, parameters: Parameters, round_index: int) -> Parameters:
+        generator = np.random.default_rng([self.seed, 2, store_index, round_index])
+        return train_model(parameters, self.get_store(store_index).table, seed=generator)
+
+    def train(self, client_indexes: Indexes, stacked: Parameters, round_index: int) -> Parameters:
+        models = [
+            self.train_store(store_index, _get_row(stacked, row), round_index)
+            for row, store_index in enumerate(client_indexes.tolist())
+        ]
+        return {name: np.stack([model[name] for model in models]) for name in stacked}
+
+    def compute_errors(self, stacked: Parameters) -> NDArray[np.floating]:
+        indexes = range(self.client_count)
+        return np.array([self.get_store(index).compute_error(_get_row(stacked, index)) for index in indexes])
+
+    def compute_naive_error(self) -> float:
+        errors = [self.get_store(index).compute_naive_error() for index in range(self.client_count)]
+        return float(np.mean(errors))
 
 
-def is_store_online(seed: int, store_index: int, pass_index: int, offline_fraction: float) -> bool:
-    """Decide from the arguments alone, so that all shards and all compared methods share one schedule."""
-    return np.random.default_rng([seed, 1, store_index, pass_index]).random() >= offline_fraction
-
-
-def create_training_generator(seed: int, store_index: int, pass_index: int) -> np.random.Generator:
-    return np.random.default_rng([seed, 2, store_index, pass_index])
+def _get_row(stacked: Parameters, row: int) -> Parameters:
+    return {name: tensor[row] for name, tensor in stacked.items()}
