@@ -1,0 +1,226 @@
+"""`fedkin client`: enroll clients, and rotate, revoke and inspect them."""
+
+import functools
+import ssl
+from collections.abc import Callable
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Any
+
+import click
+import msgspec
+
+from fedkin.attention.signals import compute_signals
+from fedkin.cli.admin_options import json_option, pass_admin_client, print_json, print_table
+from fedkin.cli.client_list import read_client_ids
+from fedkin.client.admin import AdminClient
+from fedkin.client.connections import create_endpoint
+from fedkin.client.credentials import Credentials
+from fedkin.client.enrollment import enroll_into_directory, rotate_into_directory
+from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.names import generate_token
+
+CredentialsFactory = Callable[[str], Credentials]
+_INPUT_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+
+
+@click.group()
+def command() -> None:
+    """Enroll clients, and rotate or revoke their credentials."""
+
+
+def _pass_credentials_factory(callback: Callable[..., None]) -> Callable[..., None]:
+    """Add the options that shape credentials files, and pass `generate_credentials`."""
+
+    @click.option(
+        "--output-directory",
+        type=click.Path(file_okay=False, path_type=Path),
+        default="credentials",
+        show_default=True,
+        help="Directory of the files CLIENT_ID.toml.",
+    )
+    @click.option(
+        "--endpoint",
+        "endpoints",
+        multiple=True,
+        metavar="URL",
+        help="Address that clients call, such as a load balancer's. Repeatable. Default: the admin file's.",
+    )
+    @click.option("--ca-file", type=_INPUT_FILE, help="CA that clients trust. Default: the cluster's.")
+    @click.option("--system-ca", is_flag=True, help="Let clients trust their system's CAs instead.")
+    @functools.wraps(callback)
+    def call_with_factory(
+        admin: AdminClient,
+        federation: str,
+        endpoints: tuple[str, ...],
+        ca_file: Path | None,
+        system_ca: bool,
+        **arguments: Any,
+    ) -> None:
+        if ca_file and system_ca:
+            raise click.UsageError("--ca-file and --system-ca exclude each other")
+        try:
+            ca_certificate = (
+                _read_certificates(ca_file) if ca_file else None if system_ca else admin.ca_certificate
+            )
+            urls = [create_endpoint(url, ca_certificate).url for url in endpoints or admin.endpoints]
+            callback(
+                admin,
+                federation,
+                lambda client_id: Credentials(urls, federation, client_id, generate_token(), ca_certificate),
+                **arguments,
+            )
+        except OSError as error:
+            raise ConfigurationError(f"cannot write the credentials files: {error}") from error
+
+    return call_with_factory
+
+
+@command.command("enroll")
+@click.argument("federation")
+@click.argument("client_ids", nargs=-1)
+@click.option(
+    "--list", "list_file", type=_INPUT_FILE, help="CSV, Excel or Parquet table, or one id per line."
+)
+@click.option("--column", metavar="HEADER", help="Header of the list's column of ids.")
+@click.option("--no-header", is_flag=True, help="Take every line of the list as an id.")
+@pass_admin_client
+@_pass_credentials_factory
+def enroll_clients(
+    admin: AdminClient,
+    federation: str,
+    generate_credentials: CredentialsFactory,
+    client_ids: tuple[str, ...],
+    list_file: Path | None,
+    column: str | None,
+    no_header: bool,
+    output_directory: Path,
+) -> None:
+    """Enroll clients and write one credentials file for each.
+
+    Clients that are already enrolled keep their tokens, so the command can be repeated after an
+    interruption or with a longer list.
+    """
+    listed_ids = read_client_ids(list_file, column, has_header=not no_header) if list_file else []
+    all_ids = list(dict.fromkeys([*client_ids, *listed_ids]))
+    if not all_ids:
+        raise click.UsageError("give CLIENT_IDS or --list")
+    report = enroll_into_directory(admin, federation, all_ids, output_directory, generate_credentials)
+    click.echo(f"Enrolled {_describe_ids(report.enrolled)}; credentials are in {output_directory}")
+    for ids, text in (
+        (report.unchanged, "Already enrolled"),
+        (
+            report.without_file,
+            "Already enrolled, with no valid file here ('fedkin client rotate' issues one)",
+        ),
+        (report.revoked, "Left revoked ('fedkin client rotate' readmits a client)"),
+    ):
+        if ids:
+            click.echo(f"{text}: {_describe_ids(ids)}")
+
+
+@command.command("rotate")
+@click.argument("federation")
+@click.argument("client_id")
+@pass_admin_client
+@_pass_credentials_factory
+def rotate_client(
+    admin: AdminClient,
+    federation: str,
+    generate_credentials: CredentialsFactory,
+    client_id: str,
+    output_directory: Path,
+) -> None:
+    """Replace a client's token on every node, or readmit a revoked client. Its models are kept."""
+    admin.get_client_status(federation, client_id)  # A mistyped id must not enroll a new client.
+    path = rotate_into_directory(admin, generate_credentials(client_id), output_directory)
+    click.echo(f"Wrote {path}; the previous token of {client_id} is invalid")
+
+
+@command.command("revoke")
+@click.argument("federation")
+@click.argument("client_ids", nargs=-1, required=True)
+@pass_admin_client
+def revoke_clients(admin: AdminClient, federation: str, client_ids: tuple[str, ...]) -> None:
+    """Invalidate tokens on every node, and stop blending the clients' uploads into new models."""
+    for client_id in client_ids:
+        admin.revoke_client(federation, client_id)
+        click.echo(f"Revoked {client_id}")
+
+
+@command.command("list")
+@click.argument("federation")
+@json_option
+@pass_admin_client
+def list_clients(admin: AdminClient, federation: str, as_json: bool) -> None:
+    """List a federation's clients with their latest uploads."""
+    clients = admin.list_clients(federation)
+    if as_json:
+        print_json(clients)
+        return
+    print_table(
+        ["CLIENT", "CREDENTIAL", "SEQUENCE", "VERSION", "LAST UPLOAD"],
+        (
+            [
+                client.client_id,
+                "valid" if client.token_hash else "revoked",
+                client.sequence,
+                client.version,
+                _format_time(client.last_upload_time_s),
+            ]
+            for client in clients
+        ),
+    )
+
+
+@command.command("show")
+@click.argument("federation")
+@click.argument("client_id")
+@click.option("--version", type=click.IntRange(min=0), help="Version of the model. Default: the current one.")
+@json_option
+@pass_admin_client
+def show_client(
+    admin: AdminClient, federation: str, client_id: str, version: int | None, as_json: bool
+) -> None:
+    """Show a client's model and the uploads that it was blended from."""
+    status = admin.get_client_status(federation, client_id)
+    model = admin.get_lineage(federation, client_id, status.version if version is None else version)
+    if as_json:
+        print_json(msgspec.structs.asdict(status) | {"model": model})
+        return
+    click.echo(f"{client_id}: highest sequence {status.highest_sequence}, current version {status.version}")
+    click.echo(f"Version {model.version} has the digest {model.digest} and {len(model.lineage)} inputs")
+    if model.lineage:
+        signals = compute_signals(model.lineage)
+        click.echo(
+            f"Self weight {signals.self_weight:.3f}, "
+            f"{signals.effective_neighbor_count:.1f} effective neighbors"
+        )
+        print_table(
+            ["CLIENT", "SEQUENCE", "ROUND", "WEIGHT"],
+            (
+                [entry.client_id, entry.sequence, entry.round_id, f"{entry.weight:.4f}"]
+                for entry in model.lineage
+            ),
+        )
+
+
+def _read_certificates(path: Path) -> str:
+    """Return only the certificates of a PEM file, which may also hold a private key."""
+    try:
+        certificates = ssl.create_default_context(cafile=path).get_ca_certs(binary_form=True)
+    except OSError as error:
+        raise ConfigurationError(f"--ca-file {path} is not a PEM certificate: {error}") from error
+    if not certificates:
+        raise ConfigurationError(f"--ca-file {path} holds no CA certificate")
+    return "".join(map(ssl.DER_cert_to_PEM_cert, certificates))
+
+
+def _describe_ids(client_ids: list[str]) -> str:
+    examples = client_ids if len(client_ids) <= 3 else [*client_ids[:2], "...", client_ids[-1]]
+    count = f"{len(client_ids):,} client{'' if len(client_ids) == 1 else 's'}"
+    return f"{count} ({', '.join(examples)})" if client_ids else count
+
+
+def _format_time(time_s: float | None) -> str:
+    return "never" if time_s is None else f"{datetime.fromtimestamp(time_s, UTC):%Y-%m-%d %H:%M:%S} UTC"
