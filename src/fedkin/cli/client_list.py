@@ -18,7 +18,7 @@ def read_client_ids(path: Path, column: str | None = None, *, has_header: bool =
     """Return the distinct ids in file order. Raises `ConfigurationError` unless every id is valid."""
     try:
         rows = _read_rows(path, column) if has_header else _read_lines(path)
-        return _validate_ids(rows.with_columns(clean_codes(pl.col("client_id"))))
+        return _validate_ids(rows.with_columns(clean_codes(rows["client_id"]).alias("client_id")))
     except (ConfigurationError, OSError) as error:
         raise ConfigurationError(f"client list {path}: {error}") from error
 
