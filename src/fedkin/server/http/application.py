@@ -1,5 +1,6 @@
 """Dispatches a request: route, authorize, handle, turn errors into responses, and count."""
 
+import asyncio
 import random
 import time
 from typing import Any
@@ -16,10 +17,11 @@ from fedkin.protocol.errors import (
 )
 from fedkin.protocol.messages import ErrorBody
 from fedkin.server import metrics
+from fedkin.server.authentication import is_admin_token
 from fedkin.server.http.admin_routes import AdminRoutes
 from fedkin.server.http.admission import Admission
-from fedkin.server.http.authorization import is_admin_token
 from fedkin.server.http.client_routes import ClientRoutes
+from fedkin.server.http.dashboard_routes import DashboardRoutes
 from fedkin.server.http.exchange import Request, Response, create_json_response
 from fedkin.server.http.monitoring_routes import MonitoringRoutes
 from fedkin.server.http.routing import MethodNotAllowedError, Router
@@ -38,11 +40,13 @@ class Application:
     def __init__(self, node: Node) -> None:
         self._config = node.config
         self.admission = Admission(node.config.max_admitted_bytes, node.config.client_rate_per_s)
+        self._dashboard = DashboardRoutes(node.context)
         self._router = Router(
             [
                 ClientRoutes(node),
                 AdminRoutes(node),
                 MonitoringRoutes(node, self.admission, lambda: self._router),
+                self._dashboard,
             ]
         )
         self._discarding_count = 0
@@ -50,7 +54,7 @@ class Application:
 
     async def run(self) -> None:
         """Do the periodic work until cancelled."""
-        await metrics.measure_event_loop_delay()
+        await asyncio.gather(metrics.measure_event_loop_delay(), self._dashboard.run())
 
     async def __call__(self, scope: Scope, protocol: Any) -> None:
         request = Request(scope, protocol, self.admission, self._config.client_timeout_s)

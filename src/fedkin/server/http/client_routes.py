@@ -9,8 +9,7 @@ from fedkin.protocol.errors import InvalidRequestError
 from fedkin.protocol.messages import ClientStatus, ModelInfo, Receipt
 from fedkin.protocol.schema import Buffer, view_bytes
 from fedkin.server import metrics
-from fedkin.server.authentication import Caller
-from fedkin.server.http.authorization import is_admin_token
+from fedkin.server.authentication import Caller, is_admin_token
 from fedkin.server.http.exchange import SAFETENSORS_TYPE, Request, Response, create_json_response
 from fedkin.server.http.routing import route
 from fedkin.server.models import ModelReply

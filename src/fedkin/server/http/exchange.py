@@ -28,6 +28,8 @@ MAX_DISCARDED_BYTES = 128 * 2**20
 JSON_TYPE = "application/json"
 SAFETENSORS_TYPE = "application/octet-stream"
 
+# A cached answer could take a client back to an older version, and an error quotes the request.
+_COMMON_HEADERS = (("cache-control", "no-store"), ("x-content-type-options", "nosniff"))
 _INTEGER_PATTERN = re.compile(r"[0-9]{1,19}")
 _Message = TypeVar("_Message")
 
@@ -129,7 +131,7 @@ class Request:
 
     async def send_response(self, response: Response) -> None:
         """Send `response` and return when all but one connection buffer of it has reached the kernel."""
-        headers = [("content-type", response.content_type), *response.headers]
+        headers = [("content-type", response.content_type), *_COMMON_HEADERS, *response.headers]
         if self._has_unread_body and self._reader is None and "expect" not in self.headers:
             self._reader = self._protocol.reader()
         if self._ticket is None or len(response.body) <= CONNECTION_BUFFER_BYTES:

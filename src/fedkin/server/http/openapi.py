@@ -25,6 +25,7 @@ _PARAMETERS: dict[str, tuple[str, dict[str, Any]]] = {
     "settings": ("FederationSettings as JSON.", {"type": "string", "contentMediaType": JSON_TYPE}),
     "after_upload_id": ("Last upload_id of the previous page.", _COUNTER),
     "offset": ("Number of items to skip.", _COUNTER),
+    "file_name": ("Name of the file.", {"type": "string"}),
     "limit": ("Largest number of items to return.", {"type": "integer", "minimum": 1}),
 }
 _MODEL_HEADERS = {

@@ -1,0 +1,1 @@
+"""The data behind the dashboard: cluster activity, the fleet map and model signals."""
