@@ -71,7 +71,8 @@ def _get_span_days(dates: Iterable[datetime.date | None]) -> int:
 
 
 def _parse_date(text: str, order: DateOrder) -> datetime.date | None:
-    text = unicodedata.normalize("NFKD", text[:60]).encode("ascii", "ignore").decode().lower().lstrip("'")
+    text = unicodedata.normalize("NFKD", text[:60]).lower().lstrip("'")
+    text = "".join(character for character in text if not unicodedata.combining(character))
     if match := re.fullmatch(r"([2-7]\d{4})([.,]\d+)?", text):
         return _EXCEL_EPOCH + datetime.timedelta(days=int(match[1]))
     if match := re.fullmatch(r"(\d{4})(\d\d)(\d\d)(\.0)?", text):

@@ -63,6 +63,7 @@ def _read_distinct_values(cells: pl.Series) -> pl.DataFrame:
     """Return each distinct `text` with its value under each decimal mark, null where that is malformed."""
     text = (
         pl.col("text")
+        .str.normalize("NFKC")
         .str.replace_all(_DECORATION_PATTERN, "")
         .str.replace("[\u2212\u2013]", "-")
         .str.replace(r"^\((.*)\)$", "-$1")
