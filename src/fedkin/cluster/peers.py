@@ -154,7 +154,9 @@ class Peers:
         reply, attachments = await run_handler(handler, request, _join_attachments(buffers))
         return reply, _join_attachments(attachments)
 
-    async def _answer_heartbeat(self, request: Heartbeat, buffers: list[Bytes]) -> tuple[PeerStatus, tuple[()]]:
+    async def _answer_heartbeat(
+        self, request: Heartbeat, buffers: list[Bytes]
+    ) -> tuple[PeerStatus, tuple[()]]:
         return self.get_local_status(), ()
 
     async def _maintain_connections(self, node_index: int) -> None:

@@ -1,0 +1,244 @@
+"""The SQLite file that holds checkpoints of the state, and the history of receipts and lineages."""
+
+import itertools
+import sqlite3
+import threading
+from collections.abc import Sequence
+from contextlib import closing
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import msgspec
+from msgspec.msgpack import decode, encode
+
+from fedkin.ledger.state import (
+    Client,
+    ClusterState,
+    Federation,
+    FederationDefinition,
+    LedgerState,
+    Model,
+    Retention,
+    Upload,
+    create_state,
+)
+from fedkin.ledger.state_machine import Changes
+from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.messages import FederationSettings
+
+FORMAT_VERSION = 1
+_SCHEMA = """
+CREATE TABLE cluster (id INTEGER PRIMARY KEY CHECK (id = 0), data BLOB NOT NULL);
+CREATE TABLE definitions (name TEXT PRIMARY KEY, data BLOB NOT NULL);
+CREATE TABLE federations (name TEXT PRIMARY KEY, data BLOB NOT NULL);
+CREATE TABLE clients (
+    federation TEXT, client_index INTEGER, data BLOB NOT NULL, PRIMARY KEY (federation, client_index)
+);
+CREATE TABLE uploads (
+    upload_id INTEGER PRIMARY KEY, federation TEXT NOT NULL, client_id TEXT NOT NULL,
+    sequence INTEGER NOT NULL, data BLOB NOT NULL, expired_position INTEGER,
+    UNIQUE (federation, client_id, sequence)
+);
+CREATE INDEX uploads_by_expiry ON uploads (expired_position);
+CREATE TABLE models (
+    federation TEXT NOT NULL, client_id TEXT NOT NULL, version INTEGER NOT NULL,
+    round_id INTEGER NOT NULL, data BLOB NOT NULL,
+    UNIQUE (federation, client_id, version)
+);
+CREATE INDEX models_by_round ON models (round_id);
+"""
+_STATE_TABLES = ("cluster", "definitions", "federations", "clients")
+_HISTORY_TABLES = ("uploads", "models")
+# SQLite releases the GIL at each statement. Many rows in one statement avoid a handover for each row.
+_ROWS_PER_STATEMENT = 128
+
+
+class _FederationRow(NamedTuple):
+    settings: FederationSettings
+    settings_generation: int
+    retention: Retention
+
+
+class Checkpoint(NamedTuple):
+    """Encoded rows by table, taken from the state at one position."""
+
+    position: int
+    rows: dict[str, list[tuple[Any, ...]]]
+    retentions: dict[str, Retention]
+
+
+def create_checkpoint(state: LedgerState, changes: Changes) -> Checkpoint:
+    federations = [state.federations[name] for name in changes.federation_names]
+    rows: dict[str, list[tuple[Any, ...]]] = {
+        "cluster": [(0, encode(state.cluster))],
+        "definitions": [(each.name, encode(each.definition)) for each in federations],
+        "federations": [
+            (each.name, encode(_FederationRow(each.settings, each.settings_generation, each.retention)))
+            for each in federations
+        ],
+        "clients": [(*key, encode(client)) for key, client in changes.clients.items()],
+        "uploads": [
+            (each.upload_id, each.federation, each.client_id, each.sequence, encode(each), None)
+            for each in changes.uploads.values()
+        ],
+        "models": [
+            (each.federation, each.client_id, each.version, each.round_id, encode(each))
+            for each in changes.models
+        ],
+    }
+    return Checkpoint(state.cluster.position, rows, {each.name: each.retention for each in federations})
+
+
+class Database:
+    """Writes block until they are synced, so run them in a thread. Any thread may read."""
+
+    def __init__(self, path: Path, node_count: int) -> None:
+        self._path = path
+        self._node_count = node_count
+        self._thread_state = threading.local()
+        self._write_lock = threading.Lock()
+        self._writer = self._connect()
+        self._writer.execute("PRAGMA cache_size = -65536")
+        (version,) = self._writer.execute("PRAGMA user_version").fetchone()
+        if version == 0:
+            self._writer.executescript(f"BEGIN; {_SCHEMA} PRAGMA user_version = {FORMAT_VERSION}; COMMIT;")
+        elif version != FORMAT_VERSION:
+            raise ConfigurationError(f"{path} has format version {version}, expected {FORMAT_VERSION}")
+
+    def close(self) -> None:
+        with self._write_lock:
+            self._writer.close()
+
+    def load_state(self) -> LedgerState:
+        with self._get_reader() as reader:
+            reader.execute("BEGIN")
+            row = reader.execute("SELECT data FROM cluster").fetchone()
+            if row is None:
+                return create_state(self._node_count)
+            state = LedgerState(decode(row[0], type=ClusterState))
+            if len(state.cluster.nodes) != self._node_count:
+                raise ConfigurationError(
+                    f"{self._path} belongs to a cluster of {len(state.cluster.nodes)} nodes, "
+                    f"but members has {self._node_count} entries"
+                )
+            for name, definition, data in reader.execute(
+                "SELECT name, definitions.data, federations.data FROM definitions JOIN federations USING (name)"
+            ):
+                state.federations[name] = Federation(
+                    decode(definition, type=FederationDefinition), *decode(data, type=_FederationRow)
+                )
+            for name, data in reader.execute("SELECT federation, data FROM clients ORDER BY 1, client_index"):
+                state.federations[name].add_client(decode(data, type=Client))
+            return state
+
+    def write_checkpoint(self, checkpoint: Checkpoint) -> None:
+        with self._write_lock, self._writer:
+            self._writer.execute("BEGIN IMMEDIATE")
+            for table, rows in checkpoint.rows.items():
+                is_immutable = table in ("definitions", *_HISTORY_TABLES)
+                conflict_clause = "DO NOTHING" if is_immutable else "DO UPDATE SET data = excluded.data"
+                for start in range(0, len(rows), _ROWS_PER_STATEMENT):
+                    group = rows[start : start + _ROWS_PER_STATEMENT]
+                    values = ",".join([f"({','.join('?' * len(group[0]))})"] * len(group))
+                    self._writer.execute(
+                        f"INSERT INTO {table} VALUES {values} ON CONFLICT {conflict_clause}",
+                        list(itertools.chain.from_iterable(group)),
+                    )
+            for name, retention in checkpoint.retentions.items():
+                self._expire_history(name, retention, checkpoint.position)
+
+    def export_snapshot(self, path: Path, after_position: int, after_upload_id: int) -> None:
+        """Write the whole state, and the history that a node at `after_position` lacks, to `path`."""
+        with closing(self._connect()) as connection:
+            connection.execute("ATTACH ? AS snapshot", (str(path),))
+            connection.executescript("PRAGMA snapshot.journal_mode = OFF; PRAGMA snapshot.synchronous = OFF;")
+            connection.execute(f"PRAGMA snapshot.user_version = {FORMAT_VERSION}")
+            conditions = dict.fromkeys(_STATE_TABLES, "TRUE") | {
+                "uploads": f"upload_id > {after_upload_id:d}",
+                "models": f"round_id > {after_position:d}",
+            }
+            with connection:
+                connection.execute("BEGIN")
+                for table, condition in conditions.items():
+                    connection.execute(
+                        f"CREATE TABLE snapshot.{table} AS SELECT * FROM main.{table} WHERE {condition}"
+                    )
+
+    def import_snapshot(self, path: Path) -> None:
+        """Replace the state with that of a snapshot and add its history, atomically."""
+        with self._write_lock:
+            self._writer.execute("ATTACH ? AS snapshot", (str(path),))
+            try:
+                (version,) = self._writer.execute("PRAGMA snapshot.user_version").fetchone()
+                if version != FORMAT_VERSION:
+                    raise ConfigurationError(
+                        f"snapshot has format version {version}, expected {FORMAT_VERSION}"
+                    )
+                with self._writer:
+                    self._writer.execute("BEGIN IMMEDIATE")
+                    for table in (*_STATE_TABLES, *_HISTORY_TABLES):
+                        self._writer.execute(f"REPLACE INTO main.{table} SELECT * FROM snapshot.{table}")
+                    (data,) = self._writer.execute("SELECT data FROM main.cluster").fetchone()
+                    position = decode(data, type=ClusterState).position
+                    for name, data in self._writer.execute("SELECT * FROM main.federations").fetchall():
+                        self._expire_history(name, decode(data, type=_FederationRow).retention, position)
+            finally:
+                self._writer.execute("DETACH snapshot")
+
+    def find_upload(self, federation: str, client_id: str, sequence: int) -> Upload | None:
+        condition = "federation = ? AND client_id = ? AND sequence = ?"
+        return next(iter(self._select_uploads(condition, (federation, client_id, sequence))), None)
+
+    def find_uploads(self, upload_ids: Sequence[int]) -> list[Upload]:
+        return self._select_uploads("upload_id IN (SELECT value FROM json_each(?))", (_to_json(upload_ids),))
+
+    def list_retained_uploads(self, after_upload_id: int, limit: int) -> list[Upload]:
+        condition = "expired_position IS NULL AND upload_id > ? ORDER BY upload_id LIMIT ?"
+        return self._select_uploads(condition, (after_upload_id, limit))
+
+    def list_models(self, federation: str, client_id: str, max_version: int, limit: int) -> list[Model]:
+        """Return a client's newest models up to `max_version`, newest first."""
+        rows = self._get_reader().execute(
+            "SELECT data FROM models WHERE federation = ? AND client_id = ? AND version <= ? "
+            "ORDER BY version DESC LIMIT ?",
+            (federation, client_id, max_version, limit),
+        )
+        return [decode(data, type=Model) for (data,) in rows]
+
+    def _select_uploads(self, condition: str, parameters: Sequence[Any]) -> list[Upload]:
+        rows = self._get_reader().execute(f"SELECT data FROM uploads WHERE {condition}", parameters)
+        return [decode(data, type=Upload) for (data,) in rows]
+
+    def _expire_history(self, federation: str, retention: Retention, position: int) -> None:
+        """Mark expired uploads, and delete old history.
+
+        A receipt is deleted by the position at which its upload expired. No later model can list that
+        upload, so every remaining lineage finds the receipts of its inputs.
+        """
+        self._writer.execute(
+            "UPDATE main.uploads SET expired_position = ? WHERE expired_position IS NULL AND upload_id <= ? "
+            "AND +federation = ? AND upload_id NOT IN (SELECT value FROM json_each(?))",
+            (position, retention.upload_horizon, federation, _to_json(retention.pinned_upload_ids)),
+        )
+        for table, column in (("uploads", "expired_position"), ("models", "round_id")):
+            self._writer.execute(
+                f"DELETE FROM main.{table} WHERE {column} <= ? AND +federation = ?",
+                (retention.history_horizon, federation),
+            )
+
+    def _connect(self) -> sqlite3.Connection:
+        connection = sqlite3.connect(self._path, timeout=30, isolation_level=None, check_same_thread=False)
+        connection.executescript(
+            "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA journal_size_limit = 67108864;"
+        )
+        return connection
+
+    def _get_reader(self) -> sqlite3.Connection:
+        if not hasattr(self._thread_state, "reader"):
+            self._thread_state.reader = self._connect()
+        reader: sqlite3.Connection = self._thread_state.reader
+        return reader
+
+
+def _to_json(values: Sequence[int] | frozenset[int]) -> str:
+    return msgspec.json.encode(values).decode()

@@ -1,0 +1,125 @@
+"""The ledger as a node uses it: follow the log, commit records, and read linearizably."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import aclosing
+from typing import Protocol
+
+import structlog
+
+from fedkin.ledger.appender import Appender
+from fedkin.ledger.log import Log, LogTrimmedError, LogUnavailableError
+from fedkin.ledger.records import Record, decode_entry
+from fedkin.ledger.replica import Replica
+from fedkin.ledger.state_machine import Outcome, Verdict
+from fedkin.protocol.errors import UnavailableError
+
+READ_TIMEOUT_S = 2.0
+_BARRIER_ATTEMPT_TIMEOUT_S = 0.4
+_RETRY_DELAY_S = 0.025
+_ENTRIES_PER_YIELD = 32
+
+_logger = structlog.get_logger()
+
+
+class LedgerListener(Protocol):
+    """Keeps data derived from the state up to date."""
+
+    def handle_applied(self, record: Record, outcome: Outcome) -> None: ...
+
+    def handle_reset(self) -> None:
+        """The whole state was replaced."""
+
+
+class Ledger:
+    def __init__(
+        self,
+        log: Log,
+        replica: Replica,
+        listener: LedgerListener,
+        restore_snapshot: Callable[[], Awaitable[None]],
+    ) -> None:
+        self.log = log
+        self.appender = Appender(log)
+        self.is_restoring = False
+        self._replica = replica
+        self._listener = listener
+        self._restore_snapshot = restore_snapshot
+        self._position_changed = asyncio.Event()
+        self._barrier_requested = asyncio.Event()
+        self._next_barrier: asyncio.Future[int] = asyncio.get_running_loop().create_future()
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.appender.run())
+            tasks.create_task(self._serve_barriers())
+            tasks.create_task(self._follow_log())
+
+    async def commit(self, record: Record) -> Outcome:
+        return await self.appender.commit(record)
+
+    async def wait_until_current(self, timeout_s: float = READ_TIMEOUT_S) -> None:
+        """Return once every record committed before this call is applied. Raises `UnavailableError`."""
+        self._barrier_requested.set()
+        try:
+            async with asyncio.timeout(timeout_s):
+                await self.wait_for_position(await asyncio.shield(self._next_barrier))
+        except TimeoutError:
+            raise UnavailableError(
+                f"no quorum confirmed the ledger's position within {timeout_s} s"
+            ) from None
+
+    async def wait_for_position(self, position: int) -> None:
+        while self._replica.state.cluster.position < position:
+            await self._position_changed.wait()
+
+    async def _serve_barriers(self) -> None:
+        """Answer all waiting readers with one request. A reader never joins a request already sent."""
+        while True:
+            await self._barrier_requested.wait()
+            barriers = []
+            position = None
+            while position is None:
+                if self._barrier_requested.is_set():
+                    self._barrier_requested.clear()
+                    barriers = [*barriers[-255:], self._next_barrier]
+                    self._next_barrier = asyncio.get_running_loop().create_future()
+                try:
+                    position = await self.log.get_committed_position(_BARRIER_ATTEMPT_TIMEOUT_S)
+                except LogUnavailableError:
+                    await asyncio.sleep(_RETRY_DELAY_S)
+            for barrier in barriers:
+                barrier.set_result(position)
+
+    async def _follow_log(self) -> None:
+        entry_count = 0
+        while True:
+            try:
+                async with aclosing(self.log.subscribe(self._replica.state.cluster.position)) as entries:
+                    async for position, data in entries:
+                        self._apply_entry(position, data)
+                        entry_count += 1
+                        if entry_count % _ENTRIES_PER_YIELD == 0:
+                            await asyncio.sleep(0)
+            except LogTrimmedError:
+                _logger.info("log_trimmed", applied_position=self._replica.state.cluster.position)
+                self.is_restoring = True
+                await self._restore_snapshot()
+                self._listener.handle_reset()
+                self.is_restoring = False
+                self._notify_position()
+
+    def _apply_entry(self, position: int, data: bytes) -> None:
+        entry = decode_entry(data)
+        outcomes = []
+        for record in entry.records:
+            outcome = self._replica.machine.apply(position, record)
+            if outcome.verdict is Verdict.APPLIED:
+                self._listener.handle_applied(record, outcome)
+            outcomes.append(outcome)
+        self.appender.resolve_batch(entry.batch_id, outcomes)
+        self._notify_position()
+
+    def _notify_position(self) -> None:
+        self._position_changed.set()
+        self._position_changed.clear()

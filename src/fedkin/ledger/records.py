@@ -1,0 +1,157 @@
+"""The records of the ledger and their encoding in log entries.
+
+Applying a record twice has the effect of applying it once, so an entry may be appended again when the
+result of an append is unknown.
+"""
+
+import secrets
+from typing import Literal, TypeAlias
+
+import msgspec
+
+from fedkin.protocol.messages import FederationSettings
+from fedkin.protocol.schema import TensorSpec
+
+
+class _Record(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    pass
+
+
+class Blend(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The definition of a cloud model: the client's latest upload and those of its neighbors."""
+
+    digest: str
+    neighbor_upload_ids: bytes
+    """Little-endian int64."""
+    weights: bytes
+    """Little-endian float64: the self weight, then one weight for each neighbor."""
+    omitted_weight: float
+
+
+class UploadRecord(_Record, frozen=True):
+    """An upload whose fragments are synced, with the model of the same sync if there is one."""
+
+    federation: str
+    client_id: str
+    credential_generation: int
+    sequence: int
+    digest: str
+    attempt_id: bytes
+    data_fragment_count: int
+    holder_incarnations: dict[int, int]
+    received_at_s: float
+    """Unix time on the coordinator. It is displayed, and decides nothing."""
+    profile: bytes
+    blend: Blend | None
+
+
+class ModelRecord(_Record, frozen=True):
+    """A model for an upload that was committed earlier."""
+
+    federation: str
+    client_id: str
+    expected_version: int
+    expected_upload_id: int
+    profile: bytes
+    blend: Blend
+
+
+class InitialChunkRecord(_Record, frozen=True):
+    """A part of the initial payload of a federation that is being created."""
+
+    attempt_id: bytes
+    offset: int
+    data: bytes
+
+
+class FederationRecord(_Record, frozen=True):
+    attempt_id: bytes
+    name: str
+    tensors: list[TensorSpec]
+    initial_digest: str
+    settings: FederationSettings
+
+
+class SettingsRecord(_Record, frozen=True):
+    federation: str
+    expected_generation: int
+    settings: FederationSettings
+
+
+class CredentialChange(msgspec.Struct, frozen=True, array_like=True):
+    client_id: str
+    expected_generation: int
+    """0 for a client that does not exist yet."""
+    token_hash: str | None
+    """None revokes the credential."""
+
+
+class CredentialRecord(_Record, frozen=True):
+    """Changes that are applied together or not at all."""
+
+    federation: str
+    changes: list[CredentialChange]
+
+
+class IncarnationRecord(_Record, frozen=True):
+    """A node has started on an empty or old disk. What its earlier disk held no longer counts."""
+
+    node_index: int
+    expected_incarnation: int
+    incarnation: int
+
+
+class ProgressRecord(_Record, frozen=True):
+    """A node's periodic report, which drives ledger time, expiry and trimming."""
+
+    node_index: int
+    incarnation: int
+    synced_position: int
+    clock_s: float
+    applied_position: int
+    last_upload_id: int
+
+
+Record: TypeAlias = (
+    UploadRecord
+    | ModelRecord
+    | InitialChunkRecord
+    | FederationRecord
+    | SettingsRecord
+    | CredentialRecord
+    | IncarnationRecord
+    | ProgressRecord
+)
+
+
+class Entry(msgspec.Struct, frozen=True, array_like=True):
+    """One log entry: a round."""
+
+    format_version: Literal[1]
+    batch_id: bytes
+    records: list[Record]
+
+
+_ENTRY_DECODER = msgspec.msgpack.Decoder(Entry)
+
+
+def encode_record(record: Record) -> bytes:
+    return msgspec.msgpack.encode(record)
+
+
+def encode_entry(batch_id: bytes, encoded_records: list[bytes]) -> bytes:
+    return msgspec.msgpack.encode((1, batch_id, [msgspec.Raw(record) for record in encoded_records]))
+
+
+def decode_entry(data: bytes) -> Entry:
+    """Raises `ValueError` for a corrupt entry or an unknown format version."""
+    return _ENTRY_DECODER.decode(data)
+
+
+def create_attempt_id(start_position: int) -> bytes:
+    """Return a unique 16-byte id that records the log position at which an attempt began."""
+    return start_position.to_bytes(8, "big") + secrets.token_bytes(8)
+
+
+def get_start_position(attempt_id: bytes) -> int:
+    return int.from_bytes(attempt_id[:8], "big")

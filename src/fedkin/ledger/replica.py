@@ -1,0 +1,117 @@
+"""This node's copy of the ledger: the state in memory, its checkpoints, and history lookups."""
+
+import asyncio
+import sqlite3
+from collections.abc import AsyncIterator, Sequence
+from pathlib import Path
+
+import structlog
+
+from fedkin.ledger.database import Database, create_checkpoint
+from fedkin.ledger.state import Client, LedgerState, Model, Upload
+from fedkin.ledger.state_machine import Changes, StateMachine
+
+MAX_UNSYNCED_UPLOADS = 200_000
+_PAGE_SIZE = 1024
+_DISK_FULL_CODES = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_SHMSIZE)
+
+_logger = structlog.get_logger()
+
+
+class Replica:
+    """The log is the write-ahead log of the state, so applying a record touches no disk."""
+
+    def __init__(self, database: Database) -> None:
+        self.database = database
+        self._checkpoint_lock = asyncio.Lock()
+        self._reset(database.load_state())
+
+    @property
+    def state(self) -> LedgerState:
+        return self.machine.state
+
+    async def write_checkpoint(self) -> bool:
+        """Sync the state to disk. Return False if the disk is full; the changes then stay in memory."""
+        async with self._checkpoint_lock:
+            changes, self.machine.changes = self.machine.changes, Changes()
+            self._unsynced.federation_names |= changes.federation_names
+            self._unsynced.clients |= changes.clients
+            self._unsynced.uploads |= changes.uploads
+            self._unsynced.models += changes.models
+            if self.state.cluster.position == self.synced_position:
+                return True
+            checkpoint = create_checkpoint(self.state, self._unsynced)
+            attempt_horizon = self.state.cluster.attempt_horizon
+            try:
+                await asyncio.to_thread(self.database.write_checkpoint, checkpoint)
+            except sqlite3.OperationalError as error:
+                is_disk_full = error.sqlite_errorcode in _DISK_FULL_CODES
+                if not is_disk_full or len(self._unsynced.uploads) > MAX_UNSYNCED_UPLOADS:
+                    raise
+                _logger.warning("checkpoint_failed", cause=str(error))
+                return False
+            self._unsynced = Changes()
+            self.synced_position, self.synced_attempt_horizon = checkpoint.position, attempt_horizon
+            return True
+
+    async def install_snapshot(self, path: Path) -> None:
+        """Adopt a snapshot that holds all history after `synced_position`."""
+        async with self._checkpoint_lock:
+            await asyncio.to_thread(self.database.import_snapshot, path)
+            self._reset(await asyncio.to_thread(self.database.load_state))
+
+    def find_upload(self, federation: str, client: Client, sequence: int) -> Upload | None:
+        if client.upload and client.upload.sequence == sequence:
+            return client.upload
+        for changes in (self.machine.changes, self._unsynced):
+            for upload in changes.uploads.values():
+                if (upload.sequence, upload.client_id, upload.federation) == (
+                    sequence,
+                    client.client_id,
+                    federation,
+                ):
+                    return upload
+        return self.database.find_upload(federation, client.client_id, sequence)
+
+    def find_uploads(self, upload_ids: Sequence[int]) -> list[Upload]:
+        """Return the uploads in the order of `upload_ids`, without those whose history is deleted."""
+        uploads = {
+            upload_id: upload
+            for upload_id in upload_ids
+            if (
+                upload := self.machine.changes.uploads.get(upload_id) or self._unsynced.uploads.get(upload_id)
+            )
+        }
+        if other_ids := [upload_id for upload_id in upload_ids if upload_id not in uploads]:
+            uploads |= {upload.upload_id: upload for upload in self.database.find_uploads(other_ids)}
+        return [uploads[upload_id] for upload_id in upload_ids if upload_id in uploads]
+
+    async def iterate_retained_uploads(self, after_upload_id: int = 0) -> AsyncIterator[list[Upload]]:
+        """Yield pages of the uploads that are retained according to the synced state."""
+        while page := await asyncio.to_thread(
+            self.database.list_retained_uploads, after_upload_id, _PAGE_SIZE
+        ):
+            yield page
+            after_upload_id = page[-1].upload_id
+
+    def list_models(self, federation: str, client: Client, max_version: int, limit: int) -> list[Model]:
+        """Return a client's newest models up to `max_version`, newest first."""
+        if limit == 1 and client.model and client.version <= max_version:
+            return [client.model]
+        models = {
+            model.version: model
+            for model in (
+                *self.database.list_models(federation, client.client_id, max_version, limit),
+                *self._unsynced.models,
+                *self.machine.changes.models,
+                client.model,
+            )
+            if model and (model.client_id, model.federation) == (client.client_id, federation)
+        }
+        return [models[version] for version in sorted(models, reverse=True) if version <= max_version][:limit]
+
+    def _reset(self, state: LedgerState) -> None:
+        self.machine = StateMachine(state)
+        self._unsynced = Changes()
+        self.synced_position = state.cluster.position
+        self.synced_attempt_horizon = state.cluster.attempt_horizon

@@ -1,0 +1,20 @@
+"""The set of sequences that a client has used, as sorted boundaries (start, stop, start, stop, ...).
+
+Deduplication reads this set and not the receipts, so it stays exact after receipts expire.
+"""
+
+from bisect import bisect_right
+
+MAX_RANGE_COUNT = 64
+
+
+def contains_sequence(boundaries: tuple[int, ...], sequence: int) -> bool:
+    return bisect_right(boundaries, sequence) % 2 == 1
+
+
+def add_sequence(boundaries: tuple[int, ...], sequence: int) -> tuple[int, ...]:
+    """Add a sequence that is not in the set. Past `MAX_RANGE_COUNT`, the lowest gap counts as used."""
+    result = sorted(set(boundaries) ^ {sequence, sequence + 1})
+    if len(result) > 2 * MAX_RANGE_COUNT:
+        del result[1:3]
+    return tuple(result)

@@ -1,0 +1,141 @@
+"""The replicated state. Only the state machine changes it."""
+
+from dataclasses import dataclass, field
+
+import msgspec
+
+from fedkin.ledger.records import Blend
+from fedkin.protocol.messages import FederationSettings, Receipt
+from fedkin.protocol.schema import TensorSpec
+
+
+class Upload(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    upload_id: int
+    federation: str
+    client_id: str
+    sequence: int
+    round_id: int
+    digest: str
+    attempt_id: bytes
+    data_fragment_count: int
+    ordinal: int
+    """The federation's upload count, including this upload."""
+    received_at_s: float
+
+    def get_receipt(self) -> Receipt:
+        return Receipt(self.client_id, self.sequence, self.round_id, self.digest)
+
+
+class Model(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    federation: str
+    client_id: str
+    version: int
+    round_id: int
+    own_upload_id: int
+    blend: Blend
+
+    def get_upload_ids(self) -> list[int]:
+        return [self.own_upload_id, *memoryview(self.blend.neighbor_upload_ids).cast("q")]
+
+    def get_weights(self) -> list[float]:
+        return list(memoryview(self.blend.weights).cast("d"))
+
+
+class Client(msgspec.Struct, array_like=True, gc=False):
+    client_id: str
+    index: int
+    token_hash: str | None
+    credential_generation: int
+    used_sequences: tuple[int, ...] = ()
+    """See `fedkin.ledger.sequences`."""
+    upload: Upload | None = None
+    """The upload with the highest sequence."""
+    model: Model | None = None
+    profile: bytes = b""
+
+    @property
+    def version(self) -> int:
+        return self.model.version if self.model else 0
+
+    @property
+    def needs_model(self) -> bool:
+        return self.upload is not None and (
+            self.model is None or self.model.own_upload_id != self.upload.upload_id
+        )
+
+
+class FederationDefinition(msgspec.Struct, frozen=True):
+    name: str
+    tensors: list[TensorSpec]
+    initial_digest: str
+    initial_payload: bytes
+
+
+class Retention(msgspec.Struct, frozen=True):
+    """What a federation has expired."""
+
+    upload_horizon: int = 0
+    """The bytes of uploads up to this id are expired, except `pinned_upload_ids`."""
+    pinned_upload_ids: frozenset[int] = frozenset()
+    history_horizon: int = 0
+    """The log position up to which lineages, and receipts of uploads expired by then, may be deleted."""
+    expired_at_s: float = 0.0
+
+    def is_retained(self, upload_id: int) -> bool:
+        return upload_id > self.upload_horizon or upload_id in self.pinned_upload_ids
+
+
+@dataclass
+class Federation:
+    definition: FederationDefinition
+    settings: FederationSettings
+    settings_generation: int = 1
+    retention: Retention = field(default_factory=Retention)
+    clients: dict[str, Client] = field(default_factory=dict)
+    clients_by_index: list[Client] = field(default_factory=list)
+
+    @property
+    def name(self) -> str:
+        return self.definition.name
+
+    def add_client(self, client: Client) -> None:
+        self.clients[client.client_id] = client
+        self.clients_by_index.append(client)
+
+
+class NodeState(msgspec.Struct, array_like=True):
+    incarnation: int = 0
+    synced_position: int = 0
+    clock_s: float = 0.0
+
+
+class TimeMark(msgspec.Struct, frozen=True, array_like=True):
+    """Everything up to `position` and `upload_id` was committed before ledger time `clock_s`."""
+
+    clock_s: float
+    position: int
+    upload_id: int
+
+
+class ClusterState(msgspec.Struct):
+    nodes: list[NodeState]
+    position: int = 0
+    last_upload_id: int = 0
+    upload_counts: dict[str, int] = {}
+    """By federation."""
+    clock_s: float = 0.0
+    """Ledger time: seconds that a quorum has been running. No wall clock affects it."""
+    time_marks: list[TimeMark] = []
+    attempt_horizon: int = 0
+    """Attempts that began before this position can no longer commit."""
+    initial_chunks: dict[bytes, dict[int, bytes]] = {}
+
+
+@dataclass
+class LedgerState:
+    cluster: ClusterState
+    federations: dict[str, Federation] = field(default_factory=dict)
+
+
+def create_state(node_count: int) -> LedgerState:
+    return LedgerState(ClusterState([NodeState() for _ in range(node_count)]))

@@ -1,0 +1,67 @@
+"""Checks tokens against the credentials in the ledger."""
+
+import hmac
+from dataclasses import dataclass
+
+from fedkin.cluster.config import NodeConfig
+from fedkin.ledger.state import Client
+from fedkin.protocol.errors import AuthenticationError, NotFoundError
+from fedkin.protocol.names import hash_token, validate_name
+from fedkin.protocol.schema import Schema
+from fedkin.server.context import NodeContext
+from fedkin.server.federations import FederationRuntime
+
+
+@dataclass(frozen=True)
+class Caller:
+    """An authenticated request for one client's resources."""
+
+    federation: str
+    client_id: str
+    schema: Schema
+    credential_generation: int | None
+    """None for the administrator."""
+
+
+def is_admin_token(config: NodeConfig, token: str) -> bool:
+    return hmac.compare_digest(hash_token(token), config.admin_token_hash)
+
+
+async def authenticate(
+    context: NodeContext, federation: str, client_id: str, token: str, allow_admin: bool
+) -> Caller:
+    validate_name("federation", federation)
+    validate_name("client_id", client_id)
+    context.check_serving()
+    is_admin = allow_admin and is_admin_token(context.config, token)
+    try:
+        return _find_caller(context, federation, client_id, token, is_admin)
+    except (AuthenticationError, NotFoundError):
+        # The credential may be newer than this node's state.
+        await context.ledger.wait_until_current()
+        return _find_caller(context, federation, client_id, token, is_admin)
+
+
+def get_client(context: NodeContext, caller: Caller) -> tuple[FederationRuntime, Client]:
+    """Return the caller's current state, unless its credential has changed since authentication."""
+    runtime = context.registry.get_runtime(caller.federation)
+    client = runtime.federation.clients[caller.client_id]
+    if caller.credential_generation not in (None, client.credential_generation):
+        raise AuthenticationError(f"the token of client {caller.client_id!r} was rotated or revoked")
+    return runtime, client
+
+
+def _find_caller(context: NodeContext, federation: str, client_id: str, token: str, is_admin: bool) -> Caller:
+    if is_admin:
+        admin_runtime = context.registry.get_runtime(federation)
+        if client_id not in admin_runtime.federation.clients:
+            raise NotFoundError(f"client {client_id!r} is not enrolled in federation {federation!r}")
+        return Caller(federation, client_id, admin_runtime.schema, None)
+    runtime = context.registry.runtimes.get(federation)
+    client = runtime.federation.clients.get(client_id) if runtime else None
+    if not runtime or not client or not hmac.compare_digest(hash_token(token), client.token_hash or ""):
+        raise AuthenticationError(
+            f"the token is not valid for client {client_id!r} of federation {federation!r}: "
+            "it is wrong or revoked, or the client is not enrolled"
+        )
+    return Caller(federation, client_id, runtime.schema, client.credential_generation)

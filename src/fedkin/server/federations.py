@@ -1,0 +1,69 @@
+"""What a node derives from each federation in the ledger: its schema and its attention index."""
+
+from fedkin.attention import Attention, Sketcher
+from fedkin.ledger.records import (
+    CredentialRecord,
+    FederationRecord,
+    ModelRecord,
+    Record,
+    SettingsRecord,
+    UploadRecord,
+)
+from fedkin.ledger.replica import Replica
+from fedkin.ledger.state import Client, Federation
+from fedkin.protocol.errors import NotFoundError
+from fedkin.protocol.schema import Schema, view_bytes
+from fedkin.storage.erasure import get_slice_size
+
+
+class FederationRuntime:
+    def __init__(self, federation: Federation, node_count: int) -> None:
+        self.federation = federation
+        self.schema = Schema(federation.definition.tensors)
+        self.slice_size = get_slice_size(self.schema.size_bytes, node_count)
+        self.initial_payload = view_bytes(federation.definition.initial_payload)
+        self.sketcher = Sketcher(self.schema, self.initial_payload)
+        self.attention = Attention(federation.settings, self.sketcher)
+        for client in federation.clients_by_index:
+            self.index_client(client)
+
+    def index_client(self, client: Client) -> None:
+        """Make the client's latest upload a candidate neighbor, unless its credential is revoked."""
+        if not client.upload:
+            return
+        if client.token_hash:
+            self.attention.set_profile(client.index, client.profile, client.upload.ordinal)
+        else:
+            self.attention.remove_client(client.index)
+
+
+class FederationRegistry:
+    def __init__(self, replica: Replica) -> None:
+        self.runtimes: dict[str, FederationRuntime] = {}
+        self._replica = replica
+
+    def get_runtime(self, name: str) -> FederationRuntime:
+        if name not in self.runtimes:
+            raise NotFoundError(f"federation {name!r} does not exist")
+        return self.runtimes[name]
+
+    def rebuild_runtimes(self) -> None:
+        self.runtimes = {name: self._create_runtime(name) for name in self._replica.state.federations}
+
+    def handle_applied(self, record: Record) -> None:
+        match record:
+            case UploadRecord() | ModelRecord():
+                runtime = self.runtimes[record.federation]
+                runtime.index_client(runtime.federation.clients[record.client_id])
+            case CredentialRecord():
+                runtime = self.runtimes[record.federation]
+                for change in record.changes:
+                    runtime.index_client(runtime.federation.clients[change.client_id])
+            case SettingsRecord():
+                self.runtimes[record.federation].attention.settings = record.settings
+            case FederationRecord():
+                self.runtimes[record.name] = self._create_runtime(record.name)
+
+    def _create_runtime(self, name: str) -> FederationRuntime:
+        state = self._replica.state
+        return FederationRuntime(state.federations[name], len(state.cluster.nodes))

@@ -1,0 +1,92 @@
+"""Periodic work that keeps the ledger and the disks bounded."""
+
+import asyncio
+import time
+from collections import deque
+from contextlib import suppress
+
+from fedkin.ledger.durability import get_quorum_value
+from fedkin.ledger.log import LogUnavailableError
+from fedkin.ledger.records import ProgressRecord, get_start_position
+from fedkin.ledger.retention import get_expiry_interval_s
+from fedkin.protocol.errors import OutcomeUnknownError, UnavailableError
+from fedkin.server.context import NodeContext
+
+CHECKPOINT_INTERVAL_S = 1.0
+TRIM_INTERVAL_S = 5.0
+# The log waits this many trims for a lagging node, which needs a snapshot after that.
+_LAGGING_TRIM_COUNT = 12
+_MIN_PROGRESS_INTERVAL_S = 1.0
+_PROGRESS_RECORDS_PER_S = 3
+_FULL_DISK_COLLECTION_INTERVAL_S = 10.0
+
+
+async def write_checkpoints(context: NodeContext) -> None:
+    while True:
+        await asyncio.sleep(CHECKPOINT_INTERVAL_S)
+        await context.replica.write_checkpoint()
+
+
+async def report_progress(context: NodeContext) -> None:
+    """Commit this node's synced position and clock.
+
+    The clock is the monotonic clock, moved forward to ledger time whenever it is behind. It ignores the
+    wall clock, so no clock skew can expire an upload.
+    """
+    interval_s = max(_MIN_PROGRESS_INTERVAL_S, context.config.node_count / _PROGRESS_RECORDS_PER_S)
+    clock_offset_s = float("-inf")
+    while True:
+        cluster, now_s = context.state.cluster, time.monotonic()
+        clock_offset_s = max(clock_offset_s, cluster.clock_s - now_s)
+        record = ProgressRecord(
+            context.config.node_index,
+            context.incarnation,
+            context.replica.synced_position,
+            now_s + clock_offset_s,
+            cluster.position,
+            cluster.last_upload_id,
+        )
+        # After a failure the next report follows at once, and so detects when the ledger has recovered.
+        with suppress(UnavailableError, OutcomeUnknownError):
+            await context.ledger.commit(record)
+            await asyncio.sleep(interval_s)
+        await asyncio.sleep(0.01)
+
+
+async def trim_log(context: NodeContext) -> None:
+    """Trim only entries that a quorum of current disks has synced. The first serving node does it."""
+    quorum_positions: deque[int] = deque([0], maxlen=_LAGGING_TRIM_COUNT)
+    while True:
+        await asyncio.sleep(TRIM_INTERVAL_S)
+        synced_positions = [node.synced_position for node in context.state.cluster.nodes]
+        quorum_positions.append(get_quorum_value(synced_positions))
+        position = max(min(synced_positions), min(quorum_positions))
+        if position and min(context.peers.get_serving_nodes(), default=None) == context.config.node_index:
+            with suppress(LogUnavailableError):
+                await context.ledger.log.trim(position)
+
+
+async def collect_fragments(context: NodeContext) -> None:
+    """Delete the fragments of expired uploads and of attempts that can no longer commit."""
+    collected_at_s = time.monotonic()
+    while True:
+        await asyncio.sleep(CHECKPOINT_INTERVAL_S)
+        intervals_s = [get_expiry_interval_s(each.settings) for each in context.state.federations.values()]
+        if context.fragments.is_full:
+            intervals_s.append(_FULL_DISK_COLLECTION_INTERVAL_S)
+        if intervals_s and time.monotonic() - collected_at_s >= min(intervals_s):
+            await context.fragments.delete(await _find_garbage(context))
+            await context.fragments.compact()
+            collected_at_s = time.monotonic()
+
+
+async def _find_garbage(context: NodeContext) -> list[bytes]:
+    """Use only synced state, so that no restart can bring back an upload whose fragment is deleted.
+
+    The horizon is read first: every attempt before it that ever commits is already in the database.
+    """
+    attempt_horizon = context.replica.synced_attempt_horizon
+    keys = set(context.fragments.list_keys())
+    async for uploads in context.replica.iterate_retained_uploads():
+        keys.difference_update(upload.attempt_id for upload in uploads)
+    return [key for key in keys if get_start_position(key) < attempt_horizon]

@@ -1,0 +1,140 @@
+"""Reads of cloud models. A model is not stored: it is recomputed from its lineage."""
+
+from dataclasses import dataclass
+
+import structlog
+
+from fedkin.ledger.records import ModelRecord
+from fedkin.ledger.state import Client, Model, Upload
+from fedkin.protocol.errors import (
+    ConflictError,
+    ExpiredError,
+    NotFoundError,
+    OutcomeUnknownError,
+    UnavailableError,
+)
+from fedkin.protocol.messages import LineageEntry, ModelEnvelope, ModelInfo
+from fedkin.protocol.schema import Bytes
+from fedkin.server.authentication import Caller, get_client
+from fedkin.server.blend_plan import BlendPlan
+from fedkin.server.blender import LOAD_TIMEOUTS_S, Blender, MissingInputsError
+from fedkin.server.context import NodeContext
+from fedkin.server.federations import FederationRuntime
+
+_MAX_BUILD_ATTEMPTS = 5
+# Without a quorum of peers a read barrier almost certainly fails, so a stale read does not wait long.
+_ISOLATED_READ_TIMEOUT_S = 0.2
+
+_logger = structlog.get_logger()
+
+
+@dataclass(frozen=True)
+class ModelReply:
+    envelope: ModelEnvelope
+    payload: Bytes
+
+
+def describe_model(model: Model, inputs: list[Upload]) -> ModelInfo:
+    lineage = [
+        LineageEntry(upload.client_id, upload.sequence, upload.round_id, upload.digest, weight)
+        for upload, weight in zip(inputs, model.get_weights(), strict=True)
+    ]
+    return ModelInfo(model.client_id, model.version, model.blend.digest, lineage, model.blend.omitted_weight)
+
+
+class ModelReader:
+    def __init__(self, context: NodeContext, blender: Blender) -> None:
+        self._context = context
+        self._blender = blender
+
+    async def get_model(self, caller: Caller, min_version: int | None) -> ModelReply:
+        """Read linearizably. If that fails and `min_version` is stated, read this node's version."""
+        context = self._context
+        try:
+            if min_version is None or context.has_peer_quorum:
+                await context.ledger.wait_until_current()
+            else:
+                await context.ledger.wait_until_current(_ISOLATED_READ_TIMEOUT_S)
+            info, payload = await self.read_current_model(caller)
+        except UnavailableError:
+            runtime, client = get_client(context, caller)
+            if min_version is None or client.version < min_version:
+                raise
+            info, payload = await self._recompute_model(runtime, client)
+            return ModelReply(ModelEnvelope(info, is_stale=True), payload)
+        if min_version is not None and info.version < min_version:
+            raise ConflictError(
+                f"min_version {min_version} is above version {info.version}, the newest of client {caller.client_id!r}"
+            )
+        return ModelReply(ModelEnvelope(info), payload)
+
+    async def read_current_model(self, caller: Caller) -> tuple[ModelInfo, Bytes]:
+        """Return the model of the client's latest upload, building a new version if necessary."""
+        for _ in range(_MAX_BUILD_ATTEMPTS):
+            runtime, client = get_client(self._context, caller)
+            version = client.version
+            if not client.needs_model:
+                try:
+                    return await self._recompute_model(runtime, client)
+                except (MissingInputsError, ExpiredError):
+                    if client.version != version:
+                        continue
+            if client.upload and (result := await self._build_model(runtime, client, client.upload)):
+                return result
+        raise UnavailableError(
+            f"client {caller.client_id!r} changed during {_MAX_BUILD_ATTEMPTS} reads in a row"
+        )
+
+    def get_lineage(self, caller: Caller, version: int) -> ModelInfo:
+        runtime, client = get_client(self._context, caller)
+        if not 0 <= version <= client.version:
+            raise NotFoundError(
+                f"version {version} does not exist: client {client.client_id!r} has versions 0 to {client.version}"
+            )
+        if version == 0:
+            return _describe_initial_model(runtime, client)
+        models = self._context.replica.list_models(caller.federation, client, version, limit=1)
+        if not models or models[0].version != version:
+            raise ExpiredError(f"the lineage of version {version} is older than history_retention_s")
+        return describe_model(models[0], self._find_inputs(models[0]))
+
+    async def _recompute_model(self, runtime: FederationRuntime, client: Client) -> tuple[ModelInfo, Bytes]:
+        if not (model := client.model):
+            return _describe_initial_model(runtime, client), runtime.initial_payload
+        inputs = self._find_inputs(model)
+        plan = BlendPlan(inputs[1:], model.get_weights())
+        result = await self._blender.compute_blend(runtime, inputs[0], plan, {}, LOAD_TIMEOUTS_S[0])
+        if result.digest != model.blend.digest:
+            _logger.error("model_digest_mismatch", client_id=client.client_id, version=model.version)
+            raise UnavailableError(f"version {model.version} was recomputed with another digest")
+        return describe_model(model, inputs), result.payload
+
+    async def _build_model(
+        self, runtime: FederationRuntime, client: Client, upload: Upload
+    ) -> tuple[ModelInfo, Bytes] | None:
+        """Commit the next version. Return None if the client changed in the meantime."""
+        version = client.version
+        selection = runtime.attention.attend(client.index, None)
+        result = await self._blender.build_model(
+            runtime, upload, BlendPlan.from_selection(runtime.federation, selection)
+        )
+        blend = result.plan.create_blend(result.digest)
+        record = ModelRecord(
+            upload.federation, client.client_id, version, upload.upload_id, selection.profile, blend
+        )
+        try:
+            model = (await self._context.ledger.commit(record)).model
+        except OutcomeUnknownError as error:
+            raise UnavailableError(str(error)) from error
+        return (describe_model(model, [upload, *result.plan.neighbors]), result.payload) if model else None
+
+    def _find_inputs(self, model: Model) -> list[Upload]:
+        upload_ids = model.get_upload_ids()
+        inputs = self._context.replica.find_uploads(upload_ids)
+        if len(inputs) != len(upload_ids):
+            raise ExpiredError(f"the lineage of version {model.version} is older than history_retention_s")
+        return inputs
+
+
+def _describe_initial_model(runtime: FederationRuntime, client: Client) -> ModelInfo:
+    return ModelInfo(client.client_id, 0, runtime.federation.definition.initial_digest, [])

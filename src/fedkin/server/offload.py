@@ -1,0 +1,19 @@
+"""Runs kernels that release the GIL on worker threads, when they are large enough to gain from it."""
+
+import asyncio
+from collections.abc import Callable
+from typing import TypeVar, TypeVarTuple
+
+# A round trip to a thread costs about as much CPU as one pass over this many bytes.
+MIN_OFFLOAD_BYTES = 512 * 2**10
+
+ResultT = TypeVar("ResultT")
+ArgumentsT = TypeVarTuple("ArgumentsT")
+
+
+async def run_kernel(
+    size_bytes: int, kernel: Callable[[*ArgumentsT], ResultT], *arguments: *ArgumentsT
+) -> ResultT:
+    if size_bytes < MIN_OFFLOAD_BYTES:
+        return kernel(*arguments)
+    return await asyncio.get_running_loop().run_in_executor(None, kernel, *arguments)

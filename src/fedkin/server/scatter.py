@@ -1,0 +1,87 @@
+"""Sends an upload to all nodes in one round trip, and decides how long to wait for their replies."""
+
+import asyncio
+from collections.abc import Collection
+from functools import partial
+
+from fedkin.cluster.peers import Call
+from fedkin.cluster.stragglers import StragglerDetector
+from fedkin.protocol.schema import Bytes
+from fedkin.server.slice_worker import SliceReply
+
+# Encoding again costs more than a hedged blend, so a needed holder gets this many hedge delays.
+_HOLDER_DELAY_FACTOR = 4
+
+
+class Scatter:
+    """The replies to one attempt. The wait for stragglers starts when a quorum has synced its fragments."""
+
+    def __init__(
+        self, stragglers: StragglerDetector, payload_size: int, quorum_size: int, required_holder_count: int
+    ) -> None:
+        self.holder_incarnations: dict[int, int] = {}
+        self.blended_slices: dict[int, Bytes] = {}
+        self._stragglers = stragglers
+        self._hedge_delay_s = stragglers.get_hedge_delay_s(payload_size)
+        self._quorum_size = quorum_size
+        self._required_holder_count = required_holder_count
+        self._loop = asyncio.get_running_loop()
+        self._started_at = self._loop.time()
+        self._pending_slices: dict[int, list[int]] = {}
+        self._finished = self._loop.create_future()
+        self._hedge_timer: asyncio.TimerHandle | None = None
+        self._is_hedging = False
+
+    @property
+    def is_durable(self) -> bool:
+        return len(self.holder_incarnations) >= self._required_holder_count
+
+    @property
+    def pending_nodes(self) -> Collection[int]:
+        return self._pending_slices.keys()
+
+    def add_call(self, node_index: int, call: Call[SliceReply], blend_slices: list[int]) -> None:
+        self._pending_slices[node_index] = blend_slices
+        call.add_done_callback(partial(self._handle_reply, node_index))
+
+    async def wait(self, deadline: float) -> None:
+        timer = self._loop.call_at(deadline, self._finish)
+        try:
+            await self._finished
+        finally:
+            timer.cancel()
+
+    def _handle_reply(self, node_index: int, call: Call[SliceReply]) -> None:
+        blend_slices = self._pending_slices.pop(node_index)
+        if not call.cancelled() and not call.exception():
+            reply, buffers = call.result()
+            if not self._finished.done():
+                self.blended_slices.update(zip(blend_slices, buffers, strict=False))
+            if reply.incarnation:
+                self.holder_incarnations[node_index] = reply.incarnation
+            if not self._is_hedging:
+                self._stragglers.record_reply(node_index, is_late=False)
+        if self._hedge_timer is None and len(self.holder_incarnations) >= self._quorum_size:
+            self._stragglers.record_quorum_latency(self._loop.time() - self._started_at)
+            self._hedge_timer = self._loop.call_later(self._hedge_delay_s, self._start_hedging)
+        if not self._pending_slices:
+            if self._hedge_timer:
+                self._hedge_timer.cancel()
+            self._finish()
+        elif self.is_durable and (self._is_hedging or not any(self._pending_slices.values())):
+            self._finish()
+
+    def _start_hedging(self) -> None:
+        self._is_hedging = True
+        for node_index in self._pending_slices:
+            self._stragglers.record_reply(node_index, is_late=True)
+        if self.is_durable:
+            self._finish()
+        else:
+            self._hedge_timer = self._loop.call_later(
+                (_HOLDER_DELAY_FACTOR - 1) * self._hedge_delay_s, self._finish
+            )
+
+    def _finish(self) -> None:
+        if not self._finished.done():
+            self._finished.set_result(None)

@@ -1,0 +1,205 @@
+"""The operations of a client. `SyncService._ingest` is the sync path."""
+
+import asyncio
+import time
+from typing import NamedTuple
+
+from fedkin.attention import Sketch
+from fedkin.cluster.stragglers import StragglerDetector
+from fedkin.ledger.records import UploadRecord
+from fedkin.ledger.sequences import contains_sequence
+from fedkin.ledger.state import Upload
+from fedkin.ledger.state_machine import Outcome
+from fedkin.protocol.errors import (
+    AuthenticationError,
+    ExpiredError,
+    NotFoundError,
+    OutcomeUnknownError,
+    SequenceConflictError,
+    UnavailableError,
+    UploadRefusedError,
+)
+from fedkin.protocol.messages import ClientStatus, ModelEnvelope, ModelInfo, Receipt
+from fedkin.protocol.names import validate_sequence
+from fedkin.protocol.schema import Buffer, Bytes, compute_digest
+from fedkin.server.authentication import Caller, authenticate, get_client
+from fedkin.server.blend_plan import BlendPlan
+from fedkin.server.blender import Blender, BlendResult
+from fedkin.server.context import NodeContext
+from fedkin.server.distributor import Distributor, StoredUpload
+from fedkin.server.federations import FederationRuntime
+from fedkin.server.models import ModelReader, ModelReply, describe_model
+from fedkin.server.offload import run_kernel
+from fedkin.server.upload_reader import UploadReader
+
+# Requests past this number wait in order, so the timeouts between nodes measure failures and not queues.
+MAX_CONCURRENT_BLENDS = 24
+
+
+class _ParsedUpload(NamedTuple):
+    payload: Bytes
+    digest: str
+    sketch: Sketch
+
+
+class SyncService:
+    def __init__(self, context: NodeContext, reader: UploadReader) -> None:
+        stragglers = StragglerDetector()
+        self._context = context
+        self._reader = reader
+        self._distributor = Distributor(context, stragglers)
+        self._blender = Blender(context, stragglers)
+        self._models = ModelReader(context, self._blender)
+        self._upload_slots = asyncio.Semaphore(MAX_CONCURRENT_BLENDS)
+        self._read_slots = asyncio.Semaphore(MAX_CONCURRENT_BLENDS)
+
+    async def authenticate(
+        self, federation: str, client_id: str, token: str, allow_admin: bool = False
+    ) -> Caller:
+        return await authenticate(self._context, federation, client_id, token, allow_admin)
+
+    async def upload(self, caller: Caller, sequence: int, body: Buffer) -> Receipt:
+        receipt, _ = await self._ingest(caller, sequence, body, should_blend=False)
+        return receipt
+
+    async def sync(self, caller: Caller, sequence: int, body: Buffer) -> ModelReply:
+        receipt, model = await self._ingest(caller, sequence, body, should_blend=True)
+        if model is None:
+            try:
+                await self._context.ledger.wait_until_current()
+                async with self._read_slots:
+                    model = await self._models.read_current_model(caller)
+            except (UnavailableError, AuthenticationError) as error:
+                raise OutcomeUnknownError(
+                    f"the upload is saved in round {receipt.round_id}, but its model is unavailable: {error}"
+                ) from error
+        info, payload = model
+        return ModelReply(ModelEnvelope(info, receipt=receipt), payload)
+
+    async def get_model(self, caller: Caller, min_version: int | None) -> ModelReply:
+        async with self._read_slots:
+            return await self._models.get_model(caller, min_version)
+
+    async def get_lineage(self, caller: Caller, version: int) -> ModelInfo:
+        await self._context.ledger.wait_until_current()
+        return self._models.get_lineage(caller, version)
+
+    async def get_client_status(self, caller: Caller) -> ClientStatus:
+        await self._context.ledger.wait_until_current()
+        _, client = get_client(self._context, caller)
+        return ClientStatus(client.client_id, client.upload.sequence if client.upload else 0, client.version)
+
+    async def get_upload(self, caller: Caller, sequence: int) -> Bytes:
+        await self._context.ledger.wait_until_current()
+        if not (upload := self._find_upload(caller, sequence)):
+            raise NotFoundError(f"client {caller.client_id!r} has no upload with sequence {sequence}")
+        if not self._context.is_retained(upload):
+            raise ExpiredError(f"the parameters of sequence {sequence} are older than upload_retention_s")
+        return await self._reader.read_payload(upload)
+
+    async def _ingest(
+        self, caller: Caller, sequence: int, body: Buffer, *, should_blend: bool
+    ) -> tuple[Receipt, tuple[ModelInfo, Bytes] | None]:
+        """Commit an upload exactly once. Return its receipt, and its model if this call built one."""
+        validate_sequence(sequence)
+        context = self._context
+        with context.ledger.appender.expect_record():
+            runtime, _ = get_client(context, caller)
+            parsed = await run_kernel(len(body), _parse_upload, runtime, body)
+            if receipt := self._find_receipt(caller, sequence, parsed.digest):
+                return receipt, None
+            await self._distributor.wait_for_quorum()
+            async with self._upload_slots:
+                plan, profile = self._plan_blend(caller, parsed.sketch, should_blend)
+                stored = await self._distributor.store_upload(runtime, parsed.payload, plan)
+                blended = await self._finish_blend(runtime, parsed, stored, plan) if plan else None
+            outcome = await self._commit_upload(caller, sequence, parsed.digest, stored, profile, blended)
+
+        receipt = (
+            outcome.upload.get_receipt()
+            if outcome.upload
+            else self._find_receipt(caller, sequence, parsed.digest)
+        )
+        if not receipt:
+            raise UploadRefusedError(f"the ledger rejected the upload: {outcome.verdict.value}")
+        if blended and outcome.upload and outcome.model:
+            return receipt, (
+                describe_model(outcome.model, [outcome.upload, *blended.plan.neighbors]),
+                blended.payload,
+            )
+        return receipt, None
+
+    def _plan_blend(
+        self, caller: Caller, sketch: Sketch, should_blend: bool
+    ) -> tuple[BlendPlan | None, bytes]:
+        """Return the neighbors and weights, and the client's new attention profile."""
+        runtime, client = get_client(self._context, caller)
+        if not should_blend:
+            return None, runtime.attention.observe(client.index, sketch)
+        selection = runtime.attention.attend(client.index, sketch)
+        return BlendPlan.from_selection(runtime.federation, selection), selection.profile
+
+    async def _finish_blend(
+        self, runtime: FederationRuntime, parsed: _ParsedUpload, stored: StoredUpload, plan: BlendPlan
+    ) -> BlendResult | None:
+        """Return None if the blend fails. The upload is then committed without a model."""
+        if not plan.neighbors:
+            return BlendResult(plan, parsed.payload, parsed.digest)
+        try:
+            return await self._blender.build_model(runtime, stored, plan)
+        except UnavailableError:
+            return None
+
+    async def _commit_upload(
+        self,
+        caller: Caller,
+        sequence: int,
+        digest: str,
+        stored: StoredUpload,
+        profile: bytes,
+        blended: BlendResult | None,
+    ) -> Outcome:
+        record = UploadRecord(
+            federation=caller.federation,
+            client_id=caller.client_id,
+            credential_generation=caller.credential_generation or 0,
+            sequence=sequence,
+            digest=digest,
+            attempt_id=stored.attempt_id,
+            data_fragment_count=stored.data_fragment_count,
+            holder_incarnations=stored.holder_incarnations,
+            received_at_s=time.time(),
+            profile=profile,
+            blend=blended.plan.create_blend(blended.digest) if blended else None,
+        )
+        try:
+            return await self._context.ledger.commit(record)
+        except UnavailableError as error:
+            raise UploadRefusedError(str(error)) from error
+
+    def _find_receipt(self, caller: Caller, sequence: int, digest: str) -> Receipt | None:
+        upload = self._find_upload(caller, sequence)
+        if upload and upload.digest != digest:
+            raise SequenceConflictError(
+                f"sequence {sequence} of client {caller.client_id!r} was already used for other parameters: "
+                f"digest {upload.digest}, not {digest}"
+            )
+        return upload.get_receipt() if upload else None
+
+    def _find_upload(self, caller: Caller, sequence: int) -> Upload | None:
+        """Return None if the sequence is unused according to this node's state."""
+        _, client = get_client(self._context, caller)
+        if not contains_sequence(client.used_sequences, sequence):
+            return None
+        if not (upload := self._context.replica.find_upload(caller.federation, client, sequence)):
+            raise ExpiredError(
+                f"sequence {sequence} of client {caller.client_id!r} is older than the retained receipts "
+                "and is never applied again"
+            )
+        return upload
+
+
+def _parse_upload(runtime: FederationRuntime, body: Buffer) -> _ParsedUpload:
+    payload = runtime.schema.parse_body(body)
+    runtime.schema.check_finite(payload)
+    return _ParsedUpload(payload, compute_digest(payload), runtime.sketcher.compute_sketch(payload))

@@ -1,0 +1,75 @@
+"""The in-memory cache of the slices that this node blends."""
+
+import time
+from collections import OrderedDict
+
+from fedkin.protocol.schema import Bytes
+
+TRANSIENT_LIFETIME_S = 3.0
+
+
+class SliceCache:
+    """Slices by attempt id, bounded in bytes.
+
+    The slices of each client's latest upload stay until the bound evicts the least recently used. Other
+    slices stay for `TRANSIENT_LIFETIME_S`, which covers the blends and the commit in progress.
+    """
+
+    def __init__(self, max_bytes: int) -> None:
+        self.size_bytes = 0
+        self.max_bytes = max_bytes
+        self._entries: OrderedDict[bytes, dict[int, Bytes]] = OrderedDict()
+        self._latest_ids: set[bytes] = set()
+        self._deadlines: OrderedDict[bytes, float] = OrderedDict()
+
+    def get_slices(self, attempt_ids: list[bytes], slice_index: int) -> list[Bytes | None]:
+        slices = []
+        for attempt_id in attempt_ids:
+            entry = self._entries.get(attempt_id)
+            if entry:
+                self._entries.move_to_end(attempt_id)
+            slices.append(entry.get(slice_index) if entry else None)
+        return slices
+
+    def has_slice(self, attempt_id: bytes, slice_index: int) -> bool:
+        return slice_index in self._entries.get(attempt_id, ())
+
+    def put_slice(self, attempt_id: bytes, slice_index: int, data: Bytes) -> None:
+        entry = self._entries.setdefault(attempt_id, {})
+        if slice_index in entry:
+            return
+        # A view would keep its whole payload or fragment in memory.
+        entry[slice_index] = data if data.base is None else data.copy()
+        self.size_bytes += len(data)
+        if attempt_id not in self._latest_ids:
+            self._schedule_eviction(attempt_id)
+        self.evict_slices()
+
+    def mark_latest(self, attempt_id: bytes, displaced_attempt_id: bytes | None) -> None:
+        self._latest_ids.add(attempt_id)
+        self._deadlines.pop(attempt_id, None)
+        if displaced_attempt_id:
+            self._latest_ids.discard(displaced_attempt_id)
+            self._schedule_eviction(displaced_attempt_id)
+
+    def reset_latest(self, attempt_ids: set[bytes]) -> None:
+        self._latest_ids = attempt_ids
+        self._deadlines.clear()
+        for attempt_id in self._entries.keys() - attempt_ids:
+            self._schedule_eviction(attempt_id)
+
+    def evict_slices(self) -> None:
+        now = time.monotonic()
+        while self._deadlines and (
+            next(iter(self._deadlines.values())) <= now or self.size_bytes > self.max_bytes
+        ):
+            self._remove_entry(self._deadlines.popitem(last=False)[0])
+        while self.size_bytes > self.max_bytes:
+            self._remove_entry(next(iter(self._entries)))
+
+    def _schedule_eviction(self, attempt_id: bytes) -> None:
+        if attempt_id in self._entries:
+            self._deadlines.setdefault(attempt_id, time.monotonic() + TRANSIENT_LIFETIME_S)
+
+    def _remove_entry(self, attempt_id: bytes) -> None:
+        self.size_bytes -= sum(map(len, self._entries.pop(attempt_id, {}).values()))

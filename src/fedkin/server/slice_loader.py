@@ -1,0 +1,145 @@
+"""Fills the slice cache: on a miss, and in the background after a restart or an outage."""
+
+import asyncio
+from collections import OrderedDict
+
+import msgspec
+from prometheus_client import Counter
+
+from fedkin.cluster.peers import PeerError
+from fedkin.cluster.placement import get_cached_slices, get_caching_nodes
+from fedkin.ledger.state import Upload
+from fedkin.protocol.errors import UnavailableError
+from fedkin.protocol.schema import Bytes
+from fedkin.server.context import NodeContext
+from fedkin.server.upload_reader import UploadReader
+
+MAX_CONCURRENT_LOADS = 4096
+_PEER_READ_TIMEOUT_S = 0.5
+_WARM_UP_BATCH_SIZE = 8
+_WARM_UP_INTERVAL_S = 0.2
+_MAX_WARM_BACKLOG = 32
+
+_LOADS = Counter("fedkin_slice_loads", "Slices loaded into the cache, by source.", ["source"])
+
+
+class ReadSlice(msgspec.Struct, array_like=True):
+    federation: str
+    attempt_id: bytes
+    slice_index: int
+
+
+class SliceLoader:
+    def __init__(self, context: NodeContext, reader: UploadReader) -> None:
+        self._context = context
+        self._reader = reader
+        self._loads: dict[tuple[bytes, int], asyncio.Task[Bytes | None]] = {}
+        config = context.config
+        # For each slice that this node caches, the latest uploads that it lacks, by attempt id.
+        self._backlogs: dict[int, OrderedDict[bytes, Upload]] = {
+            index: OrderedDict() for index in get_cached_slices(config.node_index, config.node_count)
+        }
+        context.peers.register(ReadSlice, self._read_slice)
+
+    def get_warm_slices(self) -> tuple[int, ...]:
+        return tuple(index for index, backlog in self._backlogs.items() if len(backlog) <= _MAX_WARM_BACKLOG)
+
+    def handle_latest_upload(self, upload: Upload, displaced_upload: Upload | None) -> None:
+        cache = self._context.cache
+        cache.mark_latest(upload.attempt_id, displaced_upload.attempt_id if displaced_upload else None)
+        for slice_index, backlog in self._backlogs.items():
+            if displaced_upload:
+                backlog.pop(displaced_upload.attempt_id, None)
+            if not cache.has_slice(upload.attempt_id, slice_index):
+                backlog[upload.attempt_id] = upload
+
+    def handle_reset(self) -> None:
+        federations = self._context.state.federations.values()
+        uploads = [client.upload for each in federations for client in each.clients_by_index if client.upload]
+        uploads.sort(key=lambda upload: upload.upload_id)
+        self._context.cache.reset_latest({upload.attempt_id for upload in uploads})
+        for slice_index in self._backlogs:
+            self._backlogs[slice_index] = OrderedDict((upload.attempt_id, upload) for upload in uploads)
+
+    def start_load(self, upload: Upload, slice_index: int) -> asyncio.Task[Bytes | None]:
+        """Load a slice, or None if it is unreadable now. Concurrent loads of one slice are merged."""
+        key = (upload.attempt_id, slice_index)
+        if key not in self._loads:
+            if len(self._loads) >= MAX_CONCURRENT_LOADS:
+                raise UnavailableError(f"{len(self._loads)} slices are being loaded")
+            self._loads[key] = asyncio.create_task(self._load_slice(upload, slice_index))
+            self._loads[key].add_done_callback(lambda _: self._loads.pop(key))
+        return self._loads[key]
+
+    async def run(self) -> None:
+        """Load the slices of the latest uploads, newest first, while the cache has room."""
+        while True:
+            await asyncio.sleep(_WARM_UP_INTERVAL_S)
+            self._context.cache.evict_slices()
+            for slice_index in self._backlogs:
+                while self._backlogs[slice_index] and await self._warm_batch(slice_index):
+                    pass
+
+    async def _warm_batch(self, slice_index: int) -> bool:
+        """Return whether the backlog became shorter."""
+        cache, backlog = self._context.cache, self._backlogs[slice_index]
+        if cache.size_bytes > 0.9 * cache.max_bytes:
+            backlog.clear()
+        if len(self._loads) > MAX_CONCURRENT_LOADS // 2:
+            return False
+        uploads = [
+            upload for upload, _ in zip(reversed(backlog.values()), range(_WARM_UP_BATCH_SIZE), strict=False)
+        ]
+        slices = await asyncio.gather(
+            *(asyncio.shield(self.start_load(each, slice_index)) for each in uploads)
+        )
+        for upload, data in zip(uploads, slices, strict=True):
+            if data is not None:
+                backlog.pop(upload.attempt_id, None)
+            elif upload.attempt_id in backlog:
+                backlog.move_to_end(upload.attempt_id, last=False)
+        return any(data is not None for data in slices)
+
+    async def _load_slice(self, upload: Upload, slice_index: int) -> Bytes | None:
+        context = self._context
+        request = ReadSlice(upload.federation, upload.attempt_id, slice_index)
+        data, source = await self._find_local_slice(request), "local"
+        if data is None:
+            data, source = await self._fetch_slice(request), "peer"
+        if data is None:
+            try:
+                payload = await self._reader.read_payload(upload)
+            except UnavailableError:
+                return None
+            size = context.registry.get_runtime(upload.federation).slice_size
+            data, source = payload[slice_index * size : (slice_index + 1) * size].copy(), "decode"
+            data.resize(size, refcheck=False)
+        _LOADS.labels(source).inc()
+        context.cache.put_slice(upload.attempt_id, slice_index, data)
+        return data
+
+    async def _find_local_slice(self, request: ReadSlice) -> Bytes | None:
+        context = self._context
+        (data,) = context.cache.get_slices([request.attempt_id], request.slice_index)
+        if data is None and request.slice_index == context.config.node_index:
+            fragment = await context.fragments.read(request.attempt_id)
+            if fragment is not None:
+                return fragment[: context.registry.get_runtime(request.federation).slice_size]
+        return data
+
+    async def _fetch_slice(self, request: ReadSlice) -> Bytes | None:
+        peers = self._context.peers
+        for node_index in get_caching_nodes(request.slice_index, peers.node_count):
+            if node_index != peers.node_index and peers.is_alive(node_index):
+                try:
+                    _, (data,) = await peers.call(node_index, request, bool, timeout_s=_PEER_READ_TIMEOUT_S)
+                except PeerError:
+                    continue
+                return data
+        return None
+
+    async def _read_slice(self, request: ReadSlice, buffers: list[Bytes]) -> tuple[bool, list[Bytes]]:
+        data = await self._find_local_slice(request)
+        if data is None:
+            raise PeerError("the slice is neither cached nor stored on this node")
+        return True, [data]

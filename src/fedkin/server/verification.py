@@ -1,0 +1,65 @@
+"""Checks retained uploads against the durability rule by reading every fragment."""
+
+import asyncio
+
+import numpy as np
+
+from fedkin.ledger.durability import is_durable
+from fedkin.ledger.state import Upload
+from fedkin.protocol.errors import UnavailableError
+from fedkin.protocol.messages import FragmentReport
+from fedkin.protocol.schema import view_bytes
+from fedkin.server.context import NodeContext
+from fedkin.server.upload_reader import UploadReader
+
+_CONCURRENT_UPLOAD_COUNT = 8
+
+
+async def verify_uploads(
+    context: NodeContext, reader: UploadReader, after_upload_id: int, limit: int
+) -> list[FragmentReport]:
+    """Report on the next `limit` retained uploads. A shorter list means that there are no more."""
+    context.check_serving()
+    await context.ledger.wait_until_current()
+    if not await context.replica.write_checkpoint():
+        raise UnavailableError("this node's disk is full, so it cannot list the uploads")
+    reports: list[FragmentReport] = []
+    async for page in context.replica.iterate_retained_uploads(after_upload_id):
+        for start in range(0, len(page), _CONCURRENT_UPLOAD_COUNT):
+            uploads = page[start : start + _CONCURRENT_UPLOAD_COUNT]
+            results = await asyncio.gather(*(_verify_upload(context, reader, upload) for upload in uploads))
+            if not all(report.is_durable for report in results):
+                # Another node may have expired the upload before this one.
+                await context.ledger.wait_until_current()
+            reports += (
+                report for upload, report in zip(uploads, results, strict=True) if context.is_retained(upload)
+            )
+            if len(reports) >= limit:
+                return reports[:limit]
+    return reports
+
+
+async def _verify_upload(context: NodeContext, reader: UploadReader, upload: Upload) -> FragmentReport:
+    node_count = context.config.node_count
+    fragments = await reader.fetch_fragments(
+        upload, list(filter(context.peers.is_alive, range(node_count))), node_count
+    )
+    try:
+        expected = context.get_code(upload).encode(await reader.decode_payload(upload, fragments))
+    except UnavailableError:
+        holders = []
+    else:
+        holders = [
+            index
+            for index, fragment in sorted(fragments.items())
+            if np.array_equal(fragment, np.concatenate([view_bytes(part) for part in expected[index]]))
+        ]
+    return FragmentReport(
+        upload.upload_id,
+        upload.federation,
+        upload.get_receipt(),
+        upload.data_fragment_count,
+        holders,
+        is_readable=len(holders) >= upload.data_fragment_count,
+        is_durable=is_durable(node_count, len(holders), upload.data_fragment_count),
+    )
