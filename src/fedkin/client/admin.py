@@ -39,6 +39,13 @@ class AdminFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     ca_certificate: str | None = None
 
 
+def load_admin_file(path: str | os.PathLike[str]) -> AdminFile:
+    try:
+        return msgspec.toml.decode(Path(path).read_text("utf-8-sig"), type=AdminFile)
+    except (OSError, ValueError, msgspec.DecodeError) as error:
+        raise ConfigurationError(f"cannot read the admin file {path}: {error}") from error
+
+
 class AdminClient:
     """Blocking calls that retry and fail over until `timeout_s`. Every call is safe to repeat."""
 
@@ -56,10 +63,7 @@ class AdminClient:
 
     @classmethod
     def from_file(cls, path: str | os.PathLike[str], *, timeout_s: float = DEFAULT_TIMEOUT_S) -> Self:
-        try:
-            file = msgspec.toml.decode(Path(path).read_text("utf-8-sig"), type=AdminFile)
-        except (OSError, ValueError, msgspec.DecodeError) as error:
-            raise ConfigurationError(f"cannot read the admin file {path}: {error}") from error
+        file = load_admin_file(path)
         return cls(file.endpoints, file.admin_token, file.ca_certificate, timeout_s=timeout_s)
 
     def create_federation(

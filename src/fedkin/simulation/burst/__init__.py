@@ -1,0 +1,1 @@
+"""A load generator that measures a cluster and checks its answers."""

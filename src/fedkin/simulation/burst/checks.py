@@ -1,0 +1,69 @@
+"""Checks of the models that a load generator receives."""
+
+import math
+
+import numpy as np
+
+from fedkin.client.model import Model
+from fedkin.protocol.schema import compute_digest
+from fedkin.simulation.burst.fleet import SyntheticFleet
+from fedkin.simulation.burst.workload import get_client_index
+
+MAX_OMITTED_WEIGHT = 0.1
+"""A sync is complete only if its model holds at least 90% of the intended neighbor weight."""
+
+
+class AnswerChecker:
+    """Collects violations. `client.model.parse_model` has already verified each model's digest."""
+
+    def __init__(self, fleet: SyntheticFleet) -> None:
+        self.violations: list[str] = []
+        self._fleet = fleet
+        self._versions: dict[str, int] = {}
+        self._round_ids: dict[tuple[str, int], int] = {}
+        self._digests: dict[tuple[str, int], str] = {}
+
+    def get_version_floor(self, client_id: str) -> int:
+        return self._versions.get(client_id, 0)
+
+    def check_model(self, client_id: str, model: Model, version_floor: int) -> None:
+        """`version_floor` is the highest version that the client had received before it sent the request."""
+        self._versions[client_id] = max(model.version, self.get_version_floor(client_id))
+        subject = f"{client_id} version {model.version}"
+        if model.version < version_floor:
+            self.violations.append(f"{subject} was returned after version {version_floor}")
+        if self._digests.setdefault((client_id, model.version), model.digest) != model.digest:
+            self.violations.append(f"{subject} has two digests")
+        if model.version == 0:
+            return
+        if not math.isclose(total := sum(entry.weight for entry in model.lineage), 1, abs_tol=1e-5):
+            self.violations.append(f"{subject} has weights that sum to {total}")
+        elif model.lineage[0].client_id != client_id:
+            self.violations.append(f"{subject} does not list its own upload first")
+
+    def check_receipt(self, client_id: str, sequence: int, digest: str, model: Model) -> None:
+        subject = f"{client_id} sequence {sequence}"
+        receipt = model.receipt
+        if receipt is None or (receipt.client_id, receipt.sequence, receipt.digest) != (
+            client_id,
+            sequence,
+            digest,
+        ):
+            self.violations.append(f"{subject} got the receipt {receipt}")
+        elif self._round_ids.setdefault((client_id, sequence), receipt.round_id) != receipt.round_id:
+            self.violations.append(f"{subject} got two round ids")
+        if not model.lineage or model.lineage[0].sequence < sequence:
+            self.violations.append(f"{subject} got a model that is older than the upload")
+
+    def recompute_model(self, client_id: str, model: Model) -> None:
+        """Regenerate every input of `model` and compare their weighted sum, computed by NumPy, with it."""
+        subject = f"{client_id} version {model.version}"
+        actual = model.parameters["weights"]
+        expected = np.zeros(len(actual))
+        for entry in model.lineage:
+            payload = self._fleet.generate_payload(get_client_index(entry.client_id), entry.sequence)
+            if compute_digest(payload) != entry.digest:
+                self.violations.append(f"{subject} lists a wrong digest for {entry.client_id}")
+            expected += entry.weight * payload.view(np.float32).astype(np.float64)
+        if not np.allclose(actual, expected, rtol=1e-6, atol=1e-6 * np.abs(expected).max()):
+            self.violations.append(f"{subject} differs from the weighted sum of its lineage")

@@ -1,0 +1,63 @@
+"""Synthetic uploads that any process can regenerate from a client index and a sequence.
+
+An upload is the client's position in the fleet, plus noise of its own, plus noise that is new in every
+upload. Each term is a window of a pool of normal random numbers. Windows at different offsets are nearly
+orthogonal, and adding them is 20 times cheaper than drawing new numbers.
+"""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedkin.protocol.schema import Bytes, Schema
+from fedkin.simulation.burst.workload import Workload
+
+HUB_INDEX = 0
+GROUP_COUNT = 24
+_SEQUENCE_WINDOW_COUNT = 1_000_003
+_NOISE_SCALE = 0.01
+_SEQUENCE_NOISE_SHARE = 0.2
+_HUB_SPREAD = 0.4
+"""With a hub, positions vary by this much of the noise variance, so that the hub is nearest to everyone."""
+
+
+class SyntheticFleet:
+    """`clustered` has groups of unequal size, `continuous` fills a square, and `alike` is one group."""
+
+    def __init__(self, workload: Workload) -> None:
+        self._workload = workload
+        size, client_count = workload.parameter_count, workload.client_count
+        generator = np.random.default_rng([workload.seed, 0])
+
+        def draw_pool(window_count: int, variance: float) -> NDArray[np.float32]:
+            scale = np.float32(_NOISE_SCALE * math.sqrt(variance))
+            return generator.standard_normal(size + window_count, np.float32) * scale
+
+        # In the square, the 32 nearest clients lie within about one standard deviation of the noise.
+        spreads = {"clustered": 4.0, "continuous": client_count / 200, "alike": 0.0}
+        spread = min(spreads[workload.fleet], _HUB_SPREAD) if workload.has_hub else spreads[workload.fleet]
+        self._position_pool = draw_pool(GROUP_COUNT, spread)
+        self._client_pool = draw_pool(client_count, 1 - _SEQUENCE_NOISE_SHARE)
+        self._sequence_pool = draw_pool(_SEQUENCE_WINDOW_COUNT, _SEQUENCE_NOISE_SHARE)
+        group_shares = 1 / np.arange(1, GROUP_COUNT + 1)
+        self.groups = generator.choice(GROUP_COUNT, client_count, p=group_shares / group_shares.sum())
+        self.coordinates = generator.uniform(-1, 1, (client_count, 2)).astype(np.float32)
+        self.initial_parameters = {"weights": np.zeros(size, np.float32)}
+        self.schema = Schema.from_parameters(self.initial_parameters)
+
+    def generate_payload(self, client_index: int, sequence: int) -> Bytes:
+        window = (client_index * 104_729 + sequence * 7_919) % _SEQUENCE_WINDOW_COUNT
+        noise = self._get_window(self._sequence_pool, window)
+        if self._workload.has_hub and client_index == HUB_INDEX:
+            return (noise * np.float32(0.1)).view(np.uint8)
+        values = noise + self._get_window(self._client_pool, client_index)
+        if self._workload.fleet == "clustered":
+            values += self._get_window(self._position_pool, self.groups[client_index])
+        elif self._workload.fleet == "continuous":
+            for axis, coordinate in enumerate(self.coordinates[client_index]):
+                values += coordinate * self._get_window(self._position_pool, axis)
+        return values.view(np.uint8)
+
+    def _get_window(self, pool: NDArray[np.float32], offset: int) -> NDArray[np.float32]:
+        return pool[offset : offset + self._workload.parameter_count]

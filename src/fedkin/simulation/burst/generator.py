@@ -1,0 +1,154 @@
+"""One load generator process. It uses the client library's transport and failover, without outboxes."""
+
+import asyncio
+import gc
+import time
+from collections.abc import Iterator, Sequence
+
+from fedkin.client.admin import AdminFile
+from fedkin.client.connections import SharedSession
+from fedkin.client.model import Model, parse_model
+from fedkin.client.transport import Request, Response, Transport
+from fedkin.protocol.errors import FedkinError, UnavailableError
+from fedkin.protocol.schema import compute_digest
+from fedkin.simulation.burst.checks import MAX_OMITTED_WEIGHT, AnswerChecker
+from fedkin.simulation.burst.fleet import HUB_INDEX, SyntheticFleet
+from fedkin.simulation.burst.results import Measurements, Sample
+from fedkin.simulation.burst.slow_link import SlowLinkTransport, run_proxies
+from fedkin.simulation.burst.target import derive_token
+from fedkin.simulation.burst.workload import Operation, Workload, get_client_id
+
+RECOMPUTED_MODEL_COUNT = 25
+"""Models per process that are kept and recomputed after the run, so that this delays no sync."""
+
+
+class LoadGenerator:
+    """Runs one list of operations."""
+
+    def __init__(
+        self, target: AdminFile, workload: Workload, fleet: SyntheticFleet, operations: Sequence[Operation]
+    ) -> None:
+        self._target = target
+        self._workload = workload
+        self._fleet = fleet
+        self._operations = operations
+        self._checker = AnswerChecker(fleet)
+        self._samples: list[Sample] = []
+        self._sequences: dict[int, int] = {}
+        self._proxies: dict[str, str] = {}
+        self._kept_models: list[tuple[str, Model]] = []
+        self._keep_interval = -(-len(operations) // RECOMPUTED_MODEL_COUNT)
+        self._start_time = 0.0
+
+    async def run(self, start_time: float, concurrency: int | None) -> Measurements:
+        """Start at the Unix time `start_time`. With `concurrency`, ignore the operations' times."""
+        self._start_time = time.monotonic() + start_time - time.time()
+        pool = SharedSession.acquire()  # Keeps idle connections open between operations.
+        gc.freeze()
+        async with run_proxies(self._target.endpoints) as self._proxies:
+            await asyncio.sleep(-self._get_time())
+            start_cpu_s = time.process_time()
+            async with asyncio.TaskGroup() as tasks:
+                if concurrency is None:
+                    for operation in self._operations:
+                        if (delay_s := operation.time_s - self._get_time()) > 0:
+                            await asyncio.sleep(delay_s)
+                        tasks.create_task(self._run_operation(operation))
+                else:
+                    operations = iter(self._operations)
+                    for _ in range(concurrency):
+                        tasks.create_task(self._run_closed_loop(operations))
+            cpu_s = time.process_time() - start_cpu_s
+        await pool.release()
+        return Measurements(self._samples, self._checker.violations, cpu_s=cpu_s)
+
+    def recompute_models(self) -> Measurements:
+        checker = AnswerChecker(self._fleet)
+        for client_id, model in self._kept_models:
+            checker.recompute_model(client_id, model)
+        return Measurements(violations=checker.violations, recomputed_count=len(self._kept_models))
+
+    def _get_time(self) -> float:
+        return time.monotonic() - self._start_time
+
+    async def _run_closed_loop(self, operations: Iterator[Operation]) -> None:
+        for operation in operations:
+            await self._run_operation(operation._replace(time_s=self._get_time()))
+
+    async def _run_operation(self, operation: Operation) -> None:
+        # The event loop's timers have a resolution of 1 ms and can fire early.
+        now = self._get_time()
+        sample = Sample(operation.kind, operation.has_slow_link, min(operation.time_s, now), now)
+        is_kept = len(self._samples) % self._keep_interval == 0
+        self._samples.append(sample)
+        transport = self._create_transport(operation)
+        try:
+            model = await self._request_model(transport, operation, sample)
+        except FedkinError as error:
+            sample.error = f"{type(error).__name__}: {error}"[:500]
+        else:
+            hub_id = get_client_id(HUB_INDEX)
+            sample.input_count = len(model.lineage)
+            sample.has_hub_input = any(entry.client_id == hub_id for entry in model.lineage)
+            if model.omitted_weight > MAX_OMITTED_WEIGHT:
+                sample.error = f"IncompleteModel: omitted_weight is {model.omitted_weight:.2f}"
+            if is_kept:
+                self._kept_models.append((get_client_id(operation.client_index), model))
+        sample.finished_s = self._get_time()
+        sample.attempt_count = transport.attempt_count
+        await transport.close()
+
+    def _create_transport(self, operation: Operation) -> Transport:
+        """Every operation starts without knowledge of failed nodes, like a store that calls rarely."""
+        client_id = get_client_id(operation.client_index)
+        transport = SlowLinkTransport(
+            self._target.endpoints,
+            derive_token(self._target, self._workload.federation, operation.client_index),
+            self._target.ca_certificate,
+            seed=f"{client_id}/{operation.time_s}" if operation.kind == "retry" else client_id,
+            timeout_s=self._workload.timeout_s,
+            keep_alive=self._workload.keep_alive and not operation.has_slow_link,
+        )
+        if operation.has_slow_link:
+            transport.set_proxies(self._proxies)
+        return transport
+
+    async def _request_model(self, transport: Transport, operation: Operation, sample: Sample) -> Model:
+        client_id = get_client_id(operation.client_index)
+        path = f"/v1/federations/{self._workload.federation}/clients/{client_id}"
+        if operation.kind == "read":
+            return await self._send_request(transport, client_id, Request("GET", f"{path}/model"), sample)
+        sequence = self._choose_sequence(operation)
+        payload = self._fleet.generate_payload(operation.client_index, sequence)
+        request = Request(
+            "PUT", f"{path}/uploads/{sequence}?return=model", (self._fleet.schema.header, payload)
+        )
+        model = await self._send_request(transport, client_id, request, sample)
+        self._checker.check_receipt(client_id, sequence, compute_digest(payload), model)
+        return model
+
+    def _choose_sequence(self, operation: Operation) -> int:
+        """Sequences are Unix microseconds, so that a later run needs no state from an earlier one."""
+        previous = self._sequences.get(operation.client_index, 0)
+        if operation.kind == "sync":
+            self._sequences[operation.client_index] = max(previous + 1, time.time_ns() // 1000)
+        return self._sequences[operation.client_index]
+
+    async def _send_request(
+        self, transport: Transport, client_id: str, request: Request, sample: Sample
+    ) -> Model:
+        def parse_response(response: Response) -> Model:
+            try:
+                model, _ = parse_model(response.body, client_id, self._fleet.schema)
+            except UnavailableError as error:
+                # The transport retries, which would hide the wrong answer.
+                self._checker.violations.append(f"{client_id} at {response.endpoint}: {error}")
+                raise
+            sample.endpoint = response.endpoint
+            sample.body_bytes = request.size_bytes + len(response.body)
+            return model
+
+        version_floor = self._checker.get_version_floor(client_id)
+        model = await transport.send(request, parse_response)
+        self._checker.check_model(client_id, model, version_floor)
+        return model

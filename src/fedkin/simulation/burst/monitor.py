@@ -1,0 +1,58 @@
+"""Reads the nodes' resource counters from /metrics."""
+
+import asyncio
+from collections.abc import Sequence
+
+from prometheus_client.parser import text_string_to_metric_families
+
+from fedkin.client.admin import AdminFile
+from fedkin.client.transport import Request, Transport
+from fedkin.protocol.errors import FedkinError
+from fedkin.simulation.burst.results import NodeUsage
+
+SCRAPE_TIMEOUT_S = 2.0
+_COUNTER_FIELDS = {
+    "fedkin_node_cpu_seconds_total": "cpu_s",
+    "process_cpu_seconds_total": "process_cpu_s",
+    "fedkin_peer_sent_bytes_total": "peer_sent_bytes",
+    "fedkin_sync_duration_seconds_sum": "sync_duration_s",
+    "fedkin_sync_duration_seconds_count": "sync_count",
+}
+
+
+class ClusterMonitor:
+    """Sums the increases of counters between scrapes, across restarts of a node."""
+
+    def __init__(self, target: AdminFile) -> None:
+        self._target = target
+        self._previous: dict[str, dict[str, float]] = {}
+        self.nodes: Sequence[NodeUsage] = [NodeUsage(endpoint.rstrip("/")) for endpoint in target.endpoints]
+
+    async def scrape_nodes(self) -> None:
+        await asyncio.gather(*map(self._scrape_node, self.nodes))
+
+    async def _scrape_node(self, node: NodeUsage) -> None:
+        transport = Transport(
+            [node.endpoint], self._target.admin_token, self._target.ca_certificate, keep_alive=False
+        )
+        try:
+            async with asyncio.timeout(SCRAPE_TIMEOUT_S):
+                text = await transport.send(
+                    Request("GET", "/metrics"), lambda response: response.body.decode()
+                )
+        except (FedkinError, TimeoutError):
+            node.is_reachable = False
+            return
+        values = {
+            sample.name: sample.value
+            for family in text_string_to_metric_families(text)
+            for sample in family.samples
+        }
+        previous = self._previous.get(node.endpoint, values)
+        if previous["process_start_time_seconds"] != values["process_start_time_seconds"]:
+            previous = {}
+        for name, field in _COUNTER_FIELDS.items():
+            setattr(node, field, getattr(node, field) + values[name] - previous.get(name, 0.0))
+        node.resident_bytes = max(node.resident_bytes, values["process_resident_memory_bytes"])
+        node.is_reachable = True
+        self._previous[node.endpoint] = values

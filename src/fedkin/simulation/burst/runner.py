@@ -1,0 +1,186 @@
+"""Runs a workload with several generator processes while it monitors the cluster."""
+
+import asyncio
+import functools
+import multiprocessing
+import resource
+import time
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass
+from typing import Any, Self, TypeAlias
+
+import msgspec
+import uvloop
+
+from fedkin.client.admin import AdminFile
+from fedkin.protocol.errors import ConfigurationError, UnavailableError
+from fedkin.simulation.burst.fleet import SyntheticFleet
+from fedkin.simulation.burst.generator import LoadGenerator
+from fedkin.simulation.burst.monitor import ClusterMonitor
+from fedkin.simulation.burst.results import Measurements, RunResult
+from fedkin.simulation.burst.workload import Operation, Partition, Workload, create_schedule
+
+GeneratorFactory: TypeAlias = Callable[[AdminFile, Workload, SyntheticFleet, list[Operation]], LoadGenerator]
+
+PRELOAD_CONCURRENCY = 48
+SCRAPE_INTERVAL_S = 10.0
+START_DELAY_S = 0.5
+"""The first scrape happens this long before the start, and one more this long before a fault."""
+
+
+@dataclass(frozen=True)
+class Fault:
+    description: str
+    inject: Callable[[], None]
+
+
+class BurstRunner:
+    """Owns the generator processes of one shard. Each process serves a fixed part of the clients."""
+
+    def __init__(
+        self,
+        target: AdminFile,
+        workload: Workload,
+        shard: Partition,
+        process_count: int,
+        create_generator: GeneratorFactory = LoadGenerator,
+    ) -> None:
+        if workload.concurrency is not None:
+            if workload.concurrency < shard.count:
+                raise ConfigurationError(f"concurrency {workload.concurrency} is below {shard.count} shards")
+            process_count = min(process_count, shard.divide_total(workload.concurrency))
+        self._target = target
+        self._workload = workload
+        self._shard = shard
+        context = multiprocessing.get_context("spawn")
+        self._executors = [
+            ProcessPoolExecutor(1, context, _start_worker, (target, workload, partition, create_generator))
+            for partition in shard.split(process_count)
+        ]
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        for executor in self._executors:
+            executor.shutdown()
+
+    def preload_clients(self) -> None:
+        """Sync every client of the shard once. Raises `UnavailableError` if a sync fails or is wrong."""
+        measurements = uvloop.run(self._collect_measurements("preload_clients"))
+        problems = measurements.violations + [
+            sample.error for sample in measurements.samples if sample.error and not sample.input_count
+        ]
+        if problems:
+            raise UnavailableError(f"the preload had {len(problems)} failures; the first is {problems[0]}")
+
+    def run_burst(self, start_time: float | None = None, fault: Fault | None = None) -> RunResult:
+        """Run the workload from the Unix time `start_time`, or at once, and inject `fault` at its peak."""
+        return uvloop.run(self._run_burst(start_time, fault))
+
+    async def _run_burst(self, start_time: float | None, fault: Fault | None) -> RunResult:
+        await self._collect_measurements("prepare_burst")
+        if start_time is None:
+            start_time = time.time() + 2 * START_DELAY_S
+        elif start_time < time.time():
+            raise ConfigurationError(f"start_time passed {time.time() - start_time:.1f} s ago")
+        monitor = ClusterMonitor(self._target)
+        is_monitoring = self._shard.index == 0
+        async with asyncio.TaskGroup() as tasks:
+            scraper = tasks.create_task(_scrape_periodically(monitor, start_time)) if is_monitoring else None
+            if fault is not None:
+                tasks.create_task(_inject_fault(monitor, fault, start_time + self._workload.peak_time_s))
+            measurements = await self._collect_measurements("run_burst", start_time)
+            if scraper is not None:
+                scraper.cancel()
+                await monitor.scrape_nodes()
+        measurements.extend(await self._collect_measurements("recompute_models"))
+        return RunResult(
+            workload=self._workload,
+            shard_indexes=[self._shard.index],
+            shard_count=self._shard.count,
+            start_time=start_time,
+            fault=fault.description if fault else None,
+            nodes=list(monitor.nodes) if is_monitoring else [],
+            measurements=measurements,
+        )
+
+    async def _collect_measurements(self, method_name: str, *arguments: Any) -> Measurements:
+        """Call a method of `_Worker` in every process and merge the results."""
+        call = functools.partial(_call_worker, method_name, *arguments)
+        total = Measurements()
+        for part in await asyncio.gather(
+            *(asyncio.wrap_future(pool.submit(call)) for pool in self._executors)
+        ):
+            total.extend(part)
+        return total
+
+
+async def _scrape_periodically(monitor: ClusterMonitor, start_time: float) -> None:
+    await asyncio.sleep(start_time - START_DELAY_S - time.time())
+    while True:
+        await monitor.scrape_nodes()
+        await asyncio.sleep(SCRAPE_INTERVAL_S)
+
+
+async def _inject_fault(monitor: ClusterMonitor, fault: Fault, fault_time: float) -> None:
+    await asyncio.sleep(fault_time - START_DELAY_S - time.time())
+    scrape = asyncio.create_task(monitor.scrape_nodes())
+    await asyncio.sleep(fault_time - time.time())
+    await asyncio.to_thread(fault.inject)
+    await scrape
+
+
+class _Worker:
+    """The state of one generator process."""
+
+    def __init__(
+        self, target: AdminFile, workload: Workload, partition: Partition, create_generator: GeneratorFactory
+    ) -> None:
+        self._target = target
+        self._workload = workload
+        self._partition = partition
+        self._create_generator = create_generator
+        self._fleet = SyntheticFleet(workload)
+
+    def preload_clients(self) -> Measurements:
+        workload = msgspec.structs.replace(self._workload, keep_alive=True)
+        clients = self._partition.list_clients(workload.client_count)
+        operations = [Operation(0.0, "sync", client_index) for client_index in clients]
+        generator = self._create_generator(self._target, workload, self._fleet, operations)
+        return uvloop.run(
+            generator.run(time.time(), max(1, self._partition.divide_total(PRELOAD_CONCURRENCY)))
+        )
+
+    def prepare_burst(self) -> Measurements:
+        operations = create_schedule(self._workload, self._partition)
+        self._generator = self._create_generator(self._target, self._workload, self._fleet, operations)
+        return Measurements()
+
+    def run_burst(self, start_time: float) -> Measurements:
+        concurrency = self._workload.concurrency
+        own_concurrency = None if concurrency is None else max(1, self._partition.divide_total(concurrency))
+        return uvloop.run(self._generator.run(start_time, own_concurrency))
+
+    def recompute_models(self) -> Measurements:
+        return self._generator.recompute_models()
+
+
+_worker: _Worker
+
+
+def _start_worker(
+    target: AdminFile, workload: Workload, partition: Partition, create_generator: GeneratorFactory
+) -> None:
+    global _worker
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    # Freeing one large block raises glibc's mmap and trim thresholds, so bodies stop causing page faults.
+    bytes(30 * 2**20)
+    _worker = _Worker(target, workload, partition, create_generator)
+
+
+def _call_worker(method_name: str, *arguments: Any) -> Measurements:
+    measurements: Measurements = getattr(_worker, method_name)(*arguments)
+    return measurements

@@ -1,0 +1,31 @@
+"""The cluster under load and the credentials of the synthetic clients."""
+
+import hmac
+
+from fedkin.client.admin import AdminClient, AdminFile
+from fedkin.client.credentials import Credentials
+from fedkin.protocol.messages import FederationSettings
+from fedkin.simulation.burst.fleet import SyntheticFleet
+from fedkin.simulation.burst.workload import Partition, Workload, get_client_id
+
+
+def derive_token(target: AdminFile, federation: str, client_index: int) -> str:
+    """Derive a client's token from the admin token, so that shards and later runs need no token files."""
+    subject = f"fedkin bench/{federation}/{client_index}"
+    return "fk1_" + hmac.digest(target.admin_token.encode(), subject.encode(), "sha256").hex()
+
+
+def enroll_fleet(
+    target: AdminFile, workload: Workload, shard: Partition, settings: FederationSettings
+) -> None:
+    """Create the federation and enroll the clients of `shard`. Repeating it changes nothing."""
+    federation = workload.federation
+    credentials = [
+        Credentials(
+            target.endpoints, federation, get_client_id(index), derive_token(target, federation, index)
+        )
+        for index in shard.list_clients(workload.client_count)
+    ]
+    with AdminClient(target.endpoints, target.admin_token, target.ca_certificate) as admin:
+        admin.create_federation(federation, SyntheticFleet(workload).initial_parameters, settings)
+        admin.register_credentials(federation, credentials)

@@ -1,0 +1,120 @@
+"""The description of a load and its schedule. Every generator derives the same schedule from the seed."""
+
+from typing import Literal, NamedTuple
+
+import msgspec
+import numpy as np
+
+from fedkin.protocol.errors import ConfigurationError
+
+FleetKind = Literal["clustered", "continuous", "alike"]
+OperationKind = Literal["sync", "retry", "read"]
+
+FRONT_COUNT = 4
+FRONT_RATE_FACTOR = 9
+"""The arrival rate during a front, as a multiple of the mean rate: 600/s for 8,000 syncs in 120 s."""
+MAX_REPEAT_DELAY_S = 5.0
+
+
+class Workload(msgspec.Struct, frozen=True, kw_only=True):
+    client_count: int = 12_000
+    parameter_count: int = 200_000
+    sync_count: int = 8_000
+    duration_s: float = 120.0
+    concurrency: int | None = None
+    """If set, this many syncs are always in progress (a closed loop) and there is no schedule."""
+    front_share: float = 0.3
+    """The fraction of syncs that arrive in clock-triggered fronts. The others arrive uniformly."""
+    retry_share: float = 0.02
+    read_share: float = 0.1
+    slow_link_share: float = 0.0
+    fleet: FleetKind = "clustered"
+    has_hub: bool = False
+    keep_alive: bool = False
+    timeout_s: float = 15.0
+    seed: int = 0
+
+    @property
+    def federation(self) -> str:
+        """A name that covers everything the uploads depend on, so that equal fleets share a preload."""
+        fleet = f"{self.fleet}-hub" if self.has_hub else self.fleet
+        return f"bench-{fleet}-{self.client_count}x{self.parameter_count}-{self.seed}"
+
+    @property
+    def peak_time_s(self) -> float:
+        """The middle of the second front."""
+        return 1.5 * self.duration_s / FRONT_COUNT
+
+
+class Partition(msgspec.Struct, frozen=True):
+    """The clients whose index is `index` modulo `count`."""
+
+    index: int = 0
+    count: int = 1
+
+    def __post_init__(self) -> None:
+        if not 0 <= self.index < self.count:
+            raise ConfigurationError(f"shard index {self.index} is outside 0 to {self.count - 1}")
+
+    def __contains__(self, client_index: int) -> bool:
+        return client_index % self.count == self.index
+
+    def split(self, part_count: int) -> list["Partition"]:
+        return [
+            Partition(self.index + part * self.count, self.count * part_count) for part in range(part_count)
+        ]
+
+    def list_clients(self, client_count: int) -> range:
+        return range(self.index, client_count, self.count)
+
+    def divide_total(self, total: int) -> int:
+        """Return this partition's part of `total`. The parts of all partitions sum to `total`."""
+        return len(self.list_clients(total))
+
+
+class Operation(NamedTuple):
+    time_s: float
+    kind: OperationKind
+    client_index: int
+    has_slow_link: bool = False
+
+
+def get_client_id(client_index: int) -> str:
+    return f"store-{client_index}"
+
+
+def get_client_index(client_id: str) -> int:
+    return int(client_id.removeprefix("store-"))
+
+
+def create_schedule(workload: Workload, partition: Partition) -> list[Operation]:
+    """Return the operations of the clients in `partition`, ordered by time."""
+    generator = np.random.default_rng([workload.seed, 1])
+    sync_count = workload.sync_count
+    clients = np.resize(generator.permutation(workload.client_count), sync_count)
+    has_slow_link = generator.random(workload.client_count) < workload.slow_link_share
+    times = np.sort(_draw_arrival_times(workload, generator))
+    batches: dict[OperationKind, tuple[list[float], list[int]]] = {"sync": (times.tolist(), clients.tolist())}
+    shares: dict[OperationKind, float] = {"retry": workload.retry_share, "read": workload.read_share}
+    for kind, share in shares.items() if workload.concurrency is None else ():
+        # Zipf's law: a few clients retry or read many times soon after their sync, and most never do.
+        popularity = 1 / (1 + generator.permutation(sync_count))
+        syncs = generator.choice(sync_count, round(share * sync_count), p=popularity / popularity.sum())
+        delays = generator.uniform(0, min(MAX_REPEAT_DELAY_S, workload.duration_s / 4), len(syncs))
+        batches[kind] = ((times[syncs] + delays).tolist(), clients[syncs].tolist())
+    return sorted(
+        Operation(time_s, kind, client_index, bool(has_slow_link[client_index]))
+        for kind, batch in batches.items()
+        for time_s, client_index in zip(*batch, strict=True)
+        if client_index in partition
+    )
+
+
+def _draw_arrival_times(workload: Workload, generator: np.random.Generator) -> np.ndarray:
+    front_sync_count = round(workload.front_share * workload.sync_count)
+    period_s = workload.duration_s / FRONT_COUNT
+    front_duration_s = period_s * workload.front_share / (FRONT_RATE_FACTOR - (1 - workload.front_share))
+    centers = (np.arange(front_sync_count) % FRONT_COUNT + 0.5) * period_s
+    front_times = centers + generator.uniform(-0.5, 0.5, front_sync_count) * front_duration_s
+    other_times = generator.uniform(0, workload.duration_s, workload.sync_count - front_sync_count)
+    return np.concatenate([front_times, other_times])
