@@ -111,7 +111,7 @@ class Attempt:
 
     async def _read_body(self, response: aiohttp.ClientResponse) -> bytearray:
         chunks = []
-        async for chunk, _ in response.content.iter_chunks():
+        async for chunk in response.content.iter_any():
             chunks.append(chunk)
             self._record_progress()
             if response.content.total_bytes > MAX_RESPONSE_BYTES:
