@@ -1,8 +1,9 @@
 """Model inputs for a product, a forecast origin and a target period.
 
-The *origin* is the number of periods whose sales are known. The *level* is the product's mean sales in a
-window before the origin. Sales and prices enter as ratios and the model predicts a ratio to the level, so
-parameters are comparable between stores of any size and currency, and no scale is stored in them.
+The *origin* is the number of periods whose sales are known. The *level* is a geometric mean of the
+product's sales in a window before the origin. Sales and prices enter as ratios and the model predicts a
+ratio to the level, so parameters are comparable between stores of any size and currency, and no scale is
+stored in them.
 """
 
 import copy
@@ -19,13 +20,15 @@ WEEKDAY_FEATURE_INDEX = 0
 CALENDAR_SIZE = 366 + 53
 MAX_HORIZON = {1: 28, 7: 8}
 """The longest forecast, in periods, by `period_days`."""
+UNITS_OFFSET = 4.0
+"""Added to sales before a logarithm or a ratio. Small counts, zeros included, then behave linearly."""
 
 # Window lengths in periods by `period_days`: the level's window, then three others.
-_WINDOWS = {1: (56, 1, 7, 21), 7: (13, 1, 2, 5)}
+_WINDOWS = {1: (112, 1, 7, 21), 7: (26, 1, 2, 5)}
 _HARMONICS = np.arange(1, 4)
 _MIN_LEVEL = 0.005
 # Index of each series in the last axis of `FeatureTable._sums`.
-_UNITS, _COUNT, _LOG_PRICE, _PROMOTION = range(4)
+_LOG_UNITS, _COUNT, _LOG_PRICE, _PROMOTION = range(4)
 
 
 class Examples(NamedTuple):
@@ -50,7 +53,7 @@ class FeatureTable:
         self._units = _resize_rows(history.units, row_count, np.nan)
         self._promotions = _resize_rows(history.promotions, row_count, 0)
         self._log_prices = _fill_log_prices(_resize_rows(history.prices, row_count, np.nan))
-        series = (history.units, is_observed, self._log_prices, self._promotions)
+        series = (np.log(history.units + UNITS_OFFSET), is_observed, self._log_prices, self._promotions)
         self._sums = np.zeros((period_count + 1, history.units.shape[1], len(series)))
         for index, values in enumerate(series):
             observed_values = np.where(is_observed, values[:period_count], 0)
@@ -79,14 +82,14 @@ class FeatureTable:
             self._calendar[np.arange(row_count), (dates.astype(np.int64) + 3) % 7] = 1
             self._calendar[:, 7] = np.exp(-day_of_month / 2)
             self._calendar[:, 8] = np.exp(((dates + 1) - (months + 1)).astype(np.int64) / 2)
+            self._calendar[:, 9] = np.sin(2 * np.pi * day_of_month / 30.5) / 2
+            self._calendar[:, 10] = np.cos(2 * np.pi * day_of_month / 30.5) / 2
             # The index in a leap year, so that a fixed holiday has the same index every year.
             leap_year_months = np.datetime64("2000-01") + months.astype(np.int64) % 12
             self._calendar_indexes = (leap_year_months - np.datetime64("2000-01-01")).astype(np.int64)
             self._calendar_indexes += day_of_month
         else:
             self._calendar_indexes = 366 + day_of_year // 7
-        self._calendar[:, 9] = np.sin(2 * np.pi * day_of_month / 30.5) / 2
-        self._calendar[:, 10] = np.cos(2 * np.pi * day_of_month / 30.5) / 2
 
     def truncate(self, period_count: int) -> Self:
         """Return the table of the first `period_count` periods, which shares this table's arrays."""
@@ -121,23 +124,21 @@ class FeatureTable:
 
         # A product without sales starts from the store's mean, and one without recent sales from its own.
         store_totals = self._store_sums[origins]
-        store_mean = store_totals[:, _UNITS] / store_totals[:, _COUNT].clip(1)
-        overall_mean = np.where(totals[:, _COUNT], totals[:, _UNITS] / totals[:, _COUNT].clip(1), store_mean)
+        store_mean = store_totals[:, _LOG_UNITS] / store_totals[:, _COUNT].clip(1)
+        total_count = totals[:, _COUNT]
+        overall_mean = np.where(total_count, totals[:, _LOG_UNITS] / total_count.clip(1), store_mean)
         window = sum_window(origins, level_window)
         window_count = window[:, _COUNT] + 0.5
-        levels = ((window[:, _UNITS] + 0.5 * overall_mean) / window_count).clip(_MIN_LEVEL)
+        log_level = (window[:, _LOG_UNITS] + 0.5 * overall_mean) / window_count
+        levels = (np.exp(log_level) - UNITS_OFFSET).clip(_MIN_LEVEL)
         log_price = self._log_prices[targets, columns]
-        overall_log_price = np.where(
-            totals[:, _COUNT], totals[:, _LOG_PRICE] / totals[:, _COUNT].clip(1), log_price
-        )
+        overall_log_price = np.where(total_count, totals[:, _LOG_PRICE] / total_count.clip(1), log_price)
         level_log_price = (window[:, _LOG_PRICE] + 0.5 * overall_log_price) / window_count
         level_promotion = window[:, _PROMOTION] / window_count
 
         def compare_sales(sums: NDArray[np.float64]) -> NDArray[np.float64]:
-            # The added units shrink ratios of small counts toward 1.
-            prior = 2 + 0.1 * levels
-            ratios: NDArray[np.float64] = (sums[:, _UNITS] + prior) / (sums[:, _COUNT] * levels + prior)
-            return np.log(ratios)
+            excess: NDArray[np.float64] = sums[:, _LOG_UNITS] - sums[:, _COUNT] * log_level
+            return excess / (sums[:, _COUNT] + 0.1)
 
         def describe_window(sums: NDArray[np.float64]) -> list[NDArray[np.float64]]:
             count = sums[:, _COUNT].clip(1)
@@ -176,7 +177,7 @@ class FeatureTable:
             np.exp(origins - targets),
             1 / np.sqrt(1 + window[:, _COUNT]),
             1 / (1 + levels),
-            totals[:, _COUNT] == 0,
+            total_count == 0,
             np.full(len(targets), period_days == 7),
             np.ones(len(targets)),
             *((self._seasons[targets] - season_sums / window_lengths[:, None]).T / 4),

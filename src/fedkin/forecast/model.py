@@ -22,6 +22,7 @@ ModelSize: TypeAlias = Literal["tiny", "small", "large"]
 
 # The prefix versions the meaning of the features. A model with other inputs needs another prefix.
 _PREFIX = "demand1."
+EMBEDDING_NAME = _PREFIX + "embedding"
 _WIDTHS: dict[ModelSize, tuple[int, int]] = {"tiny": (4, 8), "small": (8, 32), "large": (48, 128)}
 _LARGE_MIN_PRODUCT_COUNT = 500
 _PREDICTION_BATCH_SIZE = 1024
@@ -29,7 +30,7 @@ _MAX_LOG_RATIO = 6.0
 
 
 def create_initial_parameters(
-    product_count: int, *, product_capacity: int | None = None, size: ModelSize | None = None, seed: int = 0
+    product_count: int, *, product_capacity: int | None = None, size: ModelSize | None = None
 ) -> Parameters:
     """Return a federation's initial parameters, which forecast the level adjusted for the weekday.
 
@@ -43,8 +44,18 @@ def create_initial_parameters(
             f"product_count {product_count} is outside the range 1 to product_capacity {product_capacity}"
         )
     default_size: ModelSize = "large" if product_count >= _LARGE_MIN_PRODUCT_COUNT else "small"
-    embedding_size, hidden_size = _WIDTHS[size or default_size]
-    generator = np.random.default_rng(seed)
+    return _create_tensors(product_capacity, *_WIDTHS[size or default_size])
+
+
+def recreate_initial_parameters(parameters: Mapping[str, Any]) -> Parameters:
+    """Return the initial parameters that have the shapes of `parameters`."""
+    product_capacity, embedding_size = parameters[EMBEDDING_NAME].shape
+    return _create_tensors(product_capacity, embedding_size, len(parameters[_PREFIX + "output"]))
+
+
+def _create_tensors(product_capacity: int, embedding_size: int, hidden_size: int) -> Parameters:
+    # Every store derives the same values. Unlike Generator, RandomState keeps its stream in all versions.
+    generator = np.random.RandomState(0)
 
     def draw_weights(input_size: int, output_size: int) -> Any:
         return generator.normal(0, input_size**-0.5, (input_size, output_size))
@@ -65,18 +76,18 @@ def create_initial_parameters(
 
 
 def get_product_capacity(parameters: Mapping[str, Any]) -> int:
-    if _PREFIX + "embedding" not in parameters:
+    if EMBEDDING_NAME not in parameters:
         raise ConfigurationError(
-            f"the model is not fedkin's demand forecaster: it has no tensor '{_PREFIX}embedding'"
+            f"the model is not fedkin's demand forecaster: it has no tensor '{EMBEDDING_NAME}'"
         )
-    return len(parameters[_PREFIX + "embedding"])
+    return len(parameters[EMBEDDING_NAME])
 
 
 def resize_product_capacity(parameters: Parameters, product_capacity: int) -> Parameters:
     """Return `parameters` with embeddings dropped from the end, or with zero embeddings appended."""
-    embedding = parameters[_PREFIX + "embedding"][:product_capacity]
+    embedding = parameters[EMBEDDING_NAME][:product_capacity]
     padding = ((0, product_capacity - len(embedding)), (0, 0))
-    return parameters | {_PREFIX + "embedding": np.pad(embedding, padding)}
+    return parameters | {EMBEDDING_NAME: np.pad(embedding, padding)}
 
 
 def check_product_capacity(parameters: Parameters, history: SalesHistory) -> None:

@@ -133,7 +133,5 @@ def create_retail_task(
     size: ModelSize | None = None,
 ) -> StoreTask:
     get_store = functools.cache(lambda store_index: generate_store(seed, store_index, product_count))
-    parameters = create_initial_parameters(
-        product_count, product_capacity=product_count, size=size, seed=seed
-    )
+    parameters = create_initial_parameters(product_count, product_capacity=product_count, size=size)
     return StoreTask(store_count, get_store, parameters, seed)

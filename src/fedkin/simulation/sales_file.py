@@ -37,9 +37,7 @@ def create_sales_task(
     `store_count` limits the task to a sample of the stores, which does not depend on `seed`.
     """
     stores, product_count = _load_stores(path, history_days, store_count, date_order)
-    parameters = create_initial_parameters(
-        product_count, product_capacity=product_count, size=size, seed=seed
-    )
+    parameters = create_initial_parameters(product_count, product_capacity=product_count, size=size)
     return StoreTask(len(stores), stores.__getitem__, parameters, seed)
 
 
