@@ -1,0 +1,22 @@
+"""`fedkin demo`."""
+
+from pathlib import Path
+
+import click
+
+from fedkin.simulation.demo.run import run_demo
+from fedkin.simulation.retail import DEFAULT_STORE_COUNT
+
+
+@click.command(context_settings={"show_default": True})
+@click.option("--stores", "store_count", type=click.IntRange(min=8), default=DEFAULT_STORE_COUNT)
+@click.option("--rounds", "round_count", type=click.IntRange(min=3), default=25)
+@click.option("--seed", type=click.IntRange(min=0), default=0)
+@click.option("--output-directory", type=click.Path(file_okay=False, path_type=Path), default="fedkin-demo")
+def command(store_count: int, round_count: int, seed: int, output_directory: Path) -> None:
+    """Train a synthetic fleet on a local cluster, kill a node midway, and compare with three baselines."""
+    try:
+        output_directory.mkdir(parents=True, exist_ok=True)
+    except OSError as error:
+        raise click.ClickException(f"cannot create --output-directory {output_directory}: {error}") from error
+    run_demo(store_count, round_count, seed, output_directory)
