@@ -1,6 +1,7 @@
 """The promises on five nodes, over raw HTTP. Each test's whole history must also pass the checker."""
 
 import asyncio
+import itertools
 import time
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
@@ -43,17 +44,18 @@ class Fleet:
                 await asyncio.sleep(0.1)
 
     async def sync_all(self, node_indexes: list[int], sequence: int) -> dict[str, Response]:
-        return {
-            client_id: await self.send_until_answered(
-                node_indexes[index % len(node_indexes)], self.create_request("sync", client_id, sequence)
-            )
-            for index, client_id in enumerate(self.client_ids)
-        }
+        """Neighbors come from the node's own replica, so a linearizable read first makes that current."""
+        responses = {}
+        for client_id, node_index in zip(self.client_ids, itertools.cycle(node_indexes)):
+            await self.send_until_answered(node_index, self.create_request("get_status", client_id))
+            request = self.create_request("sync", client_id, sequence)
+            responses[client_id] = await self.send_until_answered(node_index, request)
+        return responses
 
 
 @pytest.fixture(scope="module")
-def cluster() -> Iterator[LocalCluster]:
-    with LocalCluster(NODE_COUNT) as cluster:
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
+    with LocalCluster(NODE_COUNT, directory=tmp_path_factory.mktemp("cluster")) as cluster:
         yield cluster
 
 

@@ -23,7 +23,7 @@ HISTORY_NAME = "history.jsonl"
 RECOVERY_TIMEOUT_S = 120.0
 SAMPLE_INTERVAL_S = 5.0
 NODE_SETTINGS = {"disk_reserve_bytes": 256 * 2**20, "cache_bytes": 32 * 2**20}
-LAUNCHER = [sys.executable, "-m", "fedkin.testing.faults.launcher", "serve"]
+LAUNCHER = [sys.executable, "-m", "fedkin.testing.faults.launcher"]
 # Like a reboot, each start gives the node's monotonic clock another origin.
 _TIME_NAMESPACE = ["sh", "-c", 'exec unshare --time --monotonic=$(($$ % 97 * 86400)) "$@"', "sh"]
 _CORRUPTING_FAULTS = frozenset({"flip_bits", "tear_tail"})
