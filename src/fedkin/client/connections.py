@@ -95,6 +95,8 @@ class SharedSession:
 
     async def release(self) -> None:
         self._reference_count -= 1
-        if self._reference_count == 0:
+        # After a fork the sockets and the loop still belong to the parent process.
+        is_usable = self.loop is asyncio.get_running_loop() or self.loop.is_closed()
+        if self._reference_count == 0 and is_usable:
             del self._instances[self.loop]
             await self.session.close()

@@ -7,6 +7,7 @@ journal/failover-and-hedging.md compares this with fixed timers.
 """
 
 import asyncio
+import collections
 import time
 from collections.abc import Sequence
 
@@ -18,6 +19,7 @@ from fedkin.client.connections import Endpoint
 FIRST_PROBE_DELAY_S = 0.2
 MAX_PROBE_INTERVAL_S = 1.0
 PROBE_STAGGER_S = 0.12
+MAX_PROBE_STAGGER_S = 0.4
 PROBE_TIMEOUT_S = 5.0
 
 
@@ -65,20 +67,35 @@ async def compare_endpoints(
 async def _find_ready_endpoint(
     session: aiohttp.ClientSession, endpoints: Sequence[Endpoint], own_probe: asyncio.Task[bool | None]
 ) -> tuple[Endpoint | None, float]:
-    """Start one probe every `PROBE_STAGGER_S`. Return the first ready endpoint and its probe's duration."""
+    """Return the first endpoint that answers as ready, and the duration of its probe.
+
+    Probes start one by one. While any is unanswered, unready endpoints are probed again, since an
+    election leaves all of them unready for a moment.
+    """
     await asyncio.wait([own_probe], timeout=PROBE_STAGGER_S)
-    remaining = list(endpoints)
+    queue = collections.deque(endpoints)
     probes: dict[asyncio.Task[bool | None], tuple[Endpoint, float]] = {}
+    started_count = 0
     try:
-        while (remaining or probes) and not (own_probe.done() and own_probe.result()):
-            if remaining:
-                endpoint = remaining.pop(0)
+        while not (
+            own_probe.done() and (own_probe.result() or (started_count >= len(endpoints) and not probes))
+        ):
+            if queue:
+                endpoint = queue.popleft()
                 probes[asyncio.create_task(probe_endpoint(session, endpoint))] = endpoint, time.monotonic()
-            done, _ = await asyncio.wait(probes, timeout=PROBE_STAGGER_S, return_when=asyncio.FIRST_COMPLETED)
-            for probe in done:
-                endpoint, started_at = probes.pop(probe)
-                if probe.result():
-                    return endpoint, time.monotonic() - started_at
+                started_count += 1
+            elif not probes:
+                break
+            next_start = time.monotonic() + min(MAX_PROBE_STAGGER_S, (1 + started_count) * PROBE_STAGGER_S)
+            while probes and (remaining_s := next_start - time.monotonic()) > 0:
+                done, _ = await asyncio.wait(probes, timeout=remaining_s, return_when=asyncio.FIRST_COMPLETED)
+                for probe in done:
+                    endpoint, started_at = probes.pop(probe)
+                    if probe.result():
+                        return endpoint, time.monotonic() - started_at
+                    queue.append(endpoint)
+            if started_count >= len(endpoints):
+                await asyncio.sleep(next_start - time.monotonic())
         return None, 0.0
     finally:
         for probe in probes:

@@ -1,0 +1,139 @@
+"""Sequences, unknown outcomes and state directories that are lost, old, shared or foreign."""
+
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+
+import filelock
+import pytest
+
+from fedkin import (
+    Client,
+    ConfigurationError,
+    NotFoundError,
+    OutcomeUnknownError,
+    UploadRefusedError,
+)
+from fedkin.testing import LocalCluster
+from tests.client.fixtures import create_parameters
+
+SHORT_TIMEOUT_S = 1.0
+
+
+def leave_unknown_outcome(federation, value):
+    """Apply an upload, lose its acknowledgement and keep the link down. Return the proxy."""
+    federation.create_client().get_model()
+    proxy = federation.create_proxy()
+    proxy.upload_faults, proxy.refuses_after_fault = ["lose_response"], True
+    with pytest.raises(OutcomeUnknownError):
+        federation.create_client(proxies=[proxy], timeout_s=3).sync(create_parameters(value))
+    return proxy
+
+
+def test_later_refusal_does_not_clear_an_unknown_outcome(federation):
+    proxy = leave_unknown_outcome(federation, 1)
+    restarted = federation.create_client(proxies=[proxy], timeout_s=SHORT_TIMEOUT_S)
+    for value in (1, 2):
+        with pytest.raises(OutcomeUnknownError, match="upload 1 is still unknown"):
+            restarted.sync(create_parameters(value))
+    model = federation.create_client().sync(create_parameters(1))
+    assert (model.receipt.sequence, model.version, federation.get_status().highest_sequence) == (1, 1, 1)
+
+
+def test_new_parameters_follow_the_pending_upload(federation):
+    leave_unknown_outcome(federation, 1)
+    assert federation.create_client().sync(create_parameters(2)).receipt.sequence == 2
+    assert [federation.get_upload(sequence)["weights"][0] for sequence in (1, 2)] == [1, 2]
+
+
+def test_refused_upload_is_never_applied_and_its_sequence_is_not_reused(federation):
+    proxy = federation.create_proxy()
+    client = federation.create_client(proxies=[proxy], timeout_s=3)
+    client.get_model()
+    client.upload(create_parameters(1))
+    proxy.is_refusing = True
+    with pytest.raises(UploadRefusedError):
+        client.sync(create_parameters(2))
+    assert federation.create_client().upload(create_parameters(3)).sequence == 3
+    with pytest.raises(NotFoundError):
+        federation.get_upload(2)
+
+
+def test_corrupt_outbox_is_not_sent(federation):
+    leave_unknown_outcome(federation, 1)
+    (federation.directory / "a" / "outbox.bin").write_bytes(b"torn")
+    assert federation.create_client().upload(create_parameters(2)).sequence == 2
+    assert federation.get_upload(1)["weights"][0] == 1
+
+
+def test_lost_state_continues_above_the_highest_sequence(federation):
+    for value in (1, 2):
+        federation.create_client().sync(create_parameters(value))
+    model = federation.create_client(state_name="empty").sync(create_parameters(1))
+    assert (model.receipt.sequence, model.version) == (3, 3)
+
+
+def test_restored_backup_does_not_repeat_an_old_identity(federation):
+    client = federation.create_client()
+    client.sync(create_parameters(1))
+    shutil.copytree(federation.directory / "a", federation.directory / "backup")
+    client.sync(create_parameters(2))
+    client.sync(create_parameters(3))
+    # The same bytes under sequence 2 would get the old receipt and leave upload 3 the latest.
+    model = federation.create_client(state_name="backup").sync(create_parameters(2))
+    assert (model.receipt.sequence, model.parameters["weights"][0]) == (4, 2)
+
+
+@pytest.mark.parametrize("state_names", [("shared", "shared"), ("first", "second")])
+def test_two_copies_of_a_client_lose_no_upload(federation, state_names):
+    copies = [federation.create_client(state_name=name) for name in state_names]
+    federation.get_credentials()
+
+    def upload_values(index):
+        return {
+            copies[index].upload(create_parameters(value)).sequence: value for value in range(index, 10, 2)
+        }
+
+    with ThreadPoolExecutor(2) as pool:
+        first, second = pool.map(upload_values, range(2))
+    assert len(first | second) == 10
+    assert all(federation.get_upload(key)["weights"][0] == value for key, value in (first | second).items())
+
+
+def test_locked_directory_times_out(federation):
+    client = federation.create_client(timeout_s=0.1)
+    with (
+        filelock.FileLock(federation.directory / "a" / "lock"),
+        pytest.raises(ConfigurationError, match="locked"),
+    ):
+        client.get_model()
+
+
+def test_directory_of_another_client_is_refused(federation):
+    federation.create_client().get_model()
+    with pytest.raises(ConfigurationError, match="belongs to client 'a'"):
+        federation.create_client("b", state_name="a")
+
+
+@pytest.mark.parametrize("content", ["", '{"format_version": 2, "federation": "f", "client_id": "a"}'])
+def test_unreadable_state_names_the_file_and_the_remedy(federation, content):
+    federation.create_client().get_model()
+    (federation.directory / "a" / "state.json").write_text(content)
+    with pytest.raises(ConfigurationError, match=r"state\.json is corrupt or .* newer .* Delete it"):
+        federation.create_client()
+
+
+def test_directory_of_another_cluster_is_refused_before_any_upload(federation):
+    federation.create_client().sync(create_parameters(1))
+    federation.create_client("b").get_model()
+    with LocalCluster(1) as other:
+        other.create_federation(federation.name, create_parameters(5))
+        first, second = other.create_credentials(federation.name, ["a", "b"])
+        with Client(first, federation.directory / "a") as client:
+            with pytest.raises(ConfigurationError, match=r"another cluster: it has version 1"):
+                client.sync(create_parameters(2))
+            assert other.admin.get_client_status(federation.name, "a").highest_sequence == 0
+        with (
+            Client(second, federation.directory / "b") as client,
+            pytest.raises(ConfigurationError, match="another cluster: it has another digest"),
+        ):
+            client.get_model()
