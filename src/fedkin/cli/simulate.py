@@ -49,6 +49,7 @@ _POSITIVE = click.IntRange(min=1)
 )
 @click.option("--history-days", type=_POSITIVE, help="With --sales: train on only this many days.")
 @click.option("--date-order", type=click.Choice(typing.get_args(DateOrder)), help="With --sales.")
+@click.option("--compare-local", is_flag=True, help="Also train each store alone, and report that error.")
 @click.option("--shard-index", type=click.IntRange(min=0), default=0)
 @click.option("--shard-count", type=_POSITIVE, default=1, help="Processes that share the fleet.")
 @click.option("--round-interval-s", type=click.FloatRange(min=0), default=0, help="Least time per round.")
@@ -73,6 +74,7 @@ def command(
     sales_path: Path | None,
     history_days: int | None,
     date_order: DateOrder | None,
+    compare_local: bool,
     shard_index: int,
     shard_count: int,
     round_interval_s: float,
@@ -121,15 +123,17 @@ def command(
         state_directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="fedkin-simulate-")))
         simulator = Simulator(task, credentials, state_directory, sync_log.append, concurrency)
         asyncio.run(_run_rounds(task, simulator, sync_log, round_count, round_interval_s))
-    results = simulator.compute_results()
+    results = simulator.compute_results(compare_local)
     (output_directory / f"stores-{shard_index}.jsonl").write_bytes(
         msgspec.json.Encoder().encode_lines(results)
     )
-    click.echo(
-        f"Mean WAPE of {len(results)} stores: fedkin {np.mean([result.wape for result in results]):.2%}, "
-        f"seasonal naive {np.mean([result.seasonal_naive_wape for result in results]):.2%}. "
-        f"Results are in {output_directory}."
-    )
+    errors = {
+        "fedkin": [result.wape for result in results],
+        "local-only": [result.local_only_wape for result in results if result.local_only_wape is not None],
+        "seasonal naive": [result.seasonal_naive_wape for result in results],
+    }
+    summary = ", ".join(f"{method} {np.mean(values):.2%}" for method, values in errors.items() if values)
+    click.echo(f"Mean WAPE of {len(results)} stores: {summary}\nResults are in {output_directory}")
     if sync_log.errors:
         raise click.ClickException(
             f"{len(sync_log.errors)} syncs failed, the last with {sync_log.errors[-1]}"

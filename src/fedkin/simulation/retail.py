@@ -14,7 +14,7 @@ from fedkin.forecast.history import SalesHistory
 from fedkin.forecast.model import ModelSize, create_initial_parameters
 from fedkin.simulation.stores import Store, StoreTask
 
-DEFAULT_STORE_COUNT = 60
+DEFAULT_STORE_COUNT = 50
 DEFAULT_PRODUCT_COUNT = 24
 HORIZON_DAYS = 14
 
@@ -22,7 +22,7 @@ _DEPARTMENT_COUNT = 6
 _FIRST_HELD_OUT_DATE = np.datetime64("2026-02-09")
 _HISTORY_DAYS = (21, 49)
 _PROMOTION_PROBABILITY = 0.15
-_GAMMA_SHAPE = 40.0
+_GAMMA_SHAPE = 80.0
 
 
 class StoreType(NamedTuple):
@@ -66,7 +66,7 @@ def get_store_type(store_index: int) -> StoreType:
 
 @functools.lru_cache(maxsize=64)
 def _draw_response(seed: int, store_type: StoreType, product_count: int) -> _Response:
-    popularity = np.random.default_rng([seed, 3]).normal(np.log(25), 0.8, product_count)
+    popularity = np.random.default_rng([seed, 3]).normal(np.log(50), 0.8, product_count)
     generator = np.random.default_rng([seed, 4, STORE_TYPES.index(store_type)])
     departments = np.arange(product_count) % _DEPARTMENT_COUNT
 

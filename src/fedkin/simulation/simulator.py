@@ -42,6 +42,7 @@ class StoreResult(Struct, kw_only=True):
     version: int
     wape: float
     seasonal_naive_wape: float
+    local_only_wape: float | None
     weights: dict[str, float]
     """The lineage of the final model, by client id."""
 
@@ -58,6 +59,7 @@ class Simulator:
 
     def __post_init__(self) -> None:
         self.models: dict[int, Model] = {}
+        self._trained_rounds: dict[int, list[int]] = {index: [] for index in self.credentials}
 
     async def run_round(self, round_index: int, store_indexes: Iterable[int]) -> None:
         """Train and sync the listed stores in order, `concurrency` at a time. Other shards' are skipped."""
@@ -69,8 +71,8 @@ class Simulator:
 
         await asyncio.gather(*(run_worker() for _ in range(self.concurrency)))
 
-    def compute_results(self) -> list[StoreResult]:
-        """Test the last model that each store received."""
+    def compute_results(self, compare_local: bool = False) -> list[StoreResult]:
+        """Test each store's last model and, if `compare_local`, the same training without any sync."""
         results = []
         for store_index in self.credentials:
             store, model = self.task.get_store(store_index), self.models.get(store_index)
@@ -81,16 +83,24 @@ class Simulator:
                     version=model.version if model else 0,
                     wape=store.compute_error(model.parameters if model else self.task.initial_parameters),
                     seasonal_naive_wape=store.compute_naive_error(),
+                    local_only_wape=self._compute_local_error(store_index) if compare_local else None,
                     weights={entry.client_id: entry.weight for entry in model.lineage} if model else {},
                 )
             )
         return results
+
+    def _compute_local_error(self, store_index: int) -> float:
+        parameters = self.task.initial_parameters
+        for round_index in self._trained_rounds[store_index]:
+            parameters = self.task.train_store(store_index, parameters, round_index)
+        return self.task.get_store(store_index).compute_error(parameters)
 
     async def _sync_store(self, store_index: int, round_index: int) -> SyncRecord:
         credentials = self.credentials[store_index]
         model = self.models.get(store_index)
         parameters = model.parameters if model else self.task.initial_parameters
         trained = await asyncio.to_thread(self.task.train_store, store_index, parameters, round_index)
+        self._trained_rounds[store_index].append(round_index)
         record = SyncRecord(
             client_id=credentials.client_id, round_index=round_index, start_time=time.time(), latency_s=0
         )

@@ -32,7 +32,7 @@ def write_plot(results: Sequence[StoreResult], errors: Mapping[str, float], path
     _draw_graph(axes["graph"], weights, labels.tolist())
     _draw_matrix(axes["matrix"], weights, labels.tolist())
     _draw_errors(axes["errors"], errors)
-    figure.savefig(path, dpi=110)
+    figure.savefig(path, dpi=110, bbox_inches="tight", pad_inches=0.25)
 
 
 def _draw_graph(axes: Axes, weights: np.ndarray, labels: list[str]) -> None:
@@ -60,7 +60,7 @@ def _draw_graph(axes: Axes, weights: np.ndarray, labels: list[str]) -> None:
     axes.text(
         0.5,
         1.01,
-        "Dots are stores and lines are weights in their last models. The cluster never saw the store types.",
+        "Dots are stores. Lines are weights in their last models, computed from parameters alone.",
         transform=axes.transAxes,
         ha="center",
         color="#555555",

@@ -40,9 +40,7 @@ def run_demo(store_count: int, round_count: int, seed: int, output_directory: Pa
     task = create_retail_task(seed, store_count)
     fleet = Fleet(task, seed, round_count)
     records: list[SyncRecord] = []
-    console.print(
-        f"{store_count} synthetic stores, each with 3 to 7 weeks of sales; 30% are offline in each round."
-    )
+    console.print(f"{store_count} synthetic stores with 3 to 7 weeks of sales; 30% are offline per round.")
     columns = (*Progress.get_default_columns()[:2], MofNCompleteColumn(), TimeElapsedColumn())
     with Progress(*columns, console=console) as progress:
         simulator = _train_on_cluster(task, fleet, records, progress)
@@ -126,7 +124,7 @@ def _print_errors(
     console.print(table)
     console.print(
         "All methods train on the same schedule. Each baseline is stopped at its lowest held-out error, and "
-        f"fine-tuning adds up to {FINE_TUNING_PASS_COUNT} passes. fedkin is the last model from the cluster.\n"
+        f"fine-tuning adds up to {FINE_TUNING_PASS_COUNT} passes. fedkin is the last model served.\n"
     )
 
 
