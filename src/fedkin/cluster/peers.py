@@ -60,7 +60,8 @@ class Peers:
         self.node_count = config.node_count
         self.get_local_status: Callable[[], PeerStatus] = PeerStatus
         self._config = config
-        self._server_context, self._client_context = create_peer_contexts(config) or (None, None)
+        contexts = create_peer_contexts(config)
+        self._server_context, self._client_context = contexts if contexts else (None, None)
         self._handlers: Handlers = {}
         self._connections: dict[int, OutboundConnection] = {}
         self._inbound_connections: set[InboundConnection] = set()

@@ -122,7 +122,7 @@ class Database:
                     f"but members has {self._node_count} entries"
                 )
             for name, definition, data in reader.execute(
-                "SELECT name, definitions.data, federations.data FROM definitions JOIN federations USING (name)"
+                "SELECT name, d.data, f.data FROM definitions AS d JOIN federations AS f USING (name)"
             ):
                 state.federations[name] = Federation(
                     decode(definition, type=FederationDefinition), *decode(data, type=_FederationRow)

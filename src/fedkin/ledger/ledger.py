@@ -77,7 +77,7 @@ class Ledger:
         """Answer all waiting readers with one request. A reader never joins a request already sent."""
         while True:
             await self._barrier_requested.wait()
-            barriers = []
+            barriers: list[asyncio.Future[int]] = []
             position = None
             while position is None:
                 if self._barrier_requested.is_set():

@@ -21,6 +21,9 @@ _logger = structlog.get_logger()
 class Replica:
     """The log is the write-ahead log of the state, so applying a record touches no disk."""
 
+    synced_position: int
+    _unsynced: Changes
+
     def __init__(self, database: Database) -> None:
         self.database = database
         self._checkpoint_lock = asyncio.Lock()

@@ -64,7 +64,8 @@ class ModelReader:
             return ModelReply(ModelEnvelope(info, is_stale=True), payload)
         if min_version is not None and info.version < min_version:
             raise ConflictError(
-                f"min_version {min_version} is above version {info.version}, the newest of client {caller.client_id!r}"
+                f"min_version {min_version} is above version {info.version}, "
+                f"the newest of client {caller.client_id!r}"
             )
         return ModelReply(ModelEnvelope(info), payload)
 
@@ -89,7 +90,8 @@ class ModelReader:
         runtime, client = get_client(self._context, caller)
         if not 0 <= version <= client.version:
             raise NotFoundError(
-                f"version {version} does not exist: client {client.client_id!r} has versions 0 to {client.version}"
+                f"version {version} does not exist: "
+                f"client {client.client_id!r} has versions 0 to {client.version}"
             )
         if version == 0:
             return _describe_initial_model(runtime, client)

@@ -60,9 +60,7 @@ class SliceCache:
 
     def evict_slices(self) -> None:
         now = time.monotonic()
-        while self._deadlines and (
-            next(iter(self._deadlines.values())) <= now or self.size_bytes > self.max_bytes
-        ):
+        while self._deadlines and next(iter(self._deadlines.values())) <= now:
             self._remove_entry(self._deadlines.popitem(last=False)[0])
         while self.size_bytes > self.max_bytes:
             self._remove_entry(next(iter(self._entries)))

@@ -73,7 +73,8 @@ class UploadReader:
         description = f"upload {upload.sequence} of client {upload.client_id!r}"
         if len(fragments) < upload.data_fragment_count:
             raise UnavailableError(
-                f"{description} needs {upload.data_fragment_count} fragments, but {len(fragments)} are reachable"
+                f"{description} needs {upload.data_fragment_count} fragments, "
+                f"but {len(fragments)} are reachable"
             )
         size_bytes = sum(map(len, fragments.values()))
         payload, digest = await run_kernel(

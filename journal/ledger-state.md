@@ -1,0 +1,71 @@
+# The ledger's state: in memory, with SQLite checkpoints
+
+## Problem
+
+Every node applies every record, so the cost of one apply is paid N times for each sync. The state is also
+large. Fenlow makes about 800,000 uploads a day, and receipts and lineages stay for 90 days: 72 million rows
+of each. Deduplication has to be exact for all of them, and the state machine has to be deterministic even
+though nodes delete history at different moments.
+
+## Options
+
+**A. The state machine reads and writes SQLite directly, on the event loop.** This was the first sketch. It
+was dropped before it was written, for two reasons found on paper:
+
+- A commit on the event loop stalls the node for an fsync, and a slow disk then stops heartbeats too.
+- Moving only the WAL checkpoint to a thread does not work. SQLite resets the WAL only when a writer begins a
+  transaction after a complete checkpoint, and a writer that always has a transaction open never does, so
+  the WAL grows without bound.
+
+**B. All state in memory.** 8 million retained uploads at ten times Fenlow are several GB of Python objects
+on each node, before any history.
+
+**C. Decisions read only per-client state in memory; history is write-behind.** Chosen. The log is already a
+write-ahead log, so a checkpoint once a second, in a thread, loses nothing. Three things made the state
+machine independent of history:
+
+| Decision | Would need | Uses instead |
+|---|---|---|
+| Is this sequence a retry? | every receipt | the client's used sequences as ranges, usually one pair of integers |
+| Is this input still retained? | every retained upload | one horizon id and the set of older ids that are pinned |
+| Who holds a fragment now? | a placement row for each upload, and repair records | nothing: fragment i belongs to node i, and every node repairs itself |
+
+The ranges are capped at 64 for a client that uses timestamps as sequences. Past the cap the lowest gap counts
+as used, so the error is always "too old", never a second application.
+
+Reference counts for "input of a current model" would cost 66 updates for each sync on each node. The pinned
+set is instead computed at expiry, in one NumPy pass over all current lineages.
+
+## One record for a sync
+
+The upload and its model are one record, so a sync is one commit. If an input expired between the blend and
+the commit, the upload is applied and only the model is dropped; the reply then takes the read path, which
+builds one. A plain upload has no model until the first read. Blending at once would have been one code path
+fewer, but the first client of a batch of uploads would get a model of itself alone.
+
+Inputs are named by the dense upload id that the state machine assigns, so a lineage costs 16 bytes for each
+input instead of about 56. The price is that a receipt must outlive every lineage that lists it. Deleting
+receipts by their own age is wrong: an offline client's upload from 100 days ago is an input of a model from
+yesterday. A receipt is therefore deleted by the position at which its *bytes* expired, after which no model
+can list it.
+
+## Snapshots
+
+Keeping history out of the snapshot and copying it afterwards makes a wiped node serve sooner, but it needs a
+state "history has a gap" in every lookup. The snapshot is instead the whole current state plus the history
+*after the receiver's position*. A node that was down for ten minutes copies ten minutes. A wiped node copies
+everything before it serves, which at 90 days of Fenlow is an estimated 60 GB; it counts as failed anyway until
+it has repaired 320 GB of fragments. That size has not been tested.
+
+## Retention without wall clocks
+
+The first design stamped each upload with ledger time, the (f + 1)-th largest wall clock. Writing down the
+failure cases showed two ways to delete early. After the whole cluster has been down for a day, uploads
+committed before the first clock reports carry yesterday's time. And per-node timelines with a vote fail when
+three different nodes each have a wrong clock at different times.
+
+Ledger time is now built from monotonic clocks only. Each node adds its elapsed monotonic time to the ledger
+time that it last saw, and the (f + 1)-th largest wins. Downtime does not count, which errs toward keeping
+data. Uploads carry no time that matters: a report pairs a clock with the last upload id *sampled at the same
+instant*, so a delayed report is still true. Those marks are thinned in proportion to their age; the test
+holds fewer than 400 marks for 100,000 s with expiry at most 7% late.

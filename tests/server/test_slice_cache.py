@@ -1,0 +1,40 @@
+import numpy as np
+import pytest
+
+from fedkin.server import slice_cache
+from fedkin.server.blend_plan import BlendPlan
+from fedkin.server.slice_cache import SliceCache
+
+
+def put_latest(cache, attempt_id, displaced_attempt_id=None):
+    cache.put_slice(attempt_id, 0, np.zeros(10, np.uint8))
+    cache.mark_latest(attempt_id, displaced_attempt_id)
+
+
+def test_bound_evicts_the_least_recently_used():
+    cache = SliceCache(20)
+    put_latest(cache, b"a")
+    put_latest(cache, b"b")
+    cache.get_slices([b"a"], 0)
+    put_latest(cache, b"c")
+    assert [cache.has_slice(key, 0) for key in (b"a", b"b", b"c")] == [True, False, True]
+    assert cache.size_bytes == 20
+
+
+def test_only_latest_uploads_outlive_the_transient_lifetime(monkeypatch):
+    cache = SliceCache(1000)
+    put_latest(cache, b"displaced")
+    put_latest(cache, b"latest", b"displaced")
+    cache.put_slice(b"uncommitted", 0, np.zeros(10, np.uint8))
+    assert cache.size_bytes == 30
+    monkeypatch.setattr(slice_cache.time, "monotonic", lambda: float("inf"))
+    cache.evict_slices()
+    assert cache.size_bytes == 10
+    assert cache.has_slice(b"latest", 0)
+
+
+def test_omitted_weight_accumulates_as_a_fraction_of_the_intended_neighbor_weight():
+    plan = BlendPlan(["a", "b", "c"], [0.5, 0.25, 0.15, 0.1]).omit_inputs({1}).omit_inputs({2})
+    assert plan.neighbors == ["b"]
+    assert plan.weights == pytest.approx([0.5 / 0.65, 0.15 / 0.65])
+    assert plan.omitted_weight == pytest.approx(0.7)
