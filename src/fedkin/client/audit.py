@@ -63,9 +63,13 @@ def audit_uploads(admin: AdminClient) -> UploadAudit:
 
 
 def iterate_fragment_reports(admin: AdminClient) -> Iterator[FragmentReport]:
+    """Report on the uploads that were committed before the call. Under load new ones would never end."""
+    last_round_id = max(node.applied_position for node in admin.get_cluster_status().nodes)
     after_upload_id = 0
     while reports := admin.verify_uploads(after_upload_id):
         yield from reports
+        if reports[-1].receipt.round_id > last_round_id:
+            return
         after_upload_id = reports[-1].upload_id
 
 

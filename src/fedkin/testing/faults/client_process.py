@@ -1,9 +1,4 @@
-"""A process that runs one sync with the client library and can kill itself at any line of the library.
-
-Arguments: credentials file, state directory, parameter count, nonce, and the number of executed lines after
-which the process gets SIGKILL (0 for never). A process that survives prints its `Completion` and then the
-number of lines that it executed.
-"""
+"""One sync with the client library, in a process that can kill itself at any line of the library."""
 
 import itertools
 import os
@@ -11,25 +6,30 @@ import signal
 import sys
 import threading
 import time
+from multiprocessing.connection import Connection
 from pathlib import Path
 from types import FrameType
 from typing import Any
 
-import msgspec
-
 import fedkin.client
 from fedkin import Client, FedkinError
-from fedkin.client.credentials import load_credentials
+from fedkin.client.credentials import Credentials
+from fedkin.protocol.schema import Parameters
 from fedkin.testing.faults.checker import STALL_TIMEOUT_S
 from fedkin.testing.faults.history import Completion
-from fedkin.testing.faults.workload import Workload
 
 
 def run_sync(
-    credentials_path: Path, state_directory: Path, workload: Workload, nonce: int, kill_after_line_count: int
-) -> tuple[Completion, int]:
-    credentials = load_credentials(credentials_path)
-    parameters = workload.create_parameters(credentials.client_id, nonce)
+    credentials: Credentials,
+    state_directory: Path,
+    parameters: Parameters,
+    kill_after_line_count: int,
+    results: "Connection[tuple[Completion, int], None]",
+) -> None:
+    """Send the completion and the number of executed lines to `results`, unless the process is killed.
+
+    A `kill_after_line_count` of 0 never kills it.
+    """
     library_directory = str(Path(fedkin.client.__file__).parent)
     line_counter = itertools.count(1)
 
@@ -56,12 +56,4 @@ def run_sync(
         version=version,
         error=error,
     )
-    return completion, next(line_counter)
-
-
-if __name__ == "__main__":
-    parameter_count, nonce, kill_after_line_count = map(int, sys.argv[3:])
-    result = run_sync(
-        Path(sys.argv[1]), Path(sys.argv[2]), Workload(parameter_count), nonce, kill_after_line_count
-    )
-    sys.stdout.buffer.write(msgspec.json.encode(result))
+    results.send((completion, next(line_counter)))

@@ -2,20 +2,23 @@
 
 import asyncio
 import itertools
+import multiprocessing
 import random
 import shutil
 import signal
-import sys
 import time
 from pathlib import Path
 
-import msgspec
-
 from fedkin import AsyncClient, FedkinError
-from fedkin.client.credentials import Credentials, save_credentials
+from fedkin.client.credentials import Credentials
 from fedkin.testing.faults.checker import STALL_TIMEOUT_S
+from fedkin.testing.faults.client_process import run_sync
 from fedkin.testing.faults.history import Completion, Incident
 from fedkin.testing.faults.recorder import Recorder
+
+# A fork of a process that has imported the library starts in milliseconds instead of a second.
+_PROCESSES = multiprocessing.get_context("forkserver")
+_PROCESSES.set_forkserver_preload([run_sync.__module__])
 
 
 class LibraryClient:
@@ -55,11 +58,10 @@ class FaultyClient:
         self._recorder = recorder
         self._random = random.Random(seed)
         self._state_directory = directory / credentials.client_id
-        self._credentials_path = directory / f"{credentials.client_id}.toml"
+        self._credentials = credentials
         self._nonces = itertools.count()
         self.line_count = 0
         """The number of lines of the library that the last complete sync executed."""
-        save_credentials(credentials, self._credentials_path)
 
     async def inject_fault(self) -> None:
         """Inject one randomly chosen fault, then sync."""
@@ -86,22 +88,19 @@ class FaultyClient:
         await self._run_process(self._state_directory, 0)
 
     async def _run_process(self, state_directory: Path, kill_after_line_count: int) -> None:
-        numbers = (self._recorder.workload.parameter_count, next(self._nonces), kill_after_line_count)
-        process = await asyncio.create_subprocess_exec(
-            *(sys.executable, "-m", "fedkin.testing.faults.client_process"),
-            *map(str, (self._credentials_path, state_directory, *numbers)),
-            stdout=asyncio.subprocess.PIPE,
-            stderr=asyncio.subprocess.PIPE,
+        parameters = self._recorder.workload.create_parameters(
+            self._credentials.client_id, next(self._nonces)
         )
-        try:
-            output, errors = await process.communicate()
-        except asyncio.CancelledError:
-            process.kill()
-            raise
-        if process.returncode == 0:
-            completion, line_count = msgspec.json.decode(output, type=tuple[Completion, int])
-            self._recorder.writer.write_event(completion)
-            self.line_count = min(line_count, self.line_count or line_count)
-        elif process.returncode != -signal.SIGKILL:
-            message = f"client process exited with {process.returncode}: {errors.decode()[-2000:]}"
-            self._recorder.writer.write_event(Incident(time_s=time.time(), message=message))
+        receiver, sender = _PROCESSES.Pipe(duplex=False)
+        with receiver, sender:
+            arguments = (self._credentials, state_directory, parameters, kill_after_line_count, sender)
+            process = _PROCESSES.Process(target=run_sync, args=arguments, daemon=True)
+            await asyncio.to_thread(process.start)
+            await asyncio.to_thread(process.join)
+            if process.exitcode == 0:
+                completion, line_count = receiver.recv()
+                self._recorder.writer.write_event(completion)
+                self.line_count = min(line_count, self.line_count or line_count)
+            elif process.exitcode != -signal.SIGKILL:
+                message = f"the process of {self._credentials.client_id} exited with {process.exitcode}"
+                self._recorder.writer.write_event(Incident(time_s=time.time(), message=message))
