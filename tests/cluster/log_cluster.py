@@ -66,7 +66,7 @@ class LogCluster(LocalCluster):
             try:
                 return await connections[index].call(method, 10, require_leader=False, **fields)
             finally:
-                await asyncio.gather(*(connection.close() for connection in connections))
+                connections[index].close()
 
         return asyncio.run(call_member())
 

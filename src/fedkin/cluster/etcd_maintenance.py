@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Sequence
 from typing import Any
 
@@ -10,7 +11,6 @@ from prometheus_client import Gauge
 
 from fedkin.cluster.config import NodeConfig
 from fedkin.ledger.etcd_connection import EtcdConnection, EtcdError
-from fedkin.ledger.etcd_selector import PROBE_KEY
 
 _CHECK_INTERVAL_S = 2.0
 _CALL_TIMEOUT_S = 1.0
@@ -24,15 +24,12 @@ _DATABASE_BYTES = Gauge("fedkin_etcd_database_bytes", "Size of the local etcd me
 _logger = structlog.get_logger()
 
 
-def should_defragment(size_bytes: int, used_bytes: int, quota_bytes: int, node_index: int) -> bool:
+def should_defragment(size_bytes: int, used_bytes: int, node_index: int) -> bool:
     """etcd reuses free pages, so only a file that grew during a backlog is worth the pause of a rewrite.
 
     The threshold differs by node, so that the members rarely pause together.
     """
-    threshold_bytes = min(_MAX_UNUSED_BYTES, quota_bytes // 4) * (1 + node_index / 32)
-    return size_bytes - used_bytes > threshold_bytes and (
-        used_bytes < size_bytes / 4 or size_bytes > quota_bytes * 0.75
-    )
+    return size_bytes - used_bytes > max(3 * used_bytes, _MAX_UNUSED_BYTES) * (1 + node_index / 32)
 
 
 class EtcdMaintenance:
@@ -63,14 +60,11 @@ class EtcdMaintenance:
                 _logger.info("etcd_leadership_transferred")
 
     async def _find_successor(self) -> int | None:
-        reads = [
-            asyncio.create_task(remote.call("KV/Range", _HANDOVER_PROBE_TIMEOUT_S, key=PROBE_KEY))
-            for remote in self._remotes
-        ]
+        reads = [asyncio.create_task(remote.probe(_HANDOVER_PROBE_TIMEOUT_S)) for remote in self._remotes]
         try:
             for read in asyncio.as_completed(reads):
                 with contextlib.suppress(EtcdError):
-                    return int((await read).header.member_id)
+                    return await read
             return None
         finally:
             for read in reads:
@@ -78,23 +72,29 @@ class EtcdMaintenance:
             await asyncio.gather(*reads, return_exceptions=True)
 
     async def _reclaim_space(self) -> None:
-        status, quota_bytes = await self.get_status(), self._config.etcd_quota_bytes
+        status = await self.get_status()
         _DATABASE_BYTES.set(status.db_size)
-        if should_defragment(status.db_size, status.db_size_in_use, quota_bytes, self._config.node_index):
-            await self.transfer_leadership()
-            await self._local.call("Maintenance/Defragment", _DEFRAGMENT_TIMEOUT_S)
-            _logger.info("etcd_defragmented", size_bytes=status.db_size, used_bytes=status.db_size_in_use)
-        elif any("NOSPACE" in error for error in status.errors):
-            await self._clear_alarms(status.db_size)
+        has_alarm = any("NOSPACE" in error for error in status.errors)
+        if has_alarm and status.db_size > self._config.etcd_quota_bytes * 0.75:
+            # db_size_in_use falls only with later writes, which the alarm refuses. Only a rewrite tells.
+            _logger.error("etcd_quota_exceeded", size_bytes=status.db_size, setting="etcd_quota_bytes")
+            await self._defragment()
+        elif has_alarm:
+            await self._clear_alarms()
+        elif should_defragment(status.db_size, status.db_size_in_use, self._config.node_index):
+            await self._defragment()
 
-    async def _clear_alarms(self, size_bytes: int) -> None:
-        """Clear all NOSPACE alarms, including a removed member's.
+    async def _defragment(self) -> None:
+        await self.transfer_leadership()
+        start_time = time.monotonic()
+        await self._local.call("Maintenance/Defragment", _DEFRAGMENT_TIMEOUT_S)
+        duration_s = time.monotonic() - start_time
+        _logger.info("etcd_defragmented", duration_s=round(duration_s, 3))
+        # The member is paused during a rewrite. This keeps it available nine tenths of the time.
+        await asyncio.sleep(9 * duration_s)
 
-        A member that is still full raises it again.
-        """
-        if size_bytes > self._config.etcd_quota_bytes * 0.9:
-            _logger.error("etcd_quota_exceeded", size_bytes=size_bytes, setting="etcd_quota_bytes")
-            return
+    async def _clear_alarms(self) -> None:
+        """Clear all NOSPACE alarms, including a removed member's. A full member raises its own again."""
         for alarm in (await self._local.call("Maintenance/Alarm", _CALL_TIMEOUT_S)).alarms:
             if alarm.alarm == _ALARM_NOSPACE:
                 fields = {"action": _ALARM_DEACTIVATE, "member_id": alarm.member_id, "alarm": alarm.alarm}

@@ -11,11 +11,11 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Literal
 
-import grpc
 import structlog
 
 from fedkin.cluster.config import NodeConfig, format_address
 from fedkin.cluster.membership_state import get_etcd_directory
+from fedkin.cluster.tls import create_peer_contexts
 from fedkin.ledger.etcd_connection import EtcdConnection
 from fedkin.protocol.errors import ConfigurationError
 
@@ -36,6 +36,9 @@ _ENVIRONMENT_MESSAGES = (
 )
 # The leader knows that the member acknowledged entries that its log lacks.
 _LOST_LOG_MESSAGE = "Was the raft log corrupted"
+
+# Go's monitor thread polls every 20 microseconds after each wake-up. Timer slack merges those polls.
+_SET_TIMER_SLACK = 'echo 4000000 > /proc/self/timerslack_ns; exec "$@"'
 
 _logger = structlog.get_logger()
 
@@ -66,25 +69,22 @@ def get_member_directory(config: NodeConfig) -> Path:
 
 
 def connect_to_members(config: NodeConfig) -> list[EtcdConnection]:
-    credentials = config.tls and grpc.ssl_channel_credentials(
-        root_certificates=Path(config.tls.ca_file).read_bytes(),
-        private_key=Path(config.tls.key_file).read_bytes(),
-        certificate_chain=Path(config.tls.certificate_file).read_bytes(),
-    )
-    return [
-        EtcdConnection(member.get_address(member.etcd_client_port), credentials) for member in config.members
-    ]
+    _, context = create_peer_contexts(config) or (None, None)
+    if context:
+        context.set_alpn_protocols(["h2"])
+    return [EtcdConnection(member.host, member.etcd_client_port, context) for member in config.members]
 
 
 class EtcdProcess:
     """One run of etcd. Its output goes to the node's log."""
 
     def __init__(self, command: list[str], directory: Path) -> None:
+        # One scheduler thread saves the wake-ups of idle ones. No ETCD_* variable may override a flag.
         environment = {name: value for name, value in os.environ.items() if name in ("PATH", "GOMAXPROCS")}
         self._process = subprocess.Popen(
-            bind_to_parent(command),
+            bind_to_parent(["sh", "-c", _SET_TIMER_SLACK, "sh", *command]),
             cwd=directory,
-            env={"GOMAXPROCS": "1", "GOGC": "200", **environment},
+            env={"GOMAXPROCS": "1", **environment},
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
@@ -142,7 +142,7 @@ async def start_etcd(
         "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
         "initial-cluster-state": "new" if is_new_cluster else "existing",
         "initial-cluster-token": config.cluster_id,
-        "heartbeat-interval": config.election_timeout_ms // 10,
+        "heartbeat-interval": config.election_timeout_ms // 5,
         "election-timeout": config.election_timeout_ms,
         "pre-vote": "true",
         # The check refuses to add a learner while any voter is down. membership_replacement keeps the quorum.

@@ -57,7 +57,7 @@ class EtcdSupervisor:
         self.task.cancel()
         await asyncio.wait([self.task])
         for connection in self.connections:
-            await connection.close()
+            connection.close()
 
     async def _supervise(self) -> None:
         backoff_s, crash_count = _MIN_BACKOFF_S, 0

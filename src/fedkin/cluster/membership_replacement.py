@@ -18,7 +18,6 @@ from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.etcd_process import get_member_name
 from fedkin.cluster.peers import Peers
 from fedkin.ledger.etcd_connection import EtcdConnection, EtcdError
-from fedkin.ledger.etcd_selector import PROBE_KEY
 
 _RETIRED_URL_PREFIX = "unix://retired-"
 _READ_TIMEOUT_S = 1.0
@@ -155,7 +154,7 @@ class MemberReplacement:
                 await self._handle_error(error)
 
     async def _get_revision(self) -> int:
-        return int((await self._remote.call("KV/Range", _READ_TIMEOUT_S, key=PROBE_KEY)).header.revision)
+        return await self._remote.get_committed_revision(_CHANGE_TIMEOUT_S)
 
     async def _list_members(self) -> list[EtcdMember]:
         # In etcd 3.4 MemberList is a local read. The linearizable read before it makes it current.

@@ -1,25 +1,27 @@
-"""A gRPC connection to one etcd member."""
+"""A gRPC connection to one etcd member.
 
+grpclib runs on the event loop. grpcio wakes several threads for each message, which costs more CPU than
+grpclib's Python does (journal/ledger-log.md).
+"""
+
+import asyncio
+import contextlib
+import ssl
+import time
 from typing import Any
 
-import grpc
+from grpclib.client import Channel
+from grpclib.const import Cardinality
+from grpclib.exceptions import GRPCError, ProtocolError, StreamTerminatedError
+from h2.exceptions import H2Error
 
 from fedkin.ledger.etcd_messages import METHOD_TYPES
 
-_CHANNEL_OPTIONS = [
-    ("grpc.enable_http_proxy", 0),
-    # A transparent retry could commit an entry twice.
-    ("grpc.enable_retries", 0),
-    ("grpc.use_local_subchannel_pool", 1),
-    ("grpc.initial_reconnect_backoff_ms", 100),
-    ("grpc.max_reconnect_backoff_ms", 250),
-    ("grpc.min_reconnect_backoff_ms", 2000),  # gRPC uses this value as the connect timeout.
-    ("grpc.max_receive_message_length", 16 * 2**20),
-    # Replaces a connection whose remote end lost power. etcd rejects pings less than 5 s apart.
-    ("grpc.keepalive_time_ms", 10_000),
-    ("grpc.keepalive_timeout_ms", 5_000),
-]
-_REQUIRE_LEADER = (("hasleader", "true"),)
+_ABSENT_KEY = b"absent"
+_REQUIRE_LEADER = {"hasleader": "true"}
+_MAX_SILENCE_S = 5.0
+_MAX_QUEUED_RESPONSES = 4
+_CALL_ERRORS = (GRPCError, StreamTerminatedError, ProtocolError, H2Error, OSError)
 
 # etcd returns these before it proposes the request to Raft. "database space exceeded" is not among them:
 # the apply path stores the value and then reports that error.
@@ -35,46 +37,110 @@ _REJECTION_MESSAGES = {
 class EtcdError(Exception):
     """A call failed. Unless `is_rejected`, the request may have been applied."""
 
-    def __init__(self, target: str, method: str, details: str) -> None:
+    def __init__(self, target: str, method: str, details: str, *, was_sent: bool) -> None:
         super().__init__(f"etcd {method} at {target} failed: {details}")
         self.details = details
-        self.is_rejected = details in _REJECTION_MESSAGES
+        self.is_rejected = not was_sent or details in _REJECTION_MESSAGES
 
 
 class EtcdConnection:
-    """Connects on first use and reconnects by itself. Create it on the event loop that uses it."""
+    """Connects on use and never resends a request. Create it on the event loop that uses it."""
 
-    def __init__(self, target: str, credentials: grpc.ChannelCredentials | None = None) -> None:
-        self.target = target
-        self._channel = (
-            grpc.aio.secure_channel(target, credentials, _CHANNEL_OPTIONS)
-            if credentials
-            else grpc.aio.insecure_channel(target, _CHANNEL_OPTIONS)
-        )
-        self._stubs = {
-            method: (self._channel.unary_stream if method == "Watch/Watch" else self._channel.unary_unary)(
-                f"/etcdserverpb.{method}", request_type.SerializeToString, response_type.FromString
-            )
-            for method, (request_type, response_type) in METHOD_TYPES.items()
-        }
-
-    @property
-    def is_connected(self) -> bool:
-        return bool(self._channel.get_state() == grpc.ChannelConnectivity.READY)
+    def __init__(self, host: str, port: int, ssl_context: ssl.SSLContext | None = None) -> None:
+        self.target = f"{host}:{port}"
+        self._channel = Channel(host, port, ssl=ssl_context)
+        self._response_time = time.monotonic()
 
     async def call(self, method: str, timeout_s: float, *, require_leader: bool = True, **fields: Any) -> Any:
         """Call a unary `method`. With `require_leader`, a member that knows no leader rejects it at once."""
-        request = METHOD_TYPES[method][0](**fields)
-        metadata = _REQUIRE_LEADER if require_leader else None
+        request_type, response_type = METHOD_TYPES[method]
+        path, metadata = f"/etcdserverpb.{method}", _REQUIRE_LEADER if require_leader else None
+        was_sent = False
+
+        async def exchange_messages() -> Any:
+            nonlocal was_sent
+            try:
+                async with self._channel.request(
+                    path, Cardinality.UNARY_UNARY, request_type, response_type, metadata=metadata
+                ) as stream:
+                    await stream.send_request()
+                    was_sent = True
+                    await stream.send_message(request_type(**fields))
+                    return await stream.recv_message()
+            except _CALL_ERRORS as error:
+                return error
+
+        # grpclib interrupts a call by cancelling its task, which therefore must not be the caller's.
+        task = asyncio.create_task(exchange_messages())
         try:
-            return await self._stubs[method](request, timeout=timeout_s, metadata=metadata)
-        except grpc.aio.AioRpcError as error:
-            raise EtcdError(self.target, method, error.details() or error.code().name) from None
+            await asyncio.wait([task], timeout=timeout_s)
+        finally:
+            task.cancel()
+        if not task.done():
+            self._close_if_silent()
+            raise EtcdError(self.target, method, f"no response within {timeout_s:.3g} s", was_sent=was_sent)
+        self._response_time = time.monotonic()
+        if isinstance(result := task.result(), Exception):
+            details = result.message if isinstance(result, GRPCError) else None
+            raise EtcdError(self.target, method, details or repr(result), was_sent=was_sent)
+        return result
 
-    def open_watch(self, key: bytes, start_revision: int) -> grpc.aio.UnaryStreamCall:
-        """Stream the changes of `key`. etcd keeps a watch open after the client has closed its direction."""
-        create_request = {"key": key, "start_revision": start_revision, "fragment": True}
-        return self._stubs["Watch/Watch"](METHOD_TYPES["Watch/Watch"][0](create_request=create_request))
+    async def get_committed_revision(self, timeout_s: float) -> int:
+        """Return the revision, linearizably, by deleting an absent key: that passes through Raft's log.
 
-    async def close(self) -> None:
-        await self._channel.close()
+        etcd's own linearizable read can be stale after a process pause (etcd-io/etcd#20418).
+        """
+        return int((await self.call("KV/DeleteRange", timeout_s, key=_ABSENT_KEY)).header.revision)
+
+    async def probe(self, timeout_s: float, *, is_local_read: bool = False) -> int:
+        """Return the member's ID if it is current, or with `is_local_read` if it just knows a leader."""
+        response = await self.call("KV/Range", timeout_s, key=_ABSENT_KEY, serializable=is_local_read)
+        return int(response.header.member_id)
+
+    def open_watch(self, key: bytes, start_revision: int) -> "EtcdWatch":
+        return EtcdWatch(self._channel, {"key": key, "start_revision": start_revision, "fragment": True})
+
+    def close(self) -> None:
+        self._channel.close()
+
+    def _close_if_silent(self) -> None:
+        """After a partition or a power loss, TCP may take minutes to retransmit or to give up."""
+        if time.monotonic() - self._response_time > _MAX_SILENCE_S:
+            self._response_time = time.monotonic()
+            self._channel.close()
+
+
+class EtcdWatch:
+    """The stream of changes of one key."""
+
+    def __init__(self, channel: Channel, create_request: dict[str, Any]) -> None:
+        self.is_cancelled = False
+        self._responses: asyncio.Queue[Any] = asyncio.Queue(_MAX_QUEUED_RESPONSES)
+        self._task = asyncio.create_task(self._receive_responses(channel, create_request))
+        self._task.add_done_callback(self._end_stream)
+
+    async def read_response(self) -> Any:
+        """Return the next response, or None once the stream has failed or was cancelled."""
+        return await self._responses.get()
+
+    def cancel(self) -> None:
+        self.is_cancelled = True
+        self._task.cancel()
+
+    async def _receive_responses(self, channel: Channel, create_request: dict[str, Any]) -> None:
+        request_type, response_type = METHOD_TYPES["Watch/Watch"]
+        with contextlib.suppress(*_CALL_ERRORS):
+            # etcd keeps a watch open after the client has closed its direction of the stream.
+            async with channel.request(
+                "/etcdserverpb.Watch/Watch", Cardinality.UNARY_STREAM, request_type, response_type
+            ) as stream:
+                await stream.send_message(request_type(create_request=create_request))
+                async for response in stream:
+                    await self._responses.put(response)
+
+    def _end_stream(self, task: asyncio.Task[None]) -> None:
+        """Make room for the end marker. A new watch delivers the discarded responses again."""
+        if self._responses.full():
+            while not self._responses.empty():
+                self._responses.get_nowait()
+        self._responses.put_nowait(None)

@@ -1,16 +1,14 @@
 """The replicated log: the revision history of one etcd key. Nothing else in etcd is ever written."""
 
-import asyncio
 import time
 import zlib
-from collections.abc import AsyncGenerator, Sequence
-from typing import Any
+from collections.abc import AsyncGenerator, AsyncIterator, Sequence
+from contextlib import asynccontextmanager
 
-import grpc
 import structlog
 
-from fedkin.ledger.etcd_connection import EtcdConnection, EtcdError
-from fedkin.ledger.etcd_selector import PROBE_KEY, MemberSelector
+from fedkin.ledger.etcd_connection import EtcdConnection, EtcdError, EtcdWatch
+from fedkin.ledger.etcd_selector import MemberSelector
 from fedkin.ledger.log import LogTimeoutError, LogTrimmedError, LogUnavailableError
 
 _LOG_KEY = b"log/1"
@@ -33,12 +31,15 @@ class EtcdLog:
     """Implements `Log` over `connections`, one per member, which the caller closes after the log."""
 
     def __init__(self, connections: Sequence[EtcdConnection], local_index: int) -> None:
-        self._watches: set[grpc.aio.UnaryStreamCall] = set()
+        self._watches: set[EtcdWatch] = set()
         self._selector = MemberSelector(connections, local_index, self._cancel_watches)
 
     async def append(self, entry: bytes, timeout_s: float) -> None:
         try:
-            await self._call("KV/Put", timeout_s, key=_LOG_KEY, value=_compute_checksum(entry) + entry)
+            async with self._use_member(timeout_s) as (connection, remaining_s):
+                await connection.call(
+                    "KV/Put", remaining_s, key=_LOG_KEY, value=_compute_checksum(entry) + entry
+                )
         except EtcdError as error:
             raise (LogUnavailableError if error.is_rejected else LogTimeoutError)(str(error)) from error
 
@@ -53,7 +54,7 @@ class EtcdLog:
                     for entry in entries:
                         after_position += 1
                         yield after_position, entry
-                if not watch.cancelled():
+                if not watch.is_cancelled:
                     self._selector.report_failure(connection)
             except _CorruptEntryError as error:
                 _logger.error("etcd_member_corrupt", target=connection.target, error=str(error))
@@ -63,39 +64,35 @@ class EtcdLog:
                 watch.cancel()
 
     async def get_committed_position(self, timeout_s: float) -> int:
-        deadline = time.monotonic() + timeout_s
-        while True:
-            try:
-                response = await self._call("KV/Range", deadline - time.monotonic(), key=PROBE_KEY)
-                return int(response.header.revision) - _EMPTY_REVISION
-            except EtcdError as error:
-                if time.monotonic() >= deadline:
-                    raise LogUnavailableError(str(error)) from error
+        try:
+            async with self._use_member(timeout_s) as (connection, remaining_s):
+                return await connection.get_committed_revision(remaining_s) - _EMPTY_REVISION
+        except EtcdError as error:
+            raise LogUnavailableError(str(error)) from error
 
     async def trim(self, position: int) -> None:
-        try:
-            await self._call("KV/Compact", _TRIM_TIMEOUT_S, revision=position + _EMPTY_REVISION)
-        except EtcdError as error:
-            if "has been compacted" not in error.details:
-                raise LogUnavailableError(str(error)) from error
+        async with self._use_member(_TRIM_TIMEOUT_S) as (connection, remaining_s):
+            try:
+                await connection.call("KV/Compact", remaining_s, revision=position + _EMPTY_REVISION)
+            except EtcdError as error:
+                if "has been compacted" not in error.details:
+                    raise LogUnavailableError(str(error)) from error
 
     async def close(self) -> None:
         await self._selector.close()
         self._cancel_watches()
 
-    async def _call(self, method: str, timeout_s: float, **fields: Any) -> Any:
-        """Send one request. Raises `LogUnavailableError` if it was not sent and `EtcdError` if it was."""
+    @asynccontextmanager
+    async def _use_member(self, timeout_s: float) -> AsyncIterator[tuple[EtcdConnection, float]]:
+        """Provide a connection and the rest of `timeout_s`, or raise `LogUnavailableError`."""
         deadline = time.monotonic() + timeout_s
         try:
             # Half of the timeout stays for the request, because one that expires has an unknown outcome.
             connection = await self._selector.get_connection(timeout_s / 2)
         except TimeoutError:
             raise LogUnavailableError("no etcd member with a quorum is reachable") from None
-        if not connection.is_connected:
-            self._selector.report_failure(connection)
-            raise LogUnavailableError(f"the connection to etcd at {connection.target} is closed")
         try:
-            return await connection.call(method, deadline - time.monotonic(), **fields)
+            yield connection, deadline - time.monotonic()
         except EtcdError:
             self._selector.report_failure(connection)
             raise
@@ -105,19 +102,10 @@ class EtcdLog:
             watch.cancel()
 
 
-async def _read_entries(watch: grpc.aio.UnaryStreamCall, after_position: int) -> list[bytes] | None:
+async def _read_entries(watch: EtcdWatch, after_position: int) -> list[bytes] | None:
     """Return the entries of the next response, or None if the watch has to be opened again."""
-    try:
-        response = await watch.read()
-    except grpc.aio.AioRpcError:
-        return None
-    except asyncio.CancelledError:
-        # gRPC raises this both for a cancelled call and for a cancelled task.
-        task = asyncio.current_task()
-        if task is not None and task.cancelling():
-            raise
-        return None
-    if response is grpc.aio.EOF:
+    response = await watch.read_response()
+    if response is None:
         return None
     if response.compact_revision:
         raise LogTrimmedError(

@@ -10,9 +10,6 @@ import structlog
 
 from fedkin.ledger.etcd_connection import EtcdConnection, EtcdError
 
-PROBE_KEY = b"absent"
-"""A key that is never written. Reading it returns only the revision."""
-
 _IDLE_PROBE_INTERVAL_S = 0.2
 _IDLE_PROBE_TIMEOUT_S = 0.25
 _SELECTION_INTERVAL_S = 0.025
@@ -134,6 +131,6 @@ class MemberSelector:
     ) -> bool:
         if time.monotonic() >= self._exclusion_end_times.get(connection, 0.0):
             with contextlib.suppress(EtcdError):
-                await connection.call("KV/Range", timeout_s, key=PROBE_KEY, serializable=is_local_read)
+                await connection.probe(timeout_s, is_local_read=is_local_read)
                 return True
         return False

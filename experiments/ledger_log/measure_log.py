@@ -1,0 +1,167 @@
+"""Measures the replicated log alone: CPU and latency per append, and the stall when the leader fails.
+
+    python experiments/ledger_log/measure_log.py appends --env GOMAXPROCS=32 --flag
+    backend-batch-interval=100ms python experiments/ledger_log/measure_log.py failover --election-timeout-ms
+    300
+
+One process plays all nodes: each has its own `EtcdLog` and subscription, and they append in turn.
+"""
+
+import asyncio
+import contextlib
+import importlib
+import logging
+import os
+import random
+import shlex
+import signal
+import statistics
+import tempfile
+import time
+from pathlib import Path
+
+import click
+import psutil
+import structlog
+import uvloop
+
+from fedkin.cluster.config import Member
+from fedkin.cluster.etcd_process import connect_to_members, find_etcd, get_member_name, start_etcd
+from fedkin.cluster.membership_state import write_bootstrap_marker
+from fedkin.cluster.provision import ClusterDirectory
+from fedkin.ledger.etcd_log import EtcdLog
+from fedkin.ledger.log import LogTimeoutError, LogUnavailableError
+from fedkin.testing.node_process import LOOPBACK_HOST, reserve_port
+
+
+def wrap_etcd(directory: Path, variables: list[str], flags: list[str], timer_slack_ns: int | None) -> None:
+    """Point FEDKIN_ETCD at a script that overrides the node's choices. etcd takes the last of two flags."""
+    script = directory / "etcd-wrapper"
+    suffix = shlex.join(f"--{flag}" for flag in flags)
+    prefix = f"echo {timer_slack_ns} > /proc/self/timerslack_ns\n" if timer_slack_ns else ""
+    script.write_text(f'#!/bin/sh\n{prefix}exec env {shlex.join([*variables, find_etcd()])} "$@" {suffix}\n')
+    script.chmod(0o700)
+    os.environ["FEDKIN_ETCD"] = str(script)
+
+
+def get_cpu_s(process: psutil.Process) -> float:
+    tasks = Path(f"/proc/{process.pid}/task").glob("*/schedstat")
+    return sum(int(path.read_text().split()[0]) for path in tasks) / 1e9
+
+
+async def append_with_retries(log: EtcdLog, entry: bytes) -> float:
+    """Retry as the ledger does, and return the latency."""
+    start_time = time.monotonic()
+    while True:
+        try:
+            await log.append(entry, 0.3)
+            return time.monotonic() - start_time
+        except (LogTimeoutError, LogUnavailableError):
+            await asyncio.sleep(0.025)
+
+
+async def follow_log(log: EtcdLog) -> None:
+    async for _ in log.subscribe(0):
+        pass
+
+
+async def measure_appends(
+    logs: list[EtcdLog], rate_per_s: float, entry_bytes: int, duration_s: float
+) -> None:
+    client = psutil.Process()
+    processes = [client, *client.children()]
+    for label, append_count in (("idle", 0), ("loaded", int(rate_per_s * duration_s))):
+        before, start_time, appends = list(map(get_cpu_s, processes)), time.monotonic(), []
+        for number in range(append_count):
+            await asyncio.sleep(start_time + number / rate_per_s - time.monotonic())
+            appends.append(
+                asyncio.create_task(append_with_retries(logs[number % len(logs)], os.urandom(entry_bytes)))
+            )
+        latencies = sorted(await asyncio.gather(*appends)) if appends else await asyncio.sleep(duration_s / 2)
+        client_ms, *etcd_ms = (
+            1e3 * (get_cpu_s(p) - cpu_s) for p, cpu_s in zip(processes, before, strict=True)
+        )
+        divisor, unit = (append_count, "append") if appends else (time.monotonic() - start_time, "s")
+        print(
+            f"{label}: etcd {sum(etcd_ms) / divisor:.2f}, client {client_ms / divisor:.2f} CPU ms/{unit}",
+            end="; ",
+        )
+    percentiles = statistics.quantiles(latencies, n=100)
+    print(f"p50 {percentiles[49] * 1e3:.1f} ms, p99 {percentiles[98] * 1e3:.1f} ms")
+
+
+async def measure_failover(logs: list[EtcdLog], connections: list, trial_count: int) -> None:
+    members = sorted(psutil.Process().children(), key=lambda process: process.pid)
+    stalls = []
+    for _ in range(trial_count):
+        statuses = [await connection.call("Maintenance/Status", 5) for connection in connections]
+        leader = next(
+            index for index, status in enumerate(statuses) if status.leader == status.header.member_id
+        )
+        members[leader].send_signal(signal.SIGSTOP)
+        survivors = [log for index, log in enumerate(logs) if index != leader]
+        stalls.append(max(await asyncio.gather(*(append_with_retries(log, b"entry") for log in survivors))))
+        members[leader].send_signal(signal.SIGCONT)
+        await asyncio.sleep(1.5 + random.random() / 10)
+    print(
+        f"stall: min {min(stalls):.2f} s, median {statistics.median(stalls):.2f} s, max {max(stalls):.2f} s"
+    )
+
+
+async def run_measurement(directory: Path, mode: str, options: dict) -> None:
+    connect = connect_to_members
+    if options["grpcio"]:
+        connect = importlib.import_module("grpcio_connection").connect_to_members
+    async with contextlib.AsyncExitStack() as stack:
+        ports = [stack.enter_context(reserve_port()).getsockname()[1] for _ in range(4 * options["nodes"])]
+        members = [Member(LOOPBACK_HOST, *ports[start : start + 4]) for start in range(0, len(ports), 4)]
+        settings = (
+            {"election_timeout_ms": options["election_timeout_ms"]} if options["election_timeout_ms"] else {}
+        )
+        files = ClusterDirectory(directory)
+        files.create(members, tls=options["tls"], node_settings=settings)
+        configs, logs, local_connections = files.load_configs(), [], []
+        peer_urls = {
+            get_member_name(index): configs[0].get_etcd_peer_url(index) for index in range(len(configs))
+        }
+        for config in configs:
+            write_bootstrap_marker(config)
+            stack.push_async_callback((await start_etcd(config, peer_urls, is_new_cluster=True)).kill)
+            connections = connect(config)
+            for connection in connections:
+                stack.callback(connection.close)
+            local_connections.append(connections[config.node_index])
+            logs.append(EtcdLog(connections, config.node_index))
+            stack.push_async_callback(logs[-1].close)
+            stack.callback(asyncio.create_task(follow_log(logs[-1])).cancel)
+        for log in logs:
+            await append_with_retries(log, b"first")
+        await asyncio.sleep(2)
+        if mode == "appends":
+            await measure_appends(logs, options["rate"], options["entry_bytes"], options["duration_s"])
+        else:
+            await measure_failover(logs, local_connections, options["trials"])
+
+
+@click.command(help=__doc__)
+@click.argument("mode", type=click.Choice(["appends", "failover"]))
+@click.option("--nodes", default=5)
+@click.option("--tls", is_flag=True)
+@click.option("--grpcio", is_flag=True, help="Use grpcio instead of grpclib.")
+@click.option("--timer-slack-ns", type=int, help="50000 is Linux's default.")
+@click.option("--rate", default=67.0, help="Appends per second.")
+@click.option("--entry-bytes", default=3500)
+@click.option("--duration-s", default=8.0)
+@click.option("--trials", default=15)
+@click.option("--election-timeout-ms", type=int)
+@click.option("--env", "variables", multiple=True, help="NAME=VALUE for etcd.")
+@click.option("--flag", "flags", multiple=True, help="name=value for etcd.")
+def main(mode: str, variables: list[str], flags: list[str], **options) -> None:
+    structlog.configure(wrapper_class=structlog.make_filtering_bound_logger(logging.ERROR))
+    with tempfile.TemporaryDirectory() as directory:
+        wrap_etcd(Path(directory), variables, flags, options["timer_slack_ns"])
+        uvloop.run(run_measurement(Path(directory), mode, options))
+
+
+if __name__ == "__main__":
+    main()

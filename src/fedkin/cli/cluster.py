@@ -1,0 +1,219 @@
+"""`fedkin cluster`: configure, start and inspect a cluster."""
+
+import shlex
+import signal
+import time
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import click
+
+from fedkin.cli.admin_options import json_option, pass_admin_client, print_json, print_table
+from fedkin.client.admin import AdminClient
+from fedkin.cluster.config import MAX_NODE_COUNT, Member, is_loopback, load_config
+from fedkin.cluster.membership_state import write_bootstrap_marker
+from fedkin.cluster.provision import ClusterDirectory, create_member
+from fedkin.protocol.messages import ClusterStatus
+from fedkin.testing import LocalCluster
+
+DEFAULT_PORT = 7400
+
+_directory_option = click.option(
+    "--directory",
+    type=click.Path(file_okay=False, path_type=Path),
+    default="fedkin-cluster",
+    show_default=True,
+    help="The cluster directory: admin.toml, the CA, and one directory per node.",
+)
+_extra_name_option = click.option(
+    "--extra-name",
+    "extra_names",
+    multiple=True,
+    metavar="HOST",
+    help="Another DNS name or IP address for every node's certificate. Repeatable.",
+)
+
+
+@click.group()
+def command() -> None:
+    """Configure, start and inspect a cluster."""
+
+
+@command.command("init")
+@click.argument("addresses", nargs=-1, required=True, metavar="HOST[:PORT]...")
+@_directory_option
+@click.option(
+    "--data-directory",
+    default="data",
+    show_default=True,
+    help="Where each node stores its data, absolute or relative to its node.toml.",
+)
+@click.option("--listen-host", help="The address that each node binds, such as 0.0.0.0.  [default: its HOST]")
+@click.option("--load-balancer", metavar="URL", help="The one endpoint for clients, as https://HOST[:PORT].")
+@_extra_name_option
+@click.option("--tls", "force_tls", is_flag=True, help="Use TLS on loopback too. Elsewhere it is always on.")
+def initialize_cluster(
+    addresses: tuple[str, ...],
+    directory: Path,
+    data_directory: str,
+    listen_host: str | None,
+    load_balancer: str | None,
+    extra_names: tuple[str, ...],
+    force_tls: bool,
+) -> None:
+    """Write the configuration, certificates and secrets of a new cluster.
+
+    Give one address per node, an odd number of them. A node uses PORT (default 7400) for clients, and the
+    next three ports for its peers.
+    """
+    members = [_parse_address(address) for address in addresses]
+    hosts = [*(member.host for member in members), *filter(None, [listen_host])]
+    tls = force_tls or bool(extra_names) or not all(map(is_loopback, hosts))
+    settings = {
+        "data_directory": data_directory,
+        "listen_host": listen_host,
+        "public_endpoint": load_balancer and load_balancer.rstrip("/"),
+    }
+    files = ClusterDirectory(directory)
+    files.create(members, tls=tls, extra_names=extra_names, node_settings=settings)
+    click.echo(f"Wrote a cluster of {len(members)} to {files.path}, with TLS {'on' if tls else 'off'}.\n")
+    print_table(
+        ["Copy this directory", "to this host"],
+        [(directory / f"node-{index}", member.host) for index, member in enumerate(members)],
+    )
+    click.echo(
+        "\nThen, in that directory on each host:\n"
+        "  fedkin cluster bootstrap --config node.toml    # once, and only for this new cluster\n"
+        "  fedkin serve --config node.toml\n\n"
+        f"Back up {directory} and keep it off the nodes: it holds the admin token{' and the CA key' * tls}."
+    )
+
+
+@command.command("bootstrap")
+@click.option(
+    "--config", "config_path", required=True, type=click.Path(path_type=Path), help="The node's node.toml."
+)
+def bootstrap_node(config_path: Path) -> None:
+    """Prepare a node's empty data directory for the first start of a new cluster.
+
+    Run it once on each machine. Never put it in a start script: a node that lost its disk must start without
+    it, and then recovers from the other nodes.
+    """
+    config = load_config(config_path)
+    write_bootstrap_marker(config)
+    click.echo(f"Prepared {config.data_path} for node {config.node_index} of a new cluster.")
+
+
+@command.command("renew")
+@_directory_option
+@_extra_name_option
+def renew_certificates(directory: Path, extra_names: tuple[str, ...]) -> None:
+    """Give every node a new key and certificate from the same CA. Clients need no change."""
+    ClusterDirectory(directory).renew_certificates(extra_names)
+    click.echo("Renewed. Copy each node's directory to its host, and restart one node at a time.")
+
+
+@command.command("move")
+@click.argument("node_index", type=int)
+@click.argument("address", metavar="HOST[:PORT]")
+@_directory_option
+def move_node(node_index: int, address: str, directory: Path) -> None:
+    """Give one node a new address, with its old disk or an empty one."""
+    ClusterDirectory(directory).move_node(node_index, _parse_address(address))
+    click.echo(
+        f"Moved node {node_index}. Stop it, copy each node's directory to its host, start it at the new "
+        "address without bootstrapping it, and restart the other nodes one at a time."
+    )
+
+
+@command.command("up")
+@click.option(
+    "--nodes",
+    "node_count",
+    type=click.IntRange(1, MAX_NODE_COUNT),
+    help="An odd number of nodes.  [default: as many as the directory holds, or 3]",
+)
+@_directory_option
+@click.option(
+    "--port",
+    type=click.IntRange(1, 65535),
+    default=DEFAULT_PORT,
+    show_default=True,
+    help="The first port of a new cluster. Each node uses four.",
+)
+@click.option("--tls", is_flag=True, help="Use TLS in a new cluster.")
+def run_local_cluster(node_count: int | None, directory: Path, port: int, tls: bool) -> None:
+    """Run a cluster on this machine until Ctrl-C. The same directory resumes the same cluster."""
+    files = ClusterDirectory(directory)
+    if files.admin_path.exists():
+        config = files.load_configs()[0]
+        node_count, tls = node_count or config.node_count, tls or bool(config.tls)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        with LocalCluster(node_count or 3, directory=directory, tls=tls, first_port=port) as cluster:
+            print_table(
+                ["Node", "Endpoint", "Log"],
+                [
+                    (index, endpoint, cluster.get_log_path(index))
+                    for index, endpoint in enumerate(cluster.endpoints)
+                ],
+            )
+            click.echo(
+                f"\nFor other commands: export FEDKIN_ADMIN_FILE={shlex.quote(str(cluster.admin_path))}"
+            )
+            click.echo("Ready. Press Ctrl-C to stop.")
+            _report_exits(cluster)
+    except KeyboardInterrupt:
+        click.echo("Stopped.")
+
+
+@command.command("status")
+@json_option
+@pass_admin_client
+def show_status(admin: AdminClient, as_json: bool) -> None:
+    """Show each node's state, and how many more nodes can be lost. Exits with 1 without a quorum."""
+    status = admin.get_cluster_status()
+    if as_json:
+        print_json(status)
+    else:
+        _print_status(status)
+    if not status.has_quorum:
+        raise SystemExit(1)
+
+
+def _parse_address(address: str) -> Member:
+    try:
+        parts = urlsplit(f"//{address}")
+        if parts.netloc != address or parts.username is not None or not parts.hostname:
+            raise ValueError("it is not a plain host")
+        return create_member(parts.hostname, DEFAULT_PORT if parts.port is None else parts.port)
+    except ValueError as error:
+        raise click.BadParameter(f"{address!r} is not HOST, HOST:PORT or [IPV6]:PORT: {error}") from error
+
+
+def _report_exits(cluster: LocalCluster) -> None:
+    """Keep the other nodes running when one exits, since killing a node is a way to try out the cluster."""
+    running = set(range(cluster.node_count))
+    while running:
+        time.sleep(0.5)
+        for index in [index for index in running if not cluster.is_node_running(index)]:
+            running.remove(index)
+            config_path = shlex.quote(str(ClusterDirectory(cluster.directory).get_config_path(index)))
+            click.echo(f"Node {index} exited. To restart it: fedkin serve --config {config_path}", err=True)
+    raise click.ClickException(
+        f"all nodes have exited. The log of node 0 ends with:\n{cluster.get_log_tail(0)}"
+    )
+
+
+def _print_status(status: ClusterStatus) -> None:
+    rows = []
+    for node in status.nodes:
+        figures = [node.applied_position, node.repair_backlog, f"{node.fragment_bytes / 1e6:,.1f} MB"]
+        rows.append(
+            [node.index, node.endpoint, node.state, *(["-"] * 3 if node.state == "unreachable" else figures)]
+        )
+    print_table(["Node", "Endpoint", "State", "Position", "Repair backlog", "Fragments"], rows)
+    if status.has_quorum:
+        click.echo(f"\nQuorum: yes. Further nodes that can be lost now: {status.tolerable_failure_count}.")
+    else:
+        click.echo("\nQuorum: NO. Uploads are refused until a majority of the nodes is reachable.")
