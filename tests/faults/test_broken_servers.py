@@ -1,0 +1,72 @@
+"""The traffic and the checker together detect servers with deliberate defects."""
+
+import asyncio
+import contextlib
+import os
+import sys
+from pathlib import Path
+
+import pytest
+
+from fedkin.testing import LocalCluster
+from fedkin.testing.faults.checker import check_history
+from fedkin.testing.faults.disk import LoopDisk
+from fedkin.testing.faults.history import load_history
+from fedkin.testing.faults.http_traffic import HttpClient
+from fedkin.testing.faults.traffic import TrafficSettings, open_traffic, verify_durability
+
+
+async def find_violated_promises(
+    directory: Path, defect: str | None, has_power_loss: bool = False
+) -> set[str]:
+    """Run seeded traffic on one node, crash the node, and check the history."""
+    command = [sys.executable, str(Path(__file__).with_name("broken_node.py")), defect] if defect else None
+    cluster = LocalCluster(
+        1, directory=directory, node_command=command, node_settings={"disk_reserve_bytes": 0}
+    )
+    path = directory / "history.jsonl"
+    with contextlib.ExitStack() as stack:
+        if has_power_loss:
+            disk = LoopDisk(cluster.get_data_directory(0), directory / "disk.image", 2**29)
+            stack.callback(disk.unmount)
+        stack.enter_context(cluster)
+        async with open_traffic(cluster.admin, TrafficSettings(client_count=4), path) as traffic:
+            *clients, prober = (
+                HttpClient(traffic.recorder, item.client_id, item.token, seed=1)
+                for item in traffic.credentials
+            )
+            for _ in range(40):
+                await asyncio.gather(prober.probe_once(), *(client.write_once() for client in clients))
+            if has_power_loss:
+                cluster.pause_node(0)
+                disk.cut_power()
+            cluster.kill_node(0)
+            if has_power_loss:
+                disk.unmount()
+                disk.mount()
+            cluster.start_node(0)
+            traffic.recorder.writer.write_event(verify_durability(cluster.admin))
+    return {violation.promise for violation in check_history(load_history([path]))}
+
+
+@pytest.mark.parametrize(
+    ("defect", "promise"),
+    [
+        ("acknowledge_before_write", "any_minority"),
+        ("skip_deduplication", "exactly_once"),
+        ("refuse_after_commit", "refusal"),
+        ("blend_with_equal_weights", "lineage"),
+    ],
+)
+async def test_defect_is_detected(tmp_path: Path, defect: str, promise: str) -> None:
+    assert promise in await find_violated_promises(tmp_path, defect)
+
+
+@pytest.mark.skipif(os.geteuid() != 0 or not Path("/dev/loop-control").exists(), reason="needs a loop device")
+@pytest.mark.parametrize(
+    ("defect", "expected"), [(None, set()), ("acknowledge_before_sync", {"any_minority"})]
+)
+async def test_power_loss_destroys_only_unsynced_uploads(
+    tmp_path: Path, defect: str | None, expected: set[str]
+) -> None:
+    assert await find_violated_promises(tmp_path, defect, has_power_loss=True) == expected

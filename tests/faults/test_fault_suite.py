@@ -1,0 +1,52 @@
+"""The short fault suite. `python -m fedkin.testing.faults suite` is the long one."""
+
+import itertools
+from pathlib import Path
+
+import pytest
+
+from fedkin.testing.faults.injector import Injector, IsolatedInjector
+from fedkin.testing.faults.report import format_report
+from fedkin.testing.faults.runner import run_faults
+from fedkin.testing.faults.schedule import DATA_FAULTS, Episode, Fault, generate_episodes
+from fedkin.testing.faults.traffic import TrafficSettings
+
+SETTINGS = TrafficSettings(client_count=24, syncs_per_s=15, upload_retention_s=10, seed=1)
+EPISODES = {
+    "processes": [
+        Episode([Fault("kill", [0])], 1, is_leader_first=True),
+        Episode([Fault("pause_etcd", [0])], 2, is_leader_first=True),
+        Episode([Fault("skew_clock", [0, 1]), Fault("pause", [0])], 2),
+        Episode([Fault("pause", [0, 1])], 6, has_quorum=False),
+        Episode([Fault("kill", [0, 1, 2])], 1, has_quorum=False),
+    ],
+    "disks": [
+        Episode([Fault("wipe", [0])], 1, is_leader_first=True),
+        Episode([Fault("flip_bits", [0])], 1),
+        Episode([Fault("roll_back", [0])], 1),
+        Episode([Fault("tear_tail", [0])], 1),
+    ],
+}
+
+
+@pytest.mark.parametrize("name", EPISODES)
+def test_promises_hold_under_faults(name: str, tmp_path: Path) -> None:
+    report = run_faults(tmp_path, 3, EPISODES[name], SETTINGS, tls=name == "disks", min_sync_count=200)
+    assert not report.violations, format_report(report)
+    assert report.fault_count == sum(len(episode.faults) for episode in EPISODES[name])
+    assert report.read_back_count >= SETTINGS.client_count // 2
+
+
+@pytest.mark.parametrize("is_isolated", [False, True])
+@pytest.mark.parametrize("node_count", [3, 5, 9])
+def test_schedule_is_seeded_and_within_the_tolerated_failures(node_count: int, is_isolated: bool) -> None:
+    episodes = list(itertools.islice(generate_episodes(node_count, is_isolated, seed=1), 200))
+    assert episodes == list(itertools.islice(generate_episodes(node_count, is_isolated, seed=1), 200))
+    for episode in episodes:
+        assert all(
+            hasattr(IsolatedInjector if is_isolated else Injector, item.name) for item in episode.faults
+        )
+        damaged = {rank for fault in episode.faults if fault.name in DATA_FAULTS for rank in fault.ranks}
+        failed = {rank for fault in episode.faults if fault.name != "skew_clock" for rank in fault.ranks}
+        assert len(damaged) <= node_count // 2
+        assert episode.has_quorum == (len(failed) <= node_count // 2)
