@@ -1,0 +1,89 @@
+"""Times variants of the blend kernel on inputs that are not in any CPU cache.
+
+Usage: python experiments/storage/blend_kernels.py
+"""
+
+import time
+
+import numba
+import numpy as np
+
+from fedkin.attention.blend import _cast_to_pointer, blend_range
+from fedkin.protocol.schema import Schema
+
+INPUT_COUNT = 33
+POOL_BYTES = 2**30
+SIZES = (64, 53_376, 160_000, 800_000)
+WEIGHTS = [1 / INPUT_COUNT] * INPUT_COUNT
+
+
+def compile_kernel(stream_count: int, block_elements: int, accumulator: str):
+    """Return a kernel that reads `stream_count` inputs per pass over a block."""
+    reads_only = accumulator == "read"
+    dtype, sum_type = ("np.uint32", "np.uint32") if reads_only else ("np.float32", f"np.{accumulator}")
+    lines = [
+        "def kernel(addresses, weights, output):",
+        f"    sums = np.empty({block_elements}, {sum_type})",
+        f"    for start in range(0, len(output), {block_elements}):",
+        f"        count = min({block_elements}, len(output) - start)",
+        "        sums[:count] = 0",
+    ]
+    for first in range(0, INPUT_COUNT, stream_count):
+        group = range(first, min(first + stream_count, INPUT_COUNT))
+        for j in group:
+            lines.append(f"        x{j} = numba.carray(cast(addresses[{j}] + 4 * start), count, {dtype})")
+            lines.append(f"        w{j} = {sum_type}(weights[{j}])")
+        terms = "".join(f" ^ x{j}[i]" if reads_only else f" + w{j} * x{j}[i]" for j in group)
+        lines += ["        for i in range(count):", f"            sums[i] = sums[i]{terms}"]
+    lines += [
+        "        block = output[start : start + count]",
+        "        for i in range(count):",
+        "            block[i] = sums[i]",
+    ]
+    namespace = {"np": np, "numba": numba, "cast": _cast_to_pointer}
+    exec("\n".join(lines), namespace)
+    return numba.njit(namespace["kernel"])
+
+
+def blend_with_numpy(inputs, output):
+    sums = np.zeros(len(output) // 4)
+    for weight, data in zip(WEIGHTS, inputs, strict=True):
+        sums += np.multiply(data.view(np.float32), weight, dtype=np.float64)
+    output.view(np.float32)[:] = sums
+
+
+def main() -> None:
+    schema = Schema.from_parameters({"weights": np.zeros(200_000, np.float32)})
+    weights = np.array(WEIGHTS)
+    variants = {
+        "product": lambda inputs, _, output: blend_range(schema, 0, inputs, WEIGHTS, output),
+        "NumPy, float64": lambda inputs, _, output: blend_with_numpy(inputs, output),
+    }
+    shapes = [(1, 4096), (4, 512), (4, 4096), (8, 4096), (8, 65536), (11, 4096), (17, 4096)]
+    for shape in [*((*shape, "float64") for shape in shapes), (8, 4096, "float32"), (8, 65536, "read")]:
+        kernel = compile_kernel(*shape)
+        variants["{} streams, block {}, {}".format(*shape)] = lambda _, addresses, output, kernel=kernel: (
+            kernel(addresses, weights, output.view(np.float32))
+        )
+    generator = np.random.default_rng(0)
+    rows = {name: [] for name in variants}
+    for size in SIZES:
+        pool = [np.ones(size // 4, np.float32).view(np.uint8) for _ in range(min(20_000, POOL_BYTES // size))]
+        output = np.empty(size, np.uint8)
+        durations = {name: [] for name in variants}
+        for _ in range(100):
+            for name, run in variants.items():
+                inputs = [pool[index] for index in generator.integers(len(pool), size=INPUT_COUNT)]
+                addresses = np.array([data.ctypes.data for data in inputs])
+                start = time.perf_counter()
+                run(inputs, addresses, output)
+                durations[name].append(time.perf_counter() - start)
+        for name, values in durations.items():
+            rows[name].append(round(1e6 * np.median(values)))
+    print(f"median us for {INPUT_COUNT} inputs of {SIZES} bytes")
+    for name, row in rows.items():
+        print(f"{name}: {row}")
+
+
+if __name__ == "__main__":
+    main()
