@@ -1,0 +1,45 @@
+# Every target sets up what it needs inside this directory: .venv, and .tools for programs that PATH lacks.
+
+PYTHON ?= python3
+PYTEST_ARGS ?= -n auto --maxprocesses 8 --dist worksteal
+INSTALLED := .venv/installed
+
+export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/etcd/usr/bin:$(CURDIR)/.tools/chromium/usr/bin:$(PATH)
+# The tests start hundreds of processes, each of which would compile the package again.
+unexport PYTHONDONTWRITEBYTECODE
+
+.PHONY: demo test lint install lock
+
+# Without etcd the demo runs one node and says so.
+demo: $(INSTALLED)
+	-scripts/unpack_tool.sh etcd
+	.venv/bin/fedkin demo
+
+test: install
+	-scripts/unpack_tool.sh chromium
+	.venv/bin/pytest $(PYTEST_ARGS)
+
+lint: $(INSTALLED)
+	.venv/bin/ruff check .
+	.venv/bin/ruff format --check .
+	.venv/bin/mypy
+	.venv/bin/lint-imports
+
+install: $(INSTALLED)
+	scripts/unpack_tool.sh etcd
+
+# Needs uv. It keeps the present versions where they still satisfy pyproject.toml.
+lock:
+	uv pip compile --quiet --universal --python-version 3.11 --extra all --group dev \
+		--custom-compile-command "make lock" --output-file requirements.lock pyproject.toml
+
+.venv/bin/pip:
+	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11))' || \
+		{ echo "fedkin needs Python 3.11 or later: run make with PYTHON=/path/to/python3.11" >&2; exit 1; }
+	$(PYTHON) -m venv .venv
+
+$(INSTALLED): requirements.lock pyproject.toml | .venv/bin/pip
+	@echo "Installing the locked dependencies into .venv (about 1.5 GB, a few minutes)"
+	.venv/bin/pip install --disable-pip-version-check --quiet --no-deps \
+		--requirement requirements.lock --editable .
+	touch $@
