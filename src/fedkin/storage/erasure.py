@@ -76,20 +76,19 @@ class ErasureCode:
                     target[:] = pieces[piece, : len(target)]
         return slices.reshape(-1)[: self.payload_size]
 
-    def _split_payload(self, payload: Bytes) -> list[Bytes]:
+    def _split_payload(self, payload: Bytes) -> Bytes:
+        """Return the (slice, byte) matrix, which is a view of `payload` unless that needs padding."""
         if len(payload) != self.payload_size:
             raise ValueError(f"payload has {len(payload)} bytes, expected {self.payload_size}")
-        size = self.slice_size
-        complete_count = len(payload) // size
-        padded = np.zeros((self.node_count - complete_count) * size, np.uint8)
-        padded[: len(payload) % size] = payload[complete_count * size :]
-        return [*payload[: complete_count * size].reshape(-1, size), *padded.reshape(-1, size)]
+        if padding_size := self.node_count * self.slice_size - len(payload):
+            payload = np.concatenate([payload, np.zeros(padding_size, np.uint8)])
+        return payload.reshape(self.node_count, self.slice_size)
 
     def _get_piece(self, slice_bytes: Bytes, piece: int) -> Bytes:
-        """Return a view of one piece. The last pieces may be short; the code treats the rest as zeros."""
-        return slice_bytes[piece * self._piece_size : (piece + 1) * self._piece_size]
+        """Return a view of one piece of each slice. The last may be short; the code pads them with zeros."""
+        return slice_bytes[..., piece * self._piece_size : (piece + 1) * self._piece_size]
 
-    def _compute_parity_rows(self, slices: list[Bytes]) -> list[Bytes]:
+    def _compute_parity_rows(self, slices: Bytes) -> list[Bytes]:
         """Return one (stripe, byte) matrix per parity symbol.
 
         The code works on each byte column alone, so one library call encodes all stripes side by side.
@@ -98,9 +97,9 @@ class ErasureCode:
             return []
         rows = np.empty((self.data_fragment_count, self.node_count, self._piece_size), np.uint8)
         for piece, row in enumerate(rows):
-            pieces = [self._get_piece(data, piece) for data in slices[piece:] + slices[:piece]]
-            size = len(pieces[0])
-            np.stack(pieces, out=row[:, :size])
+            pieces = self._get_piece(slices, piece)
+            size = pieces.shape[1]
+            np.concatenate([pieces[piece:], pieces[:piece]], out=row[:, :size])
             row[:, size:] = 0
         # pyeclib reads a NumPy array in place; its annotation says bytes.
         encoded = self._driver.encode(cast(bytes, rows.reshape(-1)))
