@@ -131,3 +131,17 @@ async def test_clients_of_a_failed_node_spread_evenly_over_the_others():
         for transport in transports:
             await transport.close()
     assert len(counts) == 4 and all(160 < count < 240 for count in counts.values())
+
+
+async def test_consecutive_responses_without_a_body():
+    """aiohttp shares one empty stream between them, whose `iter_chunks` ends only the first time."""
+
+    async def handle_request(request):
+        return web.Response(status=204)
+
+    application = web.Application()
+    application.router.add_delete("/resource", handle_request)
+    async with HttpServer(application) as server:
+        transport = Transport([str(server.make_url("/"))], "token", keep_alive=False)
+        for _ in range(3):
+            assert await transport.send(Request("DELETE", "/resource"), lambda response: response.body) == b""

@@ -1,0 +1,243 @@
+"""`fedkin store run` against a real node."""
+
+import datetime
+import io
+import json
+import re
+import signal
+import subprocess
+import sys
+
+import numpy as np
+import polars as pl
+import pytest
+from click.testing import CliRunner
+
+from fedkin.cli import main
+from fedkin.client.client import Client
+from fedkin.client.credentials import save_credentials
+from fedkin.forecast.agent import AgentSettings, Cycle, lock_agent
+from fedkin.forecast.catalog import read_catalog
+from fedkin.forecast.model import create_initial_parameters
+from fedkin.forecast.sales import read_sales
+from fedkin.protocol.schema import Schema
+from fedkin.testing.node_process import wait_until
+from tests.client.fixtures import create_federation, single_node
+
+__all__ = ["create_federation", "single_node"]
+
+PRODUCTS = ["00731", "secret-product", "=1+1", *(f"item-{index}" for index in range(9))]
+LAST_DATE = datetime.date(2024, 6, 30)
+ARGUMENTS = ["store", "run", "--credentials", "a.toml", "--sales", "sales.csv", "--catalog", "catalog.csv"]
+
+
+def create_sales(day_count=120, period_days=1, last_date=LAST_DATE):
+    generator = np.random.default_rng(0)
+    dates = np.datetime64(last_date) - period_days * np.arange(day_count)[::-1]
+    promotions = generator.random((day_count, len(PRODUCTS))) < 0.15
+    weekday_factors = 1 + 0.8 * (dates.astype(int) % 7 == 2)
+    means = np.linspace(5, 40, len(PRODUCTS)) * weekday_factors[:, None] * (1 + promotions)
+    columns = {"units": generator.poisson(means).ravel(), "promotion": promotions.ravel()}
+    return pl.DataFrame({"date": dates.repeat(len(PRODUCTS)), "product": PRODUCTS * day_count, **columns})
+
+
+class Store:
+    def __init__(self, federation, directory):
+        self.federation = federation
+        self.directory = directory
+        self.proxy = federation.create_proxy()
+        save_credentials(federation.get_credentials("a", [self.proxy.endpoint]), directory / "a.toml")
+        create_sales().write_csv(directory / "sales.csv")
+        pl.DataFrame({"product": PRODUCTS}).write_csv(directory / "catalog.csv")
+
+    def run_command(self, *options, exit_code=0):
+        result = CliRunner().invoke(main, [*ARGUMENTS, "--once", *options], catch_exceptions=False)
+        assert result.exit_code == exit_code, result.output
+        return result.output
+
+    def run_offline_cycle(self):
+        self.proxy.is_refusing = True
+        settings = AgentSettings(self.directory / "a.state", self.directory / "forecast.csv")
+        with Client.from_credentials("a.toml", settings.state_directory, timeout_s=0.1) as client:
+            cycle = Cycle(client, read_sales("sales.csv"), read_catalog("catalog.csv"), settings)
+            report = cycle.run()
+        self.proxy.is_refusing = False
+        assert report.cloud_version is None and cycle.permanent_error is None
+        return report
+
+    def read_forecast(self):
+        return pl.read_csv(self.directory / "forecast.csv", try_parse_dates=True)
+
+    def read_report(self):
+        return json.loads((self.directory / "forecast.report.json").read_text())
+
+
+@pytest.fixture
+def store(single_node, create_federation, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    return Store(create_federation(single_node, create_initial_parameters(len(PRODUCTS))), tmp_path)
+
+
+def test_cycle_syncs_and_beats_the_seasonal_naive_forecast(store):
+    assert "synced to version 1" in store.run_command()
+    assert "synced to version 2" in store.run_command("--horizon-days", "7")
+    forecast, backtest = store.read_forecast(), store.read_report()["backtest"]
+    assert forecast.height == 7 * len(PRODUCTS) and forecast["date"].min() == datetime.date(2024, 7, 1)
+    assert set(forecast["product"]) == set(PRODUCTS) - {"=1+1"} | {"'=1+1"}
+    assert forecast.filter(product="item-8")["units"].median() == pytest.approx(40, rel=0.25)
+    assert backtest["wape"] < backtest["seasonal_naive_wape"]
+
+
+def test_workbook_keeps_product_codes_as_text(store):
+    store.run_command("--output", "out/forecast.xlsx")
+    forecast = pl.read_excel(store.directory / "out" / "forecast.xlsx")
+    assert set(forecast["product"]) == set(PRODUCTS) and forecast["date"].dtype == pl.Date
+
+
+def test_agent_sends_only_tensors_and_protocol_fields(store):
+    """Every byte on every connection must belong to one of four request forms."""
+    store.run_command()
+    store.run_command()
+    schema = Schema.from_parameters(create_initial_parameters(len(PRODUCTS)))
+    path = f"/v1/federations/{store.federation.name}/clients/a"
+    probe_headers = {f"Host: {store.proxy.endpoint.removeprefix('http://')}"}
+    read_headers = {*probe_headers, f"Authorization: Bearer {store.federation.get_credentials().token}"}
+    upload_headers = {
+        *read_headers,
+        "Content-Type: application/octet-stream",
+        f"Content-Length: {len(schema.header) + schema.size_bytes}",
+    }
+    sequences = set()
+    for connection in store.proxy.connections:
+        stream = io.BytesIO(connection.sent)
+        while request_line := stream.readline().decode():
+            headers = {line.decode().removesuffix("\r\n") for line in iter(stream.readline, b"\r\n")}
+            if match := re.fullmatch(rf"PUT {path}/uploads/(\d)\?return=model HTTP/1.1\r\n", request_line):
+                assert headers - {"Expect: 100-continue"} == upload_headers
+                expected_body = (
+                    schema.header + schema.pack(store.federation.get_upload(int(match[1]))).tobytes()
+                )
+                assert expected_body.startswith(stream.read(len(expected_body)))
+                sequences.add(int(match[1]))
+            elif request_line == "GET /readyz HTTP/1.1\r\n":
+                assert headers == probe_headers
+            else:
+                assert re.fullmatch(rf"GET {path}(/model(\?min_version=\d)?)? HTTP/1.1\r\n", request_line)
+                assert headers == read_headers
+    assert sequences == {1, 2}
+
+
+def test_offline_store_forecasts_before_and_after_its_first_contact(store):
+    report = store.run_offline_cycle()
+    assert report.adopted_model == "trained" and store.read_forecast().height == 14 * len(PRODUCTS)
+    assert "synced to version 1" in store.run_command()
+    online_wape = store.read_report()["backtest"]["wape"]
+    assert store.run_offline_cycle().backtest.wape <= online_wape
+
+
+def test_worse_cloud_model_is_neither_adopted_nor_trained_from(store):
+    store.run_command()
+    good_wape = store.read_report()["backtest"]["wape"]
+    other_copy = store.federation.create_client(state_name="other")
+    other_copy.sync({name: array + 1 for name, array in other_copy.get_model().parameters.items()})
+    store.run_command()
+    report = store.read_report()
+    assert report["holdout_wapes"]["cloud"] > 2 * good_wape
+    assert report["backtest"]["wape"] <= good_wape
+    assert report["holdout_wapes"]["blended"] < 1.25 * good_wape
+
+
+def test_held_out_days_do_not_reach_the_upload(store):
+    store.run_command()
+    is_held_out = pl.col("date") > LAST_DATE - datetime.timedelta(days=14)
+    changed_sales = create_sales().with_columns(units=pl.col("units") * (1 + is_held_out))
+    changed_sales.write_csv(store.directory / "sales.csv")
+    save_credentials(store.federation.get_credentials("b"), store.directory / "b.toml")
+    store.run_command("--credentials", "b.toml")
+    np.testing.assert_equal(store.federation.get_upload(1, "b"), store.federation.get_upload(1, "a"))
+
+
+def test_new_discontinued_and_planned_products(store):
+    date, product = pl.col("date"), pl.col("product")
+    sales = create_sales().filter((product != "item-7") | (date < datetime.date(2024, 5, 1)))
+    sales = sales.with_columns(product.replace("00731", "731"))
+    new_rows = sales.filter((product == "item-8") & (date > datetime.date(2024, 6, 24)))
+    unlisted = [new_rows.with_columns(product=pl.lit(f"new-{index}")) for index in range(40)]
+    plan = pl.DataFrame({"date": [datetime.date(2024, 7, 2)], "product": "item-8", "promotion": True})
+    pl.concat([sales, *unlisted, plan], how="diagonal").write_csv(store.directory / "sales.csv")
+    store.run_command()
+    forecast = store.read_forecast()
+    totals = dict(forecast.group_by("product").agg(pl.col("units").mean()).rows())
+    assert totals["item-7"] == 0 and totals["00731"] > 0 and totals["new-39"] == pytest.approx(45, rel=0.4)
+    monday, promoted_tuesday = forecast.filter(product="item-8")["units"][:2]
+    assert promoted_tuesday > 1.1 * monday
+    assert any("40 products are not in the catalog" in warning for warning in store.read_report()["warnings"])
+    assert not store.federation.get_upload(1)["demand1.embedding"][len(PRODUCTS) :].any()
+
+
+def test_weekly_sales_and_a_closed_weekday(store):
+    create_sales(60, period_days=7).write_csv(store.directory / "sales.csv")
+    store.run_command()
+    assert set(store.read_forecast()["date"]) == {datetime.date(2024, 7, 7), datetime.date(2024, 7, 14)}
+    create_sales().filter(pl.col("date").dt.weekday() != 7).write_csv(store.directory / "sales.csv")
+    store.run_command()
+    forecast = store.read_forecast()
+    assert ((forecast["units"] == 0) == (forecast["date"].dt.weekday() == 7)).all()
+
+
+def test_first_days_of_a_store_give_a_forecast_without_an_upload(store):
+    create_sales(2).write_csv(store.directory / "sales.csv")
+    store.run_command()
+    assert store.read_forecast()["units"].min() > 0 and store.read_report()["backtest"] is None
+    assert store.federation.get_status().highest_sequence == 0
+
+
+def test_sales_of_today_count_only_on_request(store):
+    today = datetime.date.today()
+    create_sales(last_date=today).write_csv(store.directory / "sales.csv")
+    store.run_command()
+    assert today <= store.read_forecast()["date"].min() <= datetime.date.today()
+    store.run_command("--include-today")
+    assert store.read_forecast()["date"].min() == today + datetime.timedelta(days=1)
+
+
+def test_revoked_store_still_gets_a_forecast_and_a_failure_status(store):
+    store.federation.cluster.admin.revoke_client(store.federation.name, "a")
+    assert "token" in store.run_command(exit_code=1)
+    assert store.read_forecast().height == 14 * len(PRODUCTS)
+
+
+def test_mistakes_leave_the_last_forecast_and_the_inputs_unchanged(store):
+    store.run_command()
+    forecast = store.read_forecast()
+    assert "is an input file" in store.run_command("--output", "sales.csv", exit_code=2)
+    with lock_agent(store.directory / "a.state"):
+        assert "another agent is running" in store.run_command(exit_code=1)
+    pl.DataFrame({"product": sorted(PRODUCTS)}).write_csv(store.directory / "catalog.csv")
+    assert "may only grow at its end" in store.run_command(exit_code=1)
+    pl.DataFrame({"product": ["other"]}).write_csv(store.directory / "catalog.csv")
+    assert "no product of the sales file is in the catalog" in store.run_command(exit_code=1)
+    create_sales().with_columns(store=pl.int_range(pl.len()) % 2).write_csv(store.directory / "sales.csv")
+    assert "has 2 stores" in store.run_command(exit_code=1)
+    assert store.read_forecast().equals(forecast) and store.federation.get_status().version == 1
+
+
+def test_agent_repeats_outlives_a_bad_export_and_resumes_after_sigkill(store):
+    command = [sys.executable, "-m", "fedkin", *ARGUMENTS, "--interval-minutes", "0.005"]
+    (store.directory / "sales.csv").write_text("")
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as process:
+        try:
+            assert any("the file is empty" in line for line in process.stderr)
+            create_sales().write_csv(store.directory / "sales.csv")
+            wait_until(lambda: store.federation.get_status().version >= 2, "two cycles have synced", 180)
+            store.proxy.upload_faults = ["hold_body"] * 100
+            wait_until(lambda: len(store.proxy.upload_faults) < 100, "an upload is in flight")
+        finally:
+            process.send_signal(signal.SIGKILL)
+    store.proxy.upload_faults = []
+    sequence = store.federation.get_status().highest_sequence
+    (store.directory / ".forecast.csv.0123abcd.tmp").write_text("left by a killed write")
+    (store.directory / "a.state" / "adopted_model.msgpack").write_bytes(b"\x81torn")
+    store.run_command()
+    assert store.federation.get_status().highest_sequence == sequence + 2
+    assert store.read_forecast().height == 14 * len(PRODUCTS) and not list(store.directory.glob(".*.tmp"))
