@@ -151,6 +151,9 @@ def run_suite(output_directory: Path, seed: int) -> None:
 @click.option(
     "--verify/--no-verify", default=True, help="Also require every upload to be durable at the end."
 )
+@click.option(
+    "--check/--no-check", default=True, help="With several machines, use the command check instead."
+)
 @_add_traffic_options
 def load_cluster(
     admin_file: Path,
@@ -158,6 +161,7 @@ def load_cluster(
     duration_s: float,
     read_back_delay_s: float,
     verify: bool,
+    check: bool,
     settings: TrafficSettings,
 ) -> None:
     """Create a federation on an existing cluster, load it, and read back. The faults are up to you."""
@@ -182,7 +186,8 @@ def load_cluster(
         raise click.UsageError(f"history_path {history_path} already exists")
     with AdminClient.from_file(admin_file) as admin:
         asyncio.run(run_traffic(admin))
-    _exit_with_report(create_report(load_history([history_path])))
+    if check:
+        _exit_with_report(create_report(load_history([history_path])))
 
 
 @main.command("check")
