@@ -77,6 +77,8 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         addresses = [member.get_address(port) for member in self.members for port in member.ports]
         if duplicates := [address for address in addresses if addresses.count(address) > 1]:
             raise ValueError(f"members uses the address {duplicates[0]} more than once")
+        if self.tls and self.public_endpoint and not self.public_endpoint.startswith("https:"):
+            raise ValueError(f"public_endpoint {self.public_endpoint!r} must use https in a cluster with TLS")
         if self.tls is None:
             for host in [self.bind_host, *(member.host for member in self.members)]:
                 if not is_loopback(host):

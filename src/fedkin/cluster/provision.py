@@ -8,7 +8,7 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from fedkin.cluster.config import Member, NodeConfig, load_config
+from fedkin.cluster.config import Host, Member, NodeConfig, load_config
 from fedkin.cluster.tls import KeyPair, create_authority, get_host_names, issue_certificate
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.files import create_directory, write_atomically
@@ -55,6 +55,7 @@ class ClusterDirectory:
         """
         if self.admin_path.exists() or self.get_config_path(0).exists():
             raise ConfigurationError(f"{self.path} already holds a cluster: choose another directory")
+        _validate_names(extra_names)
         cluster_id, admin_token = secrets.token_hex(8), generate_token()
         common_fields = {
             "format_version": 1,
@@ -91,6 +92,7 @@ class ClusterDirectory:
 
     def renew_certificates(self, extra_names: Sequence[str] = ()) -> None:
         """Give every node a new key and certificate, for its present names and `extra_names`."""
+        _validate_names(extra_names)
         for config in self.load_configs():
             self._write_certificate(config, [*self._get_host_names(config), *extra_names])
 
@@ -126,6 +128,14 @@ class ClusterDirectory:
         contents = (authority.certificate, key_pair.certificate, key_pair.key)
         for name, content in zip(_TLS_FILES.values(), contents, strict=True):
             _write_secret(directory / name, content.encode())
+
+
+def _validate_names(extra_names: Sequence[str]) -> None:
+    for name in extra_names:
+        try:
+            msgspec.convert(name, Host)
+        except msgspec.ValidationError:
+            raise ConfigurationError(f"extra name {name!r} is not an ASCII host name or IP address") from None
 
 
 def _get_endpoints(config: NodeConfig) -> list[str]:

@@ -1,0 +1,118 @@
+"""The pure decisions of membership, and the state file."""
+
+import itertools
+import random
+from dataclasses import replace
+
+import pytest
+
+from fedkin.cluster.membership_replacement import EtcdMember, get_retired_url, plan_addition, plan_promotion
+from fedkin.cluster.membership_state import StateFile, write_bootstrap_marker
+from fedkin.cluster.membership_witness import WITNESS_TIMEOUT_S, has_enough_witnesses
+from fedkin.cluster.provision import ClusterDirectory, create_member
+from fedkin.protocol.errors import ConfigurationError
+
+
+class ReplacementModel:
+    """etcd's membership, and nodes whose planned step is applied later, when the list may have changed."""
+
+    def __init__(self, node_count: int) -> None:
+        self.node_count = node_count
+        self.members = {i + 1: EtcdMember(i + 1, f"node-{i}", f"url-{i}", False) for i in range(node_count)}
+        self.member_ids: dict[int, int | None] = {index: index + 1 for index in range(node_count)}
+        self.pending_steps = {}
+        self._new_ids = itertools.count(node_count + 1)
+
+    def get_unjoined_nodes(self) -> list[int]:
+        voter_ids = {member.id for member in self.members.values() if not member.is_learner}
+        return [index for index, member_id in self.member_ids.items() if member_id not in voter_ids]
+
+    def wipe_node(self, index: int) -> None:
+        self.member_ids[index] = None
+        self.pending_steps.pop(index, None)
+
+    def advance_node(self, index: int, *, may_remove_learner: bool) -> None:
+        members, member_id = list(self.members.values()), self.member_ids[index]
+        if index not in self.pending_steps:
+            self.pending_steps[index] = (
+                plan_addition(members, f"node-{index}", f"url-{index}")
+                if member_id is None
+                else plan_promotion(members, member_id, self.node_count)
+            )
+            return
+        step = self.pending_steps.pop(index)
+        member = self.members.get(step.member_id)
+        if step.action == "restart":
+            self.member_ids[index] = None
+        elif step.action == "add" and not any(member.is_learner for member in members):
+            member_id = self.member_ids[index] = next(self._new_ids)
+            self.members[member_id] = EtcdMember(member_id, "", f"url-{index}", True)
+        elif member and step.action == "retire":
+            self.members[member.id] = replace(member, peer_url=get_retired_url(member.id))
+        elif member and step.action == "promote":
+            self.members[member.id] = replace(member, name=f"node-{index}", is_learner=False)
+        elif member and step.action == "remove":
+            del self.members[member.id]
+        elif member and step.action == "wait" and may_remove_learner and member.is_learner:
+            # The timeout of a learner outlasts every request that its node has sent.
+            del self.members[member.id]
+            self.pending_steps.pop(int(member.peer_url.removeprefix("url-")), None)
+
+
+@pytest.mark.parametrize("node_count", [3, 5, 9, 31])
+def test_concurrent_replacements_keep_the_voter_count_and_finish(node_count):
+    generator, model = random.Random(node_count), ReplacementModel(node_count)
+    for _ in range(20_000):
+        unjoined = model.get_unjoined_nodes()
+        index = generator.randrange(node_count)
+        if generator.random() < 0.05 and len({*unjoined, index}) <= node_count // 2:
+            model.wipe_node(index)
+        elif unjoined:
+            model.advance_node(generator.choice(unjoined), may_remove_learner=generator.random() < 0.1)
+        voter_count = sum(not member.is_learner for member in model.members.values())
+        assert voter_count in (node_count - 1, node_count)
+    for _ in range(20 * node_count):
+        for index in model.get_unjoined_nodes():
+            model.advance_node(index, may_remove_learner=False)
+    assert sorted(member.peer_url for member in model.members.values()) == sorted(
+        f"url-{index}" for index in range(node_count)
+    )
+
+
+@pytest.mark.parametrize(
+    ("reply_count", "witness_count", "elapsed_s", "expected"),
+    [
+        (3, 3, 0, True),
+        (2, 2, 0, False),
+        (2, 2, WITNESS_TIMEOUT_S, True),
+        (4, 2, 0, True),
+        (4, 1, 1e6, False),
+    ],
+)
+def test_a_node_of_five_needs_three_witnesses_or_two_after_waiting(
+    reply_count, witness_count, elapsed_s, expected
+):
+    assert has_enough_witnesses(5, reply_count, witness_count, elapsed_s) is expected
+
+
+@pytest.fixture
+def configs(tmp_path):
+    files = ClusterDirectory(tmp_path)
+    files.create([create_member("127.0.0.1", 7400 + 4 * index) for index in range(3)], tls=False)
+    return files.load_configs()
+
+
+def test_a_missing_or_corrupt_state_file_means_an_empty_disk(configs):
+    assert StateFile(configs[0]).state.phase == "replace"
+    write_bootstrap_marker(configs[0])
+    assert StateFile(configs[0]).state.phase == "bootstrap"
+    path = configs[0].data_path / "etcd" / "membership"
+    path.write_bytes(path.read_bytes().replace(b"[1,0]", b"[9,0]"))
+    assert StateFile(configs[0]).state.phase == "replace"
+
+
+def test_the_disk_of_another_node_is_refused(configs):
+    write_bootstrap_marker(configs[0])
+    configs[0].data_path.rename(configs[1].data_path)
+    with pytest.raises(ConfigurationError, match="belongs to another node"):
+        StateFile(configs[1])
