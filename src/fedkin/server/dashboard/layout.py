@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 LANDMARK_COUNT = 320
 _COMPONENT_COUNT = 32
 _ANCHOR_COUNT = 6
+_JITTER = 0.003
 _PERPLEXITY = 20.0
 _STEP_COUNT = 250
 _EXAGGERATED_STEP_COUNT = 60
@@ -113,4 +114,8 @@ def _interpolate_positions(features: Matrix, landmarks: Matrix, landmark_positio
     weights = (anchor_distances.min(axis=1, keepdims=True) / anchor_distances) ** 4
     weights /= weights.sum(axis=1, keepdims=True)
     positions: Matrix = np.einsum("ij,ijk->ik", weights, landmark_positions[anchors])
+    # Without jitter, a group that has a single landmark would be a single point.
+    positions += np.random.default_rng(0).normal(
+        0, _JITTER * np.ptp(landmark_positions, axis=0), positions.shape
+    )
     return positions

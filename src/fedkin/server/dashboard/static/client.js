@@ -46,7 +46,8 @@ function renderSignals(signalViews, models, selected) {
 
 function renderInputs(container, federation, lineage) {
   const maxWeight = Math.max(...lineage.map(({ weight }) => weight));
-  const rows = lineage.map(({ client_id, sequence, round_id, weight }, index) => {
+  const sorted = [...lineage.slice(0, 1), ...lineage.slice(1).sort((left, right) => right.weight - left.weight)];
+  const rows = sorted.map(({ client_id, sequence, round_id, weight }, index) => {
     const bar = createElement("span", "");
     bar.style.width = `${(100 * weight) / maxWeight}%`;
     return [

@@ -28,7 +28,7 @@ export function formatAge(ageS) {
 /** The fields of `Signals`. */
 export const SIGNALS = [
   { name: "self_weight", label: "Self weight", format: formatPercent, note: "Near 100% a model is isolated" },
-  { name: "effective_neighbor_count", label: "Effective neighbors", format: (value) => formatNumber(value, 1), note: "At the limit, weights are uniform" },
+  { name: "effective_neighbor_count", label: "Effective neighbors", format: (value) => formatNumber(value, 1), note: "Near neighbor_count a model may be bland" },
   { name: "neighbor_age_rounds", label: "Neighbor age", format: formatNumber, note: "Rounds before the client's upload" },
   { name: "neighbor_turnover", label: "Neighbor turnover", format: formatPercent, note: "Weight moved since the last version" },
 ];

@@ -8,7 +8,7 @@ import { FleetMap } from "./map.js";
 const LISTED_CLIENT_COUNT = 5;
 const RATE_LINES = [
   { label: "syncs", color: "#2563eb", field: "syncs_per_s" },
-  { label: "failed or refused", color: "#c62828", field: "errors_per_s" },
+  { label: "errors", color: "#c62828", field: "errors_per_s" },
 ];
 const LATENCY_LINES = [
   { label: "p50", color: "#2563eb", field: "p50_s" },
@@ -61,7 +61,7 @@ function showActivity(page, tiles, poll) {
   const latency = createCard("Sync latency on the server", "span-6", createLegend(LATENCY_LINES));
   page.append(rate.element, latency.element);
   poll("/v1/cluster/activity", 5, ({ interval_s, points, last_minute }) => {
-    tiles.rate.update(formatNumber(last_minute.syncs_per_s, 1), `${formatNumber(last_minute.errors_per_s, 1)} failed or refused, last minute`);
+    tiles.rate.update(formatNumber(last_minute.syncs_per_s, 1), `${formatNumber(last_minute.errors_per_s, 1)} errors/s, last minute`);
     tiles.latency.update(formatLatency(last_minute.p99_s), `p50 ${formatLatency(last_minute.p50_s)}, last minute`);
     const getSeries = (lines) => lines.map(({ color, field }) => ({ color, values: points.map((point) => point[field]) }));
     const labels = { firstLabel: formatAge(points.length * interval_s), lastLabel: "now" };
@@ -98,7 +98,7 @@ function showFleet(page, tiles, federation, poll) {
   poll(`${path}/fleet`, 10, (fleet) => {
     const { online, stale, never_uploaded, revoked } = fleet.counts;
     tiles.online.update(formatNumber(online), `of ${formatNumber(online + stale + never_uploaded)}, in the last hour`);
-    tiles.stale.update(formatNumber(stale), `${formatNumber(never_uploaded)} never uploaded, ${formatNumber(revoked)} revoked`);
+    tiles.stale.update(formatNumber(stale), `${formatNumber(never_uploaded)} new, ${formatNumber(revoked)} revoked`);
     clients = fleet.clients;
     map.setClients(clients);
     renderRanking();

@@ -1,0 +1,90 @@
+# Example Prometheus alerts. They assume that every node is scraped under the job name "fedkin".
+# docs/recovery.md says what to do about failed nodes and full disks.
+groups:
+  - name: fedkin
+    rules:
+      - alert: FedkinNoQuorum
+        expr: max(fedkin_has_quorum) == 0 or absent(fedkin_has_quorum)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: No node has a quorum, so all uploads are refused.
+
+      - alert: FedkinCannotAbsorbFailure
+        expr: max(fedkin_tolerable_failures) == 0 and max(fedkin_nodes) > 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: The next node failure can stop uploads.
+
+      - alert: FedkinDiskFull
+        expr: fedkin_disk_full == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} stores no new fragments."
+
+      - alert: FedkinUploadsFailing
+        expr: |
+          sum(rate(fedkin_request_errors_total{operation="put_upload", code=~"upload_refused|unavailable|outcome_unknown"}[10m]))
+            > 0.1 * sum(rate(fedkin_upload_duration_seconds_count[10m]) + rate(fedkin_sync_duration_seconds_count[10m]))
+        for: 15m
+        labels: {severity: page}
+        annotations:
+          summary: More than one upload attempt fails for every ten that succeed.
+
+      - alert: FedkinNodeDown
+        expr: up{job="fedkin"} == 0 or fedkin_node_ready == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is down or not ready."
+
+      - alert: FedkinRepairStuck
+        expr: min_over_time(fedkin_repair_backlog[30m]) > 0 and deriv(fedkin_repair_backlog[30m]) >= 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The repair backlog of {{ $labels.instance }} is not shrinking."
+
+      - alert: FedkinDiskLow
+        expr: fedkin_disk_free_bytes / fedkin_disk_total_bytes < 0.15
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has less than 15% free disk space."
+
+      - alert: FedkinSlowSyncs
+        expr: histogram_quantile(0.99, sum by (le) (rate(fedkin_sync_duration_seconds_bucket[10m]))) > 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: The 99th percentile of the sync latency is above 1 s.
+
+      - alert: FedkinOverloaded
+        expr: sum(rate(fedkin_request_errors_total{code="overloaded"}[5m])) > 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: Nodes have been refusing requests for longer than a burst lasts.
+
+      - alert: FedkinNeighborsOmitted
+        expr: sum(rate(fedkin_omitted_inputs_total[15m])) > sum(rate(fedkin_sync_duration_seconds_count[15m]))
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: Models lack more than one intended neighbor on average.
+
+      - alert: FedkinModelsIsolated
+        expr: min by (federation) (fedkin_model_signal{signal="self_weight", quantile="0.5"}) > 0.95
+        for: 6h
+        labels: {severity: ticket}
+        annotations:
+          summary: "Most models of {{ $labels.federation }} take almost nothing from their neighbors."
+
+      - alert: FedkinRejectedTokens
+        expr: sum(rate(fedkin_request_errors_total{code="authentication_failed"}[15m])) > 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: Requests keep arriving with wrong or revoked tokens.
