@@ -22,7 +22,9 @@ from fedkin.testing.faults.runner import run_faults
 from fedkin.testing.faults.schedule import generate_episodes
 from fedkin.testing.faults.traffic import TrafficSettings, open_traffic, verify_durability
 
-SUITE_NODE_COUNTS = (3, 5, 9)
+SUITE_SYNC_COUNTS = {3: 95_000, 5: 65_000, 9: 40_000}
+"""By node count. A sync costs more CPU on more nodes."""
+SUITE_DURATION_S = 900
 _COMMAND = (sys.executable, "-m", "fedkin.testing.faults")
 _ISOLATION_VARIABLE = "FEDKIN_FAULTS_PARENT_NAMESPACE"
 _EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
@@ -119,15 +121,16 @@ def run_local(
 @click.argument("output_directory", type=click.Path(path_type=Path))
 @click.option("--seed", default=1)
 def run_suite(output_directory: Path, seed: int) -> None:
-    """Run at least 70 faults and 67,000 syncs on each of 3, 5 and 9 nodes, in parallel. Needs root."""
+    """Run at least 210 faults and 200,000 syncs on clusters of 3, 5 and 9 nodes in parallel. Needs root."""
     output_directory = _create_output_directory(output_directory)
     processes = {}
-    for node_count in SUITE_NODE_COUNTS:
+    for node_count, sync_count in SUITE_SYNC_COUNTS.items():
         directory = output_directory / f"nodes-{node_count}"
         options = [
             f"--nodes={node_count}",
             "--faults=70",
-            "--syncs=67000",
+            f"--syncs={sync_count}",
+            f"--syncs-per-s={1.3 * sync_count / SUITE_DURATION_S:.0f}",
             f"--seed={100 * seed + node_count}",
         ]
         with (

@@ -16,6 +16,8 @@ NETWORK_FAULTS = (
 )
 OUTAGE_DURATION_S = 7.0
 """Longer than the 5 s within which an upload must be refused."""
+SNAPSHOT_DURATION_S = 75.0
+"""Longer than the log waits for a lagging node, so the node returns behind the trim point."""
 
 
 class Fault(msgspec.Struct, frozen=True):
@@ -68,10 +70,12 @@ def _create_minority_episodes(node_count: int, is_isolated: bool, generator: ran
             ranks = generator.sample(minority, generator.randint(1, len(minority)))
             faults.append(Fault(generator.choice(network_names), ranks))
         fault_lists.append(faults + [Fault(generator.choice(local_names), [rank]) for rank in minority])
-    return [
+    episodes = [
         Episode(faults, generator.uniform(1, 6), is_leader_first=generator.random() < 0.6)
         for faults in fault_lists
     ]
+    long_faults = [Fault(name, [rank]) for rank, name in zip(minority, itertools.cycle(("pause", "kill")))]
+    return [*episodes, Episode(long_faults, SNAPSHOT_DURATION_S)]
 
 
 def _create_majority_episodes(node_count: int, is_isolated: bool, generator: random.Random) -> list[Episode]:
@@ -85,7 +89,7 @@ def _create_majority_episodes(node_count: int, is_isolated: bool, generator: ran
         [Fault("roll_back", minority), Fault(crash, majority)],
     ]
     if is_isolated:
-        fault_lists += [[Fault(name, everyone)] for name in ("split_all", "fill_disk_reserve")]
+        fault_lists += [[Fault(name, everyone)] for name in ("split_all", "fill_disk_reserve", "fill_disk")]
         fault_lists.append([Fault("freeze_disk", majority)])
     return [
         Episode(faults, OUTAGE_DURATION_S, has_quorum=False, is_leader_first=generator.random() < 0.5)
