@@ -47,7 +47,6 @@ class Admission:
     """The admitted requests of one node. Client keys must be authenticated, which bounds their number."""
 
     def __init__(self, max_admitted_bytes: int, client_rate_per_s: float) -> None:
-        self.is_draining = False
         self.admitted_bytes = 0
         self.request_count = 0
         self._max_admitted_bytes = max_admitted_bytes
@@ -55,8 +54,6 @@ class Admission:
         self._client_request_counts: dict[Hashable, int] = {}
         self._receiving: dict[Ticket, tuple[float, asyncio.Timeout]] = {}
         self._sending_count = 0
-        self._idle = asyncio.Event()
-        self._idle.set()
 
     @property
     def processing_count(self) -> int:
@@ -75,7 +72,6 @@ class Admission:
             self._client_request_counts[client_key] = self._client_request_counts.get(client_key, 0) + 1
         self.admitted_bytes += ticket.size_bytes
         self.request_count += 1
-        self._idle.clear()
         return ticket
 
     def release(self, ticket: Ticket) -> None:
@@ -83,8 +79,6 @@ class Admission:
             self._client_request_counts[ticket.client_key] -= 1
         self.admitted_bytes -= ticket.size_bytes
         self.request_count -= 1
-        if self.request_count == 0:
-            self._idle.set()
 
     @contextlib.asynccontextmanager
     async def track_receive(self, ticket: Ticket, timeout_s: float) -> AsyncIterator[None]:
@@ -106,9 +100,6 @@ class Admission:
             yield
         finally:
             self._sending_count -= 1
-
-    async def wait_until_idle(self) -> None:
-        await self._idle.wait()
 
     def _check_client_limits(self, client_key: Hashable) -> None:
         if self._client_request_counts.get(client_key, 0) >= MAX_CLIENT_REQUEST_COUNT:

@@ -1,22 +1,24 @@
 """Runs the application on Granian, whose threads handle TLS and sockets outside the event loop.
 
-journal/http-server.md has the measurements behind this choice.
+journal/http-server.md has the measurements behind the choices here.
 """
 
 import asyncio
 import contextlib
+import os
 import resource
 import socket
 from pathlib import Path
 from typing import Any
 
 import structlog
-from granian.constants import HTTPModes, Interfaces, SSLProtocols
+from granian.constants import HTTPModes, Interfaces, SSLCipherSuites, SSLProtocols
 from granian.http import HTTP1Settings
 from granian.log import LogLevels
 from granian.net import SocketHolder  # type: ignore[attr-defined]
 from granian.server.embed.asyncio import Server
 
+from fedkin.cluster.config import NodeConfig
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.server.http.application import Application
 from fedkin.server.http.exchange import CONNECTION_BUFFER_BYTES
@@ -24,13 +26,14 @@ from fedkin.server.node import Node
 
 LISTEN_BACKLOG = 4096
 MAX_OPEN_FILE_COUNT = 2**20
+MAX_TLS_THREAD_COUNT = 4
 DRAIN_TIMEOUT_S = 20.0
 
 _logger = structlog.get_logger()
 
 
 class _Server(Server):
-    """Granian on a given socket.
+    """One I/O thread that accepts from a given socket.
 
     Granian's own socket has SO_REUSEPORT, so a second node on the same port would silently take half of
     the connections, and it has no timeout for a client that stops reading.
@@ -38,45 +41,49 @@ class _Server(Server):
 
     def __init__(self, listener: socket.socket, **options: Any) -> None:
         super().__init__(**options)
-        self._listener = listener
+        self._descriptor = os.dup(listener.fileno())
 
     def _init_shared_socket(self) -> None:
-        self._shd = SocketHolder(self._listener.detach(), False, LISTEN_BACKLOG)  # type: ignore[call-arg,assignment]
+        self._shd = SocketHolder(self._descriptor, False, LISTEN_BACKLOG)  # type: ignore[call-arg,assignment]
 
 
 async def serve_http(node: Node, stop_event: asyncio.Event) -> None:
     """Serve until `stop_event` is set, then finish the requests in progress and return."""
+    config = node.config
     _raise_open_file_limit()
     application = Application(node)
-    server = _create_server(node, application)
-    serving = asyncio.create_task(server.serve())
+    # TLS with a new connection per sync saturates a thread at a few hundred syncs per second.
+    thread_count = min(MAX_TLS_THREAD_COUNT, (len(os.sched_getaffinity(0)) + 1) // 2) if config.tls else 1
+    with _create_listener(config) as listener:
+        servers = [_create_server(config, listener, application) for _ in range(thread_count)]
+    serving = asyncio.gather(*(server.serve() for server in servers))
     stopping = asyncio.create_task(stop_event.wait())
     background = asyncio.create_task(application.run())
-    _logger.info("http_listening", endpoint=node.config.get_endpoint(node.config.node_index))
+    _logger.info("http_listening", endpoint=config.get_endpoint(config.node_index), thread_count=thread_count)
     try:
-        done, _ = await asyncio.wait([serving, stopping, background], return_when=asyncio.FIRST_COMPLETED)
-        for task in done:
-            task.result()
+        futures: list[asyncio.Future[Any]] = [serving, stopping, background]
+        done, _ = await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)
+        for future in done:
+            future.result()
     finally:
         stopping.cancel()
         background.cancel()
-        application.admission.is_draining = True
-        server.stop()  # type: ignore[no-untyped-call]
+        for server in servers:
+            server.stop()  # type: ignore[no-untyped-call]
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(DRAIN_TIMEOUT_S):
             await asyncio.shield(serving)
             # A request whose client has disconnected outlives its connection.
-            await application.admission.wait_until_idle()
+            while application.admission.processing_count:
+                await asyncio.sleep(0.01)
     _logger.info("http_stopped", unfinished_request_count=application.admission.request_count)
 
 
-def _create_server(node: Node, application: Application) -> Server:
-    config = node.config
+def _create_server(config: NodeConfig, listener: socket.socket, application: Application) -> Server:
     return _Server(
-        _create_listener(config.bind_host, config.member.http_port, config.client_timeout_s),
+        listener,
         target=application,
         interface=Interfaces.RSGI,
-        runtime_threads=2,
         http=HTTPModes.http1,
         websockets=False,
         backlog=LISTEN_BACKLOG,
@@ -88,19 +95,23 @@ def _create_server(node: Node, application: Application) -> Server:
         ssl_cert=Path(config.tls.certificate_file) if config.tls else None,
         ssl_key=Path(config.tls.key_file) if config.tls else None,
         ssl_protocol_min=SSLProtocols.tls12,
+        ssl_ciphers=sorted(SSLCipherSuites, key=lambda suite: "AES_128" not in suite),
     )
 
 
-def _create_listener(host: str, port: int, client_timeout_s: float) -> socket.socket:
+def _create_listener(config: NodeConfig) -> socket.socket:
     """Return a listening socket. Accepted connections inherit its options."""
+    host, port = config.bind_host, config.member.http_port
     try:
         family, _, _, _, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
-        listener = socket.create_server(address, family=family, backlog=LISTEN_BACKLOG)
+        listener = socket.create_server(
+            address, family=family, backlog=LISTEN_BACKLOG, dualstack_ipv6=host == "::"
+        )
     except OSError as error:
         raise ConfigurationError(f"cannot listen for HTTP on {host}:{port}: {error}") from error
     listener.setblocking(False)
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, round(client_timeout_s * 1000))
+    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, round(config.client_timeout_s * 1000))
     return listener
 
 

@@ -28,8 +28,8 @@ class MonitoringRoutes:
 
     @route("GET", "/readyz", "public", TEXT_TYPE)
     async def check_readiness(self, request: Request) -> Response:
-        """Answer 200 if the node has joined, has caught up, sees a quorum and is not stopping; else 503."""
-        if self._node.is_ready and not self._admission.is_draining:
+        """Answer 200 if the node has joined, has caught up and sees a quorum; else 503."""
+        if self._node.is_ready:
             return Response(b"ready\n", TEXT_TYPE)
         return Response(b"not ready\n", TEXT_TYPE, 503)
 
