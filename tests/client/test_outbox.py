@@ -2,8 +2,8 @@
 
 import shutil
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
-import filelock
 import pytest
 
 from fedkin import (
@@ -13,6 +13,8 @@ from fedkin import (
     OutcomeUnknownError,
     UploadRefusedError,
 )
+from fedkin.client.file_lock import FileLock
+from fedkin.protocol.schema import compute_digest
 from fedkin.testing import LocalCluster
 from tests.client.fixtures import create_parameters
 
@@ -102,7 +104,7 @@ def test_two_copies_of_a_client_lose_no_upload(federation, state_names):
 def test_locked_directory_times_out(federation):
     client = federation.create_client(timeout_s=0.1)
     with (
-        filelock.FileLock(federation.directory / "a" / "lock"),
+        closing(FileLock.try_acquire(federation.directory / "a" / "lock")),
         pytest.raises(ConfigurationError, match="locked"),
     ):
         client.get_model()
@@ -114,11 +116,24 @@ def test_directory_of_another_client_is_refused(federation):
         federation.create_client("b", state_name="a")
 
 
-@pytest.mark.parametrize("content", ["", '{"format_version": 2, "federation": "f", "client_id": "a"}'])
-def test_unreadable_state_names_the_file_and_the_remedy(federation, content):
+@pytest.mark.parametrize("file_name", ["state.0", "state.1"])
+def test_one_torn_state_file_loses_nothing(federation, file_name):
+    federation.create_client().sync(create_parameters(1))
+    path = federation.directory / "a" / file_name
+    path.write_bytes(path.read_bytes()[:100])
+    model = federation.create_client().sync(create_parameters(2))
+    assert (model.receipt.sequence, model.version) == (2, 2)
+
+
+@pytest.mark.parametrize(
+    ("is_checksum_valid", "expected_error"), [(False, "corrupt. Delete"), (True, "newer")]
+)
+def test_unreadable_state_names_the_cause(federation, is_checksum_valid, expected_error):
     federation.create_client().get_model()
-    (federation.directory / "a" / "state.json").write_text(content)
-    with pytest.raises(ConfigurationError, match=r"state\.json is corrupt or .* newer .* Delete it"):
+    content = b'{"format_version": 2}'
+    digest = compute_digest(content if is_checksum_valid else b"other")
+    (federation.directory / "a" / "state.1").write_bytes(digest.encode() + b"\n" + content)
+    with pytest.raises(ConfigurationError, match=expected_error):
         federation.create_client()
 
 

@@ -110,13 +110,19 @@ class Attempt:
                 yield chunk
 
     async def _read_body(self, response: aiohttp.ClientResponse) -> bytearray:
-        chunks = []
+        # Copying each chunk as it arrives lets the allocator reuse the chunk's memory.
+        body = bytearray(min(response.content_length or 0, MAX_RESPONSE_BYTES))
+        size_bytes = 0
         async for chunk in response.content.iter_any():
-            chunks.append(chunk)
-            self._record_progress()
-            if response.content.total_bytes > MAX_RESPONSE_BYTES:
+            if size_bytes + len(chunk) > MAX_RESPONSE_BYTES:
                 raise UnavailableError(f"response exceeds the limit of {MAX_RESPONSE_BYTES} bytes")
-        return bytearray().join(chunks)
+            if size_bytes + len(chunk) <= len(body):
+                memoryview(body)[size_bytes : size_bytes + len(chunk)] = chunk
+            else:
+                body += chunk
+            size_bytes += len(chunk)
+            self._record_progress()
+        return body
 
     def _parse_error(self, response: aiohttp.ClientResponse, body: bytearray) -> FedkinError:
         with suppress(ValueError):  # The HTTP-date form is left to the exponential backoff.

@@ -4,23 +4,26 @@ import asyncio
 import functools
 import os
 import time
-from collections.abc import AsyncIterator, Callable, Iterator
-from contextlib import asynccontextmanager, contextmanager
+from collections.abc import AsyncIterator, Iterator
+from contextlib import asynccontextmanager, contextmanager, suppress
 from pathlib import Path
 from typing import Literal
 
-import filelock
 import msgspec
 
+from fedkin.client.file_lock import FileLock
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.files import create_directory, remove_temporary_files, write_atomically
 from fedkin.protocol.schema import Bytes, Schema, TensorSpec, compute_digest, view_bytes
 
 LOCK_POLL_INTERVAL_S = 0.02
+STATE_PADDING_BYTES = 1024
 
 
 class ClientState(msgspec.Struct, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
+    generation: int = 0
+    """Number of writes so far."""
     federation: str
     client_id: str
     highest_sequence: int = 0
@@ -45,14 +48,17 @@ class StateDirectory:
 
     The directory is locked and read again for each operation. So several processes can share it, and an
     idle client holds no file descriptor.
+
+    The state alternates between two checksummed files, which are overwritten in place: that needs one
+    sync, where a rename needs two and a journal commit. A torn write leaves the previous state.
     """
 
     def __init__(self, path: Path, federation: str, client_id: str) -> None:
         self.path = path.absolute()
         self._initial_state = ClientState(federation=federation, client_id=client_id)
+        self._slot_paths = (self.path / "state.0", self.path / "state.1")
         self._task_lock = asyncio.Lock()
         self._write: asyncio.Future[None] | None = None
-        self._is_cleaned = False
         with self._translate_os_errors():
             create_directory(self.path, 0o700)
         self.state = self._read_state()
@@ -67,35 +73,21 @@ class StateDirectory:
             finally:
                 # A cancelled operation must not leave its write racing with the next holder's.
                 if self._write is not None and not self._write.done():
-                    self._write.add_done_callback(lambda _: file_lock.release())
+                    self._write.add_done_callback(lambda _: file_lock.close())
                 else:
-                    file_lock.release()
+                    file_lock.close()
 
     async def update(self, **changes: object) -> None:
         state = msgspec.structs.replace(self.state, **changes)
         if state != self.state:
-            await self._run_write(lambda: self._write_state(state))
-            self.state = state
+            await self._commit_state(state, None)
 
     async def add_pending_upload(self, payload: Bytes, digest: str) -> None:
         """Assign the next sequence to `payload` and sync both to disk. No upload may be pending."""
-        state = msgspec.structs.replace(
-            self.state, highest_sequence=self.state.highest_sequence + 1, pending_digest=digest
+        sequence = self.state.highest_sequence + 1
+        await self._commit_state(
+            msgspec.structs.replace(self.state, highest_sequence=sequence, pending_digest=digest), payload
         )
-
-        def write_files() -> None:
-            # Overwritten in place, which needs no block allocation. No state refers to it until it is synced.
-            descriptor = os.open(
-                self.path / "outbox.bin", os.O_RDWR | os.O_CREAT | getattr(os, "O_BINARY", 0), 0o600
-            )
-            with open(descriptor, "r+b") as file:
-                file.write(payload.data)
-                file.truncate()
-                os.fsync(descriptor)
-            self._write_state(state)
-
-        await self._run_write(write_files)
-        self.state = state
 
     def read_pending_payload(self) -> Bytes | None:
         """Return the outbox, or None if it is missing or does not match its digest."""
@@ -106,45 +98,57 @@ class StateDirectory:
                 return None
         return payload if compute_digest(payload) == self.state.pending_digest else None
 
-    async def _acquire_file_lock(self, timeout_s: float) -> filelock.BaseFileLock:
-        file_lock = filelock.FileLock(self.path / "lock", thread_local=False)
+    async def _acquire_file_lock(self, timeout_s: float) -> FileLock:
         deadline = time.monotonic() + timeout_s
         with self._translate_os_errors():
-            while True:
-                try:
-                    file_lock.acquire(blocking=False)
-                except filelock.Timeout:
-                    if time.monotonic() > deadline:
-                        raise ConfigurationError(
-                            f"state_directory {self.path} was locked by another client for {timeout_s:g} s"
-                        ) from None
-                    await asyncio.sleep(LOCK_POLL_INTERVAL_S)
-                else:
-                    return file_lock
+            while not (file_lock := FileLock.try_acquire(self.path / "lock")):
+                if time.monotonic() > deadline:
+                    raise ConfigurationError(
+                        f"state_directory {self.path} was locked by another client for {timeout_s:g} s"
+                    )
+                await asyncio.sleep(LOCK_POLL_INTERVAL_S)
+        return file_lock
 
-    async def _run_write(self, write: Callable[[], None]) -> None:
-        self._write = asyncio.get_running_loop().run_in_executor(None, write)
+    async def _commit_state(self, state: ClientState, payload: Bytes | None) -> None:
+        state = msgspec.structs.replace(state, generation=state.generation + 1)
+        content = msgspec.json.encode(state)
+        # The padding keeps the file's size constant, so that a sync has no metadata to write.
+        content += b" " * (-len(content) % STATE_PADDING_BYTES)
+
+        def write_files() -> None:
+            if payload is not None:
+                _overwrite_file(self.path / "outbox.bin", payload.data)
+            slot_path = self._slot_paths[state.generation % 2]
+            _overwrite_file(slot_path, compute_digest(content).encode() + b"\n" + content)
+
+        self._write = asyncio.get_running_loop().run_in_executor(None, write_files)
         with self._translate_os_errors():
             await asyncio.shield(self._write)
-
-    def _write_state(self, state: ClientState) -> None:
-        if not self._is_cleaned:
-            remove_temporary_files(self.path, "state.json")
-            self._is_cleaned = True
-        write_atomically(self.path / "state.json", msgspec.json.encode(state))
+        self.state = state
 
     def _read_state(self) -> ClientState:
-        path = self.path / "state.json"
-        with self._translate_os_errors():
-            try:
-                state = msgspec.json.decode(path.read_bytes(), type=ClientState)
-            except FileNotFoundError:
-                return self._initial_state
-            except (msgspec.DecodeError, UnicodeDecodeError) as error:
-                raise ConfigurationError(
-                    f"{path} is corrupt or was written by a newer fedkin ({error}). "
-                    "Delete it to recover the sequence and the version from the cluster."
-                ) from error
+        slots = []
+        for path in self._slot_paths:
+            with self._translate_os_errors(), suppress(FileNotFoundError):
+                slots.append(path.read_bytes().partition(b"\n"))
+        if not slots:
+            return self._initial_state
+        try:
+            states = [
+                msgspec.json.decode(content, type=ClientState)
+                for digest, _, content in slots
+                if compute_digest(content).encode() == digest
+            ]
+        except msgspec.DecodeError as error:
+            raise ConfigurationError(
+                f"state_directory {self.path} was written by a newer fedkin: {error}"
+            ) from error
+        if not states:
+            raise ConfigurationError(
+                f"state_directory {self.path} is corrupt. Delete its files state.0 and state.1 to recover "
+                "the sequence and the version from the cluster."
+            )
+        state = max(states, key=lambda state: state.generation)
         expected = self._initial_state
         if (state.federation, state.client_id) != (expected.federation, expected.client_id):
             raise ConfigurationError(
@@ -159,3 +163,16 @@ class StateDirectory:
             yield
         except OSError as error:
             raise ConfigurationError(f"cannot use state_directory {self.path}: {error}") from error
+
+
+def _overwrite_file(path: Path, content: bytes | memoryview) -> None:
+    try:
+        with path.open("r+b") as file:
+            if os.fstat(file.fileno()).st_size != len(content):
+                file.truncate(len(content))
+            file.write(content)
+            file.flush()
+            getattr(os, "fdatasync", os.fsync)(file.fileno())
+    except FileNotFoundError:
+        remove_temporary_files(path.parent, path.name)
+        write_atomically(path, bytes(content), mode=0o600)

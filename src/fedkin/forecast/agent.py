@@ -2,14 +2,13 @@
 
 import dataclasses
 import datetime
-from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import closing
 from pathlib import Path
 
-import filelock
 import polars as pl
 
 from fedkin.client.client import Client
+from fedkin.client.file_lock import FileLock
 from fedkin.forecast.agent_state import AdoptedModel, load_adopted_model, save_adopted_model
 from fedkin.forecast.catalog import Catalog, normalize_code
 from fedkin.forecast.local_data import LocalData
@@ -39,16 +38,15 @@ class _Candidate:
     error: float
 
 
-@contextmanager
-def lock_agent(state_directory: Path) -> Iterator[None]:
+def lock_agent(state_directory: Path) -> closing[FileLock]:
     """Exclude other agents, such as the next cron job while a cycle is still running."""
     try:
-        with filelock.FileLock(state_directory / "agent.lock", blocking=False):
-            yield
-    except filelock.Timeout:
-        raise ConfigurationError(f"another agent is running with state_directory {state_directory}") from None
+        lock = FileLock.try_acquire(state_directory / "agent.lock")
     except OSError as error:
         raise ConfigurationError(f"cannot use state_directory {state_directory}: {error}") from error
+    if lock is None:
+        raise ConfigurationError(f"another agent is running with state_directory {state_directory}")
+    return closing(lock)
 
 
 class Cycle:
