@@ -1,20 +1,23 @@
 """The neighbors and weights of one federation's clients."""
 
-import struct
 from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedkin.attention.settings import validate_settings
-from fedkin.attention.sketch import SKETCH_SIZE, Sketch, Sketcher
+from fedkin.attention.adaptive import AdaptiveConstants, compute_adaptive_weights
+from fedkin.attention.profiles import ProfileTable, create_profile, set_links, set_residual
+from fedkin.attention.published import compute_fedaghn_weights, compute_fedamp_weights
+from fedkin.attention.query import Query, Weights
+from fedkin.attention.search import SearchLimits, find_candidates
+from fedkin.attention.settings import get_rule_parameters, validate_settings
+from fedkin.attention.sketch import SKETCH_SIZE, Sketch, Sketcher, is_saturated
 from fedkin.protocol.messages import FederationSettings
+from fedkin.protocol.schema import Schema
 
-_PROFILE_HEADER = struct.Struct("<If")
-_PROFILE_VERSION = 0
-_SHARPNESS = 3.0
-_MIN_WEIGHT = 1e-4
+MIN_NEIGHBOR_WEIGHT = 1e-3
+"""If all neighbors together would get less, the client's model is its own upload."""
 
 
 class Selection(NamedTuple):
@@ -26,55 +29,100 @@ class Selection(NamedTuple):
 
 
 class Attention:
-    """Only `set_profile` and `remove_client` change the state. `settings` may be reassigned."""
+    """Only `set_profile` and `remove_client` change the state. Not thread-safe.
+
+    `settings` may be reassigned. `constants` and `search_limits` are attributes for experiments.
+    """
 
     def __init__(self, settings: FederationSettings, sketcher: Sketcher) -> None:
         validate_settings(settings)
         self.settings = settings
-        self._sketches = np.zeros((0, SKETCH_SIZE), np.float32)
-        self._squared_norms = np.zeros(0)
-        self._scales = np.zeros(0)
+        self.sketcher = sketcher
+        self.constants = AdaptiveConstants()
+        self.search_limits = SearchLimits()
+        self._table = ProfileTable()
 
     def attend(self, client_index: int, sketch: Sketch | None) -> Selection:
         """Choose the inputs of a model for a new upload, or for the stored one if `sketch` is None."""
-        if sketch is None:
-            sketch = self._sketches[client_index]
-        estimates = self._squared_norms - 2 * (self._sketches @ sketch)
-        estimates[client_index : client_index + 1] = np.inf
-        count = min(self.settings.neighbor_count, int(np.isfinite(estimates).sum()))
-        if count == 0:
-            return Selection([], [1.0], _PROFILE_HEADER.pack(_PROFILE_VERSION, 0) + sketch.tobytes())
-        neighbors = np.argpartition(estimates, count - 1)[:count]
-        distances = np.square(self._sketches[neighbors] - sketch).sum(axis=1, dtype=np.float64)
-        order = np.argsort(distances)
-        neighbors, distances = neighbors[order], distances[order]
-        scale = distances[min(2, count - 1)]
-        scales = np.where(self._scales[neighbors] > 0, self._scales[neighbors], scale)
-        ratios = distances / np.maximum(np.sqrt(scale * scales), 1e-100)
-        weights = np.exp(-_SHARPNESS * np.maximum(0, ratios - 1))
-        is_used = weights > _MIN_WEIGHT
-        weights = np.concatenate([[1.0], weights[is_used]])
-        profile = _PROFILE_HEADER.pack(_PROFILE_VERSION, scale) + sketch.tobytes()
-        return Selection(neighbors[is_used].tolist(), (weights / weights.sum()).tolist(), profile)
+        query = self._create_query(client_index, sketch)
+        weights = self._compute_weights(query)
+        if weights is None:
+            return Selection([], [1.0], query.profile.tobytes())
+        profile = query.profile
+        set_links(profile, weights.neighbors, weights.shares)
+        if weights.neighbor_weight < MIN_NEIGHBOR_WEIGHT:
+            return Selection([], [1.0], profile.tobytes() + weights.suffix)
+        set_residual(profile, np.float32(-weights.neighbor_weight) * weights.mean_offset)
+        return Selection(
+            weights.neighbors.tolist(),
+            [float(1 - weights.neighbor_weight), *(weights.neighbor_weight * weights.shares).tolist()],
+            profile.tobytes() + weights.suffix,
+        )
 
     def observe(self, client_index: int, sketch: Sketch) -> bytes:
-        """Return the profile for an upload that requests no model."""
-        return self.attend(client_index, sketch).profile
+        """Return the profile for an upload that requests no model, so that the cloud model stays."""
+        query = self._create_query(client_index, sketch)
+        self._compute_weights(query)  # Estimates the upload's noise, which other clients' weights need.
+        profile = query.profile
+        set_residual(profile, query.update)
+        if query.previous is not None:
+            for name in ("link_count", "links", "link_shares", "target", "gain"):
+                profile[name] = query.previous[name]
+        return profile.tobytes()
 
     def set_profile(self, client_index: int, profile: bytes, upload_ordinal: int) -> None:
-        if client_index >= len(self._scales):
-            extra = client_index + 1 + client_index // 4 - len(self._scales)
-            self._sketches = np.pad(self._sketches, ((0, extra), (0, 0)))
-            self._squared_norms = np.pad(self._squared_norms, (0, extra), constant_values=np.inf)
-            self._scales = np.pad(self._scales, (0, extra))
-        sketch = np.frombuffer(profile, np.float32, offset=_PROFILE_HEADER.size)
-        self._sketches[client_index] = sketch
-        self._squared_norms[client_index] = sketch @ sketch
-        self._scales[client_index] = _PROFILE_HEADER.unpack_from(profile)[1]
+        """Store a profile. `upload_ordinal` is the federation's upload count at the profile's upload."""
+        self._table.set(client_index, profile, upload_ordinal)
 
     def remove_client(self, client_index: int) -> None:
-        self._squared_norms[client_index : client_index + 1] = np.inf
+        """Exclude a client from all selections until its next `set_profile`."""
+        self._table.remove(client_index)
 
     def get_sketches(self, client_indexes: Sequence[int]) -> NDArray[np.float32]:
         """Return one row per client. Each client must have a profile."""
-        return self._sketches[np.asarray(client_indexes, np.int64)]
+        return self._table.rows["sketch"][np.asarray(client_indexes, np.int64)]
+
+    def _create_query(self, client: int, sketch: Sketch | None) -> Query:
+        table = self._table
+        previous = table.get(client)
+        if previous is None:
+            if sketch is None:
+                raise ValueError(f"client {client} has no stored upload")
+            update, base_ordinal = sketch, 0
+        else:
+            update = previous["residual"] * previous["residual_scale"]
+            if sketch is None:
+                sketch, base_ordinal = previous["sketch"], previous["base_ordinal"]
+            else:
+                update, base_ordinal = update + (sketch - previous["sketch"]), table.ordinals[client]
+        profile = create_profile(sketch, base_ordinal)
+        sketch = profile["sketch"]
+        update = np.array(update, np.float32)
+        profile["noise"] = update @ update
+        count = self.settings.neighbor_count
+        candidates = find_candidates(table, client, previous, sketch, update, count, self.search_limits)
+        return Query(client, sketch, update, candidates, previous, profile)
+
+    def _compute_weights(self, query: Query) -> Weights | None:
+        if is_saturated(query.sketch) or not len(query.candidates.clients):
+            return None
+        arguments = self._table, query, self.settings.neighbor_count
+        match self.settings.weighting_rule:
+            case "adaptive":
+                return compute_adaptive_weights(*arguments, self.constants)
+            case "fedamp":
+                return compute_fedamp_weights(*arguments, **get_rule_parameters(self.settings))
+            case "fedaghn":
+                return compute_fedaghn_weights(*arguments, **get_rule_parameters(self.settings))
+
+
+def compile_attention_kernels() -> None:
+    """Compile the kernels or load them from Numba's cache, so that no sync waits for that."""
+    for dtype in (np.float32, np.float64):
+        parameters = {"values": np.zeros(SKETCH_SIZE, dtype)}
+        schema = Schema.from_parameters(parameters)
+        sketcher = Sketcher(schema, schema.pack(parameters))
+    attention = Attention(FederationSettings(neighbor_count=1), sketcher)
+    attention.search_limits = SearchLimits(full_comparison_count=0)
+    for client, sketch in enumerate(np.eye(4, SKETCH_SIZE, dtype=np.float32)):
+        attention.set_profile(client, attention.attend(client, sketch).profile, client + 1)

@@ -11,8 +11,11 @@ class _Parameter(NamedTuple):
     minimum: float
     maximum: float
 
+    def clip(self, value: float) -> float:
+        return float(min(max(value, self.minimum), self.maximum))
 
-_RULE_PARAMETERS: dict[WeightingRule, dict[str, _Parameter]] = {
+
+RULE_PARAMETERS: dict[WeightingRule, dict[str, _Parameter]] = {
     "adaptive": {},
     "fedamp": {"sigma": _Parameter(1.0, 1e-30, 1e30), "alpha": _Parameter(0.03, 1e-30, 1e30)},
     "fedaghn": {
@@ -25,7 +28,7 @@ _RULE_PARAMETERS: dict[WeightingRule, dict[str, _Parameter]] = {
 
 def validate_settings(settings: FederationSettings) -> None:
     """Raise `InvalidRequestError` if `rule_parameters` does not fit `weighting_rule`."""
-    parameters = _RULE_PARAMETERS[settings.weighting_rule]
+    parameters = RULE_PARAMETERS[settings.weighting_rule]
     for name, value in settings.rule_parameters.items():
         if name not in parameters:
             raise InvalidRequestError(
@@ -41,5 +44,5 @@ def validate_settings(settings: FederationSettings) -> None:
 
 def get_rule_parameters(settings: FederationSettings) -> dict[str, float]:
     """Return all parameters of the selected rule, with defaults for those that `settings` omits."""
-    defaults = {name: item.default for name, item in _RULE_PARAMETERS[settings.weighting_rule].items()}
+    defaults = {name: item.default for name, item in RULE_PARAMETERS[settings.weighting_rule].items()}
     return defaults | settings.rule_parameters

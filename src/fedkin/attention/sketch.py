@@ -19,7 +19,8 @@ Sketch: TypeAlias = NDArray[np.float32]
 
 SKETCH_SIZE = 512
 MAX_SKETCH_MAGNITUDE = 1e15
-"""Sketch elements are clipped to this value, so that squared distances are finite in float32."""
+"""Every element of a *saturated* sketch has this value. Below it, squared distances fit in float32."""
+_MAX_HIDDEN_ENERGY_RATIO = 16.0
 
 # The running statistics of batch normalization in PyTorch, Keras and Flax. They are measured in the units
 # of the activations and can exceed all trained parameters by orders of magnitude.
@@ -37,24 +38,43 @@ class Sketcher:
         stream = blake3.blake3(b"fedkin sketch 1").digest(2 * block_count + element_count)
         self._rotations = np.frombuffer(stream, "<u2", block_count).astype(np.int64) % SKETCH_SIZE
         self._signs = np.where(view_bytes(stream)[2 * block_count :] & 1, 1, -1).astype(np.int8)
-        self._initial_projection = self._project(initial_payload)
+        self._initial_projection, _ = self._project(initial_payload)
+        self._initial_energy = self._initial_projection @ self._initial_projection
 
     def compute_sketch(self, payload: Buffer) -> Sketch:
-        """Return the sketch of `payload`. It is finite for every finite payload."""
-        return _subtract_and_clip(self._project(payload), self._initial_projection)
+        """Return the sketch of a finite payload, which is saturated if it would not represent it.
 
-    def _project(self, payload: Buffer) -> NDArray[np.float64]:
+        That is the case for huge values, and for large values that cancel in the projection.
+        """
+        with np.errstate(over="ignore", invalid="ignore"):
+            projection, energy = self._project(payload)
+            sketch = projection - self._initial_projection
+            visible_energy = projection @ projection + self._initial_energy
+        if (
+            np.abs(sketch).max() < MAX_SKETCH_MAGNITUDE
+            and energy <= _MAX_HIDDEN_ENERGY_RATIO * visible_energy
+        ):
+            return sketch.astype(np.float32)
+        return np.full(SKETCH_SIZE, MAX_SKETCH_MAGNITUDE, np.float32)
+
+    def _project(self, payload: Buffer) -> tuple[NDArray[np.float64], float]:
+        """Return the projection and the squared norm of the compared parameters."""
         data = view_bytes(payload)
         sums = np.zeros(2 * SKETCH_SIZE)
         position = 0
+        energy = 0.0
         for dtype, start, stop in self._ranges:
             values = data[start:stop].view(dtype)
             if dtype.itemsize < 4:
                 values = values.astype(np.float32)
             values.flags.writeable = False  # One compiled signature serves writable and read-only payloads.
-            _accumulate_blocks(values, position, self._signs, self._rotations, sums)
+            energy += _accumulate_blocks(values, position, self._signs, self._rotations, sums)
             position += len(values)
-        return sums
+        return sums[:SKETCH_SIZE] + sums[SKETCH_SIZE:], energy
+
+
+def is_saturated(sketch: Sketch) -> bool:
+    return bool(sketch[0] >= np.float32(MAX_SKETCH_MAGNITUDE))
 
 
 def _list_compared_ranges(schema: Schema) -> list[tuple[np.dtype[Any], int, int]]:
@@ -71,15 +91,19 @@ def _list_compared_ranges(schema: Schema) -> list[tuple[np.dtype[Any], int, int]
     return ranges
 
 
-@numba.njit(cache=True, nogil=True)
+@numba.njit(cache=True, nogil=True, fastmath={"reassoc", "contract"})
 def _accumulate_blocks(
     values: NDArray[Any],
     position: int,
     signs: NDArray[np.int8],
     rotations: NDArray[np.int64],
     sums: NDArray[np.float64],
-) -> None:
-    """Add `values`, which start at element `position`, to `sums`, whose two halves are added later."""
+) -> float:
+    """Add `values`, which start at element `position`, to `sums` and return their squared norm.
+
+    `sums` has twice `SKETCH_SIZE` elements, so that a rotated block does not wrap around.
+    """
+    energy = 0.0
     start = 0
     while start < len(values):
         block, column = divmod(position + start, SKETCH_SIZE)
@@ -88,17 +112,8 @@ def _accumulate_blocks(
         source_signs = signs[position + start : position + start + count]
         target = sums[rotations[block] + column :]
         for index in range(count):
-            target[index] += np.float64(source[index]) * source_signs[index]
+            value = np.float64(source[index])
+            target[index] += value * source_signs[index]
+            energy += value * value
         start += count
-
-
-@numba.njit(cache=True, nogil=True)
-def _subtract_and_clip(sums: NDArray[np.float64], initial_sums: NDArray[np.float64]) -> Sketch:
-    sketch = np.empty(SKETCH_SIZE, np.float32)
-    for index in range(SKETCH_SIZE):
-        wrapped = index + SKETCH_SIZE
-        value = (sums[index] - initial_sums[index]) + (sums[wrapped] - initial_sums[wrapped])
-        # NaN results from sums of float64 parameters that overflowed with both signs.
-        is_below_limit = value < MAX_SKETCH_MAGNITUDE
-        sketch[index] = max(value, -MAX_SKETCH_MAGNITUDE) if is_below_limit else MAX_SKETCH_MAGNITUDE
-    return sketch
+    return energy

@@ -1,0 +1,128 @@
+"""The per-client state of attention, in memory and as the bytes that travel in ledger records."""
+
+from typing import Any, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedkin.attention.kernels import quantize_vector
+from fedkin.attention.sketch import SKETCH_SIZE, Sketch, is_saturated
+
+PROFILE_VERSION = 1
+LINK_COUNT = 32
+CODE_SIZE = 32
+RECENT_UPLOAD_COUNT = 512
+_GROWTH_ROW_COUNT = 512
+
+PROFILE_DTYPE = np.dtype(
+    [
+        ("version", "<u2"),
+        ("link_count", "<u2"),
+        # The client toward which the last update pointed, or -1, and the step size used for it.
+        ("target", "<i4"),
+        ("gain", "<f4"),
+        # The squared distance between the upload and the mean of its neighbors.
+        ("noise", "<f4"),
+        # The ordinal of the client's previous upload: the time at which this upload's training began.
+        ("base_ordinal", "<i8"),
+        # The upload less the client's cloud model is residual * residual_scale.
+        ("residual_scale", "<f4"),
+        ("residual_energy", "<f4"),
+        # The neighbors with the largest weights, and their shares of the neighbor weight times 255.
+        ("links", "<i4", LINK_COUNT),
+        ("link_shares", "u1", LINK_COUNT),
+        ("sketch", "<f4", SKETCH_SIZE),
+        ("residual", "i1", SKETCH_SIZE),
+    ],
+    align=True,
+)
+
+Profile: TypeAlias = np.void
+Profiles: TypeAlias = NDArray[np.void]
+Clients: TypeAlias = NDArray[np.int64]
+
+
+def create_profile(sketch: Sketch, base_ordinal: int) -> Profile:
+    profile: Profile = np.zeros(1, PROFILE_DTYPE)[0]
+    profile["version"] = PROFILE_VERSION
+    profile["target"] = -1
+    profile["base_ordinal"] = base_ordinal
+    profile["sketch"] = sketch
+    return profile
+
+
+def set_residual(profile: Profile, residual: Sketch) -> None:
+    profile["residual_scale"] = quantize_vector(residual, profile["residual"])
+    profile["residual_energy"] = residual @ residual
+
+
+def set_links(profile: Profile, neighbors: Clients, shares: NDArray[np.float64]) -> None:
+    """Record the first `LINK_COUNT` neighbors."""
+    count = profile["link_count"] = min(len(neighbors), LINK_COUNT)
+    profile["links"][:count] = neighbors[:count]
+    profile["link_shares"][:count] = 255 * shares[:count] + 0.5
+
+
+def compute_code(sketch: Sketch) -> Sketch:
+    """Fold a sketch to `CODE_SIZE` elements. The result is a smaller sketch of the same upload."""
+    code: Sketch = np.add.reduce(sketch.reshape(-1, CODE_SIZE))
+    return code
+
+
+class ProfileTable:
+    """One row per client. The content depends only on each client's last `set` or `remove`."""
+
+    def __init__(self) -> None:
+        self.rows: Profiles = np.zeros(0, PROFILE_DTYPE)
+        self.codes = np.zeros((0, CODE_SIZE), np.float32)
+        self.ordinals = np.zeros(0, np.int64)
+        self.is_eligible = np.zeros(0, np.bool_)
+        """Whether a client can be a neighbor: it has an unsaturated upload and is not removed."""
+        self.suffixes: dict[int, bytes] = {}
+        """State of the `fedaghn` rule, which follows the row in a profile's bytes."""
+        self.recent_clients = np.zeros(RECENT_UPLOAD_COUNT, np.int64)
+        """A ring buffer, indexed by upload ordinal."""
+        self._recent_ordinals = [0] * RECENT_UPLOAD_COUNT
+        self.latest_ordinal = 0
+        self.row_count = 0
+        self.eligible_count = 0
+
+    def get(self, client: int) -> Profile | None:
+        return self.rows[client] if client < self.row_count and self.rows[client]["version"] else None
+
+    def set(self, client: int, data: bytes, ordinal: int) -> None:
+        version = int.from_bytes(data[:2], "little")
+        if version != PROFILE_VERSION or len(data) < PROFILE_DTYPE.itemsize:
+            raise ValueError(
+                f"profile of client {client} has version {version} and {len(data)} bytes; expected version "
+                f"{PROFILE_VERSION} and at least {PROFILE_DTYPE.itemsize} bytes"
+            )
+        self._grow(client + 1)
+        self.rows[client : client + 1].view(np.uint8).data[:] = data[: PROFILE_DTYPE.itemsize]
+        sketch = self.rows[client]["sketch"]
+        self.codes[client] = compute_code(sketch)
+        self.ordinals[client] = ordinal
+        self._set_eligible(client, not is_saturated(sketch))
+        self.suffixes[client] = data[PROFILE_DTYPE.itemsize :]
+        self.latest_ordinal = max(self.latest_ordinal, ordinal)
+        slot = ordinal % RECENT_UPLOAD_COUNT
+        if ordinal >= self._recent_ordinals[slot]:
+            self._recent_ordinals[slot] = ordinal
+            self.recent_clients[slot] = client
+
+    def remove(self, client: int) -> None:
+        if client < self.row_count:
+            self._set_eligible(client, False)
+
+    def _set_eligible(self, client: int, is_eligible: bool) -> None:
+        self.eligible_count += is_eligible - bool(self.is_eligible[client])
+        self.is_eligible[client] = is_eligible
+
+    def _grow(self, row_count: int) -> None:
+        self.row_count = max(self.row_count, row_count)
+        if row_count > len(self.rows):
+            # resize() calls realloc, which remaps the pages of a large array instead of copying them, so
+            # growth does not pause the event loop. No view of these arrays outlives a method of Attention.
+            arrays: list[NDArray[Any]] = [self.rows, self.codes, self.ordinals, self.is_eligible]
+            for array in arrays:
+                array.resize((row_count + _GROWTH_ROW_COUNT, *array.shape[1:]), refcheck=False)
