@@ -21,7 +21,7 @@ from fedkin.testing.local_cluster import LocalCluster
 from fedkin.testing.node_process import wait_until
 
 DISK_SIZE_BYTES = 4 * 2**30
-FLIPPED_BIT_COUNT = 50
+FLIPPED_BITS_PER_SEGMENT = 15
 
 
 class Injector:
@@ -116,12 +116,13 @@ class Injector:
     @contextmanager
     def flip_bits(self, nodes: list[int]) -> Iterator[None]:
         """Flip bits in the segments of running nodes."""
-        for index, _ in itertools.product(nodes, range(FLIPPED_BIT_COUNT)):
-            path = self._random.choice(self._list_segments(index))
-            with contextlib.suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
-                offset = self._random.randrange(_get_written_size(path) or 1)
-                if byte := os.pread(file.fileno(), 1, offset):
-                    os.pwrite(file.fileno(), bytes([byte[0] ^ 1 << self._random.randrange(8)]), offset)
+        for index in nodes:
+            for path in self._list_segments(index):
+                with contextlib.suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
+                    offsets = range(_get_written_size(path))
+                    for offset in self._random.sample(offsets, min(len(offsets), FLIPPED_BITS_PER_SEGMENT)):
+                        (byte,) = os.pread(file.fileno(), 1, offset)
+                        os.pwrite(file.fileno(), bytes([byte ^ 1 << self._random.randrange(8)]), offset)
                     os.fsync(file.fileno())
         yield
 

@@ -60,7 +60,7 @@ def create_report(history: History) -> Report:
     durations_s = [
         item.end_s - item.start_s
         for item in completions
-        if not any(item.start_s < fault.recovered_s and fault.start_s < item.end_s for fault in outages)
+        if not any(_overlaps_fault(item, fault) for fault in outages)
     ]
     refusals = [item for item in operations if item.sent and item.error not in (None, NOT_SENT, NO_RESPONSE)]
     violations = check_history(history)
@@ -105,6 +105,10 @@ def create_report(history: History) -> Report:
     )
 
 
+def _overlaps_fault(completion: Completion, fault: FaultEvent) -> bool:
+    return completion.start_s < fault.recovered_s and fault.start_s < completion.end_s
+
+
 def _summarize_faults(faults: list[FaultEvent], completions: list[Completion]) -> dict[str, FaultFigures]:
     faults = sorted(faults, key=lambda fault: fault.start_s)
     start_times_s = [fault.start_s for fault in faults]
@@ -117,11 +121,11 @@ def _summarize_faults(faults: list[FaultEvent], completions: list[Completion]) -
         figures[name].count += 1
         recovery_s = round(fault.recovered_s - fault.healing_s, 1)
         figures[name].longest_recovery_s = max(figures[name].longest_recovery_s, recovery_s)
+    outage_indexes = [index for index, fault in enumerate(faults) if not fault.has_quorum]
     for item in completions:
-        # A sync belongs to the last fault that began before it ended, unless an outage delayed it.
+        # A sync belongs to an outage that it overlaps, or else to the last fault that began before it ended.
         index = bisect.bisect(start_times_s, item.end_s) - 1
-        if index > 0 and not faults[index - 1].has_quorum and item.start_s < faults[index - 1].recovered_s:
-            index -= 1
+        index = next((each for each in outage_indexes if _overlaps_fault(item, faults[each])), index)
         if index >= 0:
             entry = figures[names[index]]
             entry.longest_sync_s = max(entry.longest_sync_s, round(item.end_s - item.start_s, 2))
