@@ -27,6 +27,8 @@ UNITS_OFFSET = 4.0
 _WINDOWS = {1: (112, 1, 7, 21), 7: (26, 1, 2, 5)}
 _HARMONICS = np.arange(1, 4)
 _MIN_LEVEL = 0.005
+# Inputs that describe past sales are numerous and noisy. A small scale makes the model slow to trust them.
+_LAG_SCALE = 0.4
 # Index of each series in the last axis of `FeatureTable._sums`.
 _LOG_UNITS, _COUNT, _LOG_PRICE, _PROMOTION = range(4)
 
@@ -160,12 +162,15 @@ class FeatureTable:
         store_price_sum = self._store_price_sums[origins] - self._store_price_sums[window_starts]
         season_sums = self._season_sums[origins] - self._season_sums[window_starts]
         previous_periods = np.maximum(targets - 1, 0)
-        inputs: list[NDArray[Any]] = [
-            compare_sales(weekday_sums) * (period_days == 1),
+        lags = [
             *(values for length in other_windows for values in describe_window(sum_window(origins, length))),
             *describe_window(totals),
             *describe_window(last_year),
             (compare_sales(last_year) - compare_sales(last_year_level)) * has_last_year,
+        ]
+        inputs: list[NDArray[Any]] = [
+            compare_sales(weekday_sums) * (period_days == 1),
+            *(_LAG_SCALE * values for values in lags),
             4 * (log_price - level_log_price),
             4 * (log_price - self._log_prices[previous_periods, columns]),
             8 * (self._store_log_prices[targets] - store_price_sum / window_lengths),

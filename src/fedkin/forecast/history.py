@@ -91,6 +91,11 @@ class SalesHistory:
     def period_count(self) -> int:
         return len(self.units)
 
+    @property
+    def is_open(self) -> NDArray[np.bool_]:
+        """Whether any demand was observed, per period."""
+        return np.any(~np.isnan(self.units), axis=1)
+
     def get_dates(self, periods: ArrayLike) -> Dates:
         """Return the first date of each period. `periods` may lie past the end of the history."""
         dates: Dates = self.start_date + (np.asarray(periods) * self.period_days).astype("timedelta64[D]")

@@ -23,6 +23,7 @@ ModelSize: TypeAlias = Literal["tiny", "small", "large"]
 # The prefix versions the meaning of the features. A model with other inputs needs another prefix.
 _PREFIX = "demand1."
 EMBEDDING_NAME = _PREFIX + "embedding"
+INTERACTION_NAME = _PREFIX + "interaction"
 _WIDTHS: dict[ModelSize, tuple[int, int]] = {"tiny": (4, 8), "small": (8, 32), "large": (48, 128)}
 _LARGE_MIN_PRODUCT_COUNT = 500
 _PREDICTION_BATCH_SIZE = 1024
@@ -143,7 +144,7 @@ def forecast_demand(parameters: Parameters, table: FeatureTable, horizon: int) -
     forecast = predict_units(parameters, table.create_examples(columns, origins, origins + steps))
     forecast = forecast.reshape(horizon, -1)
     is_observed = ~np.isnan(history.units)
-    is_open = np.any(is_observed, axis=1)
+    is_open = history.is_open
     if is_open.any():
         forecast[:, is_observed.any(axis=0) & ~is_observed[is_open][-1]] = 0
     if history.period_days == 1 and history.period_count >= 21:

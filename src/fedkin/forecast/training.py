@@ -14,6 +14,7 @@ import optax
 from fedkin.forecast.features import UNITS_OFFSET, Examples, FeatureTable
 from fedkin.forecast.model import (
     EMBEDDING_NAME,
+    INTERACTION_NAME,
     check_product_capacity,
     compute_log_ratios,
     get_product_capacity,
@@ -24,7 +25,9 @@ from fedkin.protocol.schema import Parameters
 # One compiled call runs this many steps, so stores with any amount of data share one compilation.
 _CHUNK_STEP_COUNT = 16
 _MAX_STEP_COUNT = 2048
-_MAX_RESIDUAL = 0.5
+_MAX_RESIDUAL = 0.35
+# The interaction multiplies embeddings that start at zero, so its gradient is small.
+_INTERACTION_GAIN = 8.0
 _OPTIMIZER = optax.trace(decay=0.9)
 _CLIPPER = optax.clip_by_global_norm(1.0)
 
@@ -36,8 +39,11 @@ class TrainingSettings:
     learning_rate: float = 0.04
     proximal_weight: float = 0.01
     """FedAMP's lambda / alpha: the loss gains this / 2 times the squared distance from the cloud model."""
-    weight_decay: float = 0.003
-    """The same for the distance from the initial parameters. It bounds overfitting over many syncs."""
+    prior_weight: float = 0.2
+    """Divided by the number of open periods, the same for the distance from the initial parameters.
+
+    Stores share the chance events of a short history, so blending alone does not prevent overfitting.
+    """
 
 
 class _Coefficients(NamedTuple):
@@ -64,7 +70,8 @@ def train_model(
     # An embedding's gradient shrinks with the number of products. The gain undoes that, up to the size at
     # which a single example would move the embedding too far.
     embedding_gain = min(len(table.history.product_indexes), batch_size / 2) / 2
-    coefficients = _Coefficients(settings.proximal_weight, settings.weight_decay, embedding_gain)
+    weight_decay = settings.prior_weight / max(1, int(table.history.is_open.sum()))
+    coefficients = _Coefficients(settings.proximal_weight, weight_decay, embedding_gain)
     trained, state = parameters, _initialize_optimizer(parameters)
     for chunk_rates in rates.reshape(chunk_count, -1):
         examples = table.sample_examples(_CHUNK_STEP_COUNT * batch_size, generator)
@@ -102,6 +109,7 @@ def _run_steps(
         (current, state), (batch, rate) = carry, inputs
         gradients = _compute_gradients(current, batch)
         gradients[EMBEDDING_NAME] *= coefficients.embedding_gain
+        gradients[INTERACTION_NAME] *= _INTERACTION_GAIN
         for name, value in current.items():
             gradients[name] += coefficients.proximal_weight * (value - cloud_parameters[name])
             gradients[name] += coefficients.weight_decay * (value - initial_parameters[name])

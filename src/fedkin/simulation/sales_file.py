@@ -98,5 +98,5 @@ def _choose_split(table: SalesTable) -> tuple[int, np.datetime64]:
 
 
 def _is_split_usable(history: SalesHistory, start: int, stop: int) -> bool:
-    is_open = np.any(history.units > 0, axis=1)
+    is_open = history.is_open
     return stop > 0 and is_open[start:stop].sum() >= MIN_TRAINING_PERIOD_COUNT and bool(is_open[stop:].any())
