@@ -39,7 +39,7 @@ lock:
 	$(PYTHON) -m venv .venv
 
 $(INSTALLED): requirements.lock pyproject.toml | .venv/bin/pip
-	@echo "Installing the locked dependencies into .venv (about 1.5 GB, a few minutes)"
-	.venv/bin/pip install --disable-pip-version-check --quiet --no-deps \
+	@echo "Installing the locked dependencies into .venv (about 1.3 GB)"
+	.venv/bin/pip install --disable-pip-version-check --quiet --no-compile --no-deps \
 		--requirement requirements.lock --editable .
 	touch $@

@@ -51,12 +51,13 @@ def get_cpu_s(process: psutil.Process) -> float:
 
 async def append_with_retries(log: EtcdLog, entry: bytes) -> float:
     """Retry as the ledger does, and return the latency."""
-    start_time = time.monotonic()
+    start_time, timeout_s = time.monotonic(), 0.3
     while True:
         try:
-            await log.append(entry, 0.3)
+            await log.append(entry, timeout_s)
             return time.monotonic() - start_time
-        except (LogTimeoutError, LogUnavailableError):
+        except (LogTimeoutError, LogUnavailableError) as error:
+            timeout_s *= 1.2 if isinstance(error, LogTimeoutError) else 1
             await asyncio.sleep(0.025)
 
 
