@@ -12,7 +12,7 @@ def put_latest(cache, attempt_id, displaced_attempt_id=None):
 
 
 def test_bound_evicts_the_least_recently_used():
-    cache = SliceCache(20)
+    cache = SliceCache(20, node_count=3)
     put_latest(cache, b"a")
     put_latest(cache, b"b")
     cache.get_slices([b"a"], 0)
@@ -22,7 +22,7 @@ def test_bound_evicts_the_least_recently_used():
 
 
 def test_only_latest_uploads_outlive_the_transient_lifetime(monkeypatch):
-    cache = SliceCache(1000)
+    cache = SliceCache(1000, node_count=3)
     put_latest(cache, b"displaced")
     put_latest(cache, b"latest", b"displaced")
     cache.put_slice(b"uncommitted", 0, np.zeros(10, np.uint8))

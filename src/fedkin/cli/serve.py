@@ -1,11 +1,24 @@
 """`fedkin serve`."""
 
+import os
+import sys
 from pathlib import Path
 
 import click
 
 from fedkin.cluster.config import load_config
-from fedkin.server.process import run_node
+
+# By default malloc maps each model-sized buffer anew and faults in every 4 KiB page. These settings reuse
+# buffers and put the whole heap on huge pages. They are read only when a process starts. See
+# journal/sync-cpu.md.
+_ALLOCATOR_ENVIRONMENT = {
+    "GLIBC_TUNABLES": (
+        "glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold=33554432:"
+        "glibc.malloc.trim_threshold=268435456:glibc.malloc.top_pad=16777216"
+    ),
+    "PYTHONMALLOC": "malloc",
+    "OPENBLAS_NUM_THREADS": "1",
+}
 
 
 @click.command("serve")
@@ -18,4 +31,13 @@ from fedkin.server.process import run_node
 )
 def command(config_path: Path) -> None:
     """Run one node and its etcd member until SIGTERM."""
-    run_node(load_config(config_path))
+    config = load_config(config_path)
+    if not _ALLOCATOR_ENVIRONMENT.keys() <= os.environ.keys():
+        os.execve(
+            sys.executable, [sys.executable, *sys.orig_argv[1:]], {**_ALLOCATOR_ENVIRONMENT, **os.environ}
+        )
+
+    # The import takes about a second, so it comes after the restart.
+    from fedkin.server.process import run_node
+
+    run_node(config)

@@ -2,7 +2,7 @@
 
 import asyncio
 import hmac
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from typing import Any, TypeAlias, TypeVar
 
 import msgspec
@@ -44,6 +44,9 @@ class Heartbeat(msgspec.Struct):
 
 class PeerStatus(msgspec.Struct, frozen=True, array_like=True):
     is_serving: bool = False
+    is_ready: bool = False
+    """Whether the node reaches a quorum and follows the ledger, and so can load uncached slices."""
+    is_voting: bool = False
     is_disk_full: bool = False
     warm_slices: tuple[int, ...] = ()
     """Indexes of the slices that the node has cached for nearly all latest uploads."""
@@ -58,7 +61,7 @@ class Peers:
     def __init__(self, config: NodeConfig) -> None:
         self.node_index = config.node_index
         self.node_count = config.node_count
-        self.get_local_status: Callable[[], PeerStatus] = PeerStatus
+        self.local_status = PeerStatus()
         self._config = config
         contexts = create_peer_contexts(config)
         self._server_context, self._client_context = contexts if contexts else (None, None)
@@ -105,7 +108,7 @@ class Peers:
     def get_status(self, node_index: int) -> PeerStatus | None:
         """Return the status in the node's last heartbeat, or None if the node is unreachable."""
         if node_index == self.node_index:
-            return self.get_local_status()
+            return self.local_status
         connection = self._connections.get(node_index)
         return self._statuses.get(node_index) if connection and connection.is_open else None
 
@@ -158,7 +161,7 @@ class Peers:
     async def _answer_heartbeat(
         self, request: Heartbeat, buffers: list[Bytes]
     ) -> tuple[PeerStatus, tuple[()]]:
-        return self.get_local_status(), ()
+        return self.local_status, ()
 
     async def _maintain_connections(self, node_index: int) -> None:
         """Keep two connections to a node, so that heartbeats do not queue behind fragments."""

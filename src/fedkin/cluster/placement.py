@@ -24,11 +24,31 @@ def rank_blenders(
 ) -> list[int]:
     """Return the nodes in `statuses` to ask for a slice, best first.
 
-    If neither caching node is there, the next node in the ring takes over and decodes what it needs.
+    If neither caching node is ready, the next ready node in the ring takes over and decodes the slice.
     """
     candidates = [index for index in get_caching_nodes(slice_index, node_count) if index in statuses]
-    if not candidates:
-        return [min(statuses, key=lambda index: (index - slice_index) % node_count)]
+    if not any(statuses[index].is_ready for index in candidates):
+        successor = min(
+            statuses, key=lambda index: (not statuses[index].is_ready, (index - slice_index) % node_count)
+        )
+        candidates = list(dict.fromkeys([*candidates, successor]))
     return sorted(
-        candidates, key=lambda index: (slice_index not in statuses[index].warm_slices, index in slow_nodes)
+        candidates,
+        key=lambda index: (
+            not statuses[index].is_ready,
+            slice_index not in statuses[index].warm_slices,
+            index in slow_nodes,
+        ),
     )
+
+
+def list_assigned_slices(node_index: int, node_count: int, statuses: Mapping[int, PeerStatus]) -> list[int]:
+    """Return the slices that a node caches, and those that it has taken over."""
+    own_slices = get_cached_slices(node_index, node_count)
+    if node_index not in statuses or not statuses[node_index].is_ready:
+        return own_slices
+    return own_slices + [
+        index
+        for index in range(node_count)
+        if index not in own_slices and rank_blenders(index, node_count, statuses, ())[0] == node_index
+    ]

@@ -1,37 +1,63 @@
-"""A circuit breaker for nodes that answer much later than the others."""
+"""Decides how long to wait for a node that answers later than the others.
 
+Every reaction to a late node costs work, so under overload it would add load. The delays therefore grow
+with the recent latency, and the expensive reaction, a smaller code, waits much longer than the cheap one.
+See journal/overload.md.
+"""
+
+import time
 from collections import Counter
+from collections.abc import Iterable
 
 MIN_HEDGE_DELAY_S = 0.04
-MAX_HEDGE_DELAY_S = 0.3
+MAX_HEDGE_DELAY_S = 0.5
+HOLDER_TIMEOUT_S = 0.5
+"""How long a node whose fragment is needed may take after the hedge delay."""
+MAX_PENDING_REPLY_COUNT = 64
+_STALL_DURATION_S = 3.0
 _SLOWEST_BYTES_PER_S = 100e6
-_LATENCY_SMOOTHING = 0.05
+_LATENCY_SMOOTHING = 0.1
 _LATE_REPLY_LIMIT = 3
 
 
 class StragglerDetector:
-    """A slow node still gets its fragments, so its first reply in time closes the breaker again."""
-
     def __init__(self) -> None:
         self._quorum_latency_s = 0.0
         self._late_counts: Counter[int] = Counter()
+        self._pending_counts: Counter[int] = Counter()
+        self._stalled_until: dict[int, float] = {}
 
     def get_slow_nodes(self) -> set[int]:
+        """Return the nodes whose standbys blend for them. One reply in time ends that."""
         return {index for index, count in self._late_counts.items() if count >= _LATE_REPLY_LIMIT}
 
-    def get_hedge_delay_s(self, payload_size: int) -> float:
-        """Return how long to wait for a node after a quorum has answered.
+    def get_stalled_nodes(self) -> set[int]:
+        """Return the nodes on whose fragments the choice of code must not count."""
+        now = time.monotonic()
+        return {index for index, until in self._stalled_until.items() if until > now}
 
-        The delay grows with the recent latency, so that overload does not cause extra requests.
-        """
+    def get_backlogged_nodes(self) -> set[int]:
+        """Return the nodes that are too far behind to be sent more. They repair what they miss."""
+        return {index for index, count in self._pending_counts.items() if count >= MAX_PENDING_REPLY_COUNT}
+
+    def get_hedge_delay_s(self, payload_size: int) -> float:
+        """Return how long to wait for a node's slice after a quorum has answered."""
         delay_s = min(max(MIN_HEDGE_DELAY_S, 3 * self._quorum_latency_s), MAX_HEDGE_DELAY_S)
         return delay_s + payload_size / _SLOWEST_BYTES_PER_S
 
     def record_quorum_latency(self, latency_s: float) -> None:
         self._quorum_latency_s += _LATENCY_SMOOTHING * (latency_s - self._quorum_latency_s)
 
-    def record_reply(self, node_index: int, *, is_late: bool) -> None:
-        if is_late:
-            self._late_counts[node_index] += 1
-        else:
+    def record_request(self, node_index: int) -> None:
+        self._pending_counts[node_index] += 1
+
+    def record_reply(self, node_index: int, *, is_in_time: bool) -> None:
+        self._pending_counts[node_index] -= 1
+        if is_in_time:
             self._late_counts.pop(node_index, None)
+
+    def record_late(self, node_indexes: Iterable[int]) -> None:
+        self._late_counts.update(node_indexes)
+
+    def record_stalled(self, node_indexes: Iterable[int]) -> None:
+        self._stalled_until |= dict.fromkeys(node_indexes, time.monotonic() + _STALL_DURATION_S)

@@ -55,7 +55,9 @@ async def run_handler(
 class _Connection(asyncio.BufferedProtocol):
     def __init__(self, max_frame_bytes: int) -> None:
         self.is_open = False
+        self._loop = asyncio.get_running_loop()
         self._parser = FrameParser(self._receive_frame, max_frame_bytes)
+        self._unsent_parts: list[bytes | memoryview] = []
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -83,14 +85,18 @@ class _Connection(asyncio.BufferedProtocol):
     def _send_frame(
         self, kind: FrameKind, call_id: int, message: bytes, attachments: Sequence[Attachment] = ()
     ) -> None:
-        if not self.is_open:
-            return
+        if not self._unsent_parts:
+            self._loop.call_soon(self._write_frames)
+        self._unsent_parts += encode_frame(kind, call_id, message, attachments)
+
+    def _write_frames(self) -> None:
+        """Write all frames of one event loop iteration with one system call."""
+        parts, self._unsent_parts = self._unsent_parts, []
         if self._transport.is_closing() or self._transport.get_write_buffer_size() > MAX_WRITE_BUFFER_BYTES:
             self.close()
-            return
-        parts = encode_frame(kind, call_id, message, attachments)
-        _SENT_BYTES.inc(sum(map(len, parts)))
-        self._transport.writelines(parts)
+        else:
+            _SENT_BYTES.inc(sum(map(len, parts)))
+            self._transport.writelines(parts)
 
     def _receive_frame(self, frame: Frame) -> None:
         raise NotImplementedError
@@ -119,7 +125,7 @@ class OutboundConnection(_Connection):
     def start_call(
         self, request: msgspec.Struct, reply_type: Any, attachments: Sequence[Attachment]
     ) -> asyncio.Future[Any]:
-        future = asyncio.get_running_loop().create_future()
+        future = self._loop.create_future()
         call_id = next(self._call_ids)
         self._calls[call_id] = (future, reply_type)
         message = msgspec.msgpack.encode((type(request).__name__, request))
@@ -157,7 +163,7 @@ class InboundConnection(_Connection):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
         self._open_connections.add(self)
-        self._handshake_timer = asyncio.get_running_loop().call_later(HANDSHAKE_TIMEOUT_S, self.close)
+        self._handshake_timer = self._loop.call_later(HANDSHAKE_TIMEOUT_S, self.close)
 
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)
@@ -174,7 +180,7 @@ class InboundConnection(_Connection):
         elif len(self._tasks) >= MAX_CONCURRENT_REQUESTS:
             self._send_frame(FrameKind.ERROR, frame.call_id, b"too many concurrent requests")
         else:
-            task = asyncio.create_task(self._serve_request(frame))
+            task = self._loop.create_task(self._serve_request(frame))
             self._tasks.add(task)
             task.add_done_callback(self._tasks.discard)
 

@@ -1,6 +1,7 @@
 """Makes an upload durable on the cluster, and starts its blend in the same round trip."""
 
 import asyncio
+import time
 from dataclasses import dataclass
 
 import msgspec
@@ -49,6 +50,7 @@ class Distributor:
     def __init__(self, context: NodeContext, stragglers: StragglerDetector) -> None:
         self._context = context
         self._stragglers = stragglers
+        self._refused_at = 0.0
         self._node_count = context.config.node_count
         self._quorum_size = get_quorum_size(self._node_count)
 
@@ -64,17 +66,21 @@ class Distributor:
             raise UploadRefusedError("the ledger has no quorum")
 
     async def store_upload(
-        self, runtime: FederationRuntime, payload: Bytes, plan: BlendPlan | None
+        self, runtime: FederationRuntime, payload: Bytes, plan: BlendPlan | None, arrived_at: float
     ) -> StoredUpload:
         """Raises `UploadRefusedError`. Fragments of a failed attempt are collected later."""
+        if self._refused_at > arrived_at:
+            # Each upload in the queue would otherwise wait for its own timeout.
+            raise UploadRefusedError("no quorum: too few nodes synced the uploads ahead of this one in time")
         loop = asyncio.get_running_loop()
         deadline = loop.time() + STORE_TIMEOUT_S + len(payload) / _SLOWEST_BYTES_PER_S
-        late_nodes = self._stragglers.get_slow_nodes()
         while True:
-            statuses = self._context.peers.get_serving_nodes()
+            statuses = self._get_target_nodes()
             storing_nodes = self._get_storing_nodes(statuses)
+            stalled_nodes = self._stragglers.get_stalled_nodes()
+            late_nodes = self._stragglers.get_slow_nodes() | stalled_nodes
             data_fragment_count = choose_data_fragment_count(
-                self._node_count, len(storing_nodes - late_nodes)
+                self._node_count, len(storing_nodes - stalled_nodes)
             )
             attempt_id = create_attempt_id(self._context.state.cluster.position)
             fragments = get_code(len(payload), self._node_count, data_fragment_count).encode(payload)
@@ -84,18 +90,30 @@ class Distributor:
             await scatter.wait(deadline)
             holders = dict(scatter.holder_incarnations)
             if scatter.is_durable:
+                self._refused_at = 0.0
                 slices = [fragment[0] for fragment in fragments]
                 late_nodes.update(scatter.pending_nodes)
                 return StoredUpload(
                     attempt_id, data_fragment_count, holders, slices, scatter.blended_slices, late_nodes
                 )
             if data_fragment_count == 1 or loop.time() >= deadline:
+                self._refused_at = time.monotonic()
                 raise UploadRefusedError(
                     f"no quorum: {len(holders)} of {self._node_count} nodes synced the upload in time, "
                     f"and {required_holder_count} are needed"
                 )
             _REENCODINGS.inc()
-            late_nodes |= storing_nodes - holders.keys()
+            self._stragglers.record_stalled(storing_nodes - holders.keys())
+
+    def _get_target_nodes(self) -> dict[int, PeerStatus]:
+        statuses = self._context.peers.get_serving_nodes()
+        backlogged_nodes = self._stragglers.get_backlogged_nodes()
+        others = {index: status for index, status in statuses.items() if index not in backlogged_nodes}
+        return (
+            others
+            if sum(not status.is_disk_full for status in others.values()) >= self._quorum_size
+            else statuses
+        )
 
     def _get_storing_nodes(self, statuses: dict[int, PeerStatus]) -> set[int]:
         storing_nodes = {index for index, status in statuses.items() if not status.is_disk_full}

@@ -17,7 +17,7 @@ TRIM_INTERVAL_S = 5.0
 # The log waits this many trims for a lagging node, which needs a snapshot after that.
 _LAGGING_TRIM_COUNT = 12
 _MIN_PROGRESS_INTERVAL_S = 1.0
-_PROGRESS_RECORDS_PER_S = 3
+_PROGRESS_RECORDS_PER_S = 2
 _FULL_DISK_COLLECTION_INTERVAL_S = 10.0
 
 
@@ -58,10 +58,15 @@ async def trim_log(context: NodeContext) -> None:
     quorum_positions: deque[int] = deque([0], maxlen=_LAGGING_TRIM_COUNT)
     while True:
         await asyncio.sleep(TRIM_INTERVAL_S)
-        synced_positions = [node.synced_position for node in context.state.cluster.nodes]
+        # A log that has run out of space accepts no progress record, so heartbeats count too.
+        serving_nodes = context.peers.get_serving_nodes()
+        synced_positions = [
+            serving_nodes[index].synced_position if index in serving_nodes else node.synced_position
+            for index, node in enumerate(context.state.cluster.nodes)
+        ]
         quorum_positions.append(get_quorum_value(synced_positions))
         position = max(min(synced_positions), min(quorum_positions))
-        if position and min(context.peers.get_serving_nodes(), default=None) == context.config.node_index:
+        if position and min(serving_nodes, default=None) == context.config.node_index:
             with suppress(LogUnavailableError):
                 await context.ledger.log.trim(position)
 

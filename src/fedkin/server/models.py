@@ -1,5 +1,6 @@
 """Reads of cloud models. A model is not stored: it is recomputed from its lineage."""
 
+import asyncio
 from dataclasses import dataclass
 
 import structlog
@@ -17,10 +18,13 @@ from fedkin.protocol.messages import LineageEntry, ModelEnvelope, ModelInfo
 from fedkin.protocol.schema import Bytes
 from fedkin.server.authentication import Caller, get_client
 from fedkin.server.blend_plan import BlendPlan
-from fedkin.server.blender import LOAD_TIMEOUTS_S, Blender, MissingInputsError
+from fedkin.server.blender import Blender, MissingInputsError
 from fedkin.server.context import NodeContext
 from fedkin.server.federations import FederationRuntime
 
+MAX_CONCURRENT_BLENDS = 4
+# A version whose inputs stay unreadable this long is replaced by a higher one, built without them.
+RECOMPUTE_TIMEOUT_S = 8.0
 _MAX_BUILD_ATTEMPTS = 5
 # Without a quorum of peers a read barrier almost certainly fails, so a stale read does not wait long.
 _ISOLATED_READ_TIMEOUT_S = 0.2
@@ -46,6 +50,7 @@ class ModelReader:
     def __init__(self, context: NodeContext, blender: Blender) -> None:
         self._context = context
         self._blender = blender
+        self._blend_slots = asyncio.Semaphore(MAX_CONCURRENT_BLENDS)
 
     async def get_model(self, caller: Caller, min_version: int | None) -> ModelReply:
         """Read linearizably. If that fails and `min_version` is stated, read this node's version."""
@@ -104,8 +109,9 @@ class ModelReader:
         if not (model := client.model):
             return _describe_initial_model(runtime, client), runtime.initial_payload
         inputs = self._find_inputs(model)
-        plan = BlendPlan(inputs[1:], model.get_weights())
-        result = await self._blender.compute_blend(runtime, inputs[0], plan, {}, LOAD_TIMEOUTS_S[0])
+        plan = BlendPlan(inputs[1:], model.get_weights(), may_omit=False)
+        async with self._blend_slots:
+            result = await self._blender.compute_blend(runtime, inputs[0], plan, {}, RECOMPUTE_TIMEOUT_S)
         if result.digest != model.blend.digest:
             _logger.error("model_digest_mismatch", client_id=client.client_id, version=model.version)
             raise UnavailableError(f"version {model.version} was recomputed with another digest")
@@ -116,10 +122,10 @@ class ModelReader:
     ) -> tuple[ModelInfo, Bytes] | None:
         """Commit the next version. Return None if the client changed in the meantime."""
         version = client.version
-        selection = runtime.attention.attend(client.index, None)
-        result = await self._blender.build_model(
-            runtime, upload, BlendPlan.from_selection(runtime.federation, selection)
-        )
+        async with self._blend_slots:
+            selection = runtime.attention.attend(client.index, None)
+            plan = BlendPlan.from_selection(runtime.federation, selection)
+            result = await self._blender.build_model(runtime, upload, plan)
         blend = result.plan.create_blend(result.digest)
         record = ModelRecord(
             upload.federation, client.client_id, version, upload.upload_id, selection.profile, blend

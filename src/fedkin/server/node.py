@@ -9,7 +9,7 @@ import structlog
 
 from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.membership import Membership
-from fedkin.cluster.peers import Peers, PeerStatus
+from fedkin.cluster.peers import HEARTBEAT_INTERVAL_S, Peers, PeerStatus
 from fedkin.cluster.snapshots import SnapshotExchange
 from fedkin.ledger.database import Database
 from fedkin.ledger.durability import get_quorum_size
@@ -53,7 +53,7 @@ class Node:
             max_bytes=config.max_fragment_bytes,
             on_fatal_error=self._handle_fatal_error,
         )
-        cache = SliceCache(config.cache_bytes or psutil.virtual_memory().total // 2)
+        cache = SliceCache(config.cache_bytes or psutil.virtual_memory().total // 2, config.node_count)
         self.context = NodeContext(config, peers, replica, FederationRegistry(replica), fragments, cache)
         self._snapshots = SnapshotExchange(peers, replica, config.data_path / "snapshots")
         self._reader = UploadReader(self.context)
@@ -62,14 +62,14 @@ class Node:
         self._repairer = Repairer(self.context, self._reader)
         self.service = SyncService(self.context, self._reader)
         self.admin = AdminService(self.context)
-        peers.get_local_status = self._get_peer_status
         self.handle_reset()
 
     @property
     def is_ready(self) -> bool:
         context = self.context
         return (
-            context.is_serving
+            context.peers.local_status.is_serving
+            and context.is_serving
             and context.has_peer_quorum
             and context.ledger.appender.get_stall_duration_s() < _MAX_READY_STALL_S
         )
@@ -78,10 +78,11 @@ class Node:
         """Join the cluster and serve until cancelled. Any failure of a background task stops the node."""
         context = self.context
         try:
-            await context.peers.start()
-            log = await self._membership.join()
-            context.ledger = Ledger(log, context.replica, self, self._snapshots.restore_snapshot)
             async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._publish_status())
+                await context.peers.start()
+                log = await self._membership.join()
+                context.ledger = Ledger(log, context.replica, self, self._snapshots.restore_snapshot)
                 tasks.create_task(self._membership.run())
                 tasks.create_task(context.ledger.run())
                 tasks.create_task(maintenance.write_checkpoints(context))
@@ -113,6 +114,8 @@ class Node:
         self._repairer.handle_reset()
 
     def get_healthy_endpoints(self) -> list[str]:
+        if self.config.public_endpoint:
+            return [self.config.public_endpoint]
         return [self.config.get_endpoint(index) for index in self.context.peers.get_serving_nodes()]
 
     def get_local_status(self) -> NodeStatus:
@@ -138,10 +141,17 @@ class Node:
                 else:
                     await context.ledger.commit(IncarnationRecord(node_index, registered, incarnation))
 
+    async def _publish_status(self) -> None:
+        while True:
+            self.context.peers.local_status = self._get_peer_status()
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+
     def _get_peer_status(self) -> PeerStatus:
         context = self.context
         return PeerStatus(
             is_serving=context.is_serving,
+            is_ready=self.is_ready,
+            is_voting=self._membership.is_voting,
             is_disk_full=context.fragments.is_full,
             warm_slices=self._loader.get_warm_slices(),
             applied_position=context.state.cluster.position,
@@ -175,4 +185,6 @@ def _classify_status(status: PeerStatus) -> Literal["ready", "repairing", "disk_
         return "joining"
     if status.is_disk_full:
         return "disk_full"
+    if not status.is_voting:
+        return "joining"
     return "repairing" if status.repair_backlog else "ready"

@@ -1,7 +1,6 @@
-"""Runs one node as a process: logging, allocator settings, signals and the shutdown order."""
+"""Runs one node as a process: logging, signals and the shutdown order."""
 
 import asyncio
-import ctypes
 import gc
 import logging
 import signal
@@ -11,16 +10,13 @@ import numpy as np
 import structlog
 import uvloop
 
-from fedkin.attention import Attention, Sketcher
+from fedkin.attention import compile_attention_kernels
 from fedkin.attention.blend import blend_parameters
 from fedkin.cluster.config import NodeConfig
 from fedkin.protocol.errors import FedkinError
-from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.schema import DTYPES, FLOAT_DTYPES, Schema, view_bytes
 from fedkin.server.http import serve_http
 from fedkin.server.node import Node
-
-_M_TRIM_THRESHOLD, _M_TOP_PAD, _M_MMAP_THRESHOLD = -1, -2, -3  # from glibc's malloc.h
 
 _logger = structlog.get_logger()
 
@@ -28,7 +24,6 @@ _logger = structlog.get_logger()
 def run_node(config: NodeConfig) -> None:
     """Serve until SIGTERM or SIGINT. Raises the error that stopped the node, if any."""
     _configure_logging(config)
-    _configure_allocator()
     _compile_kernels()
     try:
         uvloop.run(_serve(config))
@@ -69,14 +64,6 @@ def _configure_logging(config: NodeConfig) -> None:
     )
 
 
-def _configure_allocator() -> None:
-    """Make malloc reuse model-sized buffers. By default it maps each one anew and faults in every page."""
-    mallopt = ctypes.CDLL(None).mallopt
-    mallopt(_M_MMAP_THRESHOLD, 32 * 2**20)
-    mallopt(_M_TRIM_THRESHOLD, 256 * 2**20)
-    mallopt(_M_TOP_PAD, 16 * 2**20)
-
-
 def _compile_kernels() -> None:
     """Compile or load every numba kernel now. Later it would stall the event loop during a sync."""
     parameters = {name: np.ones(4, DTYPES[name]) for name in FLOAT_DTYPES}
@@ -84,8 +71,4 @@ def _compile_kernels() -> None:
     payload = schema.pack(parameters)
     read_only_payload = view_bytes(payload.tobytes())
     blend_parameters(schema, [payload, read_only_payload], [0.5, 0.5])
-    sketcher = Sketcher(schema, read_only_payload)
-    attention = Attention(FederationSettings(), sketcher)
-    for client_index, upload in enumerate([payload, read_only_payload, payload]):
-        selection = attention.attend(client_index, sketcher.compute_sketch(upload))
-        attention.set_profile(client_index, selection.profile, client_index + 1)
+    compile_attention_kernels()

@@ -5,12 +5,9 @@ from collections.abc import Collection
 from functools import partial
 
 from fedkin.cluster.peers import Call
-from fedkin.cluster.stragglers import StragglerDetector
+from fedkin.cluster.stragglers import HOLDER_TIMEOUT_S, StragglerDetector
 from fedkin.protocol.schema import Bytes
 from fedkin.server.slice_worker import SliceReply
-
-# Encoding again costs more than a hedged blend, so a needed holder gets this many hedge delays.
-_HOLDER_DELAY_FACTOR = 4
 
 
 class Scatter:
@@ -22,7 +19,7 @@ class Scatter:
         self.holder_incarnations: dict[int, int] = {}
         self.blended_slices: dict[int, Bytes] = {}
         self._stragglers = stragglers
-        self._hedge_delay_s = stragglers.get_hedge_delay_s(payload_size)
+        self._payload_size = payload_size
         self._quorum_size = quorum_size
         self._required_holder_count = required_holder_count
         self._loop = asyncio.get_running_loop()
@@ -42,6 +39,7 @@ class Scatter:
 
     def add_call(self, node_index: int, call: Call[SliceReply], blend_slices: list[int]) -> None:
         self._pending_slices[node_index] = blend_slices
+        self._stragglers.record_request(node_index)
         call.add_done_callback(partial(self._handle_reply, node_index))
 
     async def wait(self, deadline: float) -> None:
@@ -53,17 +51,17 @@ class Scatter:
 
     def _handle_reply(self, node_index: int, call: Call[SliceReply]) -> None:
         blend_slices = self._pending_slices.pop(node_index)
+        self._stragglers.record_reply(node_index, is_in_time=not self._is_hedging)
         if not call.cancelled() and not call.exception():
             reply, buffers = call.result()
             if not self._finished.done():
                 self.blended_slices.update(zip(blend_slices, buffers, strict=False))
             if reply.incarnation:
                 self.holder_incarnations[node_index] = reply.incarnation
-            if not self._is_hedging:
-                self._stragglers.record_reply(node_index, is_late=False)
         if self._hedge_timer is None and len(self.holder_incarnations) >= self._quorum_size:
             self._stragglers.record_quorum_latency(self._loop.time() - self._started_at)
-            self._hedge_timer = self._loop.call_later(self._hedge_delay_s, self._start_hedging)
+            delay_s = self._stragglers.get_hedge_delay_s(self._payload_size)
+            self._hedge_timer = self._loop.call_later(delay_s, self._start_hedging)
         if not self._pending_slices:
             if self._hedge_timer:
                 self._hedge_timer.cancel()
@@ -73,14 +71,11 @@ class Scatter:
 
     def _start_hedging(self) -> None:
         self._is_hedging = True
-        for node_index in self._pending_slices:
-            self._stragglers.record_reply(node_index, is_late=True)
+        self._stragglers.record_late(self.pending_nodes)
         if self.is_durable:
             self._finish()
         else:
-            self._hedge_timer = self._loop.call_later(
-                (_HOLDER_DELAY_FACTOR - 1) * self._hedge_delay_s, self._finish
-            )
+            self._hedge_timer = self._loop.call_later(HOLDER_TIMEOUT_S, self._finish)
 
     def _finish(self) -> None:
         if not self._finished.done():

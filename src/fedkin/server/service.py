@@ -1,6 +1,5 @@
 """The operations of a client. `SyncService._ingest` is the sync path."""
 
-import asyncio
 import time
 from typing import NamedTuple
 
@@ -23,6 +22,7 @@ from fedkin.protocol.messages import ClientStatus, ModelEnvelope, ModelInfo, Rec
 from fedkin.protocol.names import validate_sequence
 from fedkin.protocol.schema import Buffer, Bytes, compute_digest
 from fedkin.server.authentication import Caller, authenticate, get_client
+from fedkin.server.batch_gate import BatchGate
 from fedkin.server.blend_plan import BlendPlan
 from fedkin.server.blender import Blender, BlendResult
 from fedkin.server.context import NodeContext
@@ -33,7 +33,7 @@ from fedkin.server.offload import run_kernel
 from fedkin.server.upload_reader import UploadReader
 
 # Requests past this number wait in order, so the timeouts between nodes measure failures and not queues.
-MAX_CONCURRENT_BLENDS = 24
+MAX_CONCURRENT_UPLOADS = 12
 
 
 class _ParsedUpload(NamedTuple):
@@ -50,8 +50,7 @@ class SyncService:
         self._distributor = Distributor(context, stragglers)
         self._blender = Blender(context, stragglers)
         self._models = ModelReader(context, self._blender)
-        self._upload_slots = asyncio.Semaphore(MAX_CONCURRENT_BLENDS)
-        self._read_slots = asyncio.Semaphore(MAX_CONCURRENT_BLENDS)
+        self._upload_slots = BatchGate(MAX_CONCURRENT_UPLOADS)
 
     async def authenticate(
         self, federation: str, client_id: str, token: str, allow_admin: bool = False
@@ -67,8 +66,7 @@ class SyncService:
         if model is None:
             try:
                 await self._context.ledger.wait_until_current()
-                async with self._read_slots:
-                    model = await self._models.read_current_model(caller)
+                model = await self._models.read_current_model(caller)
             except (UnavailableError, AuthenticationError) as error:
                 raise OutcomeUnknownError(
                     f"the upload is saved in round {receipt.round_id}, but its model is unavailable: {error}"
@@ -77,8 +75,7 @@ class SyncService:
         return ModelReply(ModelEnvelope(info, receipt=receipt), payload)
 
     async def get_model(self, caller: Caller, min_version: int | None) -> ModelReply:
-        async with self._read_slots:
-            return await self._models.get_model(caller, min_version)
+        return await self._models.get_model(caller, min_version)
 
     async def get_lineage(self, caller: Caller, version: int) -> ModelInfo:
         await self._context.ledger.wait_until_current()
@@ -102,7 +99,7 @@ class SyncService:
     ) -> tuple[Receipt, tuple[ModelInfo, Bytes] | None]:
         """Commit an upload exactly once. Return its receipt, and its model if this call built one."""
         validate_sequence(sequence)
-        context = self._context
+        context, arrived_at = self._context, time.monotonic()
         with context.ledger.appender.expect_record():
             runtime, _ = get_client(context, caller)
             parsed = await run_kernel(len(body), _parse_upload, runtime, body)
@@ -111,7 +108,7 @@ class SyncService:
             await self._distributor.wait_for_quorum()
             async with self._upload_slots:
                 plan, profile = self._plan_blend(caller, parsed.sketch, should_blend)
-                stored = await self._distributor.store_upload(runtime, parsed.payload, plan)
+                stored = await self._distributor.store_upload(runtime, parsed.payload, plan, arrived_at)
                 blended = await self._finish_blend(runtime, parsed, stored, plan) if plan else None
             outcome = await self._commit_upload(caller, sequence, parsed.digest, stored, profile, blended)
 

@@ -15,7 +15,8 @@ class SliceCache:
     slices stay for `TRANSIENT_LIFETIME_S`, which covers the blends and the commit in progress.
     """
 
-    def __init__(self, max_bytes: int) -> None:
+    def __init__(self, max_bytes: int, node_count: int) -> None:
+        self._node_count = node_count
         self.size_bytes = 0
         self.max_bytes = max_bytes
         self._entries: OrderedDict[bytes, dict[int, Bytes]] = OrderedDict()
@@ -39,7 +40,7 @@ class SliceCache:
         if slice_index in entry:
             return
         # A view would keep its whole payload or fragment in memory.
-        entry[slice_index] = data if data.base is None else data.copy()
+        entry[slice_index] = data if data.base is None or self._node_count == 1 else data.copy()
         self.size_bytes += len(data)
         if attempt_id not in self._latest_ids:
             self._schedule_eviction(attempt_id)

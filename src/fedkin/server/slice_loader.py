@@ -1,13 +1,14 @@
 """Fills the slice cache: on a miss, and in the background after a restart or an outage."""
 
 import asyncio
+import time
 from collections import OrderedDict
 
 import msgspec
 from prometheus_client import Counter
 
 from fedkin.cluster.peers import PeerError
-from fedkin.cluster.placement import get_cached_slices, get_caching_nodes
+from fedkin.cluster.placement import get_cached_slices, get_caching_nodes, list_assigned_slices
 from fedkin.ledger.state import Upload
 from fedkin.protocol.errors import UnavailableError
 from fedkin.protocol.schema import Bytes
@@ -19,6 +20,7 @@ _PEER_READ_TIMEOUT_S = 0.5
 _WARM_UP_BATCH_SIZE = 8
 _WARM_UP_INTERVAL_S = 0.2
 _MAX_WARM_BACKLOG = 32
+_MAX_DECODE_DELAY_S = 1.0
 
 _LOADS = Counter("fedkin_slice_loads", "Slices loaded into the cache, by source.", ["source"])
 
@@ -34,6 +36,7 @@ class SliceLoader:
         self._context = context
         self._reader = reader
         self._loads: dict[tuple[bytes, int], asyncio.Task[Bytes | None]] = {}
+        self._decode_start_times: OrderedDict[tuple[bytes, int], float] = OrderedDict()
         config = context.config
         # For each slice that this node caches, the latest uploads that it lacks, by attempt id.
         self._backlogs: dict[int, OrderedDict[bytes, Upload]] = {
@@ -54,12 +57,16 @@ class SliceLoader:
                 backlog[upload.attempt_id] = upload
 
     def handle_reset(self) -> None:
-        federations = self._context.state.federations.values()
-        uploads = [client.upload for each in federations for client in each.clients_by_index if client.upload]
-        uploads.sort(key=lambda upload: upload.upload_id)
-        self._context.cache.reset_latest({upload.attempt_id for upload in uploads})
+        uploads = self._list_latest_uploads()
+        self._context.cache.reset_latest(set(uploads))
         for slice_index in self._backlogs:
-            self._backlogs[slice_index] = OrderedDict((upload.attempt_id, upload) for upload in uploads)
+            self._backlogs[slice_index] = uploads.copy()
+
+    @property
+    def is_congested(self) -> bool:
+        """Whether decoding is so far behind that a sync would wait in vain."""
+        oldest = next(iter(self._decode_start_times.values()), None)
+        return oldest is not None and time.monotonic() - oldest > _MAX_DECODE_DELAY_S
 
     def start_load(self, upload: Upload, slice_index: int) -> asyncio.Task[Bytes | None]:
         """Load a slice, or None if it is unreadable now. Concurrent loads of one slice are merged."""
@@ -76,9 +83,30 @@ class SliceLoader:
         while True:
             await asyncio.sleep(_WARM_UP_INTERVAL_S)
             self._context.cache.evict_slices()
-            for slice_index in self._backlogs:
-                while self._backlogs[slice_index] and await self._warm_batch(slice_index):
-                    pass
+            while await self._warm_next_batch():
+                pass
+
+    async def _warm_next_batch(self) -> bool:
+        for slice_index in self._update_assignment():
+            if await self._warm_batch(slice_index):
+                return True
+        return False
+
+    def _update_assignment(self) -> list[int]:
+        """Follow takeovers. Return the slices that have a backlog, this node's own first."""
+        peers = self._context.peers
+        slices = list_assigned_slices(peers.node_index, peers.node_count, peers.get_serving_nodes())
+        self._backlogs = {
+            index: self._backlogs[index] if index in self._backlogs else self._list_latest_uploads()
+            for index in slices
+        }
+        return [index for index in slices if self._backlogs[index]]
+
+    def _list_latest_uploads(self) -> OrderedDict[bytes, Upload]:
+        federations = self._context.state.federations.values()
+        uploads = [client.upload for each in federations for client in each.clients_by_index if client.upload]
+        uploads.sort(key=lambda upload: upload.upload_id)
+        return OrderedDict((upload.attempt_id, upload) for upload in uploads)
 
     async def _warm_batch(self, slice_index: int) -> bool:
         """Return whether the backlog became shorter."""
@@ -107,10 +135,13 @@ class SliceLoader:
         if data is None:
             data, source = await self._fetch_slice(request), "peer"
         if data is None:
+            self._decode_start_times[upload.attempt_id, slice_index] = time.monotonic()
             try:
                 payload = await self._reader.read_payload(upload)
             except UnavailableError:
                 return None
+            finally:
+                del self._decode_start_times[upload.attempt_id, slice_index]
             size = context.registry.get_runtime(upload.federation).slice_size
             data, source = payload[slice_index * size : (slice_index + 1) * size].copy(), "decode"
             data.resize(size, refcheck=False)

@@ -27,6 +27,8 @@ class BlendInputs(msgspec.Struct, frozen=True, array_like=True):
     position: int
     """A log position at which the other inputs are committed."""
     load_timeout_s: float
+    may_omit: bool
+    """Whether the model is new, so that it can do without the inputs that are missing."""
 
 
 class SliceRequest(msgspec.Struct, frozen=True, array_like=True):
@@ -105,6 +107,8 @@ class SliceWorker:
     async def _load_missing(self, inputs: BlendInputs, rows: dict[int, list[Bytes | None]]) -> None:
         """Fill `rows` as far as possible within the timeout. Loads that are late go on for later blends."""
         context = self._context
+        if inputs.may_omit and self._loader.is_congested:
+            return
         loop = asyncio.get_running_loop()
         deadline = loop.time() + inputs.load_timeout_s
         with suppress(TimeoutError):
