@@ -16,7 +16,7 @@ from fedkin.cli.client_list import read_client_ids
 from fedkin.client.admin import AdminClient
 from fedkin.client.connections import create_endpoint
 from fedkin.client.credentials import Credentials
-from fedkin.client.enrollment import enroll_into_directory, rotate_into_directory
+from fedkin.client.enrollment import enroll_into_directory, lock_directory, rotate_into_directory
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.names import generate_token
 
@@ -64,12 +64,15 @@ def _pass_credentials_factory(callback: Callable[..., None]) -> Callable[..., No
                 _read_certificates(ca_file) if ca_file else None if system_ca else admin.ca_certificate
             )
             urls = [create_endpoint(url, ca_certificate).url for url in endpoints or admin.endpoints]
-            callback(
-                admin,
-                federation,
-                lambda client_id: Credentials(urls, federation, client_id, generate_token(), ca_certificate),
-                **arguments,
-            )
+            with lock_directory(arguments["output_directory"]):
+                callback(
+                    admin,
+                    federation,
+                    lambda client_id: Credentials(
+                        urls, federation, client_id, generate_token(), ca_certificate
+                    ),
+                    **arguments,
+                )
         except OSError as error:
             raise ConfigurationError(f"cannot write the credentials files: {error}") from error
 

@@ -1,21 +1,23 @@
-"""Issues credentials files so that an interrupted run loses no token and can be repeated."""
+"""Issues credentials files so that an interrupted run loses no token and can be repeated.
 
+The caller holds `lock_directory` on the output directory.
+"""
+
+import contextlib
+import fcntl
 import os
-from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+import shutil
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
 import msgspec
 
 from fedkin.client.admin import AdminClient
-from fedkin.client.credentials import Credentials, load_credentials, save_credentials
+from fedkin.client.credentials import Credentials, encode_credentials, load_credentials, save_credentials
 from fedkin.protocol.errors import ConfigurationError
-from fedkin.protocol.files import remove_temporary_files, sync_directory
+from fedkin.protocol.files import sync_directory
 from fedkin.protocol.names import hash_token
-
-WRITER_THREAD_COUNT = 32
-"""Concurrent fsyncs share journal commits."""
 
 
 @dataclass
@@ -41,8 +43,6 @@ def enroll_into_directory(
     Each file is on disk before its token becomes valid, and a later run registers the files it finds.
     """
     token_hashes = {client.client_id: client.token_hash for client in admin.list_clients(federation)}
-    output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    remove_temporary_files(output_directory)
     report = EnrollmentReport()
     unregistered: list[Credentials] = []
     unsaved: list[Credentials] = []
@@ -65,19 +65,13 @@ def enroll_into_directory(
             report.unchanged.append(client_id)
         else:
             report.without_file.append(client_id)
-    executor = ThreadPoolExecutor(WRITER_THREAD_COUNT)
-    try:
-        paths = [_get_path(output_directory, credentials.client_id) for credentials in unsaved]
-        list(executor.map(save_credentials, unsaved, paths))
-    finally:
-        executor.shutdown(cancel_futures=True)
+    _save_in_bulk(unsaved, output_directory)
     admin.register_credentials(federation, unregistered)
     return report
 
 
 def rotate_into_directory(admin: AdminClient, credentials: Credentials, output_directory: Path) -> Path:
     """Make `credentials` the client's only valid ones. The old file stays until they are."""
-    output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     _load_existing_file(output_directory, credentials.federation, credentials.client_id)
     path = _get_path(output_directory, credentials.client_id)
     pending_path = path.with_name(f"{path.name}.new")
@@ -86,6 +80,36 @@ def rotate_into_directory(admin: AdminClient, credentials: Credentials, output_d
     os.replace(pending_path, path)
     sync_directory(output_directory)
     return path
+
+
+@contextlib.contextmanager
+def lock_directory(output_directory: Path) -> Iterator[None]:
+    """Create the directory and exclude other runs, which could replace the file of a valid token."""
+    output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    descriptor = os.open(output_directory, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield
+    finally:
+        os.close(descriptor)
+
+
+def _save_in_bulk(credentials: Sequence[Credentials], output_directory: Path) -> None:
+    """Write all files durably and each atomically, with one sync instead of two for each file."""
+    if not credentials:
+        return
+    staging_directory = output_directory / ".staging"
+    shutil.rmtree(staging_directory, ignore_errors=True)
+    staging_directory.mkdir(mode=0o700)
+    for item in credentials:
+        path = _get_path(staging_directory, item.client_id)
+        with open(path, "xb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+            file.write(encode_credentials(item))
+    os.sync()
+    for path in staging_directory.iterdir():
+        path.rename(output_directory / path.name)
+    staging_directory.rmdir()
+    sync_directory(output_directory)
 
 
 def _get_path(output_directory: Path, client_id: str) -> Path:
