@@ -132,8 +132,6 @@ class EtcdSupervisor:
             self._state.incarnation = self._state.incarnation or generation
             self._is_verified = True
             await self._witness.record_start(generation)
-        elif self._state.phase == "member":
-            self._has_joined.set()
         status = await self._wait_for_status()
         if status.is_learner and not await self._replacement.promote_learner(status.header.member_id):
             return "invalid_member"

@@ -2,6 +2,7 @@
 
 import asyncio
 import zlib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Literal
 
@@ -64,6 +65,8 @@ class StateFile:
     def __init__(self, config: NodeConfig) -> None:
         self._path = _get_state_path(config)
         self._lock = asyncio.Lock()
+        # One thread, so that the write of a cancelled `save` cannot overtake a later one.
+        self._writer = ThreadPoolExecutor(max_workers=1, thread_name_prefix="membership-state")
         self._saved_content = b""
         remove_temporary_files(self._path.parent)
         self.state = _read_state(self._path) or _create_empty_state(config)
@@ -80,7 +83,10 @@ class StateFile:
         async with self._lock:
             content = _encode_state(self.state)
             if content != self._saved_content:
-                await asyncio.to_thread(_write_state, self._path, content)
+                self._saved_content = b""
+                await asyncio.get_running_loop().run_in_executor(
+                    self._writer, _write_state, self._path, content
+                )
                 self._saved_content = content
 
 
