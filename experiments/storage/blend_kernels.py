@@ -7,6 +7,9 @@ import time
 
 import numba
 import numpy as np
+from llvmlite import ir
+from numba.core import cgutils
+from numba.extending import intrinsic
 
 from fedkin.attention.blend import _cast_to_pointer, blend_range
 from fedkin.protocol.schema import Schema
@@ -45,6 +48,49 @@ def compile_kernel(stream_count: int, block_elements: int, accumulator: str):
     return numba.njit(namespace["kernel"])
 
 
+def compile_prefetching_kernel(stream_count: int, distance_bytes: int):
+    """Return a kernel with explicit 32-element vectors that prefetches `distance_bytes` ahead."""
+    width, block_elements = 32, 65536
+
+    @intrinsic
+    def add_vector(typing_context, sums_address, address, weight):
+        def generate_code(context, builder, signature, arguments):
+            int32, byte_pointer = ir.IntType(32), ir.IntType(8).as_pointer()
+            floats, doubles = ir.VectorType(ir.FloatType(), width), ir.VectorType(ir.DoubleType(), width)
+            prefetch_type = ir.FunctionType(ir.VoidType(), [byte_pointer, int32, int32, int32])
+            prefetch = cgutils.get_or_insert_function(builder.module, prefetch_type, "llvm.prefetch.p0")
+            for line_offset in range(0, 4 * width, 64):
+                line = builder.add(arguments[1], arguments[1].type(distance_bytes + line_offset))
+                builder.call(prefetch, [builder.inttoptr(line, byte_pointer), int32(0), int32(3), int32(1)])
+            values = builder.load(builder.inttoptr(arguments[1], floats.as_pointer()), align=1)
+            first = builder.insert_element(doubles(ir.Undefined), arguments[2], int32(0))
+            weights = builder.shuffle_vector(first, first, ir.VectorType(int32, width)([0] * width))
+            sums = builder.inttoptr(arguments[0], doubles.as_pointer())
+            product = builder.fmul(builder.fpext(values, doubles), weights)
+            builder.store(builder.fadd(builder.load(sums, align=8), product), sums, align=8)
+            return context.get_dummy_value()
+
+        return numba.void(sums_address, address, weight), generate_code
+
+    @numba.njit
+    def kernel(addresses, weights, output):
+        sums = np.empty(block_elements)
+        sums_address = np.int64(sums.ctypes.data)
+        size = len(output) // width * width
+        for start in range(0, size, block_elements):
+            count = min(block_elements, size - start)
+            sums[:count] = 0
+            for first in range(0, len(addresses), stream_count):
+                for i in range(0, count, width):
+                    for j in range(first, min(first + stream_count, len(addresses))):
+                        add_vector(sums_address + 8 * i, addresses[j] + 4 * (start + i), weights[j])
+            block = output[start : start + count]
+            for i in range(count):
+                block[i] = sums[i]
+
+    return kernel
+
+
 def blend_with_numpy(inputs, output):
     sums = np.zeros(len(output) // 4)
     for weight, data in zip(WEIGHTS, inputs, strict=True):
@@ -60,11 +106,12 @@ def main() -> None:
         "NumPy, float64": lambda inputs, _, output: blend_with_numpy(inputs, output),
     }
     shapes = [(1, 4096), (4, 512), (4, 4096), (8, 4096), (8, 65536), (11, 4096), (17, 4096)]
-    for shape in [*((*shape, "float64") for shape in shapes), (8, 4096, "float32"), (8, 65536, "read")]:
-        kernel = compile_kernel(*shape)
-        variants["{} streams, block {}, {}".format(*shape)] = lambda _, addresses, output, kernel=kernel: (
-            kernel(addresses, weights, output.view(np.float32))
-        )
+    shapes = [*((*shape, "float64") for shape in shapes), (8, 4096, "float32"), (8, 65536, "read")]
+    kernels = {"{} streams, block {}, {}".format(*shape): compile_kernel(*shape) for shape in shapes}
+    for shape in [(1, 8192), (8, 1024), (8, 4096), (33, 256), (33, 512)]:
+        kernels["{} streams, prefetch {}".format(*shape)] = compile_prefetching_kernel(*shape)
+    for name, kernel in kernels.items():
+        variants[name] = lambda _, addresses, output, run=kernel: run(addresses, weights, output.view("f4"))
     generator = np.random.default_rng(0)
     rows = {name: [] for name in variants}
     for size in SIZES:
