@@ -1,8 +1,11 @@
 # Every target sets up what it needs inside this directory: .venv, and .tools for programs that PATH lacks.
 
 PYTHON ?= python3
-PYTEST_ARGS ?= -n auto --maxprocesses 8 --dist worksteal
+# One more worker than cores, because cluster tests often wait.
+PYTEST_ARGS ?= -n $(shell expr $$(nproc) + 1) --maxprocesses 8 --dist worksteal
 INSTALLED := .venv/installed
+# uv is used if it is installed, since it takes a fifth of pip's time.
+INSTALL := $(if $(shell command -v uv),uv pip install --python .venv,.venv/bin/pip install --no-compile)
 
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/etcd/usr/bin:$(CURDIR)/.tools/chromium/usr/bin:$(PATH)
 # The tests start hundreds of processes, each of which would compile the package again.
@@ -40,6 +43,5 @@ lock:
 
 $(INSTALLED): requirements.lock pyproject.toml | .venv/bin/pip
 	@echo "Installing the locked dependencies into .venv (about 1.3 GB)"
-	.venv/bin/pip install --disable-pip-version-check --quiet --no-compile --no-deps \
-		--requirement requirements.lock --editable .
+	$(INSTALL) --quiet --no-deps --requirement requirements.lock --editable .
 	touch $@
