@@ -68,6 +68,9 @@ class MethodResult:
     def error(self) -> float:
         return sum(run.error for run in self.runs) / len(self.runs)
 
+    def compute_subgroup_error(self, subgroup: str) -> float:
+        return sum(run.subgroup_errors[subgroup] for run in self.runs) / len(self.runs)
+
 
 def evaluate_method(name: str, fleets: Sequence[Fleet]) -> MethodResult:
     """Tune method `name` on the held-out error of `fleets[0]`, then run it on all of `fleets`."""

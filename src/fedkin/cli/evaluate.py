@@ -1,0 +1,113 @@
+"""`fedkin evaluate`."""
+
+import functools
+import sys
+import typing
+from collections.abc import Callable
+from pathlib import Path
+
+import click
+
+from fedkin.forecast.dates import DateOrder
+from fedkin.simulation.evaluation.comparison import METHODS, SIMPLE_BASELINES
+from fedkin.simulation.evaluation.fleets import FLEETS, LARGE_FLEETS, create_fleet
+from fedkin.simulation.evaluation.report import format_report, write_report
+from fedkin.simulation.evaluation.task import DEFAULT_ROUND_COUNT, Fleet, Task
+from fedkin.simulation.evaluation.workers import evaluate_fleets
+from fedkin.simulation.sales_file import create_sales_task
+
+_POSITIVE = click.IntRange(min=1)
+_FLEET_SETS = {
+    "tuning": [name for name, fleet in FLEETS.items() if not fleet.is_held_out],
+    "held-out": [name for name, fleet in FLEETS.items() if fleet.is_held_out],
+    "all": list(FLEETS),
+}
+_DEFAULT_FLEETS = ("types", "changes")
+
+
+@click.command(context_settings={"show_default": True})
+@click.option(
+    "--fleet",
+    "fleet_names",
+    multiple=True,
+    type=click.Choice([*_FLEET_SETS, *FLEETS, *LARGE_FLEETS]),
+    help=f"A synthetic fleet or a set of them; repeatable.  [default: {', '.join(_DEFAULT_FLEETS)}]",
+)
+@click.option(
+    "--sales",
+    "sales_path",
+    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    help="A sales file with a store column, instead of synthetic fleets. Its last weeks are held out.",
+)
+@click.option("--history-days", type=_POSITIVE, help="With --sales: train on only this many days.")
+@click.option("--stores", "store_count", type=click.IntRange(min=2), help="With --sales: sample this many.")
+@click.option("--date-order", type=click.Choice(typing.get_args(DateOrder)), help="With --sales.")
+@click.option(
+    "--method",
+    "methods",
+    multiple=True,
+    type=click.Choice(list(METHODS)),
+    help="Repeatable.  [default: all; with --sales, local, fedavg, fedavg_finetuned and fedkin]",
+)
+@click.option("--rounds", "round_count", type=_POSITIVE, default=DEFAULT_ROUND_COUNT)
+@click.option("--seeds", "seed_count", type=_POSITIVE, default=1, help="Use the seeds 1 to this number.")
+@click.option(
+    "--output-directory", type=click.Path(file_okay=False, path_type=Path), default="fedkin-evaluation"
+)
+def command(
+    fleet_names: tuple[str, ...],
+    sales_path: Path | None,
+    history_days: int | None,
+    store_count: int | None,
+    date_order: DateOrder | None,
+    methods: tuple[str, ...],
+    round_count: int,
+    seed_count: int,
+    output_directory: Path,
+) -> None:
+    """Compare the server's weighting rule with tuned baselines, offline.
+
+    In each round 70% of the stores train and then sync one at a time. Each baseline is tuned on the
+    held-out error of the first seed; fedkin is not tuned.
+    """
+    factories: dict[str, Callable[[int], Fleet]]
+    if sales_path is None:
+        if history_days or store_count or date_order:
+            raise click.UsageError("--history-days, --stores and --date-order need --sales")
+        factories = {
+            name: functools.partial(create_fleet, name, round_count=round_count)
+            for choice in fleet_names or _DEFAULT_FLEETS
+            for name in _FLEET_SETS.get(choice, [choice])
+        }
+        methods = methods or tuple(METHODS)
+    else:
+        if fleet_names or "oracle" in methods:
+            raise click.UsageError("--sales cannot be combined with --fleet or --method oracle")
+        create_task = functools.partial(
+            create_sales_task,
+            sales_path,
+            history_days=history_days,
+            store_count=store_count,
+            date_order=date_order,
+        )
+        create_task(1)  # Reports a bad file before the workers start.
+        factories = {sales_path.name: functools.partial(_create_sales_fleet, create_task, round_count)}
+        methods = methods or (*SIMPLE_BASELINES, "fedkin")
+    try:
+        output_directory.mkdir(parents=True, exist_ok=True)
+    except OSError as error:
+        raise click.ClickException(f"cannot create --output-directory {output_directory}: {error}") from error
+
+    selected_methods = [name for name in METHODS if name in methods]
+    job_count = len(factories) * len(selected_methods)
+    with click.progressbar(length=job_count, label="Evaluating", show_pos=True, file=sys.stderr) as bar:
+        results = evaluate_fleets(
+            factories, selected_methods, range(1, seed_count + 1), lambda: bar.update(1)
+        )
+    click.echo(format_report(results))
+    write_report(results, output_directory)
+    click.echo(f"Tables, plots and JSON are in {output_directory}")
+
+
+def _create_sales_fleet(create_task: Callable[[int], Task], round_count: int, seed: int) -> Fleet:
+    return Fleet(create_task(seed), seed, round_count)
