@@ -12,12 +12,15 @@ from typing import Any, NamedTuple, Self
 import numpy as np
 from numpy.typing import NDArray
 
+from fedkin.forecast.calendar_features import CalendarFeatures
 from fedkin.forecast.history import Floats, Indexes, SalesHistory
 from fedkin.protocol.errors import ConfigurationError
 
 FEATURE_COUNT = 48
-WEEKDAY_FEATURE_INDEX = 0
-CALENDAR_SIZE = 366 + 53
+PRIMARY_FEATURE_COUNT = 11
+"""The first features are those to which products respond most differently: weekday, price and promotion."""
+PRIOR_COEFFICIENTS = (0.5, -0.375, 0.2)
+"""Of the first three features: half the past weekday effect, a price elasticity of -1.5, a lift of 22%."""
 MAX_HORIZON = {1: 28, 7: 8}
 """The longest forecast, in periods, by `period_days`."""
 UNITS_OFFSET = 4.0
@@ -25,7 +28,6 @@ UNITS_OFFSET = 4.0
 
 # Window lengths in periods by `period_days`: the level's window, then three others.
 _WINDOWS = {1: (112, 1, 7, 21), 7: (26, 1, 2, 5)}
-_HARMONICS = np.arange(1, 4)
 _MIN_LEVEL = 0.005
 # Inputs that describe past sales are numerous and noisy. A small scale makes the model slow to trust them.
 _LAG_SCALE = 0.4
@@ -69,29 +71,7 @@ class FeatureTable:
         self._store_log_prices = price_changes.mean(axis=1).cumsum()
         self._store_price_sums = np.concatenate([[0], self._store_log_prices.cumsum()])
         self._store_promotions = self._promotions.mean(axis=1)
-        self._build_calendar(row_count)
-
-    def _build_calendar(self, row_count: int) -> None:
-        dates = self.history.get_dates(np.arange(row_count))
-        months = dates.astype("datetime64[M]")
-        day_of_year = (dates - dates.astype("datetime64[Y]")).astype(np.int64)
-        day_of_month = (dates - months).astype(np.int64)
-        angles = 2 * np.pi * day_of_year[:, None] / 365.25 * _HARMONICS
-        self._seasons = np.hstack([np.sin(angles), np.cos(angles)])
-        self._season_sums = np.vstack([np.zeros(self._seasons.shape[1]), self._seasons.cumsum(axis=0)])
-        self._calendar = np.zeros((row_count, 11), np.float32)
-        if self.history.period_days == 1:
-            self._calendar[np.arange(row_count), (dates.astype(np.int64) + 3) % 7] = 1
-            self._calendar[:, 7] = np.exp(-day_of_month / 2)
-            self._calendar[:, 8] = np.exp(((dates + 1) - (months + 1)).astype(np.int64) / 2)
-            self._calendar[:, 9] = np.sin(2 * np.pi * day_of_month / 30.5) / 2
-            self._calendar[:, 10] = np.cos(2 * np.pi * day_of_month / 30.5) / 2
-            # The index in a leap year, so that a fixed holiday has the same index every year.
-            leap_year_months = np.datetime64("2000-01") + months.astype(np.int64) % 12
-            self._calendar_indexes = (leap_year_months - np.datetime64("2000-01-01")).astype(np.int64)
-            self._calendar_indexes += day_of_month
-        else:
-            self._calendar_indexes = 366 + day_of_year // 7
+        self._calendar = CalendarFeatures(history.get_dates(np.arange(row_count)), history.period_days)
 
     def truncate(self, period_count: int) -> Self:
         """Return the table of the first `period_count` periods, which shares this table's arrays."""
@@ -160,7 +140,6 @@ class FeatureTable:
         window_starts = np.maximum(origins - level_window, 0)
         window_lengths = (origins - window_starts).clip(1)
         store_price_sum = self._store_price_sums[origins] - self._store_price_sums[window_starts]
-        season_sums = self._season_sums[origins] - self._season_sums[window_starts]
         previous_periods = np.maximum(targets - 1, 0)
         lags = [
             *(values for length in other_windows for values in describe_window(sum_window(origins, length))),
@@ -170,11 +149,13 @@ class FeatureTable:
         ]
         inputs: list[NDArray[Any]] = [
             compare_sales(weekday_sums) * (period_days == 1),
-            *(_LAG_SCALE * values for values in lags),
             4 * (log_price - level_log_price),
+            self._promotions[targets, columns],
+            np.ones(len(targets)),
+            *self._calendar.weekdays[targets].T,
+            *(_LAG_SCALE * values for values in lags),
             4 * (log_price - self._log_prices[previous_periods, columns]),
             8 * (self._store_log_prices[targets] - store_price_sum / window_lengths),
-            self._promotions[targets, columns],
             self._promotions[previous_periods, columns],
             self._store_promotions[targets],
             level_promotion,
@@ -184,14 +165,13 @@ class FeatureTable:
             1 / (1 + levels),
             total_count == 0,
             np.full(len(targets), period_days == 7),
-            np.ones(len(targets)),
-            *((self._seasons[targets] - season_sums / window_lengths[:, None]).T / 4),
-            *self._calendar[targets].T,
+            *(self._calendar.compare_seasons(targets, window_starts, origins).T / 4),
+            *self._calendar.month_positions[targets].T,
         ]
         return Examples(
             np.array(inputs, np.float32).clip(-4, 4).T,
             self.history.product_indexes[columns].astype(np.int32),
-            self._calendar_indexes[targets].astype(np.int32),
+            self._calendar.indexes[targets],
             levels.astype(np.float32),
             self._units[targets, columns],
         )

@@ -7,10 +7,11 @@ from typing import Any, Literal, TypeAlias
 import jax
 import numpy as np
 
+from fedkin.forecast.calendar_features import CALENDAR_SIZE
 from fedkin.forecast.features import (
-    CALENDAR_SIZE,
     FEATURE_COUNT,
-    WEEKDAY_FEATURE_INDEX,
+    PRIMARY_FEATURE_COUNT,
+    PRIOR_COEFFICIENTS,
     Examples,
     FeatureTable,
 )
@@ -24,16 +25,19 @@ ModelSize: TypeAlias = Literal["tiny", "small", "large"]
 _PREFIX = "demand1."
 EMBEDDING_NAME = _PREFIX + "embedding"
 INTERACTION_NAME = _PREFIX + "interaction"
+CALENDAR_NAME = _PREFIX + "calendar"
 _WIDTHS: dict[ModelSize, tuple[int, int]] = {"tiny": (4, 8), "small": (8, 32), "large": (48, 128)}
 _LARGE_MIN_PRODUCT_COUNT = 500
 _PREDICTION_BATCH_SIZE = 1024
 _MAX_LOG_RATIO = 6.0
+# A product's own response to a secondary feature is easily fitted to chance, so it is learned slowly.
+_INTERACTION_SCALES = np.where(np.arange(FEATURE_COUNT) < PRIMARY_FEATURE_COUNT, 1, 0.2).astype(np.float32)
 
 
 def create_initial_parameters(
     product_count: int, *, product_capacity: int | None = None, size: ModelSize | None = None
 ) -> Parameters:
-    """Return a federation's initial parameters, which forecast the level adjusted for the weekday.
+    """Return a federation's initial parameters, which apply only `PRIOR_COEFFICIENTS` to the level.
 
     `product_capacity` is the number of products to which the catalog can grow. The default leaves 10% spare,
     and at least 16. `size` defaults to "large" from 500 products, and to "small" below.
@@ -61,13 +65,11 @@ def _create_tensors(product_capacity: int, embedding_size: int, hidden_size: int
     def draw_weights(input_size: int, output_size: int) -> Any:
         return generator.normal(0, input_size**-0.5, (input_size, output_size))
 
-    linear = np.zeros(FEATURE_COUNT)
-    linear[WEEKDAY_FEATURE_INDEX] = 0.5
     tensors = {
         # A product that no store has trained keeps a zero embedding and behaves as an average product.
         "embedding": np.zeros((product_capacity, embedding_size)),
         "calendar": np.zeros(CALENDAR_SIZE),
-        "linear": linear,
+        "linear": np.pad(PRIOR_COEFFICIENTS, (0, FEATURE_COUNT - len(PRIOR_COEFFICIENTS))),
         "interaction": draw_weights(embedding_size, FEATURE_COUNT) / 2,
         "hidden1": draw_weights(FEATURE_COUNT + embedding_size, hidden_size),
         "hidden2": draw_weights(hidden_size, hidden_size),
@@ -91,6 +93,10 @@ def resize_product_capacity(parameters: Parameters, product_capacity: int) -> Pa
     return parameters | {EMBEDDING_NAME: np.pad(embedding, padding)}
 
 
+def is_untrained(parameters: Parameters) -> bool:
+    return not parameters[_PREFIX + "output"].any()
+
+
 def check_product_capacity(parameters: Parameters, history: SalesHistory) -> None:
     """Refuse product indexes without an embedding, which JAX would clamp silently."""
     product_capacity = get_product_capacity(parameters)
@@ -105,7 +111,7 @@ def compute_log_ratios(parameters: Mapping[str, Any], examples: Examples) -> jax
     """Return the logarithm of expected sales divided by the level."""
     tensors = {name.removeprefix(_PREFIX): tensor for name, tensor in parameters.items()}
     embeddings = tensors["embedding"][examples.product_indexes]
-    coefficients = tensors["linear"] + embeddings @ tensors["interaction"]
+    coefficients = tensors["linear"] + embeddings @ tensors["interaction"] * _INTERACTION_SCALES
     hidden = jax.nn.relu(jax.numpy.hstack([examples.features, embeddings]) @ tensors["hidden1"])
     hidden = jax.nn.relu(hidden @ tensors["hidden2"])
     log_ratios = (coefficients * examples.features).sum(axis=1) + hidden @ tensors["output"]

@@ -3,6 +3,7 @@
 journal/forecaster.md has the measurements behind the loss, the optimizer and the defaults.
 """
 
+import math
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -13,11 +14,13 @@ import optax
 
 from fedkin.forecast.features import UNITS_OFFSET, Examples, FeatureTable
 from fedkin.forecast.model import (
+    CALENDAR_NAME,
     EMBEDDING_NAME,
     INTERACTION_NAME,
     check_product_capacity,
     compute_log_ratios,
     get_product_capacity,
+    is_untrained,
     recreate_initial_parameters,
 )
 from fedkin.protocol.schema import Parameters
@@ -25,6 +28,8 @@ from fedkin.protocol.schema import Parameters
 # One compiled call runs this many steps, so stores with any amount of data share one compilation.
 _CHUNK_STEP_COUNT = 16
 _MAX_STEP_COUNT = 2048
+# The first training is longer, so that a store's first forecast and first upload already reflect its sales.
+_MIN_FIRST_STEP_COUNT = 128
 _MAX_RESIDUAL = 0.35
 # The interaction multiplies embeddings that start at zero, so its gradient is small.
 _INTERACTION_GAIN = 8.0
@@ -50,6 +55,7 @@ class _Coefficients(NamedTuple):
     proximal_weight: float
     weight_decay: float
     embedding_gain: float
+    trains_calendar: bool
 
 
 def train_model(
@@ -63,15 +69,18 @@ def train_model(
     check_product_capacity(parameters, table.history)
     generator = np.random.default_rng(seed)
     batch_size = 128 if get_product_capacity(parameters) < 500 else 512
-    step_count = settings.step_count or min(len(table.observed_cells) // batch_size, _MAX_STEP_COUNT)
-    chunk_count = max(1, -(-step_count // _CHUNK_STEP_COUNT))
+    min_step_count = _MIN_FIRST_STEP_COUNT if is_untrained(parameters) else _CHUNK_STEP_COUNT
+    pass_step_count = min(len(table.observed_cells) // batch_size, _MAX_STEP_COUNT)
+    chunk_count = math.ceil((settings.step_count or max(min_step_count, pass_step_count)) / _CHUNK_STEP_COUNT)
     # The rate decays linearly, so that the upload holds little noise from the last batches.
     rates = np.linspace(settings.learning_rate, 0, chunk_count * _CHUNK_STEP_COUNT, False, dtype=np.float32)
     # An embedding's gradient shrinks with the number of products. The gain undoes that, up to the size at
     # which a single example would move the embedding too far.
     embedding_gain = min(len(table.history.product_indexes), batch_size / 2) / 2
     weight_decay = settings.prior_weight / max(1, int(table.history.is_open.sum()))
-    coefficients = _Coefficients(settings.proximal_weight, weight_decay, embedding_gain)
+    # With under a year of sales, a date's effect cannot be separated from the other effects.
+    trains_calendar = table.history.period_count * table.history.period_days >= 364
+    coefficients = _Coefficients(settings.proximal_weight, weight_decay, embedding_gain, trains_calendar)
     trained, state = parameters, _initialize_optimizer(parameters)
     for chunk_rates in rates.reshape(chunk_count, -1):
         examples = table.sample_examples(_CHUNK_STEP_COUNT * batch_size, generator)
@@ -113,6 +122,7 @@ def _run_steps(
         for name, value in current.items():
             gradients[name] += coefficients.proximal_weight * (value - cloud_parameters[name])
             gradients[name] += coefficients.weight_decay * (value - initial_parameters[name])
+        gradients[CALENDAR_NAME] *= coefficients.trains_calendar
         directions, state = _OPTIMIZER.update(gradients, state)
         return ({name: value - rate * directions[name] for name, value in current.items()}, state), None
 

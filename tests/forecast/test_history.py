@@ -1,0 +1,63 @@
+"""Conversion of sales rows to a dense history, and the reference forecast."""
+
+import numpy as np
+import pytest
+
+from fedkin.forecast.accuracy import compute_wape, forecast_seasonal_naive
+from fedkin.forecast.history import MAX_HISTORY_DAYS, SalesHistory
+from fedkin.protocol.errors import ConfigurationError
+
+MONDAY = np.datetime64("2025-01-06")
+
+
+def create_history(rows):
+    """Each row is (day, product index, units), optionally followed by a price and a promotion."""
+    days, *columns = zip(*rows, strict=True)
+    return SalesHistory.from_rows(MONDAY + np.array(days), *columns)
+
+
+def test_rows_are_summed_and_gaps_are_zero_or_closed():
+    history = create_history([(0, 7, 2), (0, 7, 3), (0, 3, 1), (1, 3, 4), (3, 3, 1), (3, 7, 1), (3, 7, -5)])
+    assert history.product_indexes.tolist() == [3, 7]
+    np.testing.assert_array_equal(history.units, [[1, 5], [4, 0], [np.nan, np.nan], [1, 0]])
+
+
+def test_new_and_discontinued_products_are_unobserved_but_slow_sellers_are_not():
+    rows = [(day, 0, 5) for day in range(60)]
+    rows += [(day, 1, 5) for day in range(50, 60)]
+    rows += [(day, 2, 5) for day in range(30)]
+    rows += [(0, 3, 1), (15, 3, 1), (30, 3, 1)]
+    assert np.isnan(create_history(rows).units).sum(axis=0).tolist() == [0, 50, 30, 0]
+
+
+def test_weekly_dates_may_shift_by_a_day():
+    history = create_history([(0, 0, 1), (7, 0, 2), (13, 0, 3), (28, 0, 4)])
+    assert history.period_days == 7
+    np.testing.assert_array_equal(history.units[:, 0], [1, 2, 3, np.nan, 4])
+
+
+def test_rows_without_units_are_a_plan():
+    history = create_history([(0, 0, 1, 2.0, 0), (1, 0, 1, 2.0, 0), (3, 0, np.nan, 1.5, 1)])
+    assert history.period_count == 2
+    np.testing.assert_array_equal(history.prices[:, 0], [2, 2, np.nan, 1.5])
+    assert history.promotions[:, 0].tolist() == [0, 0, 0, 1]
+
+
+def test_a_mistyped_year_does_not_extend_the_history():
+    history = create_history([(-20 * MAX_HISTORY_DAYS, 0, 1), (0, 0, 1), (1, 0, 1), (10**5, 0, np.nan)])
+    assert history.units.shape == history.prices.shape == (2, 1)
+
+
+def test_rows_without_a_sale_are_refused():
+    with pytest.raises(ConfigurationError, match="none of the 2 sales rows"):
+        create_history([(0, 0, 0), (1, 0, -1)])
+
+
+def test_seasonal_naive_repeats_the_last_open_weekday():
+    history = create_history([(day, 0, day + 1) for day in range(16) if day != 10])
+    assert forecast_seasonal_naive(history, 9)[:, 0].tolist() == [10, 4, 12, 13, 14, 15, 16, 10, 4]
+
+
+def test_wape_ignores_unobserved_cells():
+    assert compute_wape(np.float32([3, 100, 1]), np.float32([4, np.nan, 0])) == 0.5
+    assert np.isnan(compute_wape(np.float32([1]), np.float32([0])))

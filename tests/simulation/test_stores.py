@@ -1,0 +1,64 @@
+"""The synthetic retail fleet and the split of a multi-store sales file."""
+
+import collections
+
+import numpy as np
+import pytest
+
+from fedkin.protocol.errors import ConfigurationError
+from fedkin.simulation.retail import STORE_TYPES, create_retail_task, get_store_type
+from fedkin.simulation.sales_file import create_sales_task
+
+FIRST_DATE = np.datetime64("2024-01-01")
+
+
+def write_sales(path, days_by_store):
+    lines = [
+        f"{store},{product},{FIRST_DATE + day},{day + 1}"
+        for store, days in days_by_store.items()
+        for day in days
+        for product in ("apple", "pear")
+    ]
+    path.write_text("\n".join(["store,product,date,units", *lines]))
+    return path
+
+
+def test_a_store_depends_only_on_the_seed_and_its_index():
+    def get_units(seed, store_count):
+        return create_retail_task(seed, store_count).get_store(7).table.history.units
+
+    np.testing.assert_array_equal(get_units(1, 10), get_units(1, 120_000))
+    assert not np.array_equal(get_units(1, 10), get_units(2, 10), equal_nan=True)
+
+
+def test_store_types_have_their_shares():
+    counts = collections.Counter(map(get_store_type, range(100)))
+    assert all(abs(counts[store_type] - 100 * store_type.share) <= 2 for store_type in STORE_TYPES)
+
+
+@pytest.mark.parametrize(("step", "first_held_out_day"), [(1, 280 - 42), (7, 280 - 84)])
+def test_all_stores_are_split_at_one_date(tmp_path, caplog, step, first_held_out_day):
+    days_by_store = {
+        "full": range(0, 280, step),
+        "late": range(154, 280, step),
+        "ends early": range(0, 266, step),
+        "closed": range(0, 100, step),
+        "new": range(259, 280, step),
+    }
+    task = create_sales_task(write_sales(tmp_path / "sales.csv", days_by_store), 0, history_days=56)
+    stores = [task.get_store(index) for index in range(task.client_count)]
+    assert [store.label for store in stores] == ["ends early", "full", "late"]
+    assert "2 stores are left out" in caplog.text
+    for store in stores:
+        first_day = 154 if store.label == "late" and step == 7 else first_held_out_day - 56
+        examples = store.table.sample_examples(5000, np.random.default_rng(0))
+        assert store.table.history.start_date == FIRST_DATE + first_day
+        assert examples.units.max() == first_held_out_day - step + 1
+        assert store.backtests[0][1][0, 0] == first_held_out_day + 1
+
+
+def test_a_file_without_enough_stores_is_refused(tmp_path):
+    with pytest.raises(ConfigurationError, match="needs a 'store' column"):
+        create_sales_task(write_sales(tmp_path / "one.csv", {"a": range(50)}), 0)
+    with pytest.raises(ConfigurationError, match="only 1 stores have sales in at least 4"):
+        create_sales_task(write_sales(tmp_path / "two.csv", {"a": range(50), "b": [49]}), 0)
