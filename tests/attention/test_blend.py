@@ -30,7 +30,7 @@ def blend_reference(models, weights):
 @settings(derandomize=True, deadline=None, max_examples=60)
 @given(
     sizes=st.dictionaries(st.sampled_from(list(DTYPES)), st.integers(0, 300)),
-    float_size=st.sampled_from([1, 17, 4096, 20_001]),
+    float_size=st.sampled_from([1, 17, 4096, 40_001]),
     input_count=st.integers(1, 35),
     node_count=st.sampled_from([1, 3, 5, 15, 31]),
     seed=st.integers(0, 1000),

@@ -14,11 +14,14 @@ import numba
 import numpy as np
 from numba import types
 from numba.extending import intrinsic
+from numba.np.unsafe.ndarray import to_fixed_tuple
 from numpy.typing import NDArray
 
 from fedkin.protocol.schema import DTYPES, FLOAT_DTYPES, Buffer, Bytes, Schema, view_bytes
 
-_BLOCK_ELEMENTS = 4096
+_BLOCK_ELEMENTS = 32768
+_STREAM_COUNT = 11
+"""Inputs per pass. One core needs this many streams to saturate its memory bandwidth; 33 is 3 passes."""
 _LIMITS = {name: float(ml_dtypes.finfo(DTYPES[name]).max) for name in FLOAT_DTYPES}  # type: ignore[no-untyped-call]
 
 
@@ -110,35 +113,49 @@ def _sum_inputs(
     limit: float,
     output: NDArray[Any],
 ) -> None:
-    """Sum in blocks whose accumulators stay in cache, reading four inputs per pass.
+    """Sum in blocks whose accumulators stay in cache, reading `_STREAM_COUNT` inputs per pass.
 
     Rounded weights can sum to slightly more than 1, so results are clamped to the finite range.
     """
     item_size = _view_input(addresses[0], 0, 0, dtype).itemsize
+    # The last pass is filled up with the last input at weight 0, which changes no bit of the sums.
+    padding_count = -len(addresses) % _STREAM_COUNT
+    addresses = np.concatenate((addresses, np.full(padding_count, addresses[-1])))
+    weights = np.concatenate((weights, np.zeros(padding_count)))
     sums = np.empty(_BLOCK_ELEMENTS, np.float64)
-    grouped_count = len(addresses) - len(addresses) % 4
     for block_start in range(0, len(output), _BLOCK_ELEMENTS):
         count = min(_BLOCK_ELEMENTS, len(output) - block_start)
         block_offset = offset + block_start * item_size
         # Negative zero is the identity of addition, so one input with weight 1 is returned unchanged.
         sums[:count] = -0.0
-        for first in range(0, grouped_count, 4):
+        for first in range(0, len(addresses), _STREAM_COUNT):
+            # Written out, because LLVM does not vectorize a loop that contains a loop over the inputs.
+            factors = to_fixed_tuple(weights[first:], _STREAM_COUNT)
             input_0 = _view_input(addresses[first], block_offset, count, dtype)
             input_1 = _view_input(addresses[first + 1], block_offset, count, dtype)
             input_2 = _view_input(addresses[first + 2], block_offset, count, dtype)
             input_3 = _view_input(addresses[first + 3], block_offset, count, dtype)
-            weight_0, weight_1 = weights[first], weights[first + 1]
-            weight_2, weight_3 = weights[first + 2], weights[first + 3]
+            input_4 = _view_input(addresses[first + 4], block_offset, count, dtype)
+            input_5 = _view_input(addresses[first + 5], block_offset, count, dtype)
+            input_6 = _view_input(addresses[first + 6], block_offset, count, dtype)
+            input_7 = _view_input(addresses[first + 7], block_offset, count, dtype)
+            input_8 = _view_input(addresses[first + 8], block_offset, count, dtype)
+            input_9 = _view_input(addresses[first + 9], block_offset, count, dtype)
+            input_10 = _view_input(addresses[first + 10], block_offset, count, dtype)
             for i in range(count):
-                total = sums[i] + weight_0 * _decode_value(input_0[i], table)
-                total += weight_1 * _decode_value(input_1[i], table)
-                total += weight_2 * _decode_value(input_2[i], table)
-                sums[i] = total + weight_3 * _decode_value(input_3[i], table)
-        for index in range(grouped_count, len(addresses)):
-            values = _view_input(addresses[index], block_offset, count, dtype)
-            weight = weights[index]
-            for i in range(count):
-                sums[i] += weight * _decode_value(values[i], table)
+                total = sums[i]
+                total += factors[0] * _decode_value(input_0[i], table)
+                total += factors[1] * _decode_value(input_1[i], table)
+                total += factors[2] * _decode_value(input_2[i], table)
+                total += factors[3] * _decode_value(input_3[i], table)
+                total += factors[4] * _decode_value(input_4[i], table)
+                total += factors[5] * _decode_value(input_5[i], table)
+                total += factors[6] * _decode_value(input_6[i], table)
+                total += factors[7] * _decode_value(input_7[i], table)
+                total += factors[8] * _decode_value(input_8[i], table)
+                total += factors[9] * _decode_value(input_9[i], table)
+                total += factors[10] * _decode_value(input_10[i], table)
+                sums[i] = total
         block = output[block_start : block_start + count]
         for i in range(count):
             block[i] = min(max(sums[i], -limit), limit)
