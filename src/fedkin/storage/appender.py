@@ -2,6 +2,7 @@
 
 import errno
 import os
+import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -23,6 +24,8 @@ from fedkin.storage.segments import (
 
 MAX_SEGMENT_BYTES = 128 * 2**20
 MAX_GROUP_BYTES = 8 * 2**20
+_SPACE_MAX_AGE_S = 0.25
+_SPACE_MARGIN_BYTES = 2**30
 _NO_SPACE_ERRORS = (errno.ENOSPC, errno.EDQUOT)
 
 
@@ -42,6 +45,7 @@ class DiskSpace:
         self.max_bytes = max_bytes
         self.added_bytes = 0
         self.removed_bytes = 0
+        self._measurement = 0.0, 0
 
     @property
     def size_bytes(self) -> int:
@@ -49,8 +53,16 @@ class DiskSpace:
 
     def get_available_bytes(self) -> int:
         """Return how many bytes of new fragments fit. Compaction may also use the reserve."""
-        statistics = os.statvfs(self.directory)
-        available = statistics.f_bavail * statistics.f_frsize - self.reserve_bytes
+        measured_at, usable_bytes = self._measurement
+        # `statvfs` releases the GIL, so its result is reused while the disk is far from full.
+        if (
+            time.monotonic() - measured_at > _SPACE_MAX_AGE_S
+            or usable_bytes - self.size_bytes < _SPACE_MARGIN_BYTES
+        ):
+            statistics = os.statvfs(self.directory)
+            usable_bytes = statistics.f_bavail * statistics.f_frsize - self.reserve_bytes + self.size_bytes
+            self._measurement = time.monotonic(), usable_bytes
+        available = usable_bytes - self.size_bytes
         return available if self.max_bytes is None else min(available, self.max_bytes - self.size_bytes)
 
     def choose_segment_bytes(self) -> int:
