@@ -94,7 +94,7 @@ class SalesHistory:
     @property
     def is_open(self) -> NDArray[np.bool_]:
         """Whether any demand was observed, per period."""
-        return np.count_nonzero(~np.isnan(self.units), axis=1) > 0
+        return np.asarray(~np.isnan(self.units).all(axis=1))
 
     def get_dates(self, periods: ArrayLike) -> Dates:
         """Return the first date of each period. `periods` may lie past the end of the history."""
