@@ -16,7 +16,7 @@ from fedkin.testing.faults.history import OperationKind, load_history
 from fedkin.testing.faults.recorder import Request, Response
 from fedkin.testing.faults.traffic import Traffic, TrafficSettings, open_traffic
 
-NODE_COUNT = 5
+CLUSTER_SIZE = 5
 CLIENT_COUNT = 6
 TIMEOUT_S = 120
 
@@ -55,7 +55,7 @@ class Fleet:
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
-    with LocalCluster(NODE_COUNT, directory=tmp_path_factory.mktemp("cluster")) as cluster:
+    with LocalCluster(CLUSTER_SIZE, directory=tmp_path_factory.mktemp("cluster")) as cluster:
         yield cluster
 
 
@@ -70,7 +70,7 @@ async def fleet(cluster: LocalCluster, tmp_path: Path) -> AsyncIterator[Fleet]:
 
 
 def restart_nodes(cluster: LocalCluster) -> None:
-    for index in range(NODE_COUNT):
+    for index in range(CLUSTER_SIZE):
         if not cluster.is_node_running(index):
             cluster.start_node(index, wait=False)
     cluster.wait_until_ready()
@@ -80,7 +80,7 @@ async def test_concurrent_retries_to_different_nodes_get_one_round_id(fleet: Fle
     for sequence in range(1, 11):
         request = fleet.create_request("sync", "store-0", sequence)
         responses = await asyncio.gather(
-            *(fleet.send_until_answered(index % NODE_COUNT, request) for index in range(2 * NODE_COUNT))
+            *(fleet.send_until_answered(index % CLUSTER_SIZE, request) for index in range(2 * CLUSTER_SIZE))
         )
         assert {response.operation.error for response in responses} == {None}
         assert len({response.operation.receipt for response in responses}) == 1
@@ -92,13 +92,13 @@ async def test_latest_uploads_are_blended_after_two_nodes_are_killed(
     cluster: LocalCluster, fleet: Fleet, killed: tuple[int, int]
 ) -> None:
     """On five nodes, every pair is a rotation of (0, 1) or (2, 4). The three pairs include every node."""
-    await fleet.sync_all(list(range(NODE_COUNT)), 1)
-    before = await fleet.sync_all(list(range(NODE_COUNT)), 2)
+    await fleet.sync_all(list(range(CLUSTER_SIZE)), 1)
+    before = await fleet.sync_all(list(range(CLUSTER_SIZE)), 2)
     for index in killed:
         cluster.kill_node(index)
 
     latest = {client_id: response.operation.receipt for client_id, response in before.items()}
-    survivors = sorted(set(range(NODE_COUNT)) - set(killed))
+    survivors = sorted(set(range(CLUSTER_SIZE)) - set(killed))
     for client_id, response in (await fleet.sync_all(survivors, 3)).items():
         model = response.operation.model
         latest[client_id] = response.operation.receipt
@@ -137,14 +137,14 @@ async def test_uploads_are_refused_and_reads_are_stale_with_three_nodes_down(
 
 
 async def test_lineage_reproduces_the_model(fleet: Fleet) -> None:
-    await fleet.sync_all(list(range(NODE_COUNT)), 1)
-    for response in (await fleet.sync_all(list(range(NODE_COUNT)), 2)).values():
+    await fleet.sync_all(list(range(CLUSTER_SIZE)), 1)
+    for response in (await fleet.sync_all(list(range(CLUSTER_SIZE)), 2)).values():
         lineage = response.operation.model.lineage
         assert len(lineage) == CLIENT_COUNT
         expected = 0.0
         for index, entry in enumerate(lineage):
             request = fleet.create_request("get_upload", entry.client_id, entry.sequence)
-            upload = await fleet.send_until_answered(index % NODE_COUNT, request)
+            upload = await fleet.send_until_answered(index % CLUSTER_SIZE, request)
             expected += entry.weight * load_parameters(upload.body)["weights"].astype(np.float64)
         np.testing.assert_allclose(
             load_parameters(response.body)["weights"], expected, rtol=2**-23, atol=1e-12
@@ -155,10 +155,10 @@ async def test_upload_is_applied_after_the_client_disconnects(cluster: LocalClus
     """The other nodes are paused, so the node is still processing the upload when the client leaves."""
     await fleet.sync_all([0], 1)
     deadline_s = time.monotonic() + TIMEOUT_S
-    for index in range(1, NODE_COUNT):
+    for index in range(1, CLUSTER_SIZE):
         cluster.pause_node(index)
     response = await fleet.recorder.send_request(0, fleet.create_request("sync", "store-0", 2), timeout_s=0.2)
-    for index in range(1, NODE_COUNT):
+    for index in range(1, CLUSTER_SIZE):
         cluster.resume_node(index)
     assert response.http_status is None
 
