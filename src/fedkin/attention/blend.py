@@ -130,7 +130,7 @@ def _sum_inputs(
         sums[:count] = -0.0
         for first in range(0, len(addresses), _STREAM_COUNT):
             # Written out, because LLVM does not vectorize a loop that contains a loop over the inputs.
-            factors = to_fixed_tuple(weights[first:], _STREAM_COUNT)
+            factors: Any = to_fixed_tuple(weights[first:], _STREAM_COUNT)  # type: ignore[call-arg]
             input_0 = _view_input(addresses[first], block_offset, count, dtype)
             input_1 = _view_input(addresses[first + 1], block_offset, count, dtype)
             input_2 = _view_input(addresses[first + 2], block_offset, count, dtype)

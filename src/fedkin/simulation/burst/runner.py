@@ -11,7 +11,6 @@ from dataclasses import dataclass
 from typing import Any, Self, TypeAlias
 
 import msgspec
-import uvloop
 
 from fedkin.client.admin import AdminFile
 from fedkin.protocol.errors import ConfigurationError, UnavailableError
@@ -68,7 +67,7 @@ class BurstRunner:
 
     def preload_clients(self) -> None:
         """Sync every client of the shard once. Raises `UnavailableError` if a sync fails or is wrong."""
-        measurements = uvloop.run(self._collect_measurements("preload_clients"))
+        measurements = asyncio.run(self._collect_measurements("preload_clients"))
         problems = measurements.violations + [
             sample.error for sample in measurements.samples if sample.error and not sample.input_count
         ]
@@ -77,7 +76,7 @@ class BurstRunner:
 
     def run_burst(self, start_time: float | None = None, fault: Fault | None = None) -> RunResult:
         """Run the workload from the Unix time `start_time`, or at once, and inject `fault` at its peak."""
-        return uvloop.run(self._run_burst(start_time, fault))
+        return asyncio.run(self._run_burst(start_time, fault))
 
     async def _run_burst(self, start_time: float | None, fault: Fault | None) -> RunResult:
         await self._collect_measurements("prepare_burst")
@@ -149,7 +148,7 @@ class _Worker:
         clients = self._partition.list_clients(workload.client_count)
         operations = [Operation(0.0, "sync", client_index) for client_index in clients]
         generator = self._create_generator(self._target, workload, self._fleet, operations)
-        return uvloop.run(
+        return asyncio.run(
             generator.run(time.time(), max(1, self._partition.divide_total(PRELOAD_CONCURRENCY)))
         )
 
@@ -161,7 +160,7 @@ class _Worker:
     def run_burst(self, start_time: float) -> Measurements:
         concurrency = self._workload.concurrency
         own_concurrency = None if concurrency is None else max(1, self._partition.divide_total(concurrency))
-        return uvloop.run(self._generator.run(start_time, own_concurrency))
+        return asyncio.run(self._generator.run(start_time, own_concurrency))
 
     def recompute_models(self) -> Measurements:
         return self._generator.recompute_models()

@@ -1,5 +1,6 @@
 """The description of a load and its schedule. Every generator derives the same schedule from the seed."""
 
+import math
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -33,6 +34,11 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     keep_alive: bool = False
     timeout_s: float = 15.0
     seed: int = 0
+
+    def __post_init__(self) -> None:
+        for name, value in msgspec.structs.asdict(self).items():
+            if isinstance(value, float) and not math.isfinite(value):
+                raise ConfigurationError(f"{name} is {value}, expected a finite number")
 
     @property
     def federation(self) -> str:
