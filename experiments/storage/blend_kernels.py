@@ -3,7 +3,11 @@
 Usage: python experiments/storage/blend_kernels.py
 """
 
+import email
+import pprint
 import time
+import tomllib
+import urllib.parse
 
 import numba
 import numpy as np
@@ -16,7 +20,7 @@ from fedkin.protocol.schema import Schema
 
 INPUT_COUNT = 33
 POOL_BYTES = 2**30
-SIZES = (64, 53_376, 160_000, 800_000)
+SIZES = (53_376, 160_000, 800_000)
 WEIGHTS = [1 / INPUT_COUNT] * INPUT_COUNT
 
 
@@ -48,9 +52,9 @@ def compile_kernel(stream_count: int, block_elements: int, accumulator: str):
     return numba.njit(namespace["kernel"])
 
 
-def compile_prefetching_kernel(stream_count: int, distance_bytes: int):
-    """Return a kernel with explicit 32-element vectors that prefetches `distance_bytes` ahead."""
-    width, block_elements = 32, 65536
+def compile_prefetching_kernel(stream_count: int, distance_bytes: int, locality: int):
+    """Return a kernel with explicit 32-element vectors that prefetches ahead. `locality` 0 is prefetchnta."""
+    width, block_elements = 32, 2048
 
     @intrinsic
     def add_vector(typing_context, sums_address, address, weight):
@@ -61,7 +65,9 @@ def compile_prefetching_kernel(stream_count: int, distance_bytes: int):
             prefetch = cgutils.get_or_insert_function(builder.module, prefetch_type, "llvm.prefetch.p0")
             for line_offset in range(0, 4 * width, 64):
                 line = builder.add(arguments[1], arguments[1].type(distance_bytes + line_offset))
-                builder.call(prefetch, [builder.inttoptr(line, byte_pointer), int32(0), int32(3), int32(1)])
+                builder.call(
+                    prefetch, [builder.inttoptr(line, byte_pointer), int32(0), int32(locality), int32(1)]
+                )
             values = builder.load(builder.inttoptr(arguments[1], floats.as_pointer()), align=1)
             first = builder.insert_element(doubles(ir.Undefined), arguments[2], int32(0))
             weights = builder.shuffle_vector(first, first, ir.VectorType(int32, width)([0] * width))
@@ -98,18 +104,26 @@ def blend_with_numpy(inputs, output):
     output.view(np.float32)[:] = sums
 
 
+def run_interpreter_work() -> None:
+    """Run a variety of Python code, whose duration shows how much of the cache a kernel has evicted."""
+    tomllib.loads("a = 1\nb = [1.5, 'x']\n[c]\nd = 2020-01-01")
+    email.message_from_string("Host: a\nContent-Type: text/plain\n\nbody").as_string()
+    pprint.pformat({"a": [1, 2], "b": urllib.parse.urlencode({"c": "d e"})}, width=10)
+
+
 def main() -> None:
     schema = Schema.from_parameters({"weights": np.zeros(200_000, np.float32)})
     weights = np.array(WEIGHTS)
     variants = {
         "product": lambda inputs, _, output: blend_range(schema, 0, inputs, WEIGHTS, output),
+        "nothing": lambda *_: None,
         "NumPy, float64": lambda inputs, _, output: blend_with_numpy(inputs, output),
     }
-    shapes = [(1, 4096), (4, 512), (4, 4096), (8, 4096), (8, 65536), (11, 4096), (17, 4096)]
+    shapes = [(1, 4096), (4, 4096), (8, 4096), (11, 4096), (17, 4096)]
     shapes = [*((*shape, "float64") for shape in shapes), (8, 4096, "float32"), (8, 65536, "read")]
     kernels = {"{} streams, block {}, {}".format(*shape): compile_kernel(*shape) for shape in shapes}
-    for shape in [(1, 8192), (8, 1024), (8, 4096), (33, 256), (33, 512)]:
-        kernels["{} streams, prefetch {}".format(*shape)] = compile_prefetching_kernel(*shape)
+    for shape in [(1, 8192, 3), (11, 1024, 3), (11, 1024, 0), (33, 256, 3), (33, 256, 0), (33, 512, 0)]:
+        kernels["{} streams, prefetch {}, locality {}".format(*shape)] = compile_prefetching_kernel(*shape)
     for name, kernel in kernels.items():
         variants[name] = lambda _, addresses, output, run=kernel: run(addresses, weights, output.view("f4"))
     generator = np.random.default_rng(0)
@@ -124,12 +138,14 @@ def main() -> None:
                 addresses = np.array([data.ctypes.data for data in inputs])
                 start = time.perf_counter()
                 run(inputs, addresses, output)
-                durations[name].append(time.perf_counter() - start)
+                middle = time.perf_counter()
+                run_interpreter_work()
+                durations[name].append((middle - start, time.perf_counter() - middle))
         for name, values in durations.items():
-            rows[name].append(round(1e6 * np.median(values)))
-    print(f"median us for {INPUT_COUNT} inputs of {SIZES} bytes")
+            rows[name].append("{:.0f}+{:.0f}".format(*1e6 * np.median(values, axis=0)))
+    print(f"median us of kernel + following Python code, {INPUT_COUNT} inputs of {SIZES} bytes")
     for name, row in rows.items():
-        print(f"{name}: {row}")
+        print(f"{name}: {' '.join(row)}")
 
 
 if __name__ == "__main__":
