@@ -36,6 +36,16 @@ def test_weekly_dates_may_shift_by_a_day():
     np.testing.assert_array_equal(history.units[:, 0], [1, 2, 3, np.nan, 4])
 
 
+def test_a_week_that_is_split_at_the_end_of_a_month_stays_weekly():
+    history = create_history([(0, 0, 7), (7, 0, 7), (14, 0, 7), (21, 0, 3), (24, 0, 4), (28, 0, 7)])
+    assert history.units[:, 0].tolist() == [7] * 5
+
+
+def test_monthly_sales_are_refused():
+    with pytest.raises(ConfigurationError, match="at least 28 days apart; expected daily or weekly"):
+        create_history([(0, 0, 1), (31, 0, 1), (59, 0, 1)])
+
+
 def test_rows_without_units_are_a_plan():
     history = create_history([(0, 0, 1, 2.0, 0), (1, 0, 1, 2.0, 0), (3, 0, np.nan, 1.5, 1)])
     assert history.period_count == 2

@@ -113,9 +113,13 @@ class SalesHistory:
 
 
 def detect_period_days(dates: Dates) -> int:
-    """Return 7 if there are at least three distinct dates and no two are under 6 days apart, else 1."""
+    """Return 7 if there are at least three distinct dates and their median gap is about a week, else 1."""
     gaps = np.diff(np.unique(dates)).astype(np.int64)
-    return 7 if len(gaps) >= 2 and gaps.min() >= 6 else 1
+    if len(gaps) >= 2 and gaps.min() >= 13:
+        raise ConfigurationError(
+            f"the dates with sales are at least {gaps.min()} days apart; expected daily or weekly sales"
+        )
+    return 7 if len(gaps) >= 2 and np.median(gaps) >= 6 else 1
 
 
 def _get_periods(dates: Dates, start_date: np.datetime64, period_days: int) -> Indexes:
