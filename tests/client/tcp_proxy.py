@@ -39,7 +39,7 @@ class TcpProxy:
         scheme = urlsplit(endpoint).scheme if endpoint else "http"
         self.endpoint = f"{scheme}://127.0.0.1:{self._listener.getsockname()[1]}"
         self._stop = threading.Event()
-        self._link_free_at = {True: 0.0, False: 0.0}
+        self.link_free_at = {True: 0.0, False: 0.0}
         self._thread = threading.Thread(target=lambda: asyncio.run(self._serve()), daemon=True)
 
     def __enter__(self):
@@ -113,8 +113,8 @@ class TcpProxy:
     async def _write(self, writer, data, is_upstream):
         if self.bytes_per_s:
             now = asyncio.get_running_loop().time()
-            free_at = max(now, self._link_free_at[is_upstream]) + len(data) / self.bytes_per_s
-            self._link_free_at[is_upstream] = free_at
+            free_at = max(now, self.link_free_at[is_upstream]) + len(data) / self.bytes_per_s
+            self.link_free_at[is_upstream] = free_at
             await asyncio.sleep(free_at - now)
         writer.write(data)
         await writer.drain()

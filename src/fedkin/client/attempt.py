@@ -22,6 +22,7 @@ from fedkin.protocol.schema import MAX_PAYLOAD_BYTES, Buffer, view_bytes
 CHUNK_BYTES = 256 * 2**10
 MAX_RESPONSE_BYTES = 4 * MAX_PAYLOAD_BYTES
 MAX_RETRY_AFTER_S = 60.0
+MAX_RESPONSE_TIME_S = 2.0
 
 
 @dataclass(slots=True)
@@ -59,6 +60,8 @@ class Attempt:
     """Whether the endpoint has asked for the body or has begun its response."""
     may_be_applied: bool = False
     retry_after_s: float = 0.0
+    response_time_s: float = 0.0
+    """The longest that a node took to accept this request or to answer a probe. It rises with the load."""
 
     async def send(self, session: aiohttp.ClientSession, token: str, expects_continue: bool) -> Response:
         """Return a successful response, or raise the `FedkinError` that describes the failure.
@@ -94,7 +97,14 @@ class Attempt:
             return Response(self.endpoint.url, response.headers, body)
         raise self._parse_error(response, body)
 
+    def record_response_time(self, started_at: float) -> None:
+        self.response_time_s = min(
+            MAX_RESPONSE_TIME_S, max(self.response_time_s, time.monotonic() - started_at)
+        )
+
     def _record_progress(self) -> None:
+        if not self.is_accepted:
+            self.record_response_time(self.started_at)
         self.is_accepted = True
         self.progressed_at = time.monotonic()
 

@@ -10,7 +10,7 @@ import aiohttp
 
 from fedkin.client.attempt import Attempt, Request, Response
 from fedkin.client.connections import Endpoint
-from fedkin.client.monitor import FIRST_PROBE_DELAY_S, MAX_PROBE_INTERVAL_S, compare_endpoints
+from fedkin.client.monitor import MAX_PROBE_INTERVAL_S, compare_endpoints, get_probe_delay_s
 from fedkin.protocol.errors import (
     FedkinError,
     OutcomeUnknownError,
@@ -29,6 +29,8 @@ MAX_TIMEOUT_FACTOR = 10
 MAX_CONCURRENT_ATTEMPTS = 2
 ACCEPT_TIMEOUT_S = 1.0
 MAX_RECONNECT_COUNT = 2
+MIN_QUEUE_WAIT_S = 1.5
+"""A shorter wait on a ready node may be an election and is not taken as a sign of overload."""
 STALL_TIMEOUT_S = 10.0
 MIN_LINK_BYTES_PER_S = 32_000
 
@@ -65,6 +67,7 @@ class Call(Generic[T]):
         self._errors: dict[Endpoint, FedkinError] = {}
         self._backoff_s = FIRST_BACKOFF_S
         self._reconnect_count = 0
+        self._response_time_s = 0.0
         self.attempt_count = 0
 
     async def run(self) -> T:
@@ -117,7 +120,7 @@ class Call(Generic[T]):
             self._end_attempt(earlier)
         if len(self._attempts) == MAX_CONCURRENT_ATTEMPTS:
             self._end_attempt(next(iter(self._attempts)))
-        attempt = Attempt(endpoint, self._request)
+        attempt = Attempt(endpoint, self._request, response_time_s=self._response_time_s)
         self._attempts[attempt] = asyncio.create_task(self._send(attempt))
         self.attempt_count += 1
         return attempt
@@ -139,6 +142,7 @@ class Call(Generic[T]):
     def _record_failure(self, attempt: Attempt, error: FedkinError) -> None:
         now = time.monotonic()
         self._errors[attempt.endpoint] = error
+        self._response_time_s = attempt.response_time_s
         self._retry_times[attempt.endpoint] = now + attempt.retry_after_s
         if not isinstance(error, OverloadedError | RateLimitedError):
             attempt.endpoint.avoid_until = now + AVOID_DURATION_S
@@ -159,24 +163,30 @@ class Call(Generic[T]):
             delay_s += _jitter.uniform(0, self._backoff_s)
             self._backoff_s = min(MAX_BACKOFF_S, 1.5 * self._backoff_s)
         remaining_s = self._deadline - time.monotonic()
+        if attempt.is_accepted:
+            # A failure after a long wait suggests overload too, which an immediate resend would feed.
+            queue_wait_s = time.monotonic() - attempt.progressed_at - MIN_QUEUE_WAIT_S
+            delay_s = max(delay_s, _jitter.random() * min(2 * queue_wait_s, remaining_s / 2))
         await asyncio.sleep(min(delay_s, remaining_s))
         return endpoint if delay_s < remaining_s else None
 
     async def _monitor_attempt(self, attempt: Attempt) -> Endpoint | None:
         # Socket buffers and proxies hide the progress of a body, so allow for all of it on a slow link.
         stall_timeout_s = STALL_TIMEOUT_S + self._request.size_bytes / MIN_LINK_BYTES_PER_S
-        interval_s = FIRST_PROBE_DELAY_S
+        probed_at = ready_at = attempt.started_at
         while True:
-            await asyncio.sleep(interval_s)
-            silence_s = time.monotonic() - attempt.progressed_at
-            if silence_s < FIRST_PROBE_DELAY_S:
-                interval_s = FIRST_PROBE_DELAY_S - silence_s
+            delay_s = get_probe_delay_s(attempt, probed_at - attempt.progressed_at)
+            if (remaining_s := max(probed_at, attempt.progressed_at) + delay_s - time.monotonic()) > 0:
+                await asyncio.sleep(min(remaining_s, MAX_PROBE_INTERVAL_S))
                 continue
-            interval_s = min(MAX_PROBE_INTERVAL_S, max(FIRST_PROBE_DELAY_S, silence_s / 2))
             is_ready, alternative = await self._probe_endpoints(attempt)
+            probed_at = now = time.monotonic()
             if is_ready:
+                ready_at = now
                 self._extend_deadline()
-            now = time.monotonic()
+            # A node that queued the request for long is overloaded, and then its readiness flaps.
+            if now - ready_at < ready_at - attempt.progressed_at - MIN_QUEUE_WAIT_S:
+                alternative = None
             if alternative is None and is_ready is not None and self._is_connection_stuck(attempt):
                 self._reconnect_count += 1
                 alternative = self._rank_endpoints()[0]
@@ -212,7 +222,7 @@ class Call(Generic[T]):
             not attempt.is_accepted
             and self._reconnect_count < MAX_RECONNECT_COUNT
             and (bool(self._request.body) or len(self._endpoints) == 1)
-            and time.monotonic() - attempt.started_at > ACCEPT_TIMEOUT_S
+            and time.monotonic() - attempt.started_at > ACCEPT_TIMEOUT_S + 4 * attempt.response_time_s
         )
 
     def _create_timeout_error(self) -> FedkinError:
