@@ -37,32 +37,45 @@ class AdaptiveConstants(NamedTuple):
     denoising: float = 0.75
     """Fraction of a candidate's residual that is removed from its sketch."""
     variance_penalty: float = 2.0
-    low_dimension_penalty: float = 100.0
+    low_dimension_penalty: float = 50.0
     """Added to `variance_penalty`, after division by the effective dimension of the updates."""
-    distance_penalty: float = 0.2
+    distance_penalty: float = 0.15
     age_penalty: float = 0.15
     echo_penalty: float = 4.0
-    significance: float = 1.5
+    significance: float = 1.3
     """Standard deviations by which a cosine must exceed 0 to count as evidence."""
     initial_gain: float = 3.0
     gain_growth: float = 3.0
     max_gain: float = 30.0
-    outlier_ratio: float = 2.0
+    outlier_ratio: float = 1.0
     """Multiple of the noise level beyond which an upload's residual counts as its own signal."""
-    extrapolation: float = 0.0
+    extrapolation: float = 0.5
     candidate_age: float = 0.0
     nearest_ratio: float = 1.5
-    pw: float = 1.0
-    rf: float = 0.5
+    pw: float = 0.75
+    rf: float = 1.0
     pav: float = 1.0
-    kp: float = 2.0
+    kp: float = 1.0
     ks: float = 0.0
     sw: float = 1.0
     smin: float = 0.0
     far: float = 1.0
     tilt: float = 0.05
-    sl: float = 0.0
+    sl: float = 2.0
     cap: float = 3.0
+    tol: float = 1.5
+    fill: float = 1.0
+    mad: float = 1.5
+    tp: float = 1.0
+    ug: float = 0.0
+    hd: float = 0.0
+    mine: float = 1.0
+    decay: float = 0.03
+    hard: float = 3.0
+    dp: float = 1.0
+    op: float = 6.0
+    thr: float = 0.0
+    flat: float = 1.0
 
 
 class _Evidence(NamedTuple):
@@ -104,40 +117,71 @@ def compute_adaptive_weights(
     chance_cosine = _MEDIAN_TO_DEVIATION * _get_lower_median(np.abs(evidence.residual_cosines))
 
     quadratic = compute_gram_matrix(evidence.offsets)
-    linear = constants.distance_penalty * quadratic.diagonal()
-    linear -= 2 * _compute_pulls(
-        query, clients, evidence.offsets, quadratic.diagonal(), nearest_distance, chance_cosine, constants
+    pulls, raw = _compute_pulls(
+        query, clients, evidence, quadratic.diagonal(), nearest_distance, chance_cosine, constants
     )
-    linear = linear / noise + constants.age_penalty * evidence.ages + constants.echo_penalty * evidence.echoes
+    linear = (
+        constants.distance_penalty * (quadratic.diagonal() / noise) ** constants.dp
+        - 2 * (pulls + raw) / noise
+    )
+    linear += constants.age_penalty * evidence.ages + constants.echo_penalty * evidence.echoes
     quadratic /= noise
     variance_penalty = (
         constants.variance_penalty + constants.low_dimension_penalty * min(chance_cosine, 0.4) ** 2
     )
     quadratic.ravel()[:: len(clients) + 1] += (
-        variance_penalty * np.maximum(evidence.noises / noise, constants.rf) ** constants.pw
+        variance_penalty
+        * np.maximum(
+            evidence.noises
+            / max(
+                noise,
+                0
+                if query.previous is None
+                else constants.mine * min(float(query.previous["noise"]), distances[0]),
+            ),
+            constants.rf,
+        )
+        ** constants.pw
     )
     shares = minimize_on_simplex(quadratic, linear)
 
-    chosen = np.sort((-shares).argsort()[:neighbor_count])
-    chosen = chosen[shares[chosen] > _MIN_SHARE_RATIO * shares.max()]
-    # The last factor breaks the ties that pooling creates, in favor of the nearer client.
-    shares = (fit_nonincreasing(shares[chosen]) if constants.pav else shares[chosen]) * (
-        1 + distances[chosen] / noise
-    ) ** -constants.tilt
-    shares /= shares.sum()
-    neighbors = clients[chosen]
+    chosen = (-shares).argsort(kind="stable")[:neighbor_count]
+    if not constants.fill:
+        chosen = chosen[shares[chosen] > 0]
+    chosen = chosen[
+        (
+            (distances - constants.op * pulls)[chosen]
+            / (1 + (constants.tol - 1) * (shares[chosen] / shares.max()) ** constants.tp)
+        ).argsort()
+    ]
+    shares = (
+        fit_nonincreasing(shares[chosen] ** constants.flat)
+        * (1 + distances[chosen] / noise) ** -constants.tilt
+    )
+    is_used = shares > _MIN_SHARE_RATIO * shares.max()
+    neighbors, shares = clients[chosen[is_used]], shares[is_used] / shares[is_used].sum()
 
     offset = compute_mean_offset(table.rows, neighbors, shares, query.sketch)
-    own_noise = query.profile["noise"] = float(offset @ offset) / (1 + shares @ shares)
-    own_share = constants.sw * shares.max() * (1 + distances[chosen[0]] / noise) ** constants.tilt
-    neighbor_weight = min(1 - constants.smin, 1 / (1 + own_share))
-    limit = (constants.outlier_ratio + constants.ks * chance_cosine) * fleet_noise
-    if own_noise > limit:
-        neighbor_weight = min(neighbor_weight, (limit / own_noise) ** constants.kp)
-    if constants.sl:
-        neighbor_weight = min(
-            neighbor_weight, max(0.5, 1 - constants.sl * (own_noise / (fleet_noise + 1e-60) - 1))
-        )
+    own_noise = float(offset @ offset) / (1 + shares @ shares)
+    query.profile["noise"] = max(own_noise, distances[0] / 3)
+    own_share = constants.sw * shares.max() * (1 + distances[0] / noise) ** constants.tilt
+    neighbor_weight = 1 / (1 + own_share)
+    spread = 1.48 * _get_lower_median(np.abs(np.log(evidence.noises / (fleet_noise + 1e-60) + 1e-9)))
+    ratio = math.log(own_noise / (fleet_noise + 1e-60) + 1e-9)
+    energy = query.profile["update_energy"] = float(query.update @ query.update)
+    reference = max(fleet_noise, constants.ug * _get_lower_median(table.rows["update_energy"][clients]))
+    previous = 0 if query.previous is None else float(query.previous["deviation"]) - constants.decay
+    deviation = query.profile["deviation"] = min(
+        ratio, max(previous, math.log(energy / (reference + 1e-60) + 1e-9))
+    )
+    threshold = constants.mad * min(spread, 2) + constants.thr
+    if query.profile["target"] >= 0:
+        threshold = max(threshold, math.log(constants.outlier_ratio))
+    excess = max(
+        deviation - threshold, ratio - math.log(constants.hard) - constants.hd * max(0, ratio - deviation)
+    )
+    if excess > 0:
+        neighbor_weight = min(neighbor_weight, math.exp(-constants.sl * excess))
     return Weights(neighbors, shares, neighbor_weight, offset)
 
 
@@ -162,7 +206,7 @@ def _shortlist_candidates(
 def _compute_pulls(
     query: Query,
     clients: Clients,
-    offsets: Floats,
+    evidence: _Evidence,
     offset_energies: Vector,
     nearest_distance: float,
     chance_cosine: float,
@@ -175,23 +219,25 @@ def _compute_pulls(
     """
     update_energy = float(query.update @ query.update)
     if update_energy == 0:
-        return np.zeros(len(clients))
-    raw = offsets @ query.update
+        return np.zeros(len(clients)), 0
+    raw = evidence.offsets @ query.update
     products = raw + update_energy
     energies = np.maximum(offset_energies + 2 * products - update_energy, 0)
     excesses = products - constants.significance * chance_cosine * np.sqrt(energies * update_energy)
     excesses[(excesses < 0) | (energies <= constants.far * update_energy)] = 0
     gain = constants.initial_gain
-    if query.previous is not None and excesses[clients == query.previous["target"]].any():
+    if (
+        query.previous is not None
+        and query.previous["gain"]
+        and (clients[excesses > 0, None] == query.previous["links"][: query.previous["link_count"]]).any()
+    ):
         gain = min(constants.gain_growth * float(query.previous["gain"]), constants.max_gain)
     if excesses.any():
         query.profile["target"] = clients[(excesses / np.sqrt(energies + 1e-300)).argmax()]
         query.profile["gain"] = gain
     # An upload that is much nearer to another client than to its own starting point has arrived.
-    pulls: Vector = min(1, nearest_distance / update_energy) * (
-        gain * excesses + constants.extrapolation * raw
-    )
-    return pulls
+    factor = min(1, nearest_distance / update_energy)
+    return factor * gain * excesses, factor * constants.extrapolation * raw
 
 
 def _get_lower_median(values: Vector) -> float:

@@ -23,6 +23,9 @@ PROFILE_DTYPE = np.dtype(
         ("gain", "<f4"),
         # The squared distance between the upload and the mean of its neighbors.
         ("noise", "<f4"),
+        ("update_energy", "<f4"),
+        # The logarithm of the largest factor by which an update has exceeded those of the candidates.
+        ("deviation", "<f4"),
         # The ordinal of the client's previous upload: the time at which this upload's training began.
         ("base_ordinal", "<i8"),
         # The upload less the client's cloud model is residual * residual_scale.
