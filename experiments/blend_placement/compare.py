@@ -65,6 +65,7 @@ class HomeFirstGenerator(LoadGenerator):
 
 def run_node(placement: str, config: NodeConfig, workload: Workload) -> None:
     structlog.configure(wrapper_class=structlog.make_filtering_bound_logger(logging.WARNING))
+    logging.getLogger("aiohttp.server").disabled = True  # It reports every abandoned attempt.
     bytes(30 * 2**20)  # Freeing one large block raises glibc's mmap and trim thresholds.
     uvloop.run(PLACEMENTS[placement](config, workload).serve())
 
@@ -126,9 +127,9 @@ def format_row(placement: str, fleet: str, report: Report) -> str:
 
 @click.command(context_settings={"show_default": True})
 @click.option("--nodes", "node_count", default=5)
-@click.option("--clients", "client_count", default=1500)
+@click.option("--clients", "client_count", default=1000)
 @click.option("--parameters", "parameter_count", default=200_000)
-@click.option("--syncs", "sync_count", default=1000)
+@click.option("--syncs", "sync_count", default=600)
 @click.option("--duration", "duration_s", default=15.0)
 @click.option(
     "--placement", "placements", multiple=True, default=list(PLACEMENTS), type=click.Choice(PLACEMENTS)
@@ -147,7 +148,8 @@ def main(node_count: int, placements: Sequence[str], fleets: Sequence[str], **wo
             start_cluster(placement, node_count, workload) as (target, first_node),
             BurstRunner(target, workload, Partition(), 2, create_generator) as runner,
         ):
-            runner.preload_clients()
+            for _ in range(2):  # The second pass fills the caches with each client's final neighbors.
+                runner.preload_clients()
             for fault in (None, Fault("kill", first_node.kill)):
                 click.echo(format_row(placement, fleet, create_report(runner.run_burst(fault=fault))))
 
