@@ -1,6 +1,8 @@
 import sqlite3
+import tracemalloc
 
 import pytest
+from msgspec.structs import replace
 
 from fedkin.ledger.database import Database
 from fedkin.ledger.replica import Replica
@@ -106,3 +108,37 @@ async def test_database_of_another_cluster_size_or_format_is_refused(tmp_path):
     sqlite3.connect(tmp_path / "ledger").execute("PRAGMA user_version = 9")
     with pytest.raises(ConfigurationError, match="format version 9"):
         open_replica(tmp_path / "ledger")
+
+
+async def test_expiry_in_one_federation_does_not_scan_the_history_of_another(tmp_path):
+    replica = open_replica(tmp_path / "ledger")
+    driver = LedgerDriver(3, replica.machine, upload_retention_s=2, history_retention_s=2)
+    driver.cluster.last_upload_id = row_count = 20_000
+    writer = replica.database._writer
+    with writer:
+        writer.execute("BEGIN")
+        for row in range(1, row_count + 1):
+            writer.execute("INSERT INTO models VALUES ('other', 'a', ?, 1, x'00')", (row,))
+            writer.execute(
+                "INSERT INTO uploads VALUES (?1, 'other', 'a', ?1, x'00', ?2)", (row, row % 2 or None)
+            )
+    driver.advance_time(10)
+    instruction_batches = []
+    writer.set_progress_handler(lambda: instruction_batches.append(None), 100)
+    await replica.write_checkpoint()
+    assert driver.federation.retention.upload_horizon == row_count
+    assert 100 * len(instruction_batches) < row_count / 10
+
+
+async def test_checkpoint_does_not_copy_the_initial_parameters_again(tmp_path):
+    replica = open_replica(tmp_path / "ledger")
+    driver = LedgerDriver(3, replica.machine, upload_retention_s=2)
+    driver.federation.definition = replace(driver.federation.definition, initial_payload=bytes(2**22))
+    await replica.write_checkpoint()
+    driver.advance_time(10)
+    tracemalloc.start()
+    await replica.write_checkpoint()
+    _, peak_bytes = tracemalloc.get_traced_memory()
+    tracemalloc.stop()
+    assert peak_bytes < 2**21
+    assert open_replica(tmp_path / "ledger").state == replica.state

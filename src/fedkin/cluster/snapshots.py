@@ -13,6 +13,7 @@ import structlog
 
 from fedkin.cluster.peers import PeerError, Peers
 from fedkin.ledger.replica import Replica
+from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.schema import Bytes
 
 CHUNK_BYTES = 2 * 2**20
@@ -53,6 +54,10 @@ class SnapshotExchange:
 
     async def restore_snapshot(self) -> None:
         """Install a snapshot that is ahead of this node's state, retrying until a peer delivers one."""
+        if self._peers.node_count == 1:
+            raise ConfigurationError(
+                "ledger.sqlite is missing or older than the log, and one node has no peer: restore a backup"
+            )
         path = self._directory / "received.sqlite"
         while True:
             position = self._replica.state.cluster.position
@@ -64,7 +69,7 @@ class SnapshotExchange:
                 try:
                     await self._download_snapshot(node_index, path)
                     await self._replica.install_snapshot(path)
-                except (PeerError, OSError, sqlite3.OperationalError) as error:
+                except (PeerError, OSError, sqlite3.DatabaseError) as error:
                     _logger.warning("snapshot_failed", peer_index=node_index, cause=str(error))
                 else:
                     _logger.info("snapshot_installed", position=self._replica.synced_position)

@@ -3,14 +3,22 @@
 import itertools
 import sqlite3
 import threading
-from collections.abc import Sequence
-from contextlib import closing
+from collections.abc import Iterator, Sequence
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import msgspec
-from msgspec.msgpack import decode, encode
 
+from fedkin.ledger.damage import (
+    DamagedDatabaseError,
+    InvalidRowError,
+    decode_row,
+    encode_row,
+    get_marker_path,
+    is_damage,
+    verify_row,
+)
 from fedkin.ledger.state import (
     Client,
     ClusterState,
@@ -39,18 +47,27 @@ CREATE TABLE uploads (
     sequence INTEGER NOT NULL, data BLOB NOT NULL, expired_position INTEGER,
     UNIQUE (federation, client_id, sequence)
 );
-CREATE INDEX uploads_by_expiry ON uploads (expired_position);
+CREATE INDEX uploads_by_expiry ON uploads (federation, expired_position);
+CREATE INDEX retained_uploads ON uploads (upload_id) WHERE expired_position IS NULL;
 CREATE TABLE models (
     federation TEXT NOT NULL, client_id TEXT NOT NULL, version INTEGER NOT NULL,
     round_id INTEGER NOT NULL, data BLOB NOT NULL,
     UNIQUE (federation, client_id, version)
 );
-CREATE INDEX models_by_round ON models (round_id);
+CREATE INDEX models_by_round ON models (federation, round_id);
 """
 _STATE_TABLES = ("cluster", "definitions", "federations", "clients")
 _HISTORY_TABLES = ("uploads", "models")
+# An upsert without a conflict target needs SQLite 3.35, and RHEL 9 has 3.34.
+_UPDATED_TABLE_KEYS = {"cluster": "id", "federations": "name", "clients": "federation, client_index"}
 # SQLite releases the GIL at each statement. Many rows in one statement avoid a handover for each row.
 _ROWS_PER_STATEMENT = 128
+
+
+class _ClusterRow(NamedTuple):
+    cluster: ClusterState
+    client_counts: dict[str, int]
+    """By federation. It reveals a missing row."""
 
 
 class _FederationRow(NamedTuple):
@@ -65,28 +82,30 @@ class Checkpoint(NamedTuple):
     position: int
     rows: dict[str, list[tuple[Any, ...]]]
     retentions: dict[str, Retention]
+    definitions: list[FederationDefinition]
+    """Not encoded, because they are large and nearly always stored already."""
 
 
 def create_checkpoint(state: LedgerState, changes: Changes) -> Checkpoint:
     federations = [state.federations[name] for name in changes.federation_names]
     rows: dict[str, list[tuple[Any, ...]]] = {
-        "cluster": [(0, encode(state.cluster))],
-        "definitions": [(each.name, encode(each.definition)) for each in federations],
+        "cluster": [(0, encode_row(_ClusterRow(state.cluster, _count_clients(state))))],
         "federations": [
-            (each.name, encode(_FederationRow(each.settings, each.settings_generation, each.retention)))
+            (each.name, encode_row(_FederationRow(each.settings, each.settings_generation, each.retention)))
             for each in federations
         ],
-        "clients": [(*key, encode(client)) for key, client in changes.clients.items()],
+        "clients": [(*key, encode_row(client)) for key, client in changes.clients.items()],
         "uploads": [
-            (each.upload_id, each.federation, each.client_id, each.sequence, encode(each), None)
+            (each.upload_id, each.federation, each.client_id, each.sequence, encode_row(each), None)
             for each in changes.uploads.values()
         ],
         "models": [
-            (each.federation, each.client_id, each.version, each.round_id, encode(each))
+            (each.federation, each.client_id, each.version, each.round_id, encode_row(each))
             for each in changes.models
         ],
     }
-    return Checkpoint(state.cluster.position, rows, {each.name: each.retention for each in federations})
+    retentions = {each.name: each.retention for each in federations}
+    return Checkpoint(state.cluster.position, rows, retentions, [each.definition for each in federations])
 
 
 class Database:
@@ -97,9 +116,14 @@ class Database:
         self._node_count = node_count
         self._thread_state = threading.local()
         self._write_lock = threading.Lock()
-        self._writer = self._connect()
-        self._writer.execute("PRAGMA cache_size = -65536")
-        (version,) = self._writer.execute("PRAGMA user_version").fetchone()
+        self.damage: DamagedDatabaseError | None = None
+        """Set once damage is found, if the node has peers to recover from."""
+        with self._detect_damage():
+            if get_marker_path(path).exists():
+                raise InvalidRowError("the node found this before its last stop")
+            self._writer = self._connect()
+            self._writer.execute("PRAGMA cache_size = -65536")
+            (version,) = self._writer.execute("PRAGMA user_version").fetchone()
         if version == 0:
             self._writer.executescript(f"BEGIN; {_SCHEMA} PRAGMA user_version = {FORMAT_VERSION}; COMMIT;")
         elif version != FORMAT_VERSION:
@@ -110,12 +134,12 @@ class Database:
             self._writer.close()
 
     def load_state(self) -> LedgerState:
-        with self._get_reader() as reader:
+        with self._detect_damage(), closing(self._connect()) as reader:
             reader.execute("BEGIN")
-            row = reader.execute("SELECT data FROM cluster").fetchone()
-            if row is None:
-                return create_state(self._node_count)
-            state = LedgerState(decode(row[0], type=ClusterState))
+            state = create_state(self._node_count)
+            client_counts: dict[str, int] = {}
+            for (data,) in reader.execute("SELECT data FROM cluster"):
+                state.cluster, client_counts = decode_row("cluster", data, _ClusterRow)
             if len(state.cluster.nodes) != self._node_count:
                 raise ConfigurationError(
                     f"{self._path} belongs to a cluster of {len(state.cluster.nodes)} nodes, "
@@ -125,18 +149,32 @@ class Database:
                 "SELECT name, d.data, f.data FROM definitions AS d JOIN federations AS f USING (name)"
             ):
                 state.federations[name] = Federation(
-                    decode(definition, type=FederationDefinition), *decode(data, type=_FederationRow)
+                    decode_row("definitions", definition, FederationDefinition),
+                    *decode_row("federations", data, _FederationRow),
                 )
             for name, data in reader.execute("SELECT federation, data FROM clients ORDER BY 1, client_index"):
-                state.federations[name].add_client(decode(data, type=Client))
+                client, federation = decode_row("clients", data, Client), state.federations.get(name)
+                if federation and client.index == len(federation.clients):
+                    federation.add_client(client)
+            if _count_clients(state) != client_counts:
+                raise InvalidRowError("a row of table cluster, federations or clients is missing")
             return state
 
     def write_checkpoint(self, checkpoint: Checkpoint) -> None:
-        with self._write_lock, self._writer:
+        with self._detect_damage(), self._write_lock, self._writer:
             self._writer.execute("BEGIN IMMEDIATE")
+            stored_names = {name for (name,) in self._writer.execute("SELECT name FROM definitions")}
+            self._writer.executemany(
+                "INSERT INTO definitions VALUES (?, ?)",
+                (
+                    (each.name, encode_row(each))
+                    for each in checkpoint.definitions
+                    if each.name not in stored_names
+                ),
+            )
             for table, rows in checkpoint.rows.items():
-                is_immutable = table in ("definitions", *_HISTORY_TABLES)
-                conflict_clause = "DO NOTHING" if is_immutable else "DO UPDATE SET data = excluded.data"
+                key = _UPDATED_TABLE_KEYS.get(table)
+                conflict_clause = f"({key}) DO UPDATE SET data = excluded.data" if key else "DO NOTHING"
                 for start in range(0, len(rows), _ROWS_PER_STATEMENT):
                     group = rows[start : start + _ROWS_PER_STATEMENT]
                     values = ",".join([f"({','.join('?' * len(group[0]))})"] * len(group))
@@ -149,13 +187,13 @@ class Database:
 
     def export_snapshot(self, path: Path, after_position: int, after_upload_id: int) -> None:
         """Write the whole state, and the history that a node at `after_position` lacks, to `path`."""
-        with closing(self._connect()) as connection:
+        with self._detect_damage(), closing(self._connect()) as connection:
             connection.execute("ATTACH ? AS snapshot", (str(path),))
             connection.executescript("PRAGMA snapshot.journal_mode = OFF; PRAGMA snapshot.synchronous = OFF;")
             connection.execute(f"PRAGMA snapshot.user_version = {FORMAT_VERSION}")
             conditions = dict.fromkeys(_STATE_TABLES, "TRUE") | {
                 "uploads": f"upload_id > {after_upload_id:d}",
-                "models": f"round_id > {after_position:d}",
+                "models": f"federation IN (SELECT name FROM federations) AND round_id > {after_position:d}",
             }
             with connection:
                 connection.execute("BEGIN")
@@ -164,8 +202,11 @@ class Database:
                         f"CREATE TABLE snapshot.{table} AS SELECT * FROM main.{table} WHERE {condition}"
                     )
 
-    def import_snapshot(self, path: Path) -> None:
-        """Replace the state with that of a snapshot and add its history, atomically."""
+    def import_snapshot(self, path: Path, after_position: int) -> None:
+        """Replace the state with that of a snapshot and add its history, atomically.
+
+        Raises `sqlite3.DatabaseError` if the snapshot is damaged or not ahead of `after_position`.
+        """
         with self._write_lock:
             self._writer.execute("ATTACH ? AS snapshot", (str(path),))
             try:
@@ -174,14 +215,16 @@ class Database:
                     raise ConfigurationError(
                         f"snapshot has format version {version}, expected {FORMAT_VERSION}"
                     )
-                with self._writer:
+                position = self._verify_snapshot()
+                if position <= after_position:
+                    raise sqlite3.DatabaseError(f"snapshot at {position} is not ahead of {after_position}")
+                with self._detect_damage(), self._writer:
                     self._writer.execute("BEGIN IMMEDIATE")
                     for table in (*_STATE_TABLES, *_HISTORY_TABLES):
                         self._writer.execute(f"REPLACE INTO main.{table} SELECT * FROM snapshot.{table}")
-                    (data,) = self._writer.execute("SELECT data FROM main.cluster").fetchone()
-                    position = decode(data, type=ClusterState).position
                     for name, data in self._writer.execute("SELECT * FROM main.federations").fetchall():
-                        self._expire_history(name, decode(data, type=_FederationRow).retention, position)
+                        retention = decode_row("federations", data, _FederationRow).retention
+                        self._expire_history(name, retention, position)
             finally:
                 self._writer.execute("DETACH snapshot")
 
@@ -198,16 +241,44 @@ class Database:
 
     def list_models(self, federation: str, client_id: str, max_version: int, limit: int) -> list[Model]:
         """Return a client's newest models up to `max_version`, newest first."""
-        rows = self._get_reader().execute(
-            "SELECT data FROM models WHERE federation = ? AND client_id = ? AND version <= ? "
-            "ORDER BY version DESC LIMIT ?",
-            (federation, client_id, max_version, limit),
-        )
-        return [decode(data, type=Model) for (data,) in rows]
+        with self._detect_damage():
+            rows = self._get_reader().execute(
+                "SELECT data FROM models WHERE federation = ? AND client_id = ? AND version <= ? "
+                "ORDER BY version DESC LIMIT ?",
+                (federation, client_id, max_version, limit),
+            )
+            return [decode_row("models", data, Model) for (data,) in rows.fetchall()]
 
     def _select_uploads(self, condition: str, parameters: Sequence[Any]) -> list[Upload]:
-        rows = self._get_reader().execute(f"SELECT data FROM uploads WHERE {condition}", parameters)
-        return [decode(data, type=Upload) for (data,) in rows]
+        with self._detect_damage():
+            rows = self._get_reader().execute(f"SELECT data FROM uploads WHERE {condition}", parameters)
+            return [decode_row("uploads", data, Upload) for (data,) in rows.fetchall()]
+
+    def _verify_snapshot(self) -> int:
+        """Return the attached snapshot's position. Every row is checked, so that damage cannot spread."""
+        for table in (*_STATE_TABLES, *_HISTORY_TABLES):
+            with closing(self._writer.execute(f"SELECT data FROM snapshot.{table}")) as rows:
+                for (data,) in rows:
+                    verify_row(table, data)
+        row = self._writer.execute("SELECT data FROM snapshot.cluster").fetchone()
+        return decode_row("cluster", row[0], _ClusterRow).cluster.position if row else 0
+
+    @contextmanager
+    def _detect_damage(self) -> Iterator[None]:
+        try:
+            yield
+        except sqlite3.DatabaseError as error:
+            if not is_damage(error):
+                raise
+            description = f"{self._path} is damaged ({error})"
+            if self._node_count == 1:
+                raise DamagedDatabaseError(
+                    f"{description}, and one node has no peer: restore a backup"
+                ) from error
+            self.damage = DamagedDatabaseError(f"{description}; the next start copies it from a peer")
+            with suppress(OSError):
+                get_marker_path(self._path).touch()
+            raise self.damage from error
 
     def _expire_history(self, federation: str, retention: Retention, position: int) -> None:
         """Mark expired uploads, and delete old history.
@@ -217,20 +288,24 @@ class Database:
         """
         self._writer.execute(
             "UPDATE main.uploads SET expired_position = ? WHERE expired_position IS NULL AND upload_id <= ? "
-            "AND +federation = ? AND upload_id NOT IN (SELECT value FROM json_each(?))",
+            "AND federation = ? AND upload_id NOT IN (SELECT value FROM json_each(?))",
             (position, retention.upload_horizon, federation, _to_json(retention.pinned_upload_ids)),
         )
         for table, column in (("uploads", "expired_position"), ("models", "round_id")):
             self._writer.execute(
-                f"DELETE FROM main.{table} WHERE {column} <= ? AND +federation = ?",
+                f"DELETE FROM main.{table} WHERE {column} <= ? AND federation = ?",
                 (retention.history_horizon, federation),
             )
 
     def _connect(self) -> sqlite3.Connection:
         connection = sqlite3.connect(self._path, timeout=30, isolation_level=None, check_same_thread=False)
-        connection.executescript(
-            "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA journal_size_limit = 67108864;"
-        )
+        try:
+            connection.executescript(
+                "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA journal_size_limit = 67108864;"
+            )
+        except sqlite3.Error:
+            connection.close()  # SQLite forbids renaming an open file, and a damaged one is renamed next.
+            raise
         return connection
 
     def _get_reader(self) -> sqlite3.Connection:
@@ -238,6 +313,10 @@ class Database:
             self._thread_state.reader = self._connect()
         reader: sqlite3.Connection = self._thread_state.reader
         return reader
+
+
+def _count_clients(state: LedgerState) -> dict[str, int]:
+    return {name: len(federation.clients) for name, federation in state.federations.items()}
 
 
 def _to_json(values: Sequence[int] | frozenset[int]) -> str:

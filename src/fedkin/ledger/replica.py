@@ -7,6 +7,7 @@ from pathlib import Path
 
 import structlog
 
+from fedkin.ledger.damage import DamagedDatabaseError, set_aside_database
 from fedkin.ledger.database import Database, create_checkpoint
 from fedkin.ledger.state import Client, LedgerState, Model, Upload
 from fedkin.ledger.state_machine import Changes, StateMachine
@@ -27,7 +28,11 @@ class Replica:
     def __init__(self, database: Database) -> None:
         self.database = database
         self._checkpoint_lock = asyncio.Lock()
-        self._reset(database.load_state())
+        try:
+            self._reset(database.load_state())
+        except BaseException:
+            database.close()
+            raise
 
     @property
     def state(self) -> LedgerState:
@@ -35,6 +40,8 @@ class Replica:
 
     async def write_checkpoint(self) -> bool:
         """Sync the state to disk. Return False if the disk is full; the changes then stay in memory."""
+        if self.database.damage:
+            raise self.database.damage
         async with self._checkpoint_lock:
             changes, self.machine.changes = self.machine.changes, Changes()
             self._unsynced.federation_names |= changes.federation_names
@@ -60,7 +67,7 @@ class Replica:
     async def install_snapshot(self, path: Path) -> None:
         """Adopt a snapshot that holds all history after `synced_position`."""
         async with self._checkpoint_lock:
-            await asyncio.to_thread(self.database.import_snapshot, path)
+            await asyncio.to_thread(self.database.import_snapshot, path, self.synced_position)
             self._reset(await asyncio.to_thread(self.database.load_state))
 
     def find_upload(self, federation: str, client: Client, sequence: int) -> Upload | None:
@@ -118,3 +125,14 @@ class Replica:
         self._unsynced = Changes()
         self.synced_position = state.cluster.position
         self.synced_attempt_horizon = state.cluster.attempt_horizon
+
+
+def open_replica(path: Path, node_count: int) -> Replica:
+    """Open the database at `path`. A node with peers replaces a damaged one by an empty one."""
+    try:
+        return Replica(Database(path, node_count))
+    except DamagedDatabaseError as error:
+        if node_count == 1:
+            raise
+        _logger.error("ledger_database_damaged", cause=str(error), moved_to=str(set_aside_database(path)))
+    return Replica(Database(path, node_count))

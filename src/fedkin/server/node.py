@@ -11,11 +11,10 @@ from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.membership import Membership
 from fedkin.cluster.peers import HEARTBEAT_INTERVAL_S, Peers, PeerStatus
 from fedkin.cluster.snapshots import SnapshotExchange
-from fedkin.ledger.database import Database
 from fedkin.ledger.durability import get_quorum_size
 from fedkin.ledger.ledger import Ledger
 from fedkin.ledger.records import IncarnationRecord, Record
-from fedkin.ledger.replica import Replica
+from fedkin.ledger.replica import open_replica
 from fedkin.ledger.state_machine import Outcome
 from fedkin.protocol.errors import OutcomeUnknownError, UnavailableError
 from fedkin.protocol.messages import ClusterStatus, FragmentReport, NodeStatus
@@ -46,7 +45,7 @@ class Node:
         self._fatal_error: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         peers = Peers(config)
         self._membership = Membership(config, peers)
-        replica = Replica(Database(config.data_path / "ledger.sqlite", config.node_count))
+        replica = open_replica(config.data_path / "ledger.sqlite", config.node_count)
         fragments = FragmentStore(
             config.data_path / "fragments",
             reserve_bytes=config.disk_reserve_bytes,

@@ -1,0 +1,71 @@
+"""Detects a damaged `ledger.sqlite`, and sets it aside so that the node copies the state from its peers.
+
+SQLite has no checksums. One flipped bit in a row would otherwise give wrong answers, delete a retained
+fragment, or make this replica diverge from the others. See journal/library-review.md.
+"""
+
+import sqlite3
+import zlib
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from fedkin.protocol.errors import UnavailableError
+from fedkin.protocol.files import create_directory, sync_directory
+
+_CHECKSUM_BYTES = 4
+_DAMAGE_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+
+RowT = TypeVar("RowT")
+
+
+class InvalidRowError(sqlite3.DatabaseError):
+    """A row is missing or differs from its checksum."""
+
+
+class DamagedDatabaseError(UnavailableError):
+    """This node's database cannot be trusted. Other nodes can answer."""
+
+
+def encode_row(value: object) -> bytes:
+    data = msgspec.msgpack.encode(value)
+    return zlib.crc32(data).to_bytes(_CHECKSUM_BYTES) + data
+
+
+def verify_row(table: str, row: object) -> memoryview:
+    """Return the row without its checksum. Raises `InvalidRowError`."""
+    if isinstance(row, bytes):
+        data = memoryview(row)[_CHECKSUM_BYTES:]
+        if data and row[:_CHECKSUM_BYTES] == zlib.crc32(data).to_bytes(_CHECKSUM_BYTES):
+            return data
+    raise InvalidRowError(f"a row of table {table} differs from its checksum")
+
+
+def decode_row(table: str, row: object, row_type: type[RowT]) -> RowT:
+    return msgspec.msgpack.decode(verify_row(table, row), type=row_type)
+
+
+def is_damage(error: sqlite3.DatabaseError) -> bool:
+    """Other errors, such as a full disk or an SQLite that is too old, can occur on all nodes at once."""
+    return isinstance(error, InvalidRowError) or getattr(error, "sqlite_errorcode", 0) & 0xFF in _DAMAGE_CODES
+
+
+def get_marker_path(path: Path) -> Path:
+    """Return the file that tells the next start-up of damage that was found while the node ran."""
+    return path.with_name(f"{path.name}-damaged")
+
+
+def set_aside_database(path: Path) -> Path:
+    """Move the closed database to a directory, which is returned. The marker covers a crash midway."""
+    directory, marker_path = path.with_name("damaged"), get_marker_path(path)
+    create_directory(directory)
+    marker_path.touch()
+    sync_directory(path.parent)
+    for suffix in ("", "-wal", "-shm"):
+        if (source := path.with_name(path.name + suffix)).exists():
+            source.replace(directory / source.name)
+    sync_directory(path.parent)
+    marker_path.unlink()
+    sync_directory(path.parent)
+    return directory
