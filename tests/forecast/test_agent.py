@@ -80,7 +80,9 @@ def store(single_node, create_federation, tmp_path, monkeypatch):
 
 def test_cycle_syncs_and_beats_the_seasonal_naive_forecast(store):
     assert "synced to version 1" in store.run_command()
+    store.proxy.connections.clear()
     assert "synced to version 2" in store.run_command("--horizon-days", "7")
+    assert not any(b"/model" in connection.sent for connection in store.proxy.connections)
     forecast, backtest = store.read_forecast(), store.read_report()["backtest"]
     assert forecast.height == 7 * len(PRODUCTS) and forecast["date"].min() == datetime.date(2024, 7, 1)
     assert set(forecast["product"]) == set(PRODUCTS) - {"=1+1"} | {"'=1+1"}
@@ -140,6 +142,7 @@ def test_worse_cloud_model_is_neither_adopted_nor_trained_from(store):
     good_wape = store.read_report()["backtest"]["wape"]
     other_copy = store.federation.create_client(state_name="other")
     other_copy.sync({name: array + 1 for name, array in other_copy.get_model().parameters.items()})
+    (store.directory / "a.state" / "cloud_model.msgpack").unlink()
     store.run_command()
     report = store.read_report()
     assert report["holdout_wapes"]["cloud"] > 2 * good_wape
@@ -239,5 +242,6 @@ def test_agent_repeats_outlives_a_bad_export_and_resumes_after_sigkill(store):
     (store.directory / ".forecast.csv.0123abcd.tmp").write_text("left by a killed write")
     (store.directory / "a.state" / "adopted_model.msgpack").write_bytes(b"\x81torn")
     store.run_command()
-    assert store.federation.get_status().highest_sequence == sequence + 2
+    # The same start and sales give the same bytes, so the interrupted upload is retried and applied once.
+    assert store.federation.get_status().highest_sequence == sequence + 1
     assert store.read_forecast().height == 14 * len(PRODUCTS) and not list(store.directory.glob(".*.tmp"))

@@ -1,4 +1,4 @@
-"""What the store agent keeps between cycles: the adopted model and the catalog it was trained with."""
+"""What the store agent keeps between cycles: models, each with the catalog that it was trained with."""
 
 import logging
 from dataclasses import dataclass
@@ -15,7 +15,7 @@ _logger = logging.getLogger("fedkin.store")
 
 
 @dataclass(frozen=True)
-class AdoptedModel:
+class SavedModel:
     parameters: Parameters
     cloud_version: int | None
     """The cloud model that it descends from. None if the store has never reached the cluster."""
@@ -26,7 +26,7 @@ class _Version(msgspec.Struct):
     format_version: int
 
 
-class _AdoptedModelFile(msgspec.Struct):
+class _SavedModelFile(msgspec.Struct):
     cloud_version: int | None
     products: list[str]
     body: bytes
@@ -34,15 +34,18 @@ class _AdoptedModelFile(msgspec.Struct):
     format_version: Literal[1] = 1
 
 
-def save_adopted_model(path: Path, model: AdoptedModel) -> None:
+def save_model(path: Path, model: SavedModel) -> None:
     schema = Schema.from_parameters(model.parameters)
     body = schema.header + schema.pack(model.parameters).tobytes()
-    remove_temporary_files(path.parent, path.name)
-    content = _AdoptedModelFile(model.cloud_version, model.products, body, compute_digest(body))
-    write_atomically(path, msgspec.msgpack.encode(content))
+    content = _SavedModelFile(model.cloud_version, model.products, body, compute_digest(body))
+    try:
+        remove_temporary_files(path.parent, path.name)
+        write_atomically(path, msgspec.msgpack.encode(content))
+    except OSError as error:
+        raise ConfigurationError(f"cannot write {path}: {error.strerror}") from error
 
 
-def load_adopted_model(path: Path) -> AdoptedModel | None:
+def load_model(path: Path) -> SavedModel | None:
     """Return None if the file is missing or corrupt, since the model can be trained again."""
     try:
         data = path.read_bytes()
@@ -50,12 +53,12 @@ def load_adopted_model(path: Path) -> AdoptedModel | None:
             raise ConfigurationError(
                 f"{path} has format_version {version}, expected 1: upgrade fedkin or delete it"
             )
-        content = msgspec.msgpack.decode(data, type=_AdoptedModelFile)
+        content = msgspec.msgpack.decode(data, type=_SavedModelFile)
         if compute_digest(content.body) != content.digest:
             raise ValueError("the digest does not match")
-        return AdoptedModel(load_parameters(content.body), content.cloud_version, content.products)
+        return SavedModel(load_parameters(content.body), content.cloud_version, content.products)
     except FileNotFoundError:
         return None
-    except (ValueError, msgspec.DecodeError, InvalidUploadError) as error:
-        _logger.warning("%s is corrupt and will be replaced: %s", path, error)
+    except (OSError, ValueError, msgspec.DecodeError, InvalidUploadError) as error:
+        _logger.warning("%s is unreadable and will be replaced: %s", path, error)
         return None
