@@ -7,7 +7,7 @@ INSTALLED := .venv/installed
 # uv is used if it is installed, since it takes a fifth of pip's time.
 INSTALL := $(if $(shell command -v uv),uv pip install --python .venv,.venv/bin/pip install --no-compile)
 
-export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/etcd/usr/bin:$(CURDIR)/.tools/chromium/usr/bin:$(PATH)
+export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/etcd/usr/bin:$(PATH)
 # The tests start hundreds of processes, each of which would compile the package again.
 unexport PYTHONDONTWRITEBYTECODE
 
@@ -20,7 +20,7 @@ demo: $(INSTALLED)
 
 test: install
 	-scripts/unpack_tool.sh chromium
-	.venv/bin/pytest $(PYTEST_ARGS)
+	if [ -f .tools/chromium/environment ]; then . .tools/chromium/environment; fi; .venv/bin/pytest $(PYTEST_ARGS)
 
 lint: $(INSTALLED)
 	.venv/bin/ruff check .

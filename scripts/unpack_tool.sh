@@ -1,6 +1,6 @@
 #!/bin/sh
 # Usage: unpack_tool.sh etcd|chromium
-# Puts a program that PATH lacks under .tools/NAME/usr/bin. It needs no root access and starts no service.
+# Unpacks a program that PATH lacks into .tools/NAME. It needs no root access and starts no service.
 set -eu
 
 tool_directory="$(cd "$(dirname "$0")/.." && pwd)/.tools/$1"
@@ -15,17 +15,17 @@ is_usable_etcd() {
     "$1" --version 2>/dev/null | grep -Eq '^etcd Version: 3\.([4-9]|[1-9][0-9])\.'
 }
 
-# Unpacks a package and the dependencies that the system lacks, with private package lists.
+# Unpacks packages and the dependencies that the system lacks, with private package lists.
 unpack_debian_package() {
     has_command apt-get || return 1
     rm -rf "$work_directory"
     mkdir -p "$work_directory/lists/partial" "$work_directory/archives/partial"
-    package=$1
+    packages=$*
     set -- -qq -o Debug::NoLocking=1 -o "APT::Sandbox::User=$(id -un)" \
         -o "Dir::State::Lists=$work_directory/lists" -o "Dir::Cache=$work_directory"
     # An unreachable third-party source fails the update but does not matter here.
     apt-get "$@" update || true
-    apt-get "$@" install --download-only --reinstall --no-install-recommends "$package" || return 1
+    apt-get "$@" install --download-only --reinstall --no-install-recommends $packages || return 1
     for archive in "$work_directory"/archives/*.deb; do
         dpkg-deb --extract "$archive" "$work_directory/root" || return 1
     done
@@ -57,22 +57,27 @@ provide_etcd() {
 }
 
 provide_chromium() {
-    launcher="$tool_directory/usr/bin/chromium"
-    if has_command chromium || [ -x "$launcher" ]; then return; fi
+    if has_command chromium || [ -f "$tool_directory/environment" ]; then return; fi
     echo "Unpacking Chromium into $tool_directory"
-    if ! unpack_debian_package chromium || [ ! -x "$tool_directory/usr/lib/chromium/chromium" ]; then
+    if ! unpack_debian_package chromium libatomic1 || [ ! -x "$tool_directory/usr/lib/chromium/chromium" ]; then
         rm -rf "$tool_directory"
         echo "apt-get does not provide Chromium. The dashboard test fails until 'chromium' is on PATH." >&2
         return 1
     fi
-    # Debian's launcher has absolute paths.
-    cat >"$launcher" <<'END'
-#!/bin/sh
-root="$(dirname "$0")/../.."
-for directory in "$root"/lib/*-linux-gnu "$root"/usr/lib/*-linux-gnu "$root"/usr/lib/*-linux-gnu/pulseaudio; do
-    export LD_LIBRARY_PATH="$directory${LD_LIBRARY_PATH:+:$LD_LIBRARY_PATH}"
+    # `make test` reads this file. Playwright's driver needs libatomic1.
+    cat >"$tool_directory/environment" <<'END'
+PATH="$PWD/.tools/chromium/usr/lib/chromium:$PATH"
+for directory in "$PWD"/.tools/chromium/lib/*-linux-gnu "$PWD"/.tools/chromium/usr/lib/*-linux-gnu; do
+    export LD_LIBRARY_PATH="$directory:$directory/pulseaudio${LD_LIBRARY_PATH:+:$LD_LIBRARY_PATH}"
 done
-exec "$root/usr/lib/chromium/chromium" "$@"
+export FONTCONFIG_FILE="$PWD/.tools/chromium/fonts.conf"
+END
+    cat >"$tool_directory/fonts.conf" <<'END'
+<fontconfig>
+  <dir>/usr/share/fonts</dir>
+  <dir prefix="relative">usr/share/fonts</dir>
+  <cachedir prefix="relative">font-cache</cachedir>
+</fontconfig>
 END
 }
 

@@ -34,12 +34,19 @@ from fedkin.ledger.log import LogTimeoutError, LogUnavailableError
 from fedkin.testing.node_process import LOOPBACK_HOST, reserve_port
 
 
-def wrap_etcd(directory: Path, variables: list[str], flags: list[str], timer_slack_ns: int | None) -> None:
+def wrap_etcd(directory: Path, variables: list[str], flags: list[str], options: dict) -> None:
     """Point FEDKIN_ETCD at a script that overrides the node's choices. etcd takes the last of two flags."""
+    lines, command = ["#!/bin/sh"], ["env", *variables]
+    if options["timer_slack_ns"]:
+        lines.append(f"echo {options['timer_slack_ns']} > /proc/self/timerslack_ns")
+    if options["sync_delay_ms"]:
+        command += ["strace", "-D", "-f", "--seccomp-bpf", "-qq", "-o", os.devnull, "-e", "trace=fdatasync"]
+        command += ["-e", f"inject=fdatasync:delay_enter={options['sync_delay_ms'] * 1000}"]
+    lines.append(
+        f'exec {shlex.join([*command, find_etcd()])} "$@" {shlex.join(f"--{flag}" for flag in flags)}'
+    )
     script = directory / "etcd-wrapper"
-    suffix = shlex.join(f"--{flag}" for flag in flags)
-    prefix = f"echo {timer_slack_ns} > /proc/self/timerslack_ns\n" if timer_slack_ns else ""
-    script.write_text(f'#!/bin/sh\n{prefix}exec env {shlex.join([*variables, find_etcd()])} "$@" {suffix}\n')
+    script.write_text("\n".join(lines) + "\n")
     script.chmod(0o700)
     os.environ["FEDKIN_ETCD"] = str(script)
 
@@ -66,28 +73,37 @@ async def follow_log(log: EtcdLog) -> None:
         pass
 
 
-async def measure_appends(
-    logs: list[EtcdLog], rate_per_s: float, entry_bytes: int, duration_s: float
-) -> None:
-    client = psutil.Process()
-    processes = [client, *client.children()]
-    for label, append_count in (("idle", 0), ("loaded", int(rate_per_s * duration_s))):
-        before, start_time, appends = list(map(get_cpu_s, processes)), time.monotonic(), []
-        for number in range(append_count):
-            await asyncio.sleep(start_time + number / rate_per_s - time.monotonic())
-            appends.append(
-                asyncio.create_task(append_with_retries(logs[number % len(logs)], os.urandom(entry_bytes)))
-            )
-        latencies = sorted(await asyncio.gather(*appends)) if appends else await asyncio.sleep(duration_s / 2)
+async def measure_requests(logs: list[EtcdLog], connections: list, mode: str, options: dict) -> None:
+    async def send_request(index: int) -> float:
+        start_time = time.monotonic()
+        if mode == "appends":
+            await append_with_retries(logs[index], os.urandom(options["entry_bytes"]))
+        elif mode == "barriers":
+            await connections[index].get_committed_revision(5)
+        else:
+            await connections[index].probe(5)
+        return time.monotonic() - start_time
+
+    processes = [psutil.Process(), *psutil.Process().children()]
+
+    def print_cpu(before: list[float], divisor: float, unit: str) -> None:
         client_ms, *etcd_ms = (
             1e3 * (get_cpu_s(p) - cpu_s) for p, cpu_s in zip(processes, before, strict=True)
         )
-        divisor, unit = (append_count, "append") if appends else (time.monotonic() - start_time, "s")
         print(
-            f"{label}: etcd {sum(etcd_ms) / divisor:.2f}, client {client_ms / divisor:.2f} CPU ms/{unit}",
-            end="; ",
+            f"etcd {sum(etcd_ms) / divisor:.2f}, client {client_ms / divisor:.2f} CPU ms per {unit}", end="; "
         )
-    percentiles = statistics.quantiles(latencies, n=100)
+
+    before = list(map(get_cpu_s, processes))
+    await asyncio.sleep(options["duration_s"] / 2)
+    print_cpu(before, options["duration_s"] / 2, "idle second")
+
+    before, start_time, requests = list(map(get_cpu_s, processes)), time.monotonic(), []
+    for number in range(int(options["rate"] * options["duration_s"])):
+        await asyncio.sleep(start_time + number / options["rate"] - time.monotonic())
+        requests.append(asyncio.create_task(send_request(number % len(logs))))
+    percentiles = statistics.quantiles(await asyncio.gather(*requests), n=100)
+    print_cpu(before, len(requests), "request")
     print(f"p50 {percentiles[49] * 1e3:.1f} ms, p99 {percentiles[98] * 1e3:.1f} ms")
 
 
@@ -138,29 +154,30 @@ async def run_measurement(directory: Path, mode: str, options: dict) -> None:
         for log in logs:
             await append_with_retries(log, b"first")
         await asyncio.sleep(2)
-        if mode == "appends":
-            await measure_appends(logs, options["rate"], options["entry_bytes"], options["duration_s"])
-        else:
+        if mode == "failover":
             await measure_failover(logs, local_connections, options["trials"])
+        else:
+            await measure_requests(logs, local_connections, mode, options)
 
 
 @click.command(help=__doc__)
-@click.argument("mode", type=click.Choice(["appends", "failover"]))
+@click.argument("mode", type=click.Choice(["appends", "barriers", "read-index", "failover"]))
 @click.option("--nodes", default=5)
 @click.option("--tls", is_flag=True)
 @click.option("--grpcio", is_flag=True, help="Use grpcio instead of grpclib.")
 @click.option("--timer-slack-ns", type=int, help="50000 is Linux's default.")
-@click.option("--rate", default=67.0, help="Appends per second.")
+@click.option("--rate", default=67.0, help="Requests per second.")
 @click.option("--entry-bytes", default=3500)
-@click.option("--duration-s", default=8.0)
+@click.option("--duration-s", default=6.0)
 @click.option("--trials", default=15)
 @click.option("--election-timeout-ms", type=int)
+@click.option("--sync-delay-ms", type=int, help="Delay every fdatasync of etcd. Needs strace.")
 @click.option("--env", "variables", multiple=True, help="NAME=VALUE for etcd.")
 @click.option("--flag", "flags", multiple=True, help="name=value for etcd.")
 def main(mode: str, variables: list[str], flags: list[str], **options) -> None:
     structlog.configure(wrapper_class=structlog.make_filtering_bound_logger(logging.ERROR))
     with tempfile.TemporaryDirectory() as directory:
-        wrap_etcd(Path(directory), variables, flags, options["timer_slack_ns"])
+        wrap_etcd(Path(directory), variables, flags, options)
         uvloop.run(run_measurement(Path(directory), mode, options))
 
 

@@ -60,6 +60,8 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     scrub_bytes_per_s: int = 8 * 2**20
     client_rate_per_s: Annotated[float, msgspec.Meta(gt=0)] = 50.0
     """Sustained limit of one client's requests to this node."""
+    client_upload_bytes_per_day: Annotated[int, msgspec.Meta(gt=0)] = 8 * 2**30
+    """Limit of one client's uploads to this node, so that a client in a tight loop cannot fill the disks."""
     client_timeout_s: Annotated[float, msgspec.Meta(ge=1, le=3600)] = 30.0
     """Time after which a client that sends no request or reads nothing of a response is disconnected."""
     max_admitted_bytes: Annotated[int, msgspec.Meta(ge=2**20)] = 2**30

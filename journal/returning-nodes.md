@@ -1,0 +1,93 @@
+# A node that returns
+
+## Problem
+
+Raft assumes that a member never forgets a vote or an entry. A wiped or restored disk breaks that. With three
+nodes: an entry commits on A and B, B is restored from last night's copy, A is down, and B and C elect a leader
+without the entry. etcd does not protect against this. It panics when a leader happens to know that the member
+had more, but a new leader does not know.
+
+Three decisions follow: how to detect an old disk, how to replace a member, and who may found a cluster.
+
+## Detecting an old disk
+
+| Option | Why not |
+|---|---|
+| Compare the Raft position with the peers' | An honest node that was down is behind too. The position does not tell "missed" from "forgot" |
+| Keep a boot counter in etcd | After a restart of all nodes, nobody could read it before voting |
+| Replace the member at every restart | Needs no detection, but a full restart has no quorum to do it, and every restart would discard a good copy of the log |
+| **A version on the disk that peers remember** | Chosen |
+
+The version rises at every start, before etcd runs, and at least f peers record it. That catches every copy of
+a stopped node. It also rises every second, for snapshots of a running node. Nodes exchange the whole vector of
+versions, so knowledge reaches a peer that was down or wiped.
+
+Details that were easy to get wrong:
+
+- A node announces only a version that it has synced. Otherwise a power loss would look like a rollback.
+- It does not advance its version before the check. Otherwise an old disk passes after enough restarts.
+- The verdict is saved, so that a second start with fewer witnesses cannot overturn it.
+- A counter alone fails after a wipe: the new disk starts at zero, and a peer that was away remembers a higher
+  number. The version is a pair that begins with the Raft index at which the member was added.
+- The file is inside `etcd/`, so that restoring only that directory is detected too.
+
+Segment offsets are not part of the version. Every node compares its fragments with the ledger after a start.
+
+## Replacing a member
+
+etcd's documented order is remove, add, start. Two wiped nodes of five that do this together leave three voters,
+and a commit is then on two disks, which is not "any minority". Replacements have to be serialized.
+
+| Lock | Why not |
+|---|---|
+| A lease | A paused holder removes its member after the lease has ended |
+| A record in the ledger that names the member to remove | Safe. But if that node dies after its removal, no other node can be replaced until it returns |
+| Add a voter first, then remove the old one | Needs no lock, but with N + 1 voters the quorum is larger, and a second wipe of the same node loses it for good |
+| **etcd's limit of one learner** | Chosen. etcd checks it when it applies the change, so it is atomic |
+
+The learner has to come first, and etcd refuses a second member with the same URL. So the node *retires* its old
+member by pointing its URL at a Unix socket that does not exist. It then adds the learner and catches up while
+the voter count is still N. Only then does it remove one retired voter and promote itself, a few milliseconds
+apart. If a node dies between those two steps, the next one removes its learner after 3 s, finds N - 1 voters and
+is promoted without a removal. The surplus retired member is removed by whoever comes next.
+
+One window remains. A node that is paused for 3 s between reading the member list and sending its removal, and
+resumes between another node's removal and promotion, leaves N - 2 voters until that promotion. Raft stays safe.
+
+`strict-reconfig-check` is off, because it refuses to add a member while any voter is unreachable, and the retired
+one always is. etcd also promotes a learner that has 90% of the log, so the node compares revisions itself.
+
+etcd's old data is deleted only after a quorum has accepted the learner. A crash whose output names the environment
+(no space, port in use, SIGKILL) never leads to a replacement, and other crashes only after three in a row.
+
+## Founding a cluster
+
+A `--bootstrap` flag or a field in `node.toml` would survive the disk, and a wiped majority would found a second
+cluster. The permission is therefore the first state of the membership file, written by a separate command into
+an empty data directory. It goes through the ordinary disk check with version (1, 0), so a marker written by
+mistake is just an old disk.
+
+## Results
+
+`experiments/ledger_log/stress_membership.py` kills, wipes and rolls back a minority under appends, and again
+within 0.6 s of its start, so that replacements are interrupted. The machine was shared and overloaded.
+
+| etcd | Nodes | Rounds | Learners | Old disks detected | Acknowledged entries lost | Longest recovery |
+|---|---|---|---|---|---|---|
+| 3.4.23 | 5 | 20 | 38 | 14 | 0 of 12,080 | 10.9 s |
+| 3.5.16, TLS | 3 | 25 | 52 | 14 | 0 of 6,193 | 6.2 s |
+
+On a full 700 MB tmpfs, etcd exited repeatedly while its node appended through the other members. It kept its
+member ID and voted again 10 s after space returned, and likewise after a restart of the node on the full disk.
+
+## What went wrong
+
+- **A frozen node blocks a replacement.** A joining etcd asks every member for its version, and that request has
+  no timeout in 3.4.23 or 3.5.16. With TLS the handshake times out, and the replacement took 13 and 18 s. Without
+  TLS it had not finished after 120 s. Nothing outside etcd can skip the request. Letting the node answer clients
+  before it votes would hide this, but an operator who follows `/readyz` would then wipe the next node too early.
+- **Ready too early.** For that same reason it was a mistake to report an intact node as joined once its disk had
+  passed the check. It now waits until its etcd answers.
+- **NOSPACE never cleared.** The first version defragmented when `dbSizeInUse` was low. After a trim under the
+  alarm it never did, and the test timed out. bbolt releases freed pages only in later write transactions, which
+  the alarm refuses. Under the alarm the node now defragments unconditionally, at most a tenth of the time.
