@@ -25,6 +25,7 @@ def rank_blenders(
     """Return the nodes in `statuses` to ask for a slice, best first.
 
     If neither caching node is ready, the next ready node in the ring takes over and decodes the slice.
+    A cold node is left out while a warm one is ready, since it would first load every input over the network.
     """
     candidates = [index for index in get_caching_nodes(slice_index, node_count) if index in statuses]
     if not any(statuses[index].is_ready for index in candidates):
@@ -32,8 +33,13 @@ def rank_blenders(
             statuses, key=lambda index: (not statuses[index].is_ready, (index - slice_index) % node_count)
         )
         candidates = list(dict.fromkeys([*candidates, successor]))
+    warm_candidates = [
+        index
+        for index in candidates
+        if statuses[index].is_ready and slice_index in statuses[index].warm_slices
+    ]
     return sorted(
-        candidates,
+        warm_candidates or candidates,
         key=lambda index: (
             not statuses[index].is_ready,
             slice_index not in statuses[index].warm_slices,

@@ -8,6 +8,7 @@ from prometheus_client import Counter
 from fedkin.ledger.state import Upload
 from fedkin.protocol.errors import UnavailableError
 from fedkin.server.context import NodeContext
+from fedkin.server.offload import run_kernel
 from fedkin.server.upload_reader import UploadReader
 from fedkin.storage.fragments import DiskFullError, WriteQueueFullError
 
@@ -95,9 +96,9 @@ class Repairer:
         if upload.attempt_id in context.fragments or not context.is_retained(upload):
             await asyncio.sleep(0)
             return
-        payload = await self._reader.read_payload(upload)
-        fragment = context.get_code(upload).encode(payload)[context.config.node_index]
-        await context.fragments.write(upload.attempt_id, fragment, is_repair=True)
+        payload = await self._reader.read_payload_now(upload)
+        fragments = await run_kernel(len(payload) // 16, context.get_code(upload).encode, payload)
+        await context.fragments.write(upload.attempt_id, fragments[context.config.node_index], is_repair=True)
         _REPAIRS.inc()
 
     async def _scrub_fragments(self) -> None:

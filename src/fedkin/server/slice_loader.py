@@ -16,11 +16,13 @@ from fedkin.server.context import NodeContext
 from fedkin.server.upload_reader import UploadReader
 
 MAX_CONCURRENT_LOADS = 4096
-_PEER_READ_TIMEOUT_S = 0.5
+# Loads queue here and not on the link, so the timeout detects a failed peer. Decoding costs N times the bytes.
+_MAX_CONCURRENT_PEER_READS = 16
+_PEER_READ_TIMEOUT_S = 1.0
 _WARM_UP_BATCH_SIZE = 8
 _WARM_UP_INTERVAL_S = 0.2
 _MAX_WARM_BACKLOG = 32
-_MAX_DECODE_DELAY_S = 1.0
+_MAX_LOAD_DELAY_S = 1.0
 
 _LOADS = Counter("fedkin_slice_loads", "Slices loaded into the cache, by source.", ["source"])
 
@@ -36,7 +38,8 @@ class SliceLoader:
         self._context = context
         self._reader = reader
         self._loads: dict[tuple[bytes, int], asyncio.Task[Bytes | None]] = {}
-        self._decode_start_times: OrderedDict[tuple[bytes, int], float] = OrderedDict()
+        self._start_times: OrderedDict[tuple[bytes, int], float] = OrderedDict()
+        self._peer_read_slots = asyncio.Semaphore(_MAX_CONCURRENT_PEER_READS)
         config = context.config
         # For each slice that this node caches, the latest uploads that it lacks, by attempt id.
         self._backlogs: dict[int, OrderedDict[bytes, Upload]] = {
@@ -64,9 +67,9 @@ class SliceLoader:
 
     @property
     def is_congested(self) -> bool:
-        """Whether decoding is so far behind that a sync would wait in vain."""
-        oldest = next(iter(self._decode_start_times.values()), None)
-        return oldest is not None and time.monotonic() - oldest > _MAX_DECODE_DELAY_S
+        """Whether loading is so far behind that a sync would wait in vain."""
+        oldest = next(iter(self._start_times.values()), None)
+        return oldest is not None and time.monotonic() - oldest > _MAX_LOAD_DELAY_S
 
     def start_load(self, upload: Upload, slice_index: int) -> asyncio.Task[Bytes | None]:
         """Load a slice, or None if it is unreadable now. Concurrent loads of one slice are merged."""
@@ -75,7 +78,8 @@ class SliceLoader:
             if len(self._loads) >= MAX_CONCURRENT_LOADS:
                 raise UnavailableError(f"{len(self._loads)} slices are being loaded")
             self._loads[key] = asyncio.create_task(self._load_slice(upload, slice_index))
-            self._loads[key].add_done_callback(lambda _: self._loads.pop(key))
+            self._start_times[key] = time.monotonic()
+            self._loads[key].add_done_callback(lambda _: (self._loads.pop(key), self._start_times.pop(key)))
         return self._loads[key]
 
     async def run(self) -> None:
@@ -133,15 +137,13 @@ class SliceLoader:
         request = ReadSlice(upload.federation, upload.attempt_id, slice_index)
         data, source = await self._find_local_slice(request), "local"
         if data is None:
-            data, source = await self._fetch_slice(request), "peer"
+            async with self._peer_read_slots:
+                data, source = await self._fetch_slice(request), "peer"
         if data is None:
-            self._decode_start_times[upload.attempt_id, slice_index] = time.monotonic()
             try:
                 payload = await self._reader.read_payload(upload)
             except UnavailableError:
                 return None
-            finally:
-                del self._decode_start_times[upload.attempt_id, slice_index]
             size = context.registry.get_runtime(upload.federation).slice_size
             data, source = payload[slice_index * size : (slice_index + 1) * size].copy(), "decode"
             data.resize(size, refcheck=False)

@@ -31,13 +31,17 @@ class UploadReader:
 
     async def read_payload(self, upload: Upload) -> Bytes:
         """Return the upload's payload, checked against its digest. Raises `UnavailableError`."""
-        peers = self._context.peers
         async with self._read_slots:
-            others = [index for index in range(peers.node_count) if index != peers.node_index]
-            random.shuffle(others)
-            node_indexes = [peers.node_index, *filter(peers.is_alive, others)]
-            fragments = await self.fetch_fragments(upload, node_indexes, upload.data_fragment_count)
-            return await self.decode_payload(upload, fragments)
+            return await self.read_payload_now(upload)
+
+    async def read_payload_now(self, upload: Upload) -> Bytes:
+        """Like `read_payload`, but ahead of all waiting reads. The caller bounds its concurrency."""
+        peers = self._context.peers
+        others = [index for index in range(peers.node_count) if index != peers.node_index]
+        random.shuffle(others)
+        node_indexes = [peers.node_index, *filter(peers.is_alive, others)]
+        fragments = await self.fetch_fragments(upload, node_indexes, upload.data_fragment_count)
+        return await self.decode_payload(upload, fragments)
 
     async def fetch_fragments(
         self, upload: Upload, node_indexes: Sequence[int], count: int
