@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import select
 
 import psutil
 import pytest
@@ -9,7 +10,14 @@ import pytest
 from fedkin.server.http.admission import MAX_CLIENT_REQUEST_COUNT
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
-from tests.http.raw_client import RawClient, create_body, create_parameters, read_metrics, read_response
+from tests.http.raw_client import (
+    SOCKET_TIMEOUT_S,
+    RawClient,
+    create_body,
+    create_parameters,
+    read_metrics,
+    read_response,
+)
 
 BODY = create_body(1.0)
 LARGE_PARAMETER_COUNT = 2_000_000  # More than the kernel buffers for a socket.
@@ -39,16 +47,17 @@ def sync_with_retries(client):
     )
 
 
-def test_stalled_bodies_give_way_to_a_new_upload_oldest_first(node, connections):
+def test_stalled_bodies_give_way_to_a_new_upload(node, connections):
     clients = [RawClient.enroll(node, "chain") for _ in range(12_000_000 // len(BODY))]
     stalled = [connections.enter_context(client.start_upload(1, len(BODY))) for client in clients]
     sync_with_retries(RawClient.enroll(node, "chain"))
-    response = read_response(stalled[0])
+    (evicted,), _, _ = select.select(stalled, [], [], SOCKET_TIMEOUT_S)
+    response = read_response(evicted)
     response.assert_error(503, "upload_refused", "incomplete")
     assert "Retry-After" in response.headers
     stalled[1].sendall(BODY)
     assert read_response(stalled[1]).status == 200
-    assert clients[0].get_highest_sequence() == 0
+    assert clients[stalled.index(evicted)].get_highest_sequence() == 0
 
 
 def test_slow_body_is_accepted_while_others_sync(node, connections):

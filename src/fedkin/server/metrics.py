@@ -75,11 +75,14 @@ class _CpuCollector(Collector):
 
     def __init__(self) -> None:
         self.cpu_seconds = 0.0
+        self._children: list[psutil.Process] = []
 
-    def update(self) -> None:
+    def update(self, has_etcd: bool) -> None:
         process = psutil.Process()
+        if has_etcd and not (self._children and all(child.is_running() for child in self._children)):
+            self._children = process.children()  # Slow: it reads every process of the machine.
         cpu_seconds = sum(process.cpu_times()[:4])
-        for child in process.children():
+        for child in self._children:
             with contextlib.suppress(psutil.NoSuchProcess):
                 cpu_seconds += sum(child.cpu_times()[:2])
         self.cpu_seconds = max(self.cpu_seconds, cpu_seconds)
@@ -119,7 +122,7 @@ async def measure_event_loop_delay() -> None:
 
 
 def _update_system_metrics(node: Node) -> None:
-    _CPU.update()
+    _CPU.update(has_etcd=node.config.node_count > 1)
     usage = shutil.disk_usage(node.config.data_path)
     _DISK_FREE_BYTES.set(usage.free)
     _DISK_TOTAL_BYTES.set(usage.total)

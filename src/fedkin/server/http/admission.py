@@ -1,11 +1,12 @@
 """Decides, before a body is read, whether a node takes a request.
 
-Three limits apply: each client's rate and concurrency, the node's admitted bytes, and the number of
+Three limits apply: each client's rates and concurrency, the node's admitted bytes, and the number of
 requests that wait for the node rather than for the network.
 """
 
 import asyncio
 import contextlib
+import itertools
 import time
 from collections.abc import AsyncIterator, Hashable, Iterator
 from dataclasses import dataclass
@@ -17,7 +18,9 @@ MAX_PROCESSING_COUNT = 256
 MIN_REQUEST_BYTES = 128 * 2**10
 """The least that a request is charged, which bounds the number of admitted requests."""
 BURST_DURATION_S = 4.0
+MIN_BURST_COUNT = 4
 EVICTION_AGE_S = 1.0
+SLOW_LINK_BYTES_PER_S = 125_000
 
 
 @dataclass(eq=False, slots=True)
@@ -29,28 +32,37 @@ class Ticket:
 
 
 class RateLimiter:
-    """Allows each key `rate_per_s` requests, in bursts of `BURST_DURATION_S` (a token bucket)."""
+    """A token bucket for each key, which holds `burst` units and refills at `rate_per_s`."""
 
-    def __init__(self, rate_per_s: float) -> None:
-        self.rate_per_s = rate_per_s
+    def __init__(self, rate_per_s: float, burst: float) -> None:
+        self._rate_per_s = rate_per_s
+        self._burst = burst
         self._refill_times: dict[Hashable, float] = {}
 
-    def try_acquire(self, key: Hashable, now: float) -> bool:
+    def try_acquire(self, key: Hashable, now: float, amount: float = 1) -> bool:
+        """Take `amount` unless the bucket is empty. It may exceed what is left, so no amount is too large."""
         refill_time = max(self._refill_times.get(key, now), now)
-        if refill_time - now >= max(BURST_DURATION_S, 4 / self.rate_per_s):
+        if refill_time - now >= self._burst / self._rate_per_s:
             return False
-        self._refill_times[key] = refill_time + 1 / self.rate_per_s
+        self._refill_times[key] = refill_time + amount / self._rate_per_s
         return True
 
 
 class Admission:
     """The admitted requests of one node. Client keys must be authenticated, which bounds their number."""
 
-    def __init__(self, max_admitted_bytes: int, client_rate_per_s: float) -> None:
+    def __init__(
+        self, max_admitted_bytes: int, client_rate_per_s: float, client_upload_bytes_per_day: int
+    ) -> None:
         self.admitted_bytes = 0
         self.request_count = 0
         self._max_admitted_bytes = max_admitted_bytes
-        self._rate_limiter = RateLimiter(client_rate_per_s)
+        self._client_rate_per_s = client_rate_per_s
+        self._client_upload_bytes_per_day = client_upload_bytes_per_day
+        self._request_limiter = RateLimiter(
+            client_rate_per_s, max(MIN_BURST_COUNT, BURST_DURATION_S * client_rate_per_s)
+        )
+        self._upload_limiter = RateLimiter(client_upload_bytes_per_day / 86_400, client_upload_bytes_per_day)
         self._client_request_counts: dict[Hashable, int] = {}
         self._receiving: dict[Ticket, tuple[float, asyncio.Timeout]] = {}
         self._sending_count = 0
@@ -59,15 +71,15 @@ class Admission:
     def processing_count(self) -> int:
         return self.request_count - len(self._receiving) - self._sending_count
 
-    def admit(self, client_key: Hashable | None, size_bytes: int) -> Ticket:
+    def admit(self, client_key: Hashable | None, size_bytes: int, *, is_upload: bool = False) -> Ticket:
         """Reserve `size_bytes` until `release`. A `client_key` of None has no limits of its own."""
         ticket = Ticket(client_key, min(max(size_bytes, MIN_REQUEST_BYTES), self._max_admitted_bytes))
         if client_key is not None:
-            self._check_client_limits(client_key)
+            self._check_client_limits(client_key, size_bytes if is_upload else 0)
         if self.processing_count >= MAX_PROCESSING_COUNT:
             raise OverloadedError(f"node is processing its limit of {MAX_PROCESSING_COUNT} requests")
         while self.admitted_bytes + ticket.size_bytes > self._max_admitted_bytes:
-            self._evict_slowest_upload()
+            self._evict_upload()
         if client_key is not None:
             self._client_request_counts[client_key] = self._client_request_counts.get(client_key, 0) + 1
         self.admitted_bytes += ticket.size_bytes
@@ -101,22 +113,36 @@ class Admission:
         finally:
             self._sending_count -= 1
 
-    def _check_client_limits(self, client_key: Hashable) -> None:
+    def _check_client_limits(self, client_key: Hashable, upload_bytes: int) -> None:
+        now = time.monotonic()
         if self._client_request_counts.get(client_key, 0) >= MAX_CLIENT_REQUEST_COUNT:
             raise RateLimitedError(f"client has its limit of {MAX_CLIENT_REQUEST_COUNT} requests in progress")
-        if not self._rate_limiter.try_acquire(client_key, time.monotonic()):
+        if not self._request_limiter.try_acquire(client_key, now):
+            raise RateLimitedError(f"client exceeds client_rate_per_s, {self._client_rate_per_s:g}")
+        if upload_bytes and not self._upload_limiter.try_acquire(client_key, now, upload_bytes):
             raise RateLimitedError(
-                f"client exceeds client_rate_per_s, {self._rate_limiter.rate_per_s:g} requests per second"
+                f"client exceeds client_upload_bytes_per_day, {self._client_upload_bytes_per_day}"
             )
 
-    def _evict_slowest_upload(self) -> None:
-        """Abort the oldest unfinished body, so that stalled uploads cannot keep out fast ones."""
-        oldest = next(iter(self._receiving.items()), None)
-        if oldest is None or time.monotonic() - oldest[1][0] < EVICTION_AGE_S:
+    def _evict_upload(self) -> None:
+        if (ticket := self._select_victim(time.monotonic())) is None:
             raise OverloadedError(f"node has reached max_admitted_bytes, {self._max_admitted_bytes}")
-        ticket, (_, timeout) = oldest
-        del self._receiving[ticket]
+        _, timeout = self._receiving.pop(ticket)
         self.admitted_bytes -= ticket.size_bytes
         ticket.size_bytes = 0
         if not timeout.expired():
             timeout.reschedule(0)
+
+    def _select_victim(self, now: float) -> Ticket | None:
+        """Choose an unfinished body to abort, so that slow uploads cannot keep out fast ones.
+
+        That is the oldest if it is overdue, else the youngest that has proved slow. The older half is
+        spared: otherwise, with only slow clients, each would be aborted before it finishes.
+        """
+        for ticket, (start_time, _) in itertools.islice(self._receiving.items(), 1):
+            if now - start_time >= EVICTION_AGE_S + ticket.size_bytes / SLOW_LINK_BYTES_PER_S:
+                return ticket
+        younger_half = itertools.islice(reversed(self._receiving.items()), len(self._receiving) // 2)
+        return next(
+            (ticket for ticket, (start_time, _) in younger_half if now - start_time >= EVICTION_AGE_S), None
+        )

@@ -39,7 +39,11 @@ class Application:
 
     def __init__(self, node: Node) -> None:
         self._config = node.config
-        self.admission = Admission(node.config.max_admitted_bytes, node.config.client_rate_per_s)
+        self.admission = Admission(
+            node.config.max_admitted_bytes,
+            node.config.client_rate_per_s,
+            node.config.client_upload_bytes_per_day,
+        )
         self._dashboard = DashboardRoutes(node.context)
         self._router = Router(
             [

@@ -100,10 +100,9 @@ class Request:
             )
         return int(text)
 
-    def admit(self, client_key: Hashable | None, size_bytes: int) -> Ticket:
-        """Reserve memory for the body or the response, until the response has left the process."""
-        self._ticket = self._admission.admit(client_key, size_bytes)
-        return self._ticket
+    def admit(self, client_key: Hashable | None, response_bytes: int) -> None:
+        """Admit a request without a body. Its memory is reserved until the response has left the process."""
+        self._ticket = self._admission.admit(client_key, response_bytes)
 
     async def receive_body(self, client_key: Hashable | None, max_body_bytes: int) -> bytes:
         """Check the declared size, admit the request, and only then read the body."""
@@ -112,7 +111,7 @@ class Request:
         if self.headers.get("content-encoding", "identity") != "identity":
             raise InvalidRequestError("Content-Encoding is not supported: send the body uncompressed")
         size_bytes = max_body_bytes if self._is_chunked else self._content_length
-        ticket = self.admit(client_key, size_bytes)
+        ticket = self._ticket = self._admission.admit(client_key, size_bytes, is_upload=True)
         start_time = time.monotonic()
         try:
             timeout_s = self._client_timeout_s + size_bytes / MIN_UPLOAD_BYTES_PER_S

@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any
 
 import structlog
-from granian.constants import HTTPModes, Interfaces, SSLCipherSuites, SSLProtocols
+from granian.constants import HTTPModes, Interfaces, SSLProtocols
 from granian.http import HTTP1Settings
 from granian.log import LogLevels
 from granian.net import SocketHolder  # type: ignore[attr-defined]
@@ -95,7 +95,6 @@ def _create_server(config: NodeConfig, listener: socket.socket, application: App
         ssl_cert=Path(config.tls.certificate_file) if config.tls else None,
         ssl_key=Path(config.tls.key_file) if config.tls else None,
         ssl_protocol_min=SSLProtocols.tls12,
-        ssl_ciphers=sorted(SSLCipherSuites, key=lambda suite: "AES_128" not in suite),
     )
 
 

@@ -1,0 +1,60 @@
+# Admission: slow clients, stalled clients and floods
+
+## Problem
+
+A store on a 1 Mbit/s link needs 6.4 s for an upload and as long for the model, while the node's own work takes
+milliseconds. With 20% of 120 syncs per second on such links, a node has some 300 transfers open. One limit on
+concurrent requests cannot fit both: at 256 the slow stores take all slots, and at 2,000 an overloaded node queues
+for many seconds.
+
+## Design
+
+Requests are counted by what they wait for. Those that wait for the node are limited to 256. Those that wait for the
+network are limited only in bytes, 1 GiB, which is 1,300 syncs. A request is charged before its body is read and until
+its response has left the process. Each client has its own limits as well, checked after authentication so that their
+tables stay bounded.
+
+One node with TLS, 1,600 syncs of 800 KB in 13.3 s, on a shared machine that could not quite keep up with that rate
+(`fedkin bench burst --nodes 1 --tls --clients 1600 --syncs 1600 --duration 13.3 --front-share 0`, one run each):
+
+| Load | Completed | p99 of the fast clients | Attempts per operation |
+|---|---|---|---|
+| No slow links | all | 2.8 s | 1.000 |
+| 20% on 1 to 3 Mbit/s | all | 2.4 s | 1.002 |
+| The same in 2.7 s (600 per second on one node) | all | 16.5 s | 1.38 |
+
+## Wrong guess: evict the oldest body
+
+When the bytes are used up, an unfinished body is aborted to make room, so that stalled clients cannot lock out the
+others. The first rule took the oldest body once it was 1 s old. It passed its test with stalled clients, and is a
+livelock with slow ones: the oldest is the one closest to finishing. A large model would hit this at the default
+limit, since 16 uploads of 64 MiB fill it.
+
+With `max_admitted_bytes` cut to 16 MB, 150 syncs in 5 s, 80% of them on slow links, one run each:
+
+| Rule | Slow syncs completed | Duration | Attempts per sync | Fast syncs, p50 |
+|---|---|---|---|---|
+| Oldest, after 1 s | 19 of 118 | 96 s, to the clients' deadline | 20.5 | 3.1 s |
+| The oldest if later than 1 Mbit/s explains; else the youngest over 1 s, sparing the older half | 118 of 118 | 39 s | 5.4 | 3.1 s |
+
+The rule uses age because the body is read in one call, which hides its progress. Reading it as a stream would show
+the progress and cost 0.6 ms per sync ([http-server.md](http-server.md)).
+
+A response cannot be aborted in the same way. A client that reads nothing holds its bytes until the kernel resets
+the connection after 30 s, and can hold at most 8 responses.
+
+## The rate limit needs two buckets
+
+Simulations sync one client tens of times a second, so the request rate defaults to 50 per second. That protects the
+CPU but not the disks: one store in a tight loop could write 50 × 400 KB × 86,400 = 1.7 TB a day to each node, and a
+full disk refuses everybody. A second bucket allows 8 GiB a day through each node, all at once if the client likes.
+That is 10,000 syncs of 800 KB, and it still admits the largest model every 15 minutes.
+
+Both are per node and in memory. A cluster-wide limit would need a ledger record or a peer call per request, to gain
+a factor of N in a bound that has a factor of 100 to spare.
+
+## Enrollment
+
+Writing each of 12,000 credentials files with its own `fsync` and a directory `fsync` took 26 s, even from 32 threads.
+Writing them to a staging directory, syncing once and renaming takes 6.5 to 7.6 s for the whole command on the same
+loaded machine. In both, a token becomes valid only after its file is durable, so an interrupted run can be repeated.
