@@ -1,0 +1,67 @@
+# The HTTP server
+
+**Decision:** Granian, embedded in the node's event loop, through its RSGI interface and without a web framework.
+
+## Problem
+
+A store calls once in 15 minutes, so every sync pays for a TCP and a TLS handshake and moves 800 KB each way. A front
+of 600 syncs per second is 120 on each of five nodes. A node has one event loop, which also runs the neighbor search
+and the peer traffic. So two numbers matter: CPU per exchange, and the part of it that falls on the loop's thread.
+
+## Measurement
+
+`python experiments/http_servers/compare.py`: a handler that only reads 800 KB and answers 806 KB, 16 connections from
+8 processes, P-256 certificate, loopback. Median of three runs on an otherwise idle 32-core EPYC VM. A row's three runs
+differ by 10 to 25% (uvicorn by more), so smaller differences mean nothing.
+
+| Server | Plain keep-alive, ms | on the loop | TLS, new connection, ms | on the loop | TLS exchanges/s |
+|---|---|---|---|---|---|
+| aiohttp 3.14, uvloop | 0.66 | 0.66 | 5.78 | 5.78 | 180 |
+| aiohttp on aiofastnet | **0.61** | 0.61 | 5.10 | 5.10 | 200 |
+| uvicorn, httptools | 0.77 | 0.77 | 5.89 | 5.89 | 177 |
+| Granian 3.0, FastAPI | 1.17 | 0.52 | 3.78 | 0.74 | 313 |
+| Granian, Starlette | 1.12 | 0.43 | 3.81 | 0.67 | 310 |
+| Granian, bare ASGI | 1.04 | 0.34 | 3.77 | 0.56 | 302 |
+| Granian, RSGI, body as a stream | 0.96 | 0.33 | 3.68 | 0.47 | 313 |
+| Granian, RSGI, body in one call | 0.81 | **0.21** | **3.06** | **0.23** | 375 |
+
+Each of these changes one thing in the last row:
+
+| Change | Plain, ms | on the loop | TLS, ms | on the loop | TLS exchanges/s | Kept |
+|---|---|---|---|---|---|---|
+| Wait until the response has left the process | 0.80 | 0.21 | 3.24 | 0.31 | 367 | yes, for [admission](admission.md) |
+| Connection buffer of 256 KiB instead of 408 | 0.90 | 0.24 | 3.06 | 0.22 | 372 | yes: a tighter bound at no measurable cost |
+| AES-128 instead of AES-256 | | | 2.88 | 0.23 | 401 | no: 2.81 to 3.56 against 2.63 to 3.20 |
+| 2 I/O threads | 0.96 | 0.23 | 3.70 | 0.31 | 548 | with TLS, on 3 or 4 cores |
+| 4 I/O threads | 1.15 | 0.27 | 3.85 | 0.40 | 733 | with TLS, from 7 cores |
+
+## Why
+
+- With TLS on the loop, 120 syncs per second would take 60 to 70% of it before any work is done. That rules out
+  aiohttp and uvicorn, although aiohttp is 0.15 ms cheaper on the plain benchmark. Two servers, one for each case,
+  would win that much and mean that the benchmark no longer measures what users run.
+- ASGI hands the body to Python chunk by chunk, and each chunk is a switch between threads. RSGI can collect the body
+  in Rust, which alone saves 0.6 ms in total and half of the loop's share under TLS. The plan had been FastAPI; it costs
+  three times the loop time, and its OpenAPI generator does not know msgspec types. A route table now drives both
+  dispatch and OpenAPI.
+- More threads cost 0.6 to 0.8 ms of CPU per exchange at saturation but raise the ceiling, which one thread puts below
+  the 400 per second that a front of ten times Fenlow gives each of 15 nodes. Without TLS one thread is enough.
+
+The floor under TLS is about 1.5 ms: 0.6 for the copies through the kernel, as in the plain case, 0.75 for AES-GCM on
+1.6 MB at the 2.2 GB/s that `openssl speed` gave here, and the handshake. We are at twice that. Granian has no option
+for kernel TLS, and it accepts a response only as `bytes`, which costs two copies of the model.
+
+## What Granian's source showed
+
+| Assumption | Fact in 3.0.0 | Consequence |
+|---|---|---|
+| `runtime_threads` sets the I/O threads | The embedded server ignores it and runs one. The first version here set it to 2, without effect | Several embedded servers accept from one socket |
+| A second process cannot take the port | It binds with `SO_REUSEPORT`, so two nodes would silently share the traffic | The node creates the socket |
+| A client that stops reading is dropped | There is no write timeout and no way to abort a blocked write | `TCP_USER_TIMEOUT` on that socket |
+| `backpressure` bounds the requests | It counts only those not yet handed to Python | Admission is in the application |
+| An early error reaches the client | An unread body is dropped with the request, and closing a socket with unread data resets it | The node answers first, then reads and discards up to 128 MiB |
+| A disconnect cancels the handler | It does not | No shielding is needed for "applied even if the client disconnects"; a test holds this |
+| Stopping is bounded | It waits for every open request | The node waits at most 20 s |
+
+Passing the socket overrides a private method, and Granian calls its embedded server experimental. The dependency is
+therefore limited to one minor version, and `tests/http/` checks the rows that a client can observe.
