@@ -16,7 +16,7 @@ from fedkin.server.context import NodeContext
 from fedkin.server.upload_reader import UploadReader
 
 MAX_CONCURRENT_LOADS = 4096
-# Loads queue here and not on the link, so the timeout detects a failed peer. Decoding costs N times the bytes.
+# Loads queue here and not on the link, so only a failed peer times out. Decoding costs N times the bytes.
 _MAX_CONCURRENT_PEER_READS = 16
 _PEER_READ_TIMEOUT_S = 1.0
 _WARM_UP_BATCH_SIZE = 8
