@@ -19,6 +19,7 @@ from fedkin.protocol.schema import Buffer, Bytes
 from fedkin.server.blend_plan import BlendPlan
 from fedkin.server.context import NodeContext
 from fedkin.server.federations import FederationRuntime
+from fedkin.server.offload import run_kernel
 from fedkin.server.scatter import Scatter
 from fedkin.server.slice_worker import SliceReply, SliceRequest
 from fedkin.storage.erasure import get_code
@@ -83,7 +84,8 @@ class Distributor:
                 self._node_count, len(storing_nodes - stalled_nodes)
             )
             attempt_id = create_attempt_id(self._context.state.cluster.position)
-            fragments = get_code(len(payload), self._node_count, data_fragment_count).encode(payload)
+            code = get_code(len(payload), self._node_count, data_fragment_count)
+            fragments = await run_kernel(len(payload) // 16, code.encode, payload)
             required_holder_count = data_fragment_count + get_fault_tolerance(self._node_count)
             scatter = Scatter(self._stragglers, len(payload), self._quorum_size, required_holder_count)
             self._send_fragments(scatter, runtime, attempt_id, fragments, plan, statuses, late_nodes)

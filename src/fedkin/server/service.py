@@ -20,7 +20,7 @@ from fedkin.protocol.errors import (
 )
 from fedkin.protocol.messages import ClientStatus, ModelEnvelope, ModelInfo, Receipt
 from fedkin.protocol.names import validate_sequence
-from fedkin.protocol.schema import Buffer, Bytes, compute_digest
+from fedkin.protocol.schema import MAX_PAYLOAD_BYTES, Buffer, Bytes, compute_digest
 from fedkin.server.authentication import Caller, authenticate, get_client
 from fedkin.server.batch_gate import BatchGate
 from fedkin.server.blend_plan import BlendPlan
@@ -34,6 +34,8 @@ from fedkin.server.upload_reader import UploadReader
 
 # Requests past this number wait in order, so the timeouts between nodes measure failures and not queues.
 MAX_CONCURRENT_UPLOADS = 12
+# A large upload takes several slots, so that its fragments fit the write queues of connections and disks.
+_BYTES_PER_SLOT = MAX_PAYLOAD_BYTES // MAX_CONCURRENT_UPLOADS
 
 
 class _ParsedUpload(NamedTuple):
@@ -106,7 +108,7 @@ class SyncService:
             if receipt := self._find_receipt(caller, sequence, parsed.digest):
                 return receipt, None
             await self._distributor.wait_for_quorum()
-            async with self._upload_slots:
+            async with self._upload_slots.acquire(1 + len(parsed.payload) // _BYTES_PER_SLOT):
                 plan, profile = self._plan_blend(caller, parsed.sketch, should_blend)
                 stored = await self._distributor.store_upload(runtime, parsed.payload, plan, arrived_at)
                 blended = await self._finish_blend(runtime, parsed, stored, plan) if plan else None
