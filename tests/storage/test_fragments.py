@@ -34,7 +34,7 @@ async def write_fragments(store, numbers, size=5000):
 
 
 async def read_all(store):
-    fragments = {key: await store.read(key) for key in store.list_keys()}
+    fragments = {key: await store.read(key) for key in store.list_keys().tolist()}
     return {int.from_bytes(key): data.tobytes() for key, data in fragments.items() if data is not None}
 
 
@@ -94,7 +94,9 @@ def test_store_behaves_like_a_dictionary(operations):
                 for path in directory.glob("*.index") if operation == "crash" else ():
                     path.unlink()
                 store = open_store(directory, max_bytes=2**22)
-                await store.delete(key for key in store.list_keys() if int.from_bytes(key) not in expected)
+                await store.delete(
+                    key for key in store.list_keys().tolist() if int.from_bytes(key) not in expected
+                )
             assert await read_all(store) == expected
             assert (store.size_bytes, store.corrupt_count) == (get_disk_bytes(directory), 0)
         await store.close()
@@ -281,7 +283,7 @@ async def test_failed_sync_is_fatal_and_acknowledges_nothing(tmp_path, monkeypat
     with pytest.raises(StoreClosedError):
         await write_fragments(store, [1])
     assert [error.errno for error in errors] == [errno.EIO]
-    assert store.list_keys() == []
+    assert len(store.list_keys()) == 0
     await store.close()
 
 

@@ -8,9 +8,12 @@ import secrets
 from typing import Literal, TypeAlias
 
 import msgspec
+import numpy as np
 
 from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.schema import TensorSpec
+
+ATTEMPT_ID_DTYPE = np.dtype([("start_position", ">u8"), ("nonce", "u8")])
 
 
 class _Record(msgspec.Struct, frozen=True, array_like=True, tag=True):

@@ -51,5 +51,7 @@ def compute_retention(federation: Federation, marks: list[TimeMark], now_s: floa
             np.frombuffer(b"".join(model.blend.neighbor_upload_ids for model in models), np.int64),
         ]
     )
-    pinned_ids = frozenset(np.unique(referenced_ids[referenced_ids <= upload_horizon]).tolist())
+    # np.unique hashes since NumPy 2.3, which takes seconds for a large fleet, on all nodes at once.
+    old_ids = np.sort(referenced_ids[referenced_ids <= upload_horizon])
+    pinned_ids = frozenset(old_ids[np.diff(old_ids, prepend=0) != 0].tolist())
     return Retention(upload_horizon, pinned_ids, max(previous.history_horizon, history_mark.position), now_s)

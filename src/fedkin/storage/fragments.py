@@ -9,6 +9,7 @@ from pathlib import Path
 
 import numpy as np
 import structlog
+from numpy.typing import NDArray
 
 from fedkin.protocol.schema import Buffer, Bytes
 from fedkin.storage.appender import DiskSpace, Record
@@ -77,8 +78,9 @@ class FragmentStore:
         """Whether there is no space for a fragment like the last refused one."""
         return self._space.get_available_bytes() < max(self._writer.refused_bytes, BLOCK_BYTES)
 
-    def list_keys(self) -> list[bytes]:
-        return list(self._index.iterate_keys())
+    def list_keys(self) -> NDArray[np.void]:
+        """Return the keys as one array. An object for each would block the event loop."""
+        return self._index.copy_entries()["key"]
 
     def write(
         self, key: bytes, buffers: Sequence[Buffer], *, is_repair: bool = False

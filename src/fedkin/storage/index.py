@@ -76,6 +76,9 @@ class FragmentIndex:
         for bucket in filter(None, self._buckets):
             yield from np.frombuffer(bytes(bucket), ENTRY_DTYPE)["key"].tolist()
 
+    def copy_entries(self) -> Entries:
+        return np.frombuffer(b"".join(self._buckets), ENTRY_DTYPE)
+
     def _get_bucket(self, key: bytes) -> bytearray:
         if len(key) != KEY_BYTES:
             raise ValueError(f"key has {len(key)} bytes, expected {KEY_BYTES}")

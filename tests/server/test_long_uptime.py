@@ -1,0 +1,64 @@
+"""Conditions that only a node with a long uptime or a large model meets."""
+
+import asyncio
+import tracemalloc
+from types import SimpleNamespace
+
+import numpy as np
+
+from fedkin.ledger.records import create_attempt_id
+from fedkin.server.batch_gate import BatchGate
+from fedkin.server.maintenance import find_garbage
+from fedkin.storage.fragments import FragmentStore
+from fedkin.storage.index import FragmentIndex
+from fedkin.storage.segments import ENTRY_DTYPE
+from tests.ledger.records import LedgerDriver
+from tests.ledger.test_replica import add_syncs, open_replica
+
+
+async def test_garbage_is_found_without_an_object_for_every_fragment(tmp_path):
+    """Creating those objects blocked the event loop for 0.5 s with 800,000 fragments."""
+    replica = open_replica(tmp_path / "ledger")
+    driver = LedgerDriver(3, replica.machine, upload_retention_s=4)
+    add_syncs(driver, [1, 2])
+    attempt_ids = [upload.attempt_id for upload in replica.machine.changes.uploads.values()]
+    orphan_id = create_attempt_id(driver.cluster.position)
+    driver.advance_time(30)
+    await replica.write_checkpoint()
+    recent_ids = [create_attempt_id(replica.synced_attempt_horizon) for _ in range(100_000)]
+
+    entries = np.zeros(len(recent_ids) + 5, ENTRY_DTYPE)
+    entries["key"] = np.frombuffer(b"".join([*attempt_ids, orphan_id, *recent_ids]), "V16")
+    fragments = FragmentStore(tmp_path / "fragments", reserve_bytes=0, on_fatal_error=print)
+    fragments._index = FragmentIndex(entries)
+    tracemalloc.start()
+    garbage = await find_garbage(SimpleNamespace(replica=replica, fragments=fragments))
+    _, peak_bytes = tracemalloc.get_traced_memory()
+    tracemalloc.stop()
+    await fragments.close()
+    assert sorted(garbage) == sorted([*attempt_ids[:2], orphan_id])
+    assert peak_bytes < 64 * len(entries)
+
+
+async def test_gate_admits_requests_in_order_and_within_its_limit_of_slots():
+    gate, active_slots, order = BatchGate(12), [], []
+
+    async def hold_slots(index, slot_count):
+        async with gate.acquire(slot_count):
+            order.append(index)
+            active_slots.append(min(slot_count, 12))
+            for _ in range(index % 3 + 1):
+                assert sum(active_slots) <= 12
+                await asyncio.sleep(0)
+            active_slots.remove(min(slot_count, 12))
+
+    slot_counts = np.random.default_rng(0).choice([1, 1, 1, 1, 2, 5, 7, 12, 13], 300).tolist()
+    tasks = [asyncio.create_task(hold_slots(*arguments)) for arguments in enumerate(slot_counts)]
+    for task in tasks[20::7]:
+        await asyncio.sleep(0)
+        task.cancel()
+    async with asyncio.timeout(60):
+        await asyncio.wait(tasks)
+        async with gate.acquire(12):
+            assert order == sorted(order)
+    assert {task.exception() for task in tasks if not task.cancelled()} == {None}
