@@ -132,3 +132,21 @@ async def test_etcd_accepts_only_certificates_of_the_cluster(tmp_path):
                 await connection.probe(5)
             connection.close()
         assert await asyncio.to_thread(cluster.get_member_id, 0)
+
+
+def test_connection_is_replaced_when_its_stream_ids_are_used_up():
+    """HTTP/2 has 2**30 stream ids for a client, which last 8 months at 50 calls per second."""
+
+    async def call_member(member):
+        connection = EtcdConnection(member.host, member.etcd_client_port)
+        await connection.get_committed_revision(60)
+        connection._channel._protocol.connection._connection.highest_outbound_stream_id = 2**31 - 1
+        with pytest.raises(EtcdError) as failure:
+            await connection.get_committed_revision(60)
+        assert failure.value.is_rejected
+        assert await connection.get_committed_revision(60) >= 1
+        connection.close()
+
+    with LogCluster() as cluster:
+        cluster.commit_entries(0, 1)
+        asyncio.run(call_member(cluster.configs[0].member))

@@ -13,7 +13,7 @@ from typing import Any
 from grpclib.client import Channel
 from grpclib.const import Cardinality
 from grpclib.exceptions import GRPCError, ProtocolError, StreamTerminatedError
-from h2.exceptions import H2Error
+from h2.exceptions import H2Error, NoAvailableStreamIDError
 
 from fedkin.ledger.etcd_messages import METHOD_TYPES
 
@@ -81,6 +81,8 @@ class EtcdConnection:
             raise EtcdError(self.target, method, f"no response within {timeout_s:.3g} s", was_sent=was_sent)
         self._response_time = time.monotonic()
         if isinstance(result := task.result(), Exception):
+            if isinstance(result, NoAvailableStreamIDError):
+                self._channel.close()  # grpclib would keep the exhausted connection forever.
             details = result.message if isinstance(result, GRPCError) else None
             raise EtcdError(self.target, method, details or repr(result), was_sent=was_sent)
         return result
