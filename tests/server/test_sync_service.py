@@ -7,6 +7,7 @@ import pytest
 from fedkin.protocol.errors import ConflictError, ExpiredError, NotFoundError
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
+from tests.http.raw_client import RawClient
 
 TIMEOUT_S = 120
 
@@ -128,3 +129,19 @@ def test_blends_are_complete_when_the_cache_holds_almost_nothing():
         assert all(len(model.lineage) > 1 and model.omitted_weight == 0 for model in models)
         assert fleet.read_digests() == [model.digest for model in models]
         assert all(node.cache_bytes <= 10_000 for node in cluster.admin.get_cluster_status().nodes)
+
+
+def test_administrator_reads_the_pending_model_of_a_revoked_client_after_a_restart():
+    with LocalCluster(1) as cluster:
+        fleet = Fleet(cluster, "f", client_count=1)
+        fleet.clients["c0"].upload(create_parameters(fleet.generator))
+        cluster.admin.revoke_client("f", "c0")
+        position = cluster.admin.get_cluster_status().nodes[0].applied_position
+        wait_until(
+            lambda: cluster.admin.get_cluster_status().nodes[0].applied_position > position + 3,
+            "the revocation is in a checkpoint",
+        )
+        cluster.stop_node(0)
+        cluster.start_node(0)
+        response = RawClient(cluster, cluster.admin_token).send("GET", "/v1/federations/f/clients/c0/model")
+        assert response.status == 200, response.body

@@ -31,9 +31,8 @@ class FederationRuntime:
         """Make the client's latest upload a candidate neighbor, unless its credential is revoked."""
         if not client.upload:
             return
-        if client.token_hash:
-            self.attention.set_profile(client.index, client.profile, client.upload.ordinal)
-        else:
+        self.attention.set_profile(client.index, client.profile, client.upload.ordinal)
+        if not client.token_hash:
             self.attention.remove_client(client.index)
 
 
