@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import os
 import signal
 import sys
+import time
 from pathlib import Path
 
 from aiohttp import web
@@ -38,6 +40,11 @@ def create_application(log: Log, membership: Membership) -> web.Application:
         await log.trim(position)
         return web.json_response(position)
 
+    async def delay_syncs(request: web.Request) -> web.Response:
+        fsync = os.fsync
+        os.fsync = lambda descriptor: time.sleep(0.5) or fsync(descriptor)
+        return web.json_response(None)
+
     @web.middleware
     async def report_errors(request: web.Request, handler) -> web.Response:
         try:
@@ -50,6 +57,7 @@ def create_application(log: Log, membership: Membership) -> web.Application:
     application.router.add_post("/append", append_entry)
     application.router.add_get("/entries", read_entries)
     application.router.add_post("/trim", trim_entries)
+    application.router.add_post("/delay-syncs", delay_syncs)
     return application
 
 

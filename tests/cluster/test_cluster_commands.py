@@ -144,6 +144,25 @@ def test_up_resumes_its_directory_and_leaves_no_process(tmp_path):
         assert cluster.admin_token not in logs and cluster.configs[0].peer_secret not in logs
 
 
+def test_up_names_a_busy_port_and_writes_nothing(tmp_path):
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        port = server.getsockname()[1]
+        command = [
+            sys.executable,
+            "-m",
+            "fedkin",
+            "cluster",
+            "up",
+            "--directory",
+            tmp_path,
+            "--port",
+            str(port),
+        ]
+        result = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    assert f"cannot listen on 127.0.0.1:{port}" in result.stderr
+    assert list(tmp_path.iterdir()) == []
+
+
 def test_a_node_that_cannot_start_is_reported_with_its_log():
     cluster = LocalCluster(1)
     member = cluster.configs[0].member

@@ -6,6 +6,7 @@ from dataclasses import replace
 
 import pytest
 
+from fedkin.cluster.etcd_leadership import CommitDelays
 from fedkin.cluster.membership_replacement import EtcdMember, get_retired_url, plan_addition, plan_promotion
 from fedkin.cluster.membership_state import StateFile, write_bootstrap_marker
 from fedkin.cluster.membership_witness import WITNESS_TIMEOUT_S, has_enough_witnesses
@@ -93,6 +94,17 @@ def test_a_node_of_five_needs_three_witnesses_or_two_after_waiting(
     reply_count, witness_count, elapsed_s, expected
 ):
     assert has_enough_witnesses(5, reply_count, witness_count, elapsed_s) is expected
+
+
+@pytest.mark.parametrize(
+    ("samples_s", "expected"),
+    [([0.4, 0.4, 0.4], [1]), ([0.4, 0.01, 0.4], []), ([0.4, 0.4], []), ([0.04, 0.04, 0.04], [])],
+)
+def test_only_a_steadily_slow_leader_finds_a_faster_peer(samples_s, expected):
+    delays = CommitDelays()
+    for sample_s in samples_s:
+        delays.add_sample(sample_s, {1: 0.005, 2: 0.2, 3: 0.0})
+    assert delays.find_faster_peers() == expected
 
 
 @pytest.fixture

@@ -45,6 +45,7 @@ def test_a_node_uses_another_member_while_its_own_is_frozen():
         # Nothing but the watch notices the freeze here: this request needs no append and no read barrier.
         assert len(cluster.send_request(leader, "/entries?after_position=0&last_position=5")) >= 5
         cluster.commit_entries(leader)
+        wait_until(lambda: not cluster.is_node_ready(leader), "the node reports that it does not vote")
         os.kill(etcd_pid, signal.SIGCONT)
         local_port = f":{cluster.configs[leader].member.etcd_client_port}"
         wait_until(lambda: local_port in cluster.get_log_tail(leader), "the local member is selected again")
@@ -68,8 +69,11 @@ def test_entries_refused_without_a_quorum_are_never_applied():
         assert all(errors[entry] is LogTimeoutError for entry in cluster.read_entries(0) if entry in errors)
 
 
-def test_a_stopping_leader_hands_over_and_etcd_dies_with_a_killed_node():
+def test_a_slow_or_stopping_leader_hands_over_and_etcd_dies_with_a_killed_node():
     with LogCluster() as cluster:
+        leader = cluster.get_leader_index()
+        cluster.send_request(leader, "/delay-syncs", b"")
+        wait_until(lambda: cluster.get_leader_index() != leader, "another member leads")
         leader = cluster.get_leader_index()
         cluster.stop_node(leader)
         assert "etcd_leadership_transferred" in cluster.get_log_tail(leader)

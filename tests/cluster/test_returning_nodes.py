@@ -6,8 +6,9 @@ import signal
 
 import pytest
 
-from fedkin.cluster.membership_state import write_bootstrap_marker
+from fedkin.cluster.membership_state import lock_data_directory, write_bootstrap_marker
 from fedkin.cluster.provision import ClusterDirectory
+from fedkin.protocol.errors import ConfigurationError
 from fedkin.testing.local_cluster import NodeStartError
 from fedkin.testing.node_process import wait_until
 from tests.cluster.log_cluster import LogCluster
@@ -49,6 +50,7 @@ def test_a_wiped_node_rejoins_while_another_stays_down():
         cluster.commit_entries(0)
         cluster.kill_node(3)
         cluster.wipe_node(4)
+        cluster.get_data_directory(4).rmdir()
         cluster.start_node(4)
         cluster.kill_node(2)
         cluster.commit_entries(4)
@@ -131,9 +133,11 @@ def test_empty_disks_never_found_a_cluster():
         assert [cluster.get_etcd_pid(index) for index in (1, 2)] == [None, None]
 
 
-def test_a_single_node_refuses_an_empty_disk():
+def test_a_single_node_refuses_a_second_process_and_an_empty_disk():
     with LogCluster(1) as cluster:
         cluster.commit_entries(0)
+        with pytest.raises(ConfigurationError, match="in use by another node"):
+            lock_data_directory(cluster.configs[0])
         cluster.kill_node(0)
         cluster.start_node(0)
         assert cluster.read_entries(0) == cluster.acknowledged

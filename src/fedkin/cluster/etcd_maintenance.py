@@ -1,21 +1,19 @@
-"""Maintenance of the local etcd member: defragmentation, the NOSPACE alarm and leadership transfer."""
+"""Periodic checks of the local etcd member: its liveness, its size, the NOSPACE alarm and its leadership."""
 
 import asyncio
-import contextlib
 import time
-from collections.abc import Sequence
 from typing import Any
 
 import structlog
 from prometheus_client import Gauge
 
 from fedkin.cluster.config import NodeConfig
+from fedkin.cluster.etcd_leadership import Leadership
 from fedkin.ledger.etcd_connection import EtcdConnection, EtcdError
 
 _CHECK_INTERVAL_S = 2.0
 _CALL_TIMEOUT_S = 1.0
 _DEFRAGMENT_TIMEOUT_S = 120.0
-_HANDOVER_PROBE_TIMEOUT_S = 0.25
 _MAX_UNUSED_BYTES = 256 * 2**20
 _ALARM_DEACTIVATE = 2
 _ALARM_NOSPACE = 1
@@ -33,46 +31,38 @@ def should_defragment(size_bytes: int, used_bytes: int, node_index: int) -> bool
 
 
 class EtcdMaintenance:
-    def __init__(self, config: NodeConfig, connections: Sequence[EtcdConnection]) -> None:
+    def __init__(self, config: NodeConfig, local: EtcdConnection, leadership: Leadership) -> None:
         self._config = config
-        self._local = connections[config.node_index]
-        self._remotes = [connection for connection in connections if connection is not self._local]
+        self._local = local
+        self._leadership = leadership
+        self._failure_count = 0
+
+    @property
+    def is_responsive(self) -> bool:
+        """False while the member is frozen."""
+        return self._failure_count < 2
 
     async def get_status(self) -> Any:
-        return await self._local.call("Maintenance/Status", _CALL_TIMEOUT_S, require_leader=False)
+        try:
+            status = await self._local.call("Maintenance/Status", _CALL_TIMEOUT_S, require_leader=False)
+        except EtcdError:
+            self._failure_count += 1
+            raise
+        self._failure_count = 0
+        return status
 
     async def run(self) -> None:
         # Each node has its own phase, for the same reason as its own threshold.
         await asyncio.sleep(_CHECK_INTERVAL_S * self._config.node_index / self._config.node_count)
         while True:
             try:
-                await self._reclaim_space()
+                await self._reclaim_space(await self.get_status())
+                await self._leadership.transfer_if_slow()
             except EtcdError as error:
                 _logger.debug("etcd_maintenance_failed", error=str(error))
             await asyncio.sleep(_CHECK_INTERVAL_S)
 
-    async def transfer_leadership(self) -> None:
-        """If the local member leads, hand over to the first voter that proves to be current."""
-        with contextlib.suppress(EtcdError):
-            status = await self.get_status()
-            if status.leader == status.header.member_id and (successor_id := await self._find_successor()):
-                await self._local.call("Maintenance/MoveLeader", _CALL_TIMEOUT_S, id=successor_id)
-                _logger.info("etcd_leadership_transferred")
-
-    async def _find_successor(self) -> int | None:
-        reads = [asyncio.create_task(remote.probe(_HANDOVER_PROBE_TIMEOUT_S)) for remote in self._remotes]
-        try:
-            for read in asyncio.as_completed(reads):
-                with contextlib.suppress(EtcdError):
-                    return await read
-            return None
-        finally:
-            for read in reads:
-                read.cancel()
-            await asyncio.gather(*reads, return_exceptions=True)
-
-    async def _reclaim_space(self) -> None:
-        status = await self.get_status()
+    async def _reclaim_space(self, status: Any) -> None:
         _DATABASE_BYTES.set(status.db_size)
         has_alarm = any("NOSPACE" in error for error in status.errors)
         if has_alarm and status.db_size > self._config.etcd_quota_bytes * 0.75:
@@ -85,7 +75,7 @@ class EtcdMaintenance:
             await self._defragment()
 
     async def _defragment(self) -> None:
-        await self.transfer_leadership()
+        await self._leadership.transfer()
         start_time = time.monotonic()
         await self._local.call("Maintenance/Defragment", _DEFRAGMENT_TIMEOUT_S)
         duration_s = time.monotonic() - start_time

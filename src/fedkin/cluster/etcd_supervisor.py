@@ -9,6 +9,7 @@ from typing import Any
 import structlog
 
 from fedkin.cluster.config import NodeConfig
+from fedkin.cluster.etcd_leadership import Leadership
 from fedkin.cluster.etcd_maintenance import EtcdMaintenance
 from fedkin.cluster.etcd_process import (
     ExitCause,
@@ -36,24 +37,29 @@ _logger = structlog.get_logger()
 class EtcdSupervisor:
     def __init__(self, config: NodeConfig, peers: Peers, state_file: StateFile, witness: DiskWitness) -> None:
         self.connections = connect_to_members(config)
-        self.is_voting = False
+        self._is_voter = False
         self._config = config
         self._state_file = state_file
         self._state = state_file.state
         self._witness = witness
         self._peer_url = config.get_etcd_peer_url(config.node_index)
         self._replacement = MemberReplacement(config, peers, self.connections)
-        self._maintenance = EtcdMaintenance(config, self.connections)
+        self._leadership = Leadership(self.connections, config.node_index, witness.commit_delays)
+        self._maintenance = EtcdMaintenance(config, self.connections[config.node_index], self._leadership)
         self._is_verified = False
         self._has_joined = asyncio.Event()
         self.task = asyncio.create_task(self._supervise())
+
+    @property
+    def is_voting(self) -> bool:
+        return self._is_voter and self._maintenance.is_responsive
 
     async def wait_until_joined(self) -> None:
         await _wait_for_first(self._has_joined.wait(), asyncio.shield(self.task))
 
     async def close(self) -> None:
-        if self.is_voting:
-            await self._maintenance.transfer_leadership()
+        if self._is_voter:
+            await self._leadership.transfer()
         self.task.cancel()
         await asyncio.wait([self.task])
         for connection in self.connections:
@@ -82,9 +88,12 @@ class EtcdSupervisor:
 
     async def _verify_disk(self) -> None:
         """Runs once per process: a disk is not rolled back below a running node."""
-        if self._is_verified or self._state.phase == "replace":
+        if self._is_verified:
             return
-        if not await self._witness.verify_disk():
+        if self._state.phase == "replace":
+            # Such a disk is not checked, so it counts as old.
+            self._state.incarnation = 0
+        elif not await self._witness.verify_disk():
             self._state.incarnation = 0
             await self._abandon_member("the disk is older than the peers remember")
         elif self._state.etcd_peer_url != self._peer_url:
@@ -120,17 +129,16 @@ class EtcdSupervisor:
             cause: ExitCause = await _wait_for_first(process.wait(), self._operate_member(generation))
             return cause
         finally:
-            self.is_voting = False
+            self._is_voter = False
             await process.kill()
 
     async def _operate_member(self, generation: int) -> ExitCause:
-        """Accompany a running etcd. Returns only if the cluster no longer accepts the member."""
+        """Make a running etcd a voter and maintain it. Returns only if the cluster has removed it."""
         if self._state.phase == "replace":
             await self._replacement.wait_until_caught_up()
             # Saved before the promotion, because a voter's data must survive a restart of the node.
             self._state.phase, self._state.etcd_peer_url = "member", self._peer_url
             self._state.incarnation = self._state.incarnation or generation
-            self._is_verified = True
             await self._witness.record_start(generation)
         status = await self._wait_for_status()
         if status.is_learner and not await self._replacement.promote_learner(status.header.member_id):
@@ -138,7 +146,7 @@ class EtcdSupervisor:
         if self._state.phase == "bootstrap":
             self._state.phase = "member"
             await self._state_file.save()
-        self.is_voting = True
+        self._is_voter = True
         self._has_joined.set()
         _logger.info("etcd_member_voting", member_id=f"{status.header.member_id:x}")
         await _wait_for_first(self._maintenance.run(), self._witness.announce_versions())

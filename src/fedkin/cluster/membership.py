@@ -4,11 +4,9 @@ import asyncio
 import contextlib
 
 from fedkin.cluster.config import NodeConfig
-from fedkin.cluster.etcd_process import (
-    find_etcd,
-)
+from fedkin.cluster.etcd_process import find_etcd
 from fedkin.cluster.etcd_supervisor import EtcdSupervisor
-from fedkin.cluster.membership_state import StateFile, get_etcd_directory
+from fedkin.cluster.membership_state import StateFile, get_etcd_directory, lock_data_directory
 from fedkin.cluster.membership_witness import DiskWitness
 from fedkin.cluster.peers import Peers
 from fedkin.ledger.embedded_log import EmbeddedLog
@@ -18,10 +16,11 @@ from fedkin.protocol.errors import ConfigurationError
 
 
 class Membership:
-    """Construct it before `peers.start()`, then call `join`, `run` and `close`."""
+    """Construct it before `peers.start()` and any use of the disk, then call `join`, `run` and `close`."""
 
     def __init__(self, config: NodeConfig, peers: Peers) -> None:
         self._config = config
+        lock_data_directory(config)
         self._state_file = StateFile(config)
         self._witness = DiskWitness(config, peers, self._state_file)
         self._peers = peers
@@ -35,7 +34,7 @@ class Membership:
 
     @property
     def is_voting(self) -> bool:
-        """Whether the local member is a voter and its process is running."""
+        """Whether the local member is a voter and its process answers."""
         return self._supervisor.is_voting if self._supervisor else self._config.node_count == 1
 
     async def join(self) -> Log:
@@ -65,7 +64,8 @@ class Membership:
         if state.phase != "bootstrap" and not (state.phase == "member" and path.exists()):
             raise ConfigurationError(
                 f"data_directory {self._config.data_path} holds no log, and one node has no peer to "
-                "recover from: restore a backup, or run 'fedkin cluster bootstrap' for a new cluster"
+                "recover from: restore a backup, or for a new cluster empty the directory and run "
+                "'fedkin cluster bootstrap'"
             )
         log = await asyncio.to_thread(EmbeddedLog, path)
         state.phase = "member"

@@ -1,6 +1,8 @@
 """What a node's disk says about its etcd member, and about the disks of its peers."""
 
 import asyncio
+import fcntl
+import os
 import zlib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -39,6 +41,17 @@ class MembershipState(msgspec.Struct, kw_only=True):
 def get_etcd_directory(config: NodeConfig) -> Path:
     """The state file is stored beside etcd's data, so that losing or restoring one affects the other."""
     return config.data_path / "etcd"
+
+
+def lock_data_directory(config: NodeConfig) -> None:
+    """Create the data directory if it is missing, and keep other processes out of it until this one exits."""
+    try:
+        create_directory(config.data_path, 0o700)
+        fcntl.flock(os.open(config.data_path, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        raise ConfigurationError(f"data_directory {config.data_path} is in use by another node") from None
+    except OSError as error:
+        raise ConfigurationError(f"cannot open data_directory {config.data_path}: {error}") from error
 
 
 def write_bootstrap_marker(config: NodeConfig) -> None:

@@ -12,6 +12,7 @@ import msgspec
 import structlog
 
 from fedkin.cluster.config import NodeConfig
+from fedkin.cluster.etcd_leadership import CommitDelays
 from fedkin.cluster.membership_state import DiskVersion, StateFile
 from fedkin.cluster.peers import PeerError, Peers
 
@@ -34,6 +35,7 @@ class DiskVersionsReply(msgspec.Struct, frozen=True):
     disk_versions: list[DiskVersion]
     is_witness: bool
     """False if the peer's own disk is known to be empty or old."""
+    commit_delay_s: float
 
 
 def has_enough_witnesses(node_count: int, reply_count: int, witness_count: int, elapsed_s: float) -> bool:
@@ -55,6 +57,7 @@ class DiskWitness:
         self._state = state_file.state
         # Peers only ever see a version that is on this disk.
         self._saved_version = self._state.disk_versions[config.node_index]
+        self.commit_delays = CommitDelays()
         peers.register(ExchangeDiskVersions, self._handle_exchange)
 
     async def verify_disk(self) -> bool:
@@ -71,14 +74,23 @@ class DiskWitness:
         await self._collect_replies(should_save=True, is_minority_enough=True)
 
     async def announce_versions(self) -> None:
-        """Advance and announce the version periodically, to detect a copy that was taken while running."""
+        """Advance and announce the version periodically, to detect a copy that was taken while running.
+
+        Each round is a disk sync and a round trip to every peer, so it also measures `commit_delays`.
+        """
+        minority = (self._config.node_count - 1) // 2
         while True:
             await asyncio.sleep(_ANNOUNCE_INTERVAL_S)
+            start_time = time.monotonic()
             try:
                 await self._advance_version()
             except OSError as error:
                 _logger.warning("membership_state_not_saved", error=str(error))
-            await self._exchange_with_peers(should_save=False)
+            arrival_times: list[float] = []
+            replies = await self._exchange_with_peers(should_save=False, arrival_times=arrival_times)
+            if len(replies) >= minority:
+                peer_delays_s = {index: reply.commit_delay_s for index, reply in replies.items()}
+                self.commit_delays.add_sample(arrival_times[minority - 1] - start_time, peer_delays_s)
 
     async def _advance_version(self, generation: int = 0) -> None:
         index = self._config.node_index
@@ -103,7 +115,9 @@ class DiskWitness:
                 _logger.warning("waiting_for_peers", replied=sorted(replies), witness_count=witness_count)
             await asyncio.sleep(_RETRY_INTERVAL_S)
 
-    async def _exchange_with_peers(self, *, should_save: bool) -> dict[int, DiskVersionsReply]:
+    async def _exchange_with_peers(
+        self, *, should_save: bool, arrival_times: list[float] | None = None
+    ) -> dict[int, DiskVersionsReply]:
         request = ExchangeDiskVersions(self._get_public_versions(), should_save)
         replies = {}
 
@@ -114,6 +128,8 @@ class DiskWitness:
                 )
                 self._merge_versions(reply.disk_versions)
                 replies[index] = reply
+                if arrival_times is not None:
+                    arrival_times.append(time.monotonic())
 
         indexes = set(range(self._config.node_count)) - {self._config.node_index}
         await asyncio.gather(*map(call_peer, indexes))
@@ -128,7 +144,8 @@ class DiskWitness:
             # memory.
             with contextlib.suppress(OSError):
                 await asyncio.wait_for(asyncio.shield(self._state_file.save()), _CALL_TIMEOUT_S / 2)
-        return DiskVersionsReply(self._get_public_versions(), self._state.phase != "replace"), ()
+        is_witness = self._state.phase != "replace"
+        return DiskVersionsReply(self._get_public_versions(), is_witness, self.commit_delays.worst_s), ()
 
     def _get_public_versions(self) -> list[DiskVersion]:
         versions = list(self._state.disk_versions)

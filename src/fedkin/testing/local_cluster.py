@@ -25,7 +25,7 @@ from fedkin.cluster.provision import ClusterDirectory, create_member
 from fedkin.protocol.errors import ConfigurationError, FedkinError
 from fedkin.protocol.messages import FederationInfo, FederationSettings
 from fedkin.protocol.schema import Parameters
-from fedkin.testing.node_process import LOOPBACK_HOST, NodeProcess, reserve_port, wait_until
+from fedkin.testing.node_process import LOOPBACK_HOST, NodeProcess, check_ports, reserve_port, wait_until
 
 _READY_TIMEOUT_S = 120.0
 _STOP_TIMEOUT_S = 30.0
@@ -232,12 +232,14 @@ class LocalCluster:
                     f"{self.directory} holds a cluster with {config.node_count} nodes and "
                     f"tls={bool(config.tls)}, but {self.node_count} nodes and tls={tls} were requested"
                 )
+            check_ports(config.members)
             self._files.update_settings(node_settings)
             return self._files.load_configs()
         members = [
             create_member(LOOPBACK_HOST, first_port + 4 * index) if first_port else self._reserve_member()
             for index in range(self.node_count)
         ]
+        check_ports(members)
         # The nodes share this machine's memory.
         cache_bytes = psutil.virtual_memory().total // (2 * max(1, self.node_count))
         self._files.create(members, tls=tls, node_settings={"cache_bytes": cache_bytes, **node_settings})

@@ -6,14 +6,16 @@ import signal
 import socket
 import subprocess
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
 import psutil
 
+from fedkin.cluster.config import Member
 from fedkin.cluster.etcd_process import bind_to_parent
+from fedkin.protocol.errors import ConfigurationError
 
 LOOPBACK_HOST = "127.0.0.1"
 _POLL_INTERVAL_S = 0.02
@@ -41,6 +43,16 @@ def reserve_port() -> socket.socket:
     reservation.bind((LOOPBACK_HOST, 0))
     reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
     return reservation
+
+
+def check_ports(members: Iterable[Member]) -> None:
+    """Fail early if another server listens on a port, which could otherwise pass for a ready node."""
+    for member in members:
+        for port in member.ports:
+            try:
+                socket.create_server((member.host, port)).close()
+            except OSError as error:
+                raise ConfigurationError(f"cannot listen on {member.get_address(port)}: {error}") from error
 
 
 class NodeProcess:
