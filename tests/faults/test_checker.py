@@ -103,6 +103,10 @@ PERMITTED_EVENTS: dict[str, list[Event]] = {
         create_operation("get_model", **create_model(3, "a3")),
     ],
     "expiry of a displaced upload": [create_operation("get_upload", 200, sequence=1, error="expired")],
+    "hedged read that ends after the successful one": [
+        create_operation("get_upload", sequence=2, received=Fingerprint("a2", 4, 1), is_final=True),
+        create_operation("get_upload", 10.1, sequence=2, error="no_response", is_final=True),
+    ],
     "replayed receipt without a quorum": [create_outage(9, 20), create_upload("a2")],
     "long sync during an outage": [create_outage(9, 200), create_completion(10, 201, version=3)],
 }

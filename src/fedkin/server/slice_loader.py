@@ -13,6 +13,7 @@ from fedkin.ledger.state import Upload
 from fedkin.protocol.errors import UnavailableError
 from fedkin.protocol.schema import Bytes
 from fedkin.server.context import NodeContext
+from fedkin.server.slice_decoder import SliceDecoder
 from fedkin.server.upload_reader import UploadReader
 
 MAX_CONCURRENT_LOADS = 4096
@@ -36,7 +37,7 @@ class ReadSlice(msgspec.Struct, array_like=True):
 class SliceLoader:
     def __init__(self, context: NodeContext, reader: UploadReader) -> None:
         self._context = context
-        self._reader = reader
+        self._decoder = SliceDecoder(context, reader)
         self._loads: dict[tuple[bytes, int], asyncio.Task[Bytes | None]] = {}
         self._start_times: OrderedDict[tuple[bytes, int], float] = OrderedDict()
         self._peer_read_slots = asyncio.Semaphore(_MAX_CONCURRENT_PEER_READS)
@@ -68,8 +69,9 @@ class SliceLoader:
     @property
     def is_congested(self) -> bool:
         """Whether loading is so far behind that a sync would wait in vain."""
-        oldest = next(iter(self._start_times.values()), None)
-        return oldest is not None and time.monotonic() - oldest > _MAX_LOAD_DELAY_S
+        now = time.monotonic()
+        oldest_age_s = now - next(iter(self._start_times.values()), now)
+        return max(oldest_age_s, self._decoder.backlog_s) > _MAX_LOAD_DELAY_S
 
     def start_load(self, upload: Upload, slice_index: int) -> asyncio.Task[Bytes | None]:
         """Load a slice, or None if it is unreadable now. Concurrent loads of one slice are merged."""
@@ -139,17 +141,17 @@ class SliceLoader:
         if data is None:
             async with self._peer_read_slots:
                 data, source = await self._fetch_slice(request), "peer"
-        if data is None:
-            try:
-                payload = await self._reader.read_payload(upload)
-            except UnavailableError:
-                return None
-            size = context.registry.get_runtime(upload.federation).slice_size
-            data, source = payload[slice_index * size : (slice_index + 1) * size].copy(), "decode"
-            data.resize(size, refcheck=False)
-        _LOADS.labels(source).inc()
-        context.cache.put_slice(upload.attempt_id, slice_index, data)
-        return data
+        slices = {slice_index: data} if data is not None else {}
+        if not slices:
+            # A node that has taken over several slices would otherwise decode the upload once for each.
+            absent = {
+                index for index in self._backlogs if not context.cache.has_slice(upload.attempt_id, index)
+            }
+            slices, source = await self._decoder.decode_slices(upload, {slice_index, *absent}), "decode"
+        for index, loaded in slices.items():
+            _LOADS.labels(source).inc()
+            context.cache.put_slice(upload.attempt_id, index, loaded)
+        return slices.get(slice_index)
 
     async def _find_local_slice(self, request: ReadSlice) -> Bytes | None:
         context = self._context

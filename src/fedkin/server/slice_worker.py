@@ -107,14 +107,14 @@ class SliceWorker:
     async def _load_missing(self, inputs: BlendInputs, rows: dict[int, list[Bytes | None]]) -> None:
         """Fill `rows` as far as possible within the timeout. Loads that are late go on for later blends."""
         context = self._context
-        if inputs.may_omit and self._loader.is_congested:
-            return
         loop = asyncio.get_running_loop()
         deadline = loop.time() + inputs.load_timeout_s
         with suppress(TimeoutError):
             async with asyncio.timeout_at(deadline):
                 await context.ledger.wait_for_position(inputs.position)
         missing = _find_missing(rows)
+        if inputs.may_omit and self._loader.is_congested:
+            missing = [(slice_index, input_index) for slice_index, input_index in missing if input_index == 0]
         found = context.replica.find_uploads([inputs.upload_ids[input_index] for _, input_index in missing])
         uploads = {upload.upload_id: upload for upload in found}
         loads = {

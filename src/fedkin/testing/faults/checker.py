@@ -126,14 +126,13 @@ def _check_saved(index: _Index) -> Iterator[str]:
 
 
 def _check_any_minority(index: _Index) -> Iterator[str]:
-    last_reads = {
-        (operation.client_id, operation.sequence): operation
-        for operation, _ in index.list_reads_of_commits()
-        if operation.is_final
-    }
-    for operation in last_reads.values():
-        if operation.error in RETRYABLE_ERRORS:
-            yield f"{_describe(operation)} failed on every retry: {operation.error}: {operation.message}"
+    reads: dict[UploadKey, list[Operation]] = defaultdict(list)
+    for operation, _ in index.list_reads_of_commits():
+        if operation.is_final:
+            reads[operation.client_id, operation.sequence].append(operation)
+    for attempts in reads.values():
+        if all(attempt.error in RETRYABLE_ERRORS for attempt in attempts):
+            yield f"{_describe(attempts[0])} failed on every retry: {attempts[0].error}: {attempts[0].message}"
     for event in index.history.select_events(DurabilityEvent):
         for failure in event.failures:
             yield f"verification at {event.time_s:.3f} found {failure}"
