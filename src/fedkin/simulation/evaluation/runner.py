@@ -30,12 +30,13 @@ def run_rounds(aggregator: Aggregator, checkpoint_interval: int | None = None) -
     fleet = aggregator.fleet
     honest_clients = fleet.honest_clients
     curve = {}
+    copied_upload = aggregator.initial.copy()
     with np.errstate(all="ignore"):  # Baselines overflow when a client uploads HUGE_VALUE.
         for round_index in range(fleet.round_count):
             clients = aggregator.select_training_clients(fleet.draw_sync_order(round_index))
             if len(clients):
                 uploads = aggregator.train(clients, aggregator.models[clients], round_index)
-                _apply_faults(aggregator, clients, uploads, round_index)
+                _apply_faults(aggregator, clients, uploads, copied_upload, round_index)
                 aggregator.aggregate(clients, uploads, round_index)
             if (fleet.round_count - 1 - round_index) % (checkpoint_interval or fleet.round_count) == 0:
                 stacked = aggregator.stack(aggregator.get_evaluated_models(round_index))
@@ -49,24 +50,30 @@ def run_rounds(aggregator: Aggregator, checkpoint_interval: int | None = None) -
     return RunResult(curve[fleet.round_count], subgroup_errors, curve, errors)
 
 
-def _apply_faults(aggregator: Aggregator, clients: Indexes, uploads: Matrix, round_index: int) -> None:
-    """Replace the uploads of faulty clients in place."""
+def _apply_faults(
+    aggregator: Aggregator, clients: Indexes, uploads: Matrix, copied_upload: Matrix, round_index: int
+) -> None:
+    """Replace the uploads of faulty clients in place, and keep client 0's latest in `copied_upload`."""
     faults = aggregator.fleet.faults
+    if not faults:
+        return
     generator = np.random.default_rng([aggregator.fleet.seed, round_index, 1])
-    honest_rows = np.flatnonzero(~np.isin(clients, list(faults)))
-    for row in np.flatnonzero(np.isin(clients, list(faults))):
-        model = aggregator.models[clients[row]]
-        match faults[clients[row]]:
+    honest_row = np.isin(clients, list(faults)).argmin()
+    update_deviation = np.std(uploads[honest_row] - aggregator.models[clients[honest_row]])
+    for client, upload in zip(clients.tolist(), uploads, strict=True):
+        model = aggregator.models[client]
+        match faults.get(client):
             case "noise":
-                # Clients add noise of 1, 3 or 10 times the size of an honest update to their cloud model.
-                honest_update = uploads[honest_rows[0]] - aggregator.models[clients[honest_rows[0]]]
-                deviation = honest_update.std() * (1, 3, 10)[clients[row] % 3]
-                uploads[row] = model + deviation * generator.standard_normal(len(model))
+                # The noise has 1, 3 or 10 times the size of an honest update.
+                deviation = update_deviation * (1, 3, 10)[client % 3]
+                upload[:] = model + deviation * generator.standard_normal(len(model))
             case "huge":
-                uploads[row] = HUGE_VALUE
+                upload[:] = HUGE_VALUE
             case "copy":
                 # All copying clients choose the same source, which multiplies its weight the most.
-                uploads[row] = uploads[honest_rows[np.argmin(clients[honest_rows])]]
+                upload[:] = copied_upload
             case "sign_flip":
-                uploads[row] = 2 * model - uploads[row]
+                upload[:] = 2 * model - upload
+            case None if client == 0:
+                copied_upload[:] = upload
     np.nan_to_num(uploads, copy=False, nan=HUGE_VALUE, posinf=HUGE_VALUE, neginf=-HUGE_VALUE)
