@@ -132,7 +132,7 @@ def _check_any_minority(index: _Index) -> Iterator[str]:
             reads[operation.client_id, operation.sequence].append(operation)
     for attempts in reads.values():
         if all(attempt.error in RETRYABLE_ERRORS for attempt in attempts):
-            yield f"{_describe(attempts[0])} failed on every retry: {attempts[0].error}: {attempts[0].message}"
+            yield f"{_describe(attempts[0])} failed on every retry, first with {attempts[0].error}"
     for event in index.history.select_events(DurabilityEvent):
         for failure in event.failures:
             yield f"verification at {event.time_s:.3f} found {failure}"
