@@ -89,3 +89,11 @@ other columns delay every `fdatasync` of every member (`--sync-delay-ms`; 8, 8 a
 300 ms would take 0.2 s off the worst sync. But an election needs two syncs in a row, and a burst is when disks
 are slowest, so the default is 500 ms and `election_timeout_ms` can lower it. Pre-vote cost nothing (0.56 s
 without it). On SIGTERM a leader hands over first, and etcd is then killed: its own shutdown waits for open watches.
+
+## A slow leader
+
+Raft replaces a leader that is silent, not one that is slow. With 200 ms added to each disk sync of the leader's
+node, every append at every node took 212 ms, although a quorum of fast disks existed. Each node already syncs a
+small file and calls its peers once a second, which is an estimate of the commits that it would lead. A leader now
+hands over when its best of three estimates is above 50 ms and four times a peer's worst. Appends were back at 9 ms
+after 4 s (`experiments/ledger_log/measure_slow_leader.py`, three nodes). If all disks are slow, nothing moves.

@@ -77,6 +77,11 @@ within 0.6 s of its start, so that replacements are interrupted. The machine was
 | 3.4.23 | 5 | 20 | 38 | 14 | 0 of 12,080 | 10.9 s |
 | 3.5.16, TLS | 3 | 25 | 52 | 14 | 0 of 6,193 | 6.2 s |
 
+With TLS, 7 wiped nodes of 15 were all voters again 6 s after their start, and 15 of 31 after 21 s.
+
+With the disk check disabled, the three-node case at the top of this page elected a leader and served 5 of 10
+acknowledged entries. It is now a test.
+
 On a full 700 MB tmpfs, etcd exited repeatedly while its node appended through the other members. It kept its
 member ID and voted again 10 s after space returned, and likewise after a restart of the node on the full disk.
 
@@ -88,6 +93,8 @@ member ID and voted again 10 s after space returned, and likewise after a restar
   before it votes would hide this, but an operator who follows `/readyz` would then wipe the next node too early.
 - **Ready too early.** For that same reason it was a mistake to report an intact node as joined once its disk had
   passed the check. It now waits until its etcd answers.
+- **A new machine has no data directory.** Every test emptied the directory, so none noticed that a node crashed
+  when it did not exist. Following the deployment guide did.
 - **NOSPACE never cleared.** The first version defragmented when `dbSizeInUse` was low. After a trim under the
   alarm it never did, and the test timed out. bbolt releases freed pages only in later write transactions, which
   the alarm refuses. Under the alarm the node now defragments unconditionally, at most a tenth of the time.

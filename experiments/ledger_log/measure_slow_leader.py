@@ -21,7 +21,6 @@ with LogCluster(3) as cluster:
             while (start_time := time.monotonic()) < end_time:
                 cluster.commit_entries((leader + 1) % 3, 1)
                 latencies_ms.append(1e3 * (time.monotonic() - start_time))
-            print(
-                f"{second:2} s: median {statistics.median(latencies_ms):.0f} ms, max {max(latencies_ms):.0f} ms"
-            )
+            median_ms = statistics.median(latencies_ms)
+            print(f"{second:2} s: median {median_ms:.0f} ms, max {max(latencies_ms):.0f} ms")
         tracer.terminate()

@@ -8,6 +8,7 @@ import sys
 import time
 from pathlib import Path
 
+import uvloop
 from aiohttp import web
 
 from fedkin.cluster.config import load_config
@@ -85,4 +86,4 @@ async def serve_log(config_path: Path) -> None:
 
 if __name__ == "__main__":
     with contextlib.suppress(asyncio.CancelledError):
-        asyncio.run(serve_log(Path(sys.argv[-1])))
+        uvloop.run(serve_log(Path(sys.argv[-1])))

@@ -12,8 +12,8 @@ from typing import Any
 
 from grpclib.client import Channel
 from grpclib.const import Cardinality
-from grpclib.exceptions import GRPCError, ProtocolError, StreamTerminatedError
-from h2.exceptions import H2Error, NoAvailableStreamIDError
+from grpclib.exceptions import GRPCError
+from h2.exceptions import NoAvailableStreamIDError
 
 from fedkin.ledger.etcd_messages import METHOD_TYPES
 
@@ -21,7 +21,6 @@ _ABSENT_KEY = b"absent"
 _REQUIRE_LEADER = {"hasleader": "true"}
 _MAX_SILENCE_S = 5.0
 _MAX_QUEUED_RESPONSES = 4
-_CALL_ERRORS = (GRPCError, StreamTerminatedError, ProtocolError, H2Error, OSError)
 
 # etcd returns these before it proposes the request to Raft. "database space exceeded" is not among them:
 # the apply path stores the value and then reports that error.
@@ -55,7 +54,7 @@ class EtcdConnection:
         """Call a unary `method`. With `require_leader`, a member that knows no leader rejects it at once."""
         request_type, response_type = METHOD_TYPES[method]
         path, metadata = f"/etcdserverpb.{method}", _REQUIRE_LEADER if require_leader else None
-        was_sent = False
+        request, was_sent = request_type(**fields), False
 
         async def exchange_messages() -> Any:
             nonlocal was_sent
@@ -65,9 +64,10 @@ class EtcdConnection:
                 ) as stream:
                     await stream.send_request()
                     was_sent = True
-                    await stream.send_message(request_type(**fields))
+                    await stream.send_message(request)
                     return await stream.recv_message()
-            except _CALL_ERRORS as error:
+            except Exception as error:
+                # A connection that closes during a call can also raise AttributeError or RuntimeError.
                 return error
 
         # grpclib interrupts a call by cancelling its task, which therefore must not be the caller's.
@@ -76,7 +76,7 @@ class EtcdConnection:
             await asyncio.wait([task], timeout=timeout_s)
         finally:
             task.cancel()
-        if not task.done():
+        if not task.done() or task.cancelled():
             self._close_if_silent()
             raise EtcdError(self.target, method, f"no response within {timeout_s:.3g} s", was_sent=was_sent)
         self._response_time = time.monotonic()
@@ -131,7 +131,7 @@ class EtcdWatch:
 
     async def _receive_responses(self, channel: Channel, create_request: dict[str, Any]) -> None:
         request_type, response_type = METHOD_TYPES["Watch/Watch"]
-        with contextlib.suppress(*_CALL_ERRORS):
+        with contextlib.suppress(Exception):
             # etcd keeps a watch open after the client has closed its direction of the stream.
             async with channel.request(
                 "/etcdserverpb.Watch/Watch", Cardinality.UNARY_STREAM, request_type, response_type
