@@ -9,14 +9,13 @@ import click
 from fedkin.cluster.config import load_config
 
 # By default malloc maps each model-sized buffer anew and faults in every 4 KiB page. These settings reuse
-# buffers and put the whole heap on huge pages. They are read only when a process starts. See
+# buffers and put the heap on huge pages. They are read only when a process starts. See
 # journal/sync-cpu.md.
 _ALLOCATOR_ENVIRONMENT = {
     "GLIBC_TUNABLES": (
         "glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold=33554432:"
         "glibc.malloc.trim_threshold=268435456:glibc.malloc.top_pad=16777216"
     ),
-    "PYTHONMALLOC": "malloc",
     "OPENBLAS_NUM_THREADS": "1",
 }
 

@@ -64,7 +64,8 @@ class Peers:
         self.local_status = PeerStatus()
         self._config = config
         contexts = create_peer_contexts(config)
-        self._server_context, self._client_context = contexts if contexts else (None, None)
+        self._server_context = contexts[0] if contexts else None
+        self._client_context = contexts[1] if contexts else None
         self._handlers: Handlers = {}
         self._connections: dict[int, OutboundConnection] = {}
         self._inbound_connections: set[InboundConnection] = set()

@@ -6,6 +6,7 @@ failure of a node needs no decoding.
 
 from collections.abc import Collection, Mapping
 
+from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.peers import PeerStatus
 
 
@@ -46,6 +47,19 @@ def rank_blenders(
             index in slow_nodes,
         ),
     )
+
+
+def choose_blender(
+    slice_index: int, config: NodeConfig, statuses: Mapping[int, PeerStatus], slow_nodes: Collection[int]
+) -> int:
+    """Return the best node for a slice. The coordinator takes each that it caches, which saves a transfer."""
+    candidates = rank_blenders(slice_index, config.node_count, statuses, slow_nodes)
+    is_local = (
+        config.node_index in candidates
+        and config.node_index not in slow_nodes
+        and slice_index in statuses[config.node_index].warm_slices
+    )
+    return config.node_index if is_local else candidates[0]
 
 
 def list_assigned_slices(node_index: int, node_count: int, statuses: Mapping[int, PeerStatus]) -> list[int]:

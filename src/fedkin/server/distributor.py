@@ -9,12 +9,12 @@ from prometheus_client import Counter
 
 from fedkin.cluster.frames import Attachment
 from fedkin.cluster.peers import HEARTBEAT_INTERVAL_S, PeerStatus
-from fedkin.cluster.placement import get_cached_slices, rank_blenders
+from fedkin.cluster.placement import choose_blender, get_cached_slices
 from fedkin.cluster.stragglers import StragglerDetector
 from fedkin.ledger.appender import COMMIT_TIMEOUT_S
 from fedkin.ledger.durability import choose_data_fragment_count, get_fault_tolerance, get_quorum_size
 from fedkin.ledger.records import create_attempt_id
-from fedkin.protocol.errors import UploadRefusedError
+from fedkin.protocol.errors import OverloadedError, UploadRefusedError
 from fedkin.protocol.schema import Buffer, Bytes
 from fedkin.server.blend_plan import BlendPlan
 from fedkin.server.context import NodeContext
@@ -72,7 +72,7 @@ class Distributor:
         """Raises `UploadRefusedError`. Fragments of a failed attempt are collected later."""
         if self._refused_at > arrived_at:
             # Each upload in the queue would otherwise wait for its own timeout.
-            raise UploadRefusedError("no quorum: too few nodes synced the uploads ahead of this one in time")
+            raise self._create_timeout_error("too few nodes synced the uploads ahead of this one in time")
         loop = asyncio.get_running_loop()
         deadline = loop.time() + STORE_TIMEOUT_S + len(payload) / _SLOWEST_BYTES_PER_S
         while True:
@@ -100,12 +100,18 @@ class Distributor:
                 )
             if data_fragment_count == 1 or loop.time() >= deadline:
                 self._refused_at = time.monotonic()
-                raise UploadRefusedError(
-                    f"no quorum: {len(holders)} of {self._node_count} nodes synced the upload in time, "
+                raise self._create_timeout_error(
+                    f"{len(holders)} of {self._node_count} nodes synced the upload in time, "
                     f"and {required_holder_count} are needed"
                 )
             _REENCODINGS.inc()
             self._stragglers.record_stalled(storing_nodes - holders.keys())
+
+    def _create_timeout_error(self, cause: str) -> UploadRefusedError:
+        """If heartbeats and the ledger still work, clients should back off instead of failing over."""
+        if self._context.peers.local_status.is_ready:
+            return OverloadedError(f"overloaded: {cause}")
+        return UploadRefusedError(f"no quorum: {cause}")
 
     def _get_target_nodes(self) -> dict[int, PeerStatus]:
         statuses = self._context.peers.get_serving_nodes()
@@ -143,9 +149,8 @@ class Distributor:
             # A cache miss must not delay the acknowledgement, so loads only start in this round trip.
             inputs = plan.encode_inputs(attempt_id, 0, self._context.state.cluster.position, load_timeout_s=0)
             for slice_index in range(self._node_count):
-                blend_slices[rank_blenders(slice_index, self._node_count, statuses, late_nodes)[0]].append(
-                    slice_index
-                )
+                blender = choose_blender(slice_index, self._context.config, statuses, late_nodes)
+                blend_slices[blender].append(slice_index)
         for node_index, status in statuses.items():
             attached_slices = list(
                 dict.fromkeys(get_cached_slices(node_index, self._node_count) + blend_slices[node_index])

@@ -4,8 +4,8 @@ import asyncio
 from collections.abc import Callable
 from typing import TypeVar, TypeVarTuple
 
-# A round trip to a thread costs about as much CPU as one pass over this many bytes.
-MIN_OFFLOAD_BYTES = 512 * 2**10
+# Below this size the handovers of the GIL cost more than the kernel. See journal/sync-cpu.md.
+MIN_OFFLOAD_BYTES = 5 * 2**18
 
 ResultT = TypeVar("ResultT")
 ArgumentsT = TypeVarTuple("ArgumentsT")
