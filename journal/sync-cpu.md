@@ -22,7 +22,7 @@ The test machines are virtual machines that share memory bandwidth and caches wi
 same, and the first touch of new memory 0.7 to 4 ms for each MB. A tuned Flower server that stores, hashes and
 replicates nothing costs about 12 ms on them.
 
-The corrected roofline for these machines, from the same profiles:
+The corrected roofline for these machines, estimated from the shares in the same profiles:
 
 | Unavoidable work for each sync | One node | Five nodes |
 |---|---|---|
