@@ -61,7 +61,12 @@ for kernel TLS, and it accepts a response only as `bytes`, which costs two copie
 | `backpressure` bounds the requests | It counts only those not yet handed to Python | Admission is in the application |
 | An early error reaches the client | An unread body is dropped with the request, and closing a socket with unread data resets it | The node answers first, then reads and discards up to 128 MiB |
 | A disconnect cancels the handler | It does not | No shielding is needed for "applied even if the client disconnects"; a test holds this |
-| Stopping is bounded | It waits for every open request | The node waits at most 20 s |
+| Stopping is bounded | It waits for every open request | The node refuses unfinished bodies after 15 s and waits at most 20 s |
+
+A client that closes its socket right after its last `send` had 20 of 20 uploads applied without TLS, and 20 of 20
+with TLS and `Expect: 100-continue`, as the client library sends. With TLS and no read at all it was 2 of 20. The
+likely cause is that the session tickets are then unread, so the client's kernel resets the connection and drops the
+unsent part of the body.
 
 Passing the socket overrides a private method, and Granian calls its embedded server experimental. The dependency is
 therefore limited to one minor version, and `tests/http/` checks the rows that a client can observe.

@@ -18,8 +18,8 @@ REFERENCE_PATH = Path(__file__).parents[1] / "docs" / "reference.md"
 INTRODUCTION = """\
 # Command and settings reference
 
-`python scripts/generate_reference.py` writes this page from the source. Every command has `--help`, and reports
-an error on standard error with a nonzero exit status.
+`python scripts/generate_reference.py` writes this page from the source. Every command has `--help`, and
+reports an error on standard error with a nonzero exit status.
 
 [Files and environment](#files-and-environment) · [Federation settings](#federation-settings) ·
 [Node settings](#node-settings) · [Commands](#commands)

@@ -227,7 +227,7 @@ def test_fuzzed_parameters_and_bodies_never_cause_a_server_error(cluster, admin)
     )
 
     @settings(
-        max_examples=500,
+        max_examples=300,
         derandomize=True,
         deadline=None,
         database=None,

@@ -53,12 +53,15 @@ class AdminRoutes:
         """Change the settings that the body names. A new `weighting_rule` resets `rule_parameters`."""
         name = request.get_name("federation")
         changes = decode_json("body", await request.receive_body(None, MAX_SETTINGS_BYTES), dict[str, Any])
-        current = msgspec.structs.asdict((await self._node.admin.get_federation(name)).settings)
-        if changes.get("weighting_rule", current["weighting_rule"]) != current["weighting_rule"]:
-            current["rule_parameters"] = {}
-        settings = decode_json("body", msgspec.json.encode(current | changes), FederationSettings)
-        federation = await self._node.admin.update_settings(name, settings)
-        _logger.info("settings_updated", federation=name, settings=msgspec.to_builtins(settings))
+
+        def apply_changes(settings: FederationSettings) -> FederationSettings:
+            current = msgspec.structs.asdict(settings)
+            if changes.get("weighting_rule", current["weighting_rule"]) != current["weighting_rule"]:
+                current["rule_parameters"] = {}
+            return decode_json("body", msgspec.json.encode(current | changes), FederationSettings)
+
+        federation = await self._node.admin.update_settings(name, apply_changes)
+        _logger.info("settings_updated", federation=name, settings=msgspec.to_builtins(federation.settings))
         return create_json_response(federation)
 
     @route("POST", FEDERATION_PATH + "/credentials", "admin", None, CredentialsUpdate)

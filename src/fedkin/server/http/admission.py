@@ -113,6 +113,11 @@ class Admission:
         finally:
             self._sending_count -= 1
 
+    def abort_uploads(self) -> None:
+        """Refuse every request whose body is unfinished."""
+        for ticket in list(self._receiving):
+            self._abort_upload(ticket)
+
     def _check_client_limits(self, client_key: Hashable, upload_bytes: int) -> None:
         now = time.monotonic()
         if self._client_request_counts.get(client_key, 0) >= MAX_CLIENT_REQUEST_COUNT:
@@ -127,6 +132,9 @@ class Admission:
     def _evict_upload(self) -> None:
         if (ticket := self._select_victim(time.monotonic())) is None:
             raise OverloadedError(f"node has reached max_admitted_bytes, {self._max_admitted_bytes}")
+        self._abort_upload(ticket)
+
+    def _abort_upload(self, ticket: Ticket) -> None:
         _, timeout = self._receiving.pop(ticket)
         self.admitted_bytes -= ticket.size_bytes
         ticket.size_bytes = 0

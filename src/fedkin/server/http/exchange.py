@@ -22,7 +22,7 @@ from fedkin.protocol.names import MAX_SEQUENCE, validate_name
 from fedkin.server.http.admission import Admission, Ticket
 
 CONNECTION_BUFFER_BYTES = 256 * 2**10
-"""Limit of a connection's read and write buffers, and so of a request's headers."""
+"""Limit of a connection's read and write buffers, and roughly of a request's headers."""
 MIN_UPLOAD_BYTES_PER_S = 16_000
 MAX_DISCARDED_BYTES = 128 * 2**20
 JSON_TYPE = "application/json"

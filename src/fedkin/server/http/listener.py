@@ -27,6 +27,7 @@ from fedkin.server.node import Node
 LISTEN_BACKLOG = 4096
 MAX_OPEN_FILE_COUNT = 2**20
 MAX_TLS_THREAD_COUNT = 4
+DRAIN_BODY_TIMEOUT_S = 15.0
 DRAIN_TIMEOUT_S = 20.0
 
 _logger = structlog.get_logger()
@@ -70,6 +71,7 @@ async def serve_http(node: Node, stop_event: asyncio.Event) -> None:
         background.cancel()
         for server in servers:
             server.stop()  # type: ignore[no-untyped-call]
+    asyncio.get_running_loop().call_later(DRAIN_BODY_TIMEOUT_S, application.admission.abort_uploads)
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(DRAIN_TIMEOUT_S):
             await asyncio.shield(serving)
