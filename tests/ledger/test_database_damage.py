@@ -1,12 +1,15 @@
 """A damaged `ledger.sqlite` or snapshot never changes what a node believes."""
 
+import asyncio
 import contextlib
 import random
 import shutil
 import sqlite3
+from unittest.mock import Mock
 
 import pytest
 
+from fedkin.cluster.snapshots import CreateSnapshot, SnapshotExchange
 from fedkin.ledger.database import Database
 from fedkin.ledger.replica import Replica
 from fedkin.protocol.errors import FedkinError
@@ -139,3 +142,13 @@ def test_single_node_keeps_a_damaged_database_and_names_a_missing_one():
         cluster.start_node(0, wait=False)
         with pytest.raises(NodeStartError, match=r"ledger\.sqlite is missing or older than the log"):
             cluster.wait_until_ready(timeout_s=30)
+
+
+async def test_export_that_nobody_reads_is_deleted(tmp_path, monkeypatch):
+    """Its requester died or chose another donor, and it can be as large as the database."""
+    monkeypatch.setattr("fedkin.cluster.snapshots.EXPORT_IDLE_TIMEOUT_S", 0)
+    exchange = SnapshotExchange(Mock(), await create_replica(tmp_path / "donor", 1), tmp_path / "snapshots")
+    await exchange._create_snapshot(CreateSnapshot(1, 0, 0), [])
+    await asyncio.to_thread(
+        wait_until, lambda: not any((tmp_path / "snapshots").iterdir()), "it is deleted", 20
+    )

@@ -55,6 +55,8 @@ class PeerStatus(msgspec.Struct, frozen=True, array_like=True):
     repair_backlog: int = 0
     fragment_bytes: int = 0
     cache_bytes: int = 0
+    is_restoring: bool = False
+    """Whether the node is copying a snapshot, after which it needs the log from that position."""
 
 
 class Peers:

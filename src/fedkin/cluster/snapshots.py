@@ -18,6 +18,7 @@ from fedkin.protocol.schema import Bytes
 
 CHUNK_BYTES = 2 * 2**20
 EXPORT_TIMEOUT_S = 1800.0
+EXPORT_IDLE_TIMEOUT_S = 120.0
 _CHUNK_TIMEOUT_S = 30.0
 _RETRY_DELAY_S = 0.2
 
@@ -48,6 +49,7 @@ class SnapshotExchange:
         self._replica = replica
         self._directory = directory
         self._exports: dict[int, Path] = {}
+        self._deletion_timers: dict[int, asyncio.TimerHandle] = {}
         shutil.rmtree(directory, ignore_errors=True)
         peers.register(CreateSnapshot, self._create_snapshot)
         peers.register(ReadSnapshot, self._read_snapshot)
@@ -106,13 +108,25 @@ class SnapshotExchange:
         except sqlite3.Error as error:
             path.unlink(missing_ok=True)
             raise PeerError(f"cannot export a snapshot: {error}") from error
-        return SnapshotInfo(path.name, path.stat().st_size, await asyncio.to_thread(_hash_file, path)), ()
+        info = SnapshotInfo(path.name, path.stat().st_size, await asyncio.to_thread(_hash_file, path))
+        self._schedule_deletion(request.node_index, path)
+        return info, ()
 
     async def _read_snapshot(self, request: ReadSnapshot, buffers: list[Bytes]) -> tuple[bool, list[bytes]]:
         path = self._exports.get(request.node_index)
         if path is None or path.name != request.snapshot_id:
             raise PeerError(f"snapshot {request.snapshot_id} does not exist")
+        self._schedule_deletion(request.node_index, path)
         return True, [await asyncio.to_thread(_read_chunk, path, request.offset)]
+
+    def _schedule_deletion(self, node_index: int, path: Path) -> None:
+        """Delete an export that its requester stops reading."""
+        if timer := self._deletion_timers.get(node_index):
+            timer.cancel()
+        loop = asyncio.get_running_loop()
+        self._deletion_timers[node_index] = loop.call_later(
+            EXPORT_IDLE_TIMEOUT_S, loop.run_in_executor, None, lambda: path.unlink(missing_ok=True)
+        )
 
 
 def _hash_file(path: Path) -> bytes:

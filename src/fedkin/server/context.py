@@ -37,6 +37,10 @@ class NodeContext:
         return self.incarnation != 0 and not self.ledger.is_restoring
 
     @property
+    def is_restoring(self) -> bool:
+        return hasattr(self, "ledger") and self.ledger.is_restoring
+
+    @property
     def has_peer_quorum(self) -> bool:
         return len(self.peers.get_serving_nodes()) >= get_quorum_size(self.config.node_count)
 

@@ -19,6 +19,8 @@ CHECKPOINT_INTERVAL_S = 1.0
 TRIM_INTERVAL_S = 5.0
 # The log waits this many trims for a lagging node, which needs a snapshot after that.
 _LAGGING_TRIM_COUNT = 12
+# It waits this many more for a node that copies a snapshot, which would otherwise be too old on arrival.
+_RESTORING_TRIM_COUNT = 360
 _MIN_PROGRESS_INTERVAL_S = 1.0
 _PROGRESS_RECORDS_PER_S = 2
 _FULL_DISK_COLLECTION_INTERVAL_S = 10.0
@@ -57,10 +59,15 @@ async def report_progress(context: NodeContext) -> None:
 
 
 async def trim_log(context: NodeContext) -> None:
-    """Trim only entries that a quorum of current disks has synced. The first serving node does it."""
+    """Trim only entries that a quorum of current disks has synced. The first ready node does it."""
     quorum_positions: deque[int] = deque([0], maxlen=_LAGGING_TRIM_COUNT)
+    restoring_count = 0
     while True:
         await asyncio.sleep(TRIM_INTERVAL_S)
+        statuses = filter(None, map(context.peers.get_status, range(context.config.node_count)))
+        restoring_count = restoring_count + 1 if any(status.is_restoring for status in statuses) else 0
+        if 0 < restoring_count <= _RESTORING_TRIM_COUNT:
+            continue
         # A log that has run out of space accepts no progress record, so heartbeats count too.
         serving_nodes = context.peers.get_serving_nodes()
         synced_positions = [
@@ -69,7 +76,10 @@ async def trim_log(context: NodeContext) -> None:
         ]
         quorum_positions.append(get_quorum_value(synced_positions))
         position = max(min(synced_positions), min(quorum_positions))
-        if position and min(serving_nodes, default=None) == context.config.node_index:
+        first_index = min(
+            serving_nodes, key=lambda index: (not serving_nodes[index].is_ready, index), default=None
+        )
+        if position and first_index == context.config.node_index:
             with suppress(LogUnavailableError):
                 await context.ledger.log.trim(position)
 

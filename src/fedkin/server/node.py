@@ -160,6 +160,7 @@ class Node:
             repair_backlog=self._repairer.get_backlog_size(),
             fragment_bytes=context.fragments.size_bytes,
             cache_bytes=context.cache.size_bytes,
+            is_restoring=context.is_restoring,
         )
 
     def _get_node_status(self, node_index: int) -> NodeStatus:
