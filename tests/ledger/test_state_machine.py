@@ -8,7 +8,10 @@ from hypothesis import strategies as st
 from fedkin.ledger.records import (
     CredentialChange,
     CredentialRecord,
+    FederationRecord,
+    InitialChunkRecord,
     ModelRecord,
+    create_attempt_id,
     decode_entry,
     encode_entry,
     encode_record,
@@ -17,6 +20,8 @@ from fedkin.ledger.retention import add_time_mark, find_time_mark
 from fedkin.ledger.sequences import MAX_RANGE_COUNT, add_sequence, contains_sequence
 from fedkin.ledger.state import TimeMark, create_state
 from fedkin.ledger.state_machine import StateMachine, Verdict
+from fedkin.protocol.messages import FederationSettings
+from fedkin.protocol.schema import TensorSpec, compute_digest
 from tests.ledger.records import CLIENT_IDS, LedgerDriver, create_blend
 
 RETENTION_S = 6
@@ -168,3 +173,18 @@ def test_corrupt_entry_is_rejected_or_applied_without_an_exception(mutations):
     machine = StateMachine(create_state(3))
     outcomes = [machine.apply(1, record) for record in records]
     assert machine.state.cluster.last_upload_id == sum(outcome.upload is not None for outcome in outcomes)
+
+
+def test_initial_parameters_expire_only_when_their_chunks_stop_arriving():
+    """64 MiB take longer than the limit of an attempt's age on a slow link or to 30 followers."""
+    driver = LedgerDriver(3)
+    attempt_id, abandoned_id = (create_attempt_id(driver.cluster.position) for _ in range(2))
+    driver.apply(InitialChunkRecord(abandoned_id, 0, bytes(4)))
+    for offset in range(0, 40, 4):
+        assert driver.apply(InitialChunkRecord(attempt_id, offset, bytes(4))).verdict is Verdict.APPLIED
+        driver.advance_time(10)
+    tensors = [TensorSpec("w", "F32", (10,))]
+    record = FederationRecord(attempt_id, "slow", tensors, compute_digest(bytes(40)), FederationSettings())
+    assert driver.apply(record).verdict is Verdict.APPLIED
+    assert driver.apply(InitialChunkRecord(abandoned_id, 4, bytes(4))).verdict is Verdict.ATTEMPT_EXPIRED
+    assert not driver.cluster.initial_chunks

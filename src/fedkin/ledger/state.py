@@ -117,6 +117,13 @@ class TimeMark(msgspec.Struct, frozen=True, array_like=True):
     upload_id: int
 
 
+class InitialChunks(msgspec.Struct, array_like=True):
+    """The initial payload of a federation that is being created."""
+
+    last_position: int
+    by_offset: dict[int, bytes] = {}
+
+
 class ClusterState(msgspec.Struct):
     nodes: list[NodeState]
     position: int = 0
@@ -128,7 +135,7 @@ class ClusterState(msgspec.Struct):
     time_marks: list[TimeMark] = []
     attempt_horizon: int = 0
     """Attempts that began before this position can no longer commit."""
-    initial_chunks: dict[bytes, dict[int, bytes]] = {}
+    initial_chunks: dict[bytes, InitialChunks] = {}
 
 
 @dataclass

@@ -24,6 +24,7 @@ from fedkin.ledger.state import (
     Client,
     Federation,
     FederationDefinition,
+    InitialChunks,
     LedgerState,
     Model,
     NodeState,
@@ -181,13 +182,15 @@ class StateMachine:
         return Verdict.APPLIED
 
     def _apply_initial_chunk(self, record: InitialChunkRecord) -> Verdict:
-        if self._is_expired(record.attempt_id):
+        cluster = self.state.cluster
+        if record.attempt_id not in cluster.initial_chunks and self._is_expired(record.attempt_id):
             return Verdict.ATTEMPT_EXPIRED
-        self.state.cluster.initial_chunks.setdefault(record.attempt_id, {})[record.offset] = record.data
+        chunks = cluster.initial_chunks.setdefault(record.attempt_id, InitialChunks(0))
+        chunks.last_position, chunks.by_offset[record.offset] = cluster.position, record.data
         return Verdict.APPLIED
 
     def _apply_federation(self, record: FederationRecord) -> Verdict:
-        chunks = self.state.cluster.initial_chunks.pop(record.attempt_id, {})
+        chunks = self.state.cluster.initial_chunks.pop(record.attempt_id, InitialChunks(0)).by_offset
         if record.name in self.state.federations:
             return Verdict.DUPLICATE
         payload = b"".join(chunks[offset] for offset in sorted(chunks))
@@ -234,8 +237,9 @@ class StateMachine:
 
         attempt_mark = retention.find_time_mark(marks, now_s - retention.MAX_ATTEMPT_AGE_S)
         cluster.attempt_horizon = max(cluster.attempt_horizon, attempt_mark.position)
-        for attempt_id in list(filter(self._is_expired, cluster.initial_chunks)):
-            del cluster.initial_chunks[attempt_id]
+        for attempt_id, chunks in list(cluster.initial_chunks.items()):
+            if chunks.last_position < cluster.attempt_horizon:
+                del cluster.initial_chunks[attempt_id]
         for federation in self.state.federations.values():
             if now_s - federation.retention.expired_at_s >= retention.get_expiry_interval_s(
                 federation.settings
