@@ -1,5 +1,8 @@
 """The sync path on real clusters: blends, lazy models, lost slices, retention and limits."""
 
+import json
+from concurrent.futures import ThreadPoolExecutor
+
 import ml_dtypes
 import numpy as np
 import pytest
@@ -145,3 +148,19 @@ def test_administrator_reads_the_pending_model_of_a_revoked_client_after_a_resta
         cluster.start_node(0)
         response = RawClient(cluster, cluster.admin_token).send("GET", "/v1/federations/f/clients/c0/model")
         assert response.status == 200, response.body
+
+
+def test_concurrent_changes_of_different_settings_are_all_kept(cluster):
+    cluster.create_federation("settings", {"w": np.ones(3, np.float32)})
+    names = ["neighbor_count", "upload_retention_s", "history_retention_s"]
+
+    def change_setting(node_index, value):
+        admin = RawClient(cluster, cluster.admin_token, "/v1/federations/settings", node_index)
+        body = json.dumps({names[node_index]: value}).encode()
+        wait_until(lambda: admin.send("PATCH", "/settings", body).status == 200, "the change is applied")
+
+    with ThreadPoolExecutor(3) as executor:
+        for value in range(100, 125):
+            list(executor.map(change_setting, range(3), [value] * 3))
+            settings = cluster.admin.get_federation("settings").settings
+            assert [getattr(settings, name) for name in names] == [value] * 3

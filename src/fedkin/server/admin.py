@@ -2,7 +2,7 @@
 
 import asyncio
 import re
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 from fedkin.attention import validate_settings
 from fedkin.ledger.records import (
@@ -73,9 +73,13 @@ class AdminService:
     async def get_federation(self, name: str) -> FederationInfo:
         return _describe_federation(await self._read_federation(name))
 
-    async def update_settings(self, name: str, settings: FederationSettings) -> FederationInfo:
-        validate_settings(settings)
+    async def update_settings(
+        self, name: str, change: Callable[[FederationSettings], FederationSettings]
+    ) -> FederationInfo:
+        """Apply `change` to the current settings. The ledger rejects the result if they change meanwhile."""
         federation = await self._read_federation(name)
+        settings = change(federation.settings)
+        validate_settings(settings)
         await self._commit(SettingsRecord(name, federation.settings_generation, settings))
         return _describe_federation(federation)
 
