@@ -55,6 +55,10 @@ class TensorSpec(msgspec.Struct, frozen=True):
     dtype: str
     shape: tuple[int, ...]
 
+    def __post_init__(self) -> None:
+        if self.dtype not in DTYPES:
+            raise ValueError(f"tensor {self.name!r} has the unsupported dtype {self.dtype!r}")
+
     @property
     def size_bytes(self) -> int:
         return math.prod(self.shape) * DTYPES[self.dtype].itemsize
@@ -114,7 +118,9 @@ class Schema:
             raise InvalidUploadError(f"model has {len(parameters)} tensors; the limit is {MAX_TENSOR_COUNT}")
         schema = cls(_describe_tensor(name, np.asarray(value)) for name, value in parameters.items())
         if schema.size_bytes > MAX_PAYLOAD_BYTES:
-            raise UploadTooLargeError(f"model has {schema.size_bytes} bytes; the limit is {MAX_PAYLOAD_BYTES}")
+            raise UploadTooLargeError(
+                f"model has {schema.size_bytes} bytes; the limit is {MAX_PAYLOAD_BYTES}"
+            )
         if not any(region.stop > region.start for region in schema.float_regions):
             raise InvalidUploadError("model has no floating-point parameter")
         return schema

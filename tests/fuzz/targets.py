@@ -1,0 +1,209 @@
+"""One function for each parser. It takes any bytes, and raises only if it has found a fault.
+
+`TARGETS` maps a name to the function and to valid inputs from which mutations start.
+"""
+
+import asyncio
+import contextlib
+import tempfile
+from pathlib import Path
+from unittest.mock import Mock
+
+import msgspec
+import numpy as np
+import safetensors.numpy
+
+from fedkin.attention import SKETCH_SIZE, Attention, Sketcher
+from fedkin.client.model import parse_model
+from fedkin.client.state import ClientState, StateDirectory, get_schema
+from fedkin.cluster.frames import FrameKind, FrameParser, encode_frame
+from fedkin.cluster.membership_witness import ExchangeDiskVersions
+from fedkin.cluster.snapshots import ReadSnapshot
+from fedkin.cluster.transport import InboundConnection
+from fedkin.ledger.records import FederationRecord, ModelRecord, decode_entry, encode_entry, encode_record
+from fedkin.ledger.state import Federation, FederationDefinition
+from fedkin.protocol.errors import ConfigurationError, FedkinError, InvalidUploadError
+from fedkin.protocol.messages import FederationSettings, LineageEntry, ModelEnvelope, ModelInfo
+from fedkin.protocol.schema import Schema, compute_digest
+from fedkin.server.admin import _parse_initial_parameters
+from fedkin.server.federations import FederationRuntime
+from fedkin.server.slice_worker import BlendInputs, SliceRequest
+from fedkin.storage.segments import HEADER_BYTES, Segment
+from tests.ledger.records import LedgerDriver, create_blend
+
+PARAMETERS = {"w": np.ones((2, 3), np.float32), "h": np.ones(2, np.float16), "n": np.array(7)}
+SCHEMA = Schema.from_parameters(PARAMETERS)
+PAYLOAD = SCHEMA.pack(PARAMETERS).tobytes()
+REQUESTS = [
+    SliceRequest("f", bytes(16), [0, 1], True, [0], msgspec.Raw(b"\xc0")),
+    BlendInputs([bytes(16)], [0], [1.0], 5, 0.5, True),
+    ExchangeDiskVersions([(1, 2), (3, 4)], False),
+    ReadSnapshot(1, "id", 0),
+]
+SEGMENT = Segment(1, 2, Path("unused"))
+FRAGMENTS = {bytes([index]) * 16: bytes([index]) * 40 * index for index in range(4)}
+
+
+def feed_stream(protocol, stream):
+    while stream:
+        buffer = protocol.get_buffer()
+        chunk, stream = stream[: len(buffer)], stream[len(buffer) :]
+        buffer[: len(chunk)] = chunk
+        protocol.buffer_updated(len(chunk))
+
+
+def create_request_message(request):
+    return msgspec.msgpack.encode((type(request).__name__, request))
+
+
+def check_peer_stream(data):
+    """After the handshake, every request is answered once or the connection is closed."""
+
+    async def handle_request(request, attachments):
+        return True, attachments
+
+    async def serve_stream():
+        handlers = {type(request).__name__: (type(request), handle_request) for request in REQUESTS}
+        connection, transport = InboundConnection(b"secret", handlers, set()), Mock()
+        transport.is_closing.return_value, transport.get_write_buffer_size.return_value = False, 0
+        connection.connection_made(transport)
+        protocol = Mock(
+            get_buffer=lambda: connection.get_buffer(-1), buffer_updated=connection.buffer_updated
+        )
+        feed_stream(protocol, b"".join(encode_frame(FrameKind.REQUEST, 0, b"secret")) + data)
+        await asyncio.gather(*connection._tasks)
+        await asyncio.sleep(0)
+        if connection.is_open:
+            requests, replies = [], []
+            feed_stream(FrameParser(requests.append, 2**28), data)
+            written = b"".join(part for call in transport.writelines.call_args_list for part in call.args[0])
+            feed_stream(FrameParser(replies.append, 2**28), written)
+            assert [reply.call_id for reply in replies] == [request.call_id for request in requests]
+
+    asyncio.run(serve_stream())
+
+
+def check_peer_request(data):
+    check_peer_stream(b"".join(encode_frame(FrameKind.REQUEST, 1, data)))
+
+
+def create_segment():
+    content, offset = memoryview(bytearray(1024)), 0
+    for key, fragment in FRAGMENTS.items():
+        offset += SEGMENT.encode_record(content[offset:], offset, key, [memoryview(fragment)])
+    return bytes(content[:offset])
+
+
+SEGMENT_CONTENT = create_segment()
+
+
+def check_segment(data):
+    """A scan finds exactly the intact records, besides any whose checksums the fuzzer has forged."""
+    with contextlib.suppress(ConfigurationError):
+        entries = SEGMENT.scan_records(data).tolist()
+        assert all(offset + HEADER_BYTES + size <= len(data) for _, _, offset, size in entries)
+        for entry in SEGMENT.scan_records(SEGMENT_CONTENT).tolist():
+            span = slice(entry[2], entry[2] + HEADER_BYTES + entry[3])
+            assert (entry in entries) == (data[span] == SEGMENT_CONTENT[span])
+
+
+def create_entries():
+    driver = LedgerDriver(3)
+    driver.apply(driver.create_upload("a", 1, []))
+    driver.apply(driver.create_upload("b", 1, [1]))
+    driver.apply(ModelRecord("f", "a", 1, 1, b"profile", create_blend([2])))
+    driver.advance_time(2)
+    return [encode_entry(b"batch", [encode_record(record)]) for record in driver.log]
+
+
+def check_ledger_entry(data):
+    """The state machine gives a verdict on every record that decodes. An exception would stop all nodes."""
+    try:
+        records = decode_entry(data).records
+    except ValueError:
+        return
+    driver = LedgerDriver(3, upload_retention_s=1)
+    driver.apply(driver.create_upload("a", 1, []))
+    for record in records:
+        driver.apply(record)
+    driver.advance_time(4)
+
+
+def check_initial_parameters(data):
+    """Every node can load a federation whose body one node has accepted."""
+    try:
+        schema, payload, digest = _parse_initial_parameters(data)
+    except InvalidUploadError:
+        return
+    record = FederationRecord(bytes(16), "f", schema.tensors, digest, FederationSettings())
+    (record,) = decode_entry(encode_entry(b"", [encode_record(record)])).records
+    definition = FederationDefinition("f", record.tensors, digest, payload.tobytes())
+    runtime = FederationRuntime(Federation(definition, record.settings), 3)
+    assert np.isfinite(runtime.sketcher.compute_sketch(runtime.schema.parse_body(data))).all()
+    assert _parse_initial_parameters(schema.create_header(b"{}") + payload.tobytes())[2] == digest
+
+
+def check_upload_body(data):
+    with contextlib.suppress(InvalidUploadError):
+        payload = SCHEMA.parse_body(data)
+        SCHEMA.check_finite(payload)
+        expected = safetensors.numpy.load(data)
+        assert all(np.array_equal(array, expected[name]) for name, array in SCHEMA.unpack(payload).items())
+
+
+def create_model_body():
+    info = ModelInfo("a", 1, compute_digest(PAYLOAD), [LineageEntry("a", 1, 2, "digest", 1.0)])
+    return SCHEMA.create_header(msgspec.json.encode(ModelEnvelope(info))) + PAYLOAD
+
+
+def check_model_body(data):
+    for schema in (SCHEMA, None):
+        with contextlib.suppress(FedkinError):
+            model, model_schema = parse_model(bytearray(data), "a", schema)
+            assert model.digest == compute_digest(model_schema.pack(model.parameters))
+
+
+def check_client_state(data):
+    """The checksum is made to match, so that the input reaches the decoder."""
+    with tempfile.TemporaryDirectory() as directory, contextlib.suppress(ConfigurationError):
+        Path(directory, "state.0").write_bytes(compute_digest(data).encode() + b"\n" + data)
+        get_schema(StateDirectory(Path(directory), "f", "a").state.tensors)
+
+
+def create_attention(weighting_rule):
+    attention = Attention(FederationSettings(weighting_rule=weighting_rule), Sketcher(SCHEMA, PAYLOAD))
+    for client, sketch in enumerate(np.eye(4, SKETCH_SIZE, dtype=np.float32)):
+        attention.set_profile(client, attention.attend(client, sketch).profile, client + 1)
+    return attention
+
+
+def check_profile(data):
+    """A profile is rejected, or the kernels, which check no bounds, can read it."""
+    for weighting_rule in ("adaptive", "fedaghn"):
+        attention = create_attention(weighting_rule)
+        with contextlib.suppress(ValueError, ArithmeticError, IndexError), np.errstate(all="ignore"):
+            attention.set_profile(3, data, 5)
+            attention.attend(0, None)
+            attention.attend(3, None)
+
+
+TARGETS = {
+    "peer_stream": (
+        check_peer_stream,
+        [b"".join(encode_frame(FrameKind.REQUEST, 1, create_request_message(REQUESTS[0]), [b"ab", b""])) * 2],
+    ),
+    "peer_request": (check_peer_request, list(map(create_request_message, REQUESTS))),
+    "segment": (check_segment, [SEGMENT_CONTENT]),
+    "ledger_entry": (check_ledger_entry, create_entries()),
+    "initial_parameters": (check_initial_parameters, [SCHEMA.header + PAYLOAD]),
+    "upload_body": (check_upload_body, [SCHEMA.header + PAYLOAD, create_model_body()]),
+    "model_body": (check_model_body, [create_model_body()]),
+    "client_state": (
+        check_client_state,
+        [msgspec.json.encode(ClientState(federation="f", client_id="a", tensors=tuple(SCHEMA.tensors)))],
+    ),
+    "profile": (
+        check_profile,
+        [create_attention(rule).attend(3, None).profile for rule in ("adaptive", "fedaghn")],
+    ),
+}

@@ -1,0 +1,60 @@
+"""Seeded mutations of valid inputs, and the inputs that earlier fuzzing found."""
+
+import random
+import tracemalloc
+
+import numpy as np
+import pytest
+
+from fedkin.attention.profiles import LINK_COUNT, PROFILE_DTYPE
+from tests.fuzz.targets import TARGETS, create_attention
+
+MUTATION_COUNT = 400
+# MessagePack headers of the largest array, map and string, JSON nesting, and extreme numbers.
+TOKENS = [
+    b"\xdd\xff\xff\xff\xff",
+    b"\xdf\xff\xff\xff\xff",
+    b"\xdb\xff\xff\xff\xff",
+    b"[" * 2000,
+    b"\x91" * 2000,
+]
+TOKENS += [b"\xcf" + b"\xff" * 8, b"\xcb\x7f\xf8" + bytes(6), b"-1", b"1e999", b"9" * 20]
+
+
+def mutate(generator, data):
+    for _ in range(generator.randint(1, 3)):
+        offset = generator.randrange(len(data) + 1)
+        inserted = generator.choice(
+            [generator.randbytes(1), generator.randbytes(1), generator.choice(TOKENS)]
+        )
+        data = data[:offset] + inserted + data[offset + generator.choice([0, 1, 1, 1, len(inserted)]) :]
+    return data
+
+
+@pytest.mark.parametrize("target_name", TARGETS)
+def test_mutated_input_is_accepted_or_rejected_within_bounded_memory(target_name):
+    check_input, seeds = TARGETS[target_name]
+    for seed in seeds:
+        check_input(seed)
+    generator = random.Random(0)
+    tracemalloc.start()
+    try:
+        for _ in range(MUTATION_COUNT):
+            data = mutate(generator, generator.choice(seeds))
+            check_input(data)
+            assert tracemalloc.get_traced_memory()[1] < 2**30, data
+    finally:
+        tracemalloc.stop()
+
+
+def test_client_state_with_an_unknown_dtype_is_a_configuration_error():
+    check_input, (seed,) = TARGETS["client_state"]
+    check_input(seed.replace(b'"I64"', b'"I01"'))
+
+
+def test_profile_with_more_links_than_its_row_holds_is_rejected():
+    attention = create_attention("adaptive")
+    profile = np.frombuffer(attention.attend(3, None).profile, PROFILE_DTYPE, count=1).copy()
+    profile["link_count"] = LINK_COUNT + 1
+    with pytest.raises(ValueError, match="links"):
+        attention.set_profile(3, profile.tobytes(), 5)
