@@ -8,12 +8,13 @@ from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
 import ml_dtypes
+import msgspec
 import numpy as np
 import psutil
 import pytest
 import safetensors.numpy
 
-from fedkin import AsyncClient, InvalidUploadError, UnavailableError
+from fedkin import AsyncClient, Client, InvalidUploadError, UnavailableError
 from fedkin.protocol.schema import Schema
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
@@ -256,6 +257,13 @@ def test_one_https_port_through_a_proxy(create_federation, monkeypatch):
         assert client.get_model().version == 0
         assert client.sync(create_parameters(1)).lineage == client.get_lineage(1)
         client.close()
+        monkeypatch.setenv("NO_PROXY", "127.0.0.1")
+        without_ca = msgspec.structs.replace(federation.get_credentials(), ca_certificate=None)
+        with (
+            Client(without_ca, federation.directory / "a", timeout_s=3) as untrusting_client,
+            pytest.raises(UnavailableError, match="certificate verify failed"),
+        ):
+            untrusting_client.get_lineage(1)
     assert 0 < len(open_port.connections) <= len(proxy.connections)
     for connection in proxy.connections:
         assert connection.sent.startswith(f"CONNECT {urlsplit(open_port.endpoint).netloc} ".encode())

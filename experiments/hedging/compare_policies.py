@@ -1,6 +1,6 @@
 """Compares hedging policies on five local nodes with TLS. See journal/failover-and-hedging.md.
 
-    python -m experiments.hedging.compare_policies [SCENARIO ...]
+    python -m experiments.hedging.compare_policies [SCENARIO ...] [POLICY ...]
 
 Every sync is a separate client with its own connections, which knows nothing of earlier failures.
 """
@@ -23,7 +23,7 @@ from fedkin.testing import LocalCluster
 from tests.client.tcp_proxy import TcpProxy
 
 PARAMETER_COUNT = 200_000
-CLIENT_COUNT = 450
+CLIENT_COUNT = 600
 SCHEMA = Schema.from_parameters({"w": np.zeros(PARAMETER_COUNT, np.float32)})
 SEQUENCES = itertools.count(1)
 
@@ -39,8 +39,8 @@ def create_timer_policy(delay_s):
 
 POLICIES = {
     "probes": call.compare_endpoints,
-    "timer 0.5 s": create_timer_policy(0.5),
-    "timer 10 s": create_timer_policy(10),
+    "timer-0.5": create_timer_policy(0.5),
+    "timer-10": create_timer_policy(10),
 }
 
 
@@ -105,12 +105,12 @@ async def run_slow_link(cluster, credentials):
 
 
 async def run_overload(cluster, credentials):
-    """30 syncs/s against five nodes that share one core."""
+    """60 syncs/s against five nodes that share one core."""
     for index in range(cluster.node_count):
         for process_id in (cluster.get_node_pid(index), cluster.get_etcd_pid(index)):
             for thread in psutil.Process(process_id).threads():
                 os.sched_setaffinity(thread.id, sorted(os.sched_getaffinity(0))[-1:])
-    return await run_burst(cluster, credentials, CLIENT_COUNT, 15)
+    return await run_burst(cluster, credentials, CLIENT_COUNT, 10)
 
 
 SCENARIOS = {
@@ -124,7 +124,8 @@ SCENARIOS = {
 
 
 def main():
-    for scenario, policy in itertools.product(sys.argv[1:] or SCENARIOS, POLICIES):
+    selections = ([name for name in names if name in sys.argv] or names for names in (SCENARIOS, POLICIES))
+    for scenario, policy in itertools.product(*selections):
         call.compare_endpoints = POLICIES[policy]
         with LocalCluster(5, tls=True) as cluster:
             cluster.create_federation("chain", {"w": np.zeros(PARAMETER_COUNT, np.float32)})

@@ -1,6 +1,8 @@
 """Failover, hedging and backoff, against real nodes behind faulty links."""
 
+import asyncio
 import collections
+import gc
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -145,3 +147,19 @@ async def test_consecutive_responses_without_a_body():
         transport = Transport([str(server.make_url("/"))], "token", keep_alive=False)
         for _ in range(3):
             assert await transport.send(Request("DELETE", "/resource"), lambda response: response.body) == b""
+
+
+async def test_connection_that_closes_before_the_request_logs_nothing(caplog):
+    async with await asyncio.start_server(lambda reader, writer: writer.close(), "127.0.0.1", 0) as server:
+        transport = Transport(
+            [f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"], "token", timeout_s=0.3
+        )
+        results = await asyncio.gather(
+            *(transport.send(Request("PUT", "/", [b"body"]), lambda response: None) for _ in range(50)),
+            return_exceptions=True,
+        )
+        await transport.close()
+    assert {type(result) for result in results} == {UploadRefusedError}
+    del results
+    gc.collect()
+    assert not caplog.records

@@ -51,6 +51,9 @@ EQUIVALENT_FILES = {
     "gzip": gzip.compress(CLEAN.encode()),
     "separator hint": f"sep=;\n{GERMAN}".encode(),
     "title, aliases, quoting": AMERICAN.encode(),
+    "inch marks": "".join(
+        f"{name},{line}" for name, line in zip(["name", 'TV 55"', "x", '9" pie'], CLEAN_LINES, strict=True)
+    ).encode(),
     "upper-case header": (CLEAN_LINES[0].upper() + "".join(CLEAN_LINES[1:])).encode(),
     "empty rows": CLEAN.replace("\n", "\n\n,,,,\n").encode(),
     "repeated header": "".join([*CLEAN_LINES[:2], CLEAN_LINES[0], *CLEAN_LINES[2:]]).encode(),
@@ -203,6 +206,7 @@ def test_ambiguous_value_names_the_row_and_the_option(write_file, row, option, e
         ("date,product,units,Units\n2024-03-01,a,1,2\n", "several headers like 'units'"),
         ("date,product,units\n\n2024-03-01,a,1,5\n", "row 3 has more cells than the header's 3"),
         ("date,product,units\nsoon,a,1\nlater,a,1\n2024-03-01,a,1\n", "only 1 of 3 rows.*unreadable date"),
+        ('date,product,units\n2024-03-01,"a,1\n2024-03-02,b,1\n', "row 2 has a misplaced double quote"),
         ("date,product,units\n,a,\n", "only 0 of 1 rows"),
         (b"PAR1 truncated", "unreadable"),
         (b"PK\3\4 truncated", "unreadable"),

@@ -1,5 +1,6 @@
 """One HTTP exchange with one endpoint, and what is known about its progress."""
 
+import os
 import time
 from collections.abc import AsyncIterator, Mapping, Sequence
 from contextlib import suppress
@@ -91,6 +92,11 @@ class Attempt:
         except aiohttp.ClientHttpProxyError as error:
             # The text of this error holds the proxy URL with its password.
             raise UnavailableError(f"the HTTPS proxy answered HTTP {error.status} {error.message}") from None
+        except aiohttp.ClientConnectorError as error:
+            cause = error.os_error
+            reason = os.strerror(cause.errno) if isinstance(cause, ConnectionError) and cause.errno else cause
+            target = "through the HTTPS proxy " if self.endpoint.proxy else ""
+            raise UnavailableError(f"cannot connect {target}({reason})") from error
         except (aiohttp.ClientError, OSError) as error:
             raise UnavailableError(f"{type(error).__name__}: {error}") from error
         if 200 <= response.status < 300:

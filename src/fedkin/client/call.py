@@ -226,7 +226,13 @@ class Call(Generic[T]):
         )
 
     def _create_timeout_error(self) -> FedkinError:
-        causes = "; ".join(f"{endpoint.url}: {error}" for endpoint, error in list(self._errors.items())[:5])
+        urls_by_cause: dict[str, list[str]] = {}
+        for endpoint, error in self._errors.items():
+            urls_by_cause.setdefault(str(error), []).append(endpoint.url)
+        causes = "; ".join(
+            f"{urls[0]}{f' and {len(urls) - 1} more' if urls[1:] else ''}: {cause}"
+            for cause, urls in list(urls_by_cause.items())[:5]
+        )
         summary = (
             f"{self._request.method} {self._request.path} failed {self.attempt_count} times in "
             f"{time.monotonic() - self._started_at:.1f} s (timeout_s={self._timeout_s:g})"

@@ -4,8 +4,9 @@ import asyncio
 import functools
 import ssl
 import urllib.request
+from contextlib import suppress
 from dataclasses import dataclass
-from typing import ClassVar, Self
+from typing import Any, ClassVar, Self
 
 import aiohttp
 from yarl import URL
@@ -56,11 +57,20 @@ def _create_tls_context(ca_certificate: str | None) -> ssl.SSLContext:
         raise ConfigurationError(f"ca_certificate is not a PEM certificate: {error}") from error
 
 
+class _QuietRequest(aiohttp.ClientRequest):
+    async def write_bytes(self, *arguments: Any, **options: Any) -> None:
+        # With `Expect: 100-continue`, nothing awaits this task's error, so asyncio would log it. The
+        # caller learns of the lost connection when it reads the response.
+        with suppress(aiohttp.ClientConnectionError, ConnectionError):
+            await super().write_bytes(*arguments, **options)
+
+
 def create_session() -> aiohttp.ClientSession:
     """Return a session without timeouts or a connection limit: the transport bounds both per call."""
     return aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(limit=0),
         timeout=aiohttp.ClientTimeout(),
+        request_class=_QuietRequest,
         cookie_jar=aiohttp.DummyCookieJar(),
         skip_auto_headers=("User-Agent", "Accept", "Accept-Encoding"),
         auto_decompress=False,

@@ -197,7 +197,7 @@ def _read_csv(content: bytes, layout: TableLayout) -> pl.DataFrame:
     # One column more than the header has receives the cells of rows that are too long.
     names = [str(index) for index in range(len(header_cells) + 1)]
     body = text.split("\n", row_index)[-1]
-    body = re.sub(f'{re.escape(delimiter)} +"', delimiter + '"', body) if ' "' in body else body
+    body = _repair_quotes(body, delimiter, row_index + 1) if '"' in body else body
     frame = pl.read_csv(
         f"{delimiter.join(names)}\n{body}".encode(),
         separator=delimiter,
@@ -215,3 +215,25 @@ def _read_csv(content: bytes, layout: TableLayout) -> pl.DataFrame:
         )
     selected = {column: frame.get_column_index(str(index)) for column, index in indexes.items()}
     return _select_columns(frame, selected, row_index + 1)
+
+
+def _repair_quotes(body: str, delimiter: str, first_row: int) -> str:
+    """Accept what spreadsheets accept and polars does not: spaces around quotes, and `TV 55"` unquoted."""
+    separators = re.escape(delimiter) + r"\n"
+    quoted_cell = r'"[^"]*(?:""[^"]*)*"'
+    # One match spans many regular cells and then one other cell, so that few matches need Python.
+    pattern = (
+        rf'((?:(?:{quoted_cell}|[^{separators}"]*)[{separators}]){{0,1000}})'
+        rf"(?: *({quoted_cell}) *|([^{separators}]*))([{separators}]|\Z)"
+    )
+
+    def repair_cell(match: re.Match[str]) -> str:
+        regular_cells, cell, unquoted_cell, separator = match.groups()
+        if cell is None and unquoted_cell.startswith('"'):
+            row = first_row + body.count("\n", 0, match.start(3))
+            raise ConfigurationError(f"row {row} has a misplaced double quote in {unquoted_cell[:60]!r}")
+        if cell is None:
+            cell = '"{}"'.format(unquoted_cell.replace('"', '""')) if '"' in unquoted_cell else unquoted_cell
+        return regular_cells + cell + separator
+
+    return re.sub(pattern, repair_cell, body)
