@@ -113,7 +113,7 @@ def format_row(placement: str, fleet: str, report: Report) -> str:
     latency = report.latencies["sync"]
     cells = [
         placement,
-        fleet,
+        f"hub, in {report.hub_share:.0%}" if report.workload.has_hub else fleet,
         report.fault or "none",
         f"{latency.completed_count}/{latency.count}" + (" WRONG" if report.violation_count else ""),
         f"{report.peer_bytes_per_sync / (4 * report.workload.parameter_count):.2f}",

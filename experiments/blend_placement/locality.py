@@ -5,7 +5,6 @@ Usage: python experiments/blend_placement/locality.py
 """
 
 import numpy as np
-from compare import FLEETS
 from similarity import assign_homes
 
 from fedkin.attention import Attention, Sketcher
@@ -41,11 +40,11 @@ def list_readers(workload: Workload) -> list[set[int]]:
 
 if __name__ == "__main__":
     print(f"Fetches per upload with {NODE_COUNTS} nodes")
-    for name, fields in FLEETS.items():
-        workload = Workload(parameter_count=20_000, **fields)
+    for name in ("clustered", "continuous", "alike"):
+        workload = Workload(parameter_count=20_000, fleet=name)
         readers = list_readers(workload)
         means = []
         for node_count in NODE_COUNTS:
             homes = assign_homes(workload, node_count)
             means.append(np.mean([len({homes[client] for client in clients}) - 1 for clients in readers]))
-        print(name, np.round(means, 2), f"readers of client 0: {len(readers[0])}", flush=True)
+        print(name, np.round(means, 2), flush=True)

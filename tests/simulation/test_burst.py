@@ -14,8 +14,8 @@ from fedkin.client.model import Model
 from fedkin.protocol.messages import LineageEntry, Receipt
 from fedkin.protocol.schema import compute_digest
 from fedkin.simulation.burst.checks import AnswerChecker
-from fedkin.simulation.burst.fleet import HUB_INDEX, SyntheticFleet
-from fedkin.simulation.burst.workload import Partition, Workload, create_schedule, get_client_id
+from fedkin.simulation.burst.fleet import SyntheticFleet
+from fedkin.simulation.burst.workload import HUB_INDEX, Partition, Workload, create_schedule, get_client_id
 from fedkin.testing import LocalCluster
 
 SMALL_LOAD = ["--clients=40", "--parameters=500", "--syncs=60", "--duration=2", "--processes=1"]

@@ -11,14 +11,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedkin.protocol.schema import Bytes, Schema
-from fedkin.simulation.burst.workload import Workload
+from fedkin.simulation.burst.workload import HUB_INDEX, Workload
 
-HUB_INDEX = 0
 GROUP_COUNT = 24
 _SEQUENCE_WINDOW_COUNT = 1_000_003
 _NOISE_SCALE = 0.01
 _SEQUENCE_NOISE_SHARE = 0.2
-_HUB_SPREAD = 0.4
+_HUB_SPREAD = 0.1
 """With a hub, positions vary by this much of the noise variance, so that the hub is nearest to everyone."""
 
 

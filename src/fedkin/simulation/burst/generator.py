@@ -12,11 +12,11 @@ from fedkin.client.transport import Request, Response, Transport
 from fedkin.protocol.errors import FedkinError, UnavailableError
 from fedkin.protocol.schema import compute_digest
 from fedkin.simulation.burst.checks import MAX_OMITTED_WEIGHT, AnswerChecker
-from fedkin.simulation.burst.fleet import HUB_INDEX, SyntheticFleet
+from fedkin.simulation.burst.fleet import SyntheticFleet
 from fedkin.simulation.burst.results import Measurements, Sample
 from fedkin.simulation.burst.slow_link import SlowLinkTransport, run_proxies
 from fedkin.simulation.burst.target import derive_token
-from fedkin.simulation.burst.workload import Operation, Workload, get_client_id
+from fedkin.simulation.burst.workload import HUB_INDEX, Operation, Workload, get_client_id
 
 RECOMPUTED_MODEL_COUNT = 25
 """Models per process that are kept and recomputed after the run, so that this delays no sync."""
@@ -130,7 +130,7 @@ class LoadGenerator:
     def _choose_sequence(self, operation: Operation) -> int:
         """Sequences are Unix microseconds, so that a later run needs no state from an earlier one."""
         previous = self._sequences.get(operation.client_index, 0)
-        if operation.kind == "sync":
+        if operation.kind != "retry":
             self._sequences[operation.client_index] = max(previous + 1, time.time_ns() // 1000)
         return self._sequences[operation.client_index]
 

@@ -9,12 +9,15 @@ import numpy as np
 from fedkin.protocol.errors import ConfigurationError
 
 FleetKind = Literal["clustered", "continuous", "alike"]
-OperationKind = Literal["sync", "retry", "read"]
+OperationKind = Literal["sync", "retry", "read", "hub_sync"]
 
 FRONT_COUNT = 4
 FRONT_RATE_FACTOR = 9
 """The arrival rate during a front, as a multiple of the mean rate: 600/s for 8,000 syncs in 120 s."""
 MAX_REPEAT_DELAY_S = 5.0
+HUB_INDEX = 0
+HUB_SYNC_INTERVAL = 50
+"""The hub syncs once per this many syncs. Attention would otherwise replace it with fresher uploads."""
 
 
 class Workload(msgspec.Struct, frozen=True, kw_only=True):
@@ -108,6 +111,10 @@ def create_schedule(workload: Workload, partition: Partition) -> list[Operation]
         syncs = generator.choice(sync_count, round(share * sync_count), p=popularity / popularity.sum())
         delays = generator.uniform(0, min(MAX_REPEAT_DELAY_S, workload.duration_s / 4), len(syncs))
         batches[kind] = ((times[syncs] + delays).tolist(), clients[syncs].tolist())
+    if workload.has_hub:
+        hub_times = times[::HUB_SYNC_INTERVAL].tolist()
+        batches["hub_sync"] = (hub_times, [HUB_INDEX] * len(hub_times))
+        has_slow_link[HUB_INDEX] = False
     return sorted(
         Operation(time_s, kind, client_index, bool(has_slow_link[client_index]))
         for kind, batch in batches.items()
