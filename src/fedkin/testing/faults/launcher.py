@@ -6,13 +6,13 @@ runs. As root, the node runs under the group id by which `network.py` recognizes
 
 import ctypes
 import os
+import runpy
 import signal
 import sys
 import threading
 import time
 from pathlib import Path
 
-from fedkin.cli import main
 from fedkin.cluster.config import NodeConfig, load_config
 from fedkin.testing.faults.network import FIRST_GROUP_ID
 
@@ -50,7 +50,7 @@ def launch_node() -> None:
         os.setgid(FIRST_GROUP_ID + config.node_index)
         ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)  # setgid has cleared it.
     _offset_wall_clock(get_clock_offset_path(config))
-    main()
+    runpy.run_module("fedkin", run_name="__main__")
 
 
 if __name__ == "__main__":
