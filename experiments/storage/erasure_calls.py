@@ -6,6 +6,7 @@ Usage: python experiments/storage/erasure_calls.py
 import os
 import timeit
 
+import numpy as np
 from pyeclib.ec_iface import ECDriver
 
 from fedkin.storage.erasure import get_code
@@ -25,7 +26,10 @@ def measure_code(payload: bytes, node_count: int) -> None:
         "unrotated": lambda: driver.encode(payload),
         "decode": lambda: code.decode(fragments),
     }
-    times = [f"{name} {1e6 * min(timeit.repeat(run, number=40)) / 40:.0f}" for name, run in variants.items()]
+    rounds = [[timeit.timeit(run, number=10) / 10 for run in variants.values()] for _ in range(40)]
+    times = [
+        f"{name} {1e6 * median:.0f}" for name, median in zip(variants, np.median(rounds, axis=0), strict=True)
+    ]
     print(f"N={node_count} k={data_count}, us: {', '.join(times)}")
 
 

@@ -1,7 +1,7 @@
 """The in-memory map from fragment keys to locations, at about 30 bytes per fragment.
 
 Each hash bucket is one `bytearray` of packed entries, searched with `bytearray.find`. A `dict` needs
-five times the memory and most of the start-up time. See journal/segments.md.
+four times the memory and twice the load time. See journal/segments.md.
 """
 
 import struct

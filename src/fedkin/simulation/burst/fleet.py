@@ -2,7 +2,7 @@
 
 An upload is the client's position in the fleet, plus noise of its own, plus noise that is new in every
 upload. Each term is a window of a pool of normal random numbers. Windows at different offsets are nearly
-orthogonal, and adding them is 20 times cheaper than drawing new numbers.
+orthogonal, and adding them is far cheaper than drawing new numbers.
 """
 
 import math
