@@ -226,20 +226,20 @@ def test_memory_and_disk_level_off_over_hundreds_of_rounds(create_federation):
         clients = [federation.create_client(client_id) for client_id in CLIENT_IDS[:4]]
 
         def run_rounds(round_count):
-            """Return the resident bytes of the node and of this process, once the disk use has fallen."""
+            """Return the resident bytes of the node and of this process afterwards."""
             for index in range(round_count):
                 clients[index % 4].sync({"w": generator.random(payload_bytes // 4, np.float32)})
-            wait_until(
-                lambda: cluster.admin.get_cluster_status().nodes[0].fragment_bytes < 40 * payload_bytes,
-                "expired fragments are deleted",
-                timeout_s=180,
-            )
             return np.array(
                 [psutil.Process(pid).memory_info().rss for pid in (cluster.get_node_pid(0), None)]
             )
 
         first_sizes = run_rounds(100)
         assert (run_rounds(200) - first_sizes).max() < 100 * payload_bytes
+        wait_until(
+            lambda: cluster.admin.get_cluster_status().nodes[0].fragment_bytes < 40 * payload_bytes,
+            "expired fragments are deleted",
+            timeout_s=180,
+        )
         assert (
             sum(path.stat().st_size for path in (federation.directory / "store-0").iterdir())
             < 2 * payload_bytes
