@@ -72,3 +72,12 @@ def test_invalid_arguments_are_named():
         code.decode({0: fragments[0], 5: fragments[1]})
     with pytest.raises(ValueError, match="data_fragment_count 6"):
         ErasureCode(1000, 5, 6)
+
+
+@pytest.mark.parametrize("max_call_bytes", [1, 5000])
+def test_fragments_do_not_depend_on_the_number_of_library_calls(monkeypatch, max_call_bytes):
+    payload = np.random.default_rng(0).bytes(10_001)
+    code = get_code(len(payload), 5, 3)
+    expected = [b"".join(fragment) for fragment in code.encode(payload)]
+    monkeypatch.setattr("fedkin.storage.erasure._MAX_CALL_BYTES", max_call_bytes)
+    assert [b"".join(fragment) for fragment in code.encode(payload)] == expected

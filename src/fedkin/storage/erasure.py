@@ -16,6 +16,8 @@ from pyeclib.ec_iface import ECDriver
 from fedkin.protocol.schema import Buffer, Bytes, view_bytes
 
 SLICE_ALIGNMENT_BYTES = 64
+# pyeclib holds the GIL. One call for 64 MiB would stop the event loop even from a worker thread.
+_MAX_CALL_BYTES = 4 * 2**20
 
 
 def get_slice_size(payload_size: int, node_count: int) -> int:
@@ -88,10 +90,10 @@ class ErasureCode:
         """Return a view of one piece of each slice. The last may be short; the code pads them with zeros."""
         return slice_bytes[..., piece * self._piece_size : (piece + 1) * self._piece_size]
 
-    def _compute_parity_rows(self, slices: Bytes) -> list[Bytes]:
-        """Return one (stripe, byte) matrix per parity symbol.
+    def _compute_parity_rows(self, slices: Bytes) -> list[list[Bytes]]:
+        """Return each parity symbol of each stripe.
 
-        The code works on each byte column alone, so one library call encodes all stripes side by side.
+        The code works on each byte column alone, so one library call encodes several stripes side by side.
         """
         if self.data_fragment_count == self.node_count:
             return []
@@ -101,12 +103,15 @@ class ErasureCode:
             size = pieces.shape[1]
             np.concatenate([pieces[piece:], pieces[:piece]], out=row[:, :size])
             row[:, size:] = 0
-        # pyeclib reads a NumPy array in place; its annotation says bytes.
-        encoded = self._driver.encode(cast(bytes, rows.reshape(-1)))
-        return [
-            view_bytes(row)[-rows[0].size :].reshape(rows[0].shape)
-            for row in encoded[self.data_fragment_count :]
-        ]
+        parity_rows: list[list[Bytes]] = [[] for _ in range(self.data_fragment_count, self.node_count)]
+        stripe_count = max(1, _MAX_CALL_BYTES // self.slice_size)
+        for start in range(0, self.node_count, stripe_count):
+            stripes = rows[:, start : start + stripe_count]
+            # pyeclib reads a NumPy array in place; its annotation says bytes.
+            encoded = self._driver.encode(cast(bytes, stripes.ravel()))
+            for parity_row, data in zip(parity_rows, encoded[self.data_fragment_count :], strict=True):
+                parity_row.extend(view_bytes(data)[-stripes[0].size :].reshape(stripes[0].shape))
+        return parity_rows
 
     def _decode_stripe(self, stripe: int, fragments: Mapping[int, Bytes]) -> Bytes:
         """Return the (piece, byte) matrix of one stripe."""
