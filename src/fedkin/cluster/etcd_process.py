@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import re
 import shutil
 import signal
 import socket
@@ -166,6 +167,9 @@ async def start_etcd(
             flags[f"{prefix}trusted-ca-file"] = config.tls.ca_file
             flags[f"{prefix}client-cert-auth"] = "true"
         # The CA signs only this cluster's nodes, and a node's source address may differ from its host.
-        flags["experimental-peer-skip-client-san-verification"] = "true"
+        # etcd 3.6 renamed this flag, and 3.7 removed the old name.
+        version = await asyncio.to_thread(subprocess.run, [find_etcd(), "--version"], capture_output=True)
+        prefix = "experimental-" if re.search(rb"etcd Version: 3\.[45]\.", version.stdout) else ""
+        flags[f"{prefix}peer-skip-client-san-verification"] = "true"
     command = [find_etcd(), *(f"--{name}={value}" for name, value in flags.items())]
     return EtcdProcess(command, get_etcd_directory(config))
