@@ -254,3 +254,8 @@ def test_fuzzed_parameters_and_bodies_never_cause_a_server_error(cluster, admin)
 
     check_request()
     assert "request_crashed" not in cluster.get_log_path(0).read_text()
+
+
+def test_content_length_with_more_leading_zeros_than_python_parses(client):
+    response = client.send("PUT", "/uploads/1", BODY, {"Content-Length": "0" * 5000 + str(len(BODY))})
+    assert response.status == 200

@@ -70,7 +70,8 @@ class Request:
         self._ticket: Ticket | None = None
         # The HTTP parser has validated Content-Length, and ignores it in a chunked request.
         self._is_chunked = "transfer-encoding" in self.headers
-        self._content_length = 0 if self._is_chunked else int(self.headers.get("content-length", "0"))
+        digits = self.headers.get("content-length", "").lstrip("0")  # int() refuses over 4,300 digits.
+        self._content_length = 0 if self._is_chunked else int(digits or "0")
         self._has_unread_body = self._is_chunked or self._content_length > 0
         self._reader: Any = None
 
