@@ -19,8 +19,6 @@ class BlendPlan:
     weights: list[float]
     """The self weight, then one weight for each neighbor."""
     omitted_weight: float = 0.0
-    may_omit: bool = True
-    """False when an existing version is recomputed."""
 
     @classmethod
     def from_selection(cls, federation: Federation, selection: Selection) -> Self:
@@ -50,7 +48,6 @@ class BlendPlan:
             self.weights,
             position,
             load_timeout_s,
-            self.may_omit,
         )
         return msgspec.Raw(msgspec.msgpack.encode(inputs))
 

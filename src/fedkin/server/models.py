@@ -109,7 +109,7 @@ class ModelReader:
         if not (model := client.model):
             return _describe_initial_model(runtime, client), runtime.initial_payload
         inputs = self._find_inputs(model)
-        plan = BlendPlan(inputs[1:], model.get_weights(), may_omit=False)
+        plan = BlendPlan(inputs[1:], model.get_weights())
         async with self._blend_slots:
             result = await self._blender.compute_blend(runtime, inputs[0], plan, {}, RECOMPUTE_TIMEOUT_S)
         if result.digest != model.blend.digest:

@@ -109,9 +109,13 @@ class SyncService:
                 return receipt, None
             await self._distributor.wait_for_quorum()
             async with self._upload_slots.acquire(1 + len(parsed.payload) // _BYTES_PER_SLOT):
+                # A retry on another node may have committed while this attempt waited.
+                if receipt := self._find_receipt(caller, sequence, parsed.digest):
+                    return receipt, None
                 plan, profile = self._plan_blend(caller, parsed.sketch, should_blend)
                 stored = await self._distributor.store_upload(runtime, parsed.payload, plan, arrived_at)
-                blended = await self._finish_blend(runtime, parsed, stored, plan) if plan else None
+            # Waiting for uncached inputs uses no CPU here, so it must not keep other uploads out.
+            blended = await self._finish_blend(runtime, parsed, stored, plan) if plan else None
             outcome = await self._commit_upload(caller, sequence, parsed.digest, stored, profile, blended)
 
         receipt = (

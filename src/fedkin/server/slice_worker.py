@@ -27,8 +27,6 @@ class BlendInputs(msgspec.Struct, frozen=True, array_like=True):
     position: int
     """A log position at which the other inputs are committed."""
     load_timeout_s: float
-    may_omit: bool
-    """Whether the model is new, so that it can do without the inputs that are missing."""
 
 
 class SliceRequest(msgspec.Struct, frozen=True, array_like=True):
@@ -113,7 +111,8 @@ class SliceWorker:
             async with asyncio.timeout_at(deadline):
                 await context.ledger.wait_for_position(inputs.position)
         missing = _find_missing(rows)
-        if inputs.may_omit and self._loader.is_congested:
+        if self._loader.is_congested:
+            # A new model omits the neighbors, and a read builds a new version from the cached uploads.
             missing = [(slice_index, input_index) for slice_index, input_index in missing if input_index == 0]
         found = context.replica.find_uploads([inputs.upload_ids[input_index] for _, input_index in missing])
         uploads = {upload.upload_id: upload for upload in found}
