@@ -191,7 +191,7 @@ class Schema:
 def load_parameters(body: bytes) -> Parameters:
     """Parse any safetensors body. Unlike `safetensors.numpy.load`, this supports bfloat16."""
     try:
-        tensors = safetensors.deserialize(body)
+        tensors = safetensors.deserialize(body)  # type: ignore[no-untyped-call]
     except safetensors.SafetensorError as error:
         raise InvalidUploadError(
             f"body of {len(body)} bytes is truncated or not a safetensors file: {str(error)[:300]}"
