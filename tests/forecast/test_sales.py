@@ -48,7 +48,7 @@ EQUIVALENT_FILES = {
     "utf-16 with tabs": CLEAN.replace(",", "\t").encode("utf-16"),
     "windows-1252": GERMAN.replace("\n", "\r\n").encode("cp1252"),
     "carriage returns": CLEAN.replace("\n", "\r").encode(),
-    "gzip": gzip.compress(CLEAN.encode()),
+    "gzip": gzip.compress(CLEAN.encode(), mtime=0),
     "separator hint": f"sep=;\n{GERMAN}".encode(),
     "title, aliases, quoting": AMERICAN.encode(),
     "inch marks": "".join(
@@ -210,7 +210,7 @@ def test_ambiguous_value_names_the_row_and_the_option(write_file, row, option, e
         ("date,product,units\n,a,\n", "only 0 of 1 rows"),
         (b"PAR1 truncated", "unreadable"),
         (b"PK\3\4 truncated", "unreadable"),
-        (gzip.compress(CLEAN.encode())[:-20], "unreadable"),
+        (gzip.compress(CLEAN.encode(), mtime=0)[:-20], "unreadable"),
         (bytes(range(256)), "not Excel, Parquet, or text"),
     ],
 )
