@@ -58,9 +58,19 @@ has to decode every client's latest upload, and a sync needs 32 of them.
 | Make syncs wait for the decodes | Latency of a minute or more at 12,000 clients |
 | Leave out what is not decoded yet | Blander models, for one round, until the cache is warm |
 
-The last is shipped. A sync waits up to 1.5 s, which is enough for a small fleet to lose nothing, and stops
-waiting once decoding is 1 s behind. Reads of an existing version wait instead, since replacing a good model with
-a bland one would be a loss caused by a read.
+The last was shipped first. A sync waits up to 1.5 s, which is enough for a small fleet to lose nothing, and stops
+waiting once decoding is 1 s behind. Reads of an existing version at first waited instead, so that a read could
+not replace a good model with a bland one; that saturated the successor (fault-testing.md).
+
+That choice was wrong for five nodes. With 12,000 clients at 67 syncs/s on separate machines, killing two adjacent
+nodes gave a median sync of 19 s and 29% incomplete models: the three survivors store full copies while one of them
+decodes 12,000 uploads. Five nodes is the reference deployment and two failures are what it promises to survive, so
+clusters of up to five nodes now cache each slice on f + 1 nodes. The coordinator blends all three slices that it
+caches, so the traffic is 4.0 model sizes and not 4.4, against 3.4 before. The cache of a Fenlow node grows from
+3.8 to 5.8 GB. Larger clusters keep two copies and the weak case.
+
+The same change stopped sending standby slices twice when the fragment is a full copy, which takes three nodes from
+3.0 to 2.3 model sizes.
 
 A parity slice over the reals was considered, because a blend of sums is the sum of blends, and any N - 1 replies
 would then give the model with no timeout at all. Its error is relative to the largest value in the column, so a

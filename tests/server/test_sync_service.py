@@ -115,7 +115,7 @@ def test_expired_bytes_and_lineages_are_reported_and_current_models_stay_readabl
 
 
 def test_slice_is_decoded_when_its_owner_and_standby_are_both_lost():
-    with LocalCluster(5) as cluster:
+    with LocalCluster(7) as cluster:
         fleet = Fleet(cluster, "f")
         expected_digests = [model.digest for model in fleet.sync_all()]
         cluster.kill_node(1)

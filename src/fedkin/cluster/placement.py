@@ -1,23 +1,33 @@
 """Pure decisions on which node caches and blends each slice.
 
-Node i stores slice i in its fragment and caches it. Node i + 1 is its standby and caches it too, so the
-failure of a node needs no decoding.
+Node i stores slice i in its fragment and caches it. The next nodes in the ring are its standbys and cache
+it too, so that a failure needs no decoding.
 """
 
 from collections.abc import Collection, Mapping
 
 from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.peers import PeerStatus
+from fedkin.ledger.durability import get_quorum_size
+
+
+def get_copy_count(node_count: int) -> int:
+    """Return how many nodes cache each slice.
+
+    Up to five nodes, every minority leaves a copy. Larger clusters cannot afford that in memory or traffic.
+    See journal/overload.md.
+    """
+    return get_quorum_size(node_count) if node_count <= 5 else 2
 
 
 def get_cached_slices(node_index: int, node_count: int) -> list[int]:
     """Return the slices that a node caches, its own first."""
-    return list(dict.fromkeys([node_index, (node_index - 1) % node_count]))
+    return [(node_index - offset) % node_count for offset in range(get_copy_count(node_count))]
 
 
 def get_caching_nodes(slice_index: int, node_count: int) -> list[int]:
-    """Return the owner of a slice, then its standby."""
-    return list(dict.fromkeys([slice_index, (slice_index + 1) % node_count]))
+    """Return the owner of a slice, then its standbys."""
+    return [(slice_index + offset) % node_count for offset in range(get_copy_count(node_count))]
 
 
 def rank_blenders(
@@ -25,7 +35,7 @@ def rank_blenders(
 ) -> list[int]:
     """Return the nodes in `statuses` to ask for a slice, best first.
 
-    If neither caching node is ready, the next ready node in the ring takes over and decodes the slice.
+    If no caching node is ready, the next ready node in the ring takes over and decodes the slice.
     A cold node is left out while a warm one is ready, since it would first load every input over the network.
     """
     candidates = [index for index in get_caching_nodes(slice_index, node_count) if index in statuses]

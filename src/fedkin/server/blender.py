@@ -107,7 +107,7 @@ class Blender:
             own.attempt_id, own_upload_id, context.state.cluster.position, load_timeout_s
         )
         request = SliceRequest(
-            runtime.federation.name, own.attempt_id, list(attached), False, [slice_index], inputs
+            runtime.federation.name, own.attempt_id, list(attached), 0, [slice_index], inputs
         )
 
         deadline = loop.time() + load_timeout_s + _REPLY_TIMEOUT_S

@@ -1,8 +1,10 @@
 """Makes an upload durable on the cluster, and starts its blend in the same round trip."""
 
 import asyncio
+import operator
 import time
 from dataclasses import dataclass
+from itertools import takewhile
 
 import msgspec
 from prometheus_client import Counter
@@ -156,13 +158,17 @@ class Distributor:
                 dict.fromkeys(get_cached_slices(node_index, self._node_count) + blend_slices[node_index])
             )
             attachments: list[Attachment] = [fragments[slice_index][0] for slice_index in attached_slices]
-            if should_store := not status.is_disk_full:
-                attachments.append(fragments[node_index][1:])
+            stored_slice_count = 0
+            if not status.is_disk_full:
+                # A full copy continues with the standby slices, which are then sent only once.
+                parts = fragments[node_index]
+                stored_slice_count = len(list(takewhile(bool, map(operator.is_, parts, attachments))))
+                attachments.append(parts[stored_slice_count:])
             request = SliceRequest(
                 runtime.federation.name,
                 attempt_id,
                 attached_slices,
-                should_store,
+                stored_slice_count,
                 blend_slices[node_index],
                 inputs,
             )

@@ -6,6 +6,7 @@ from collections import OrderedDict
 from fedkin.protocol.schema import Bytes
 
 TRANSIENT_LIFETIME_S = 3.0
+_RECENCY_THRESHOLD = 0.9
 
 
 class SliceCache:
@@ -24,13 +25,11 @@ class SliceCache:
         self._deadlines: OrderedDict[bytes, float] = OrderedDict()
 
     def get_slices(self, attempt_ids: list[bytes], slice_index: int) -> list[Bytes | None]:
-        slices = []
-        for attempt_id in attempt_ids:
-            entry = self._entries.get(attempt_id)
-            if entry:
+        # Recency matters only near the bound, and recording it costs as much as the lookups.
+        if self.size_bytes > _RECENCY_THRESHOLD * self.max_bytes:
+            for attempt_id in filter(self._entries.__contains__, attempt_ids):
                 self._entries.move_to_end(attempt_id)
-            slices.append(entry.get(slice_index) if entry else None)
-        return slices
+        return [entry.get(slice_index) if entry else None for entry in map(self._entries.get, attempt_ids)]
 
     def has_slice(self, attempt_id: bytes, slice_index: int) -> bool:
         return slice_index in self._entries.get(attempt_id, ())

@@ -30,13 +30,13 @@ class BlendInputs(msgspec.Struct, frozen=True, array_like=True):
 
 
 class SliceRequest(msgspec.Struct, frozen=True, array_like=True):
-    """Attachments: one for each of `attached_slices`, then the parity if `should_store`."""
+    """Attachments: one for each of `attached_slices`, then the rest of the fragment, if there is one."""
 
     federation: str
     attempt_id: bytes
     attached_slices: list[int]
-    should_store: bool
-    """Whether the first attachment and the parity are this node's fragment, to be synced."""
+    stored_slice_count: int
+    """How many of the first attachments begin this node's fragment. 0 if there is nothing to sync."""
     blend_slices: list[int]
     inputs: msgspec.Raw
     """`BlendInputs`, encoded once for all nodes."""
@@ -66,8 +66,9 @@ class SliceWorker:
         context = self._context
         context.check_serving()
         write = None
-        if request.should_store:
-            write = context.fragments.write(request.attempt_id, [buffers[0], buffers[-1]])
+        if request.stored_slice_count:
+            fragment = [*buffers[: request.stored_slice_count], buffers[-1]]
+            write = context.fragments.write(request.attempt_id, fragment)
         attached = dict(zip(request.attached_slices, buffers, strict=False))
         for slice_index, data in attached.items():
             context.cache.put_slice(request.attempt_id, slice_index, data)

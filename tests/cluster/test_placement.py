@@ -1,0 +1,34 @@
+import itertools
+
+import pytest
+
+from fedkin.cluster.peers import PeerStatus
+from fedkin.cluster.placement import get_cached_slices, list_assigned_slices, rank_blenders
+
+
+def create_statuses(node_count, lost_nodes):
+    return {
+        index: PeerStatus(
+            is_serving=True, is_ready=True, warm_slices=tuple(get_cached_slices(index, node_count))
+        )
+        for index in range(node_count)
+        if index not in lost_nodes
+    }
+
+
+@pytest.mark.parametrize(("node_count", "lost_count"), [(1, 0), (3, 1), (5, 2), (7, 1), (31, 1)])
+def test_every_slice_stays_cached(node_count, lost_count):
+    for lost_nodes in itertools.combinations(range(node_count), lost_count):
+        statuses = create_statuses(node_count, lost_nodes)
+        for slice_index in range(node_count):
+            assert (
+                slice_index in statuses[rank_blenders(slice_index, node_count, statuses, ())[0]].warm_slices
+            )
+
+
+def test_every_slice_is_assigned_after_the_loss_of_any_minority():
+    for lost_nodes in itertools.combinations(range(9), 4):
+        statuses = create_statuses(9, lost_nodes)
+        assert {index for node in statuses for index in list_assigned_slices(node, 9, statuses)} == set(
+            range(9)
+        )
