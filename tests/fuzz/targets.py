@@ -27,7 +27,7 @@ from fedkin.protocol.messages import FederationSettings, LineageEntry, ModelEnve
 from fedkin.protocol.schema import Schema, compute_digest
 from fedkin.server.admin import _parse_initial_parameters
 from fedkin.server.federations import FederationRuntime
-from fedkin.server.slice_worker import BlendInputs, SliceRequest
+from fedkin.server.slice_worker import SliceRequest
 from fedkin.storage.segments import HEADER_BYTES, Segment
 from tests.ledger.records import LedgerDriver, create_blend
 
@@ -36,7 +36,6 @@ SCHEMA = Schema.from_parameters(PARAMETERS)
 PAYLOAD = SCHEMA.pack(PARAMETERS).tobytes()
 REQUESTS = [
     SliceRequest("f", bytes(16), [0, 1], 1, [0], msgspec.Raw(b"\xc0")),
-    BlendInputs([bytes(16)], [0], [1.0], 5, 0.5, True),
     ExchangeDiskVersions([(1, 2), (3, 4)], False),
     ReadSnapshot(1, "id", 0),
 ]
