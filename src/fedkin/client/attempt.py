@@ -1,5 +1,6 @@
 """One HTTP exchange with one endpoint, and what is known about its progress."""
 
+import asyncio
 import os
 import time
 from collections.abc import AsyncIterator, Mapping, Sequence
@@ -59,6 +60,8 @@ class Attempt:
     progressed_at: float = field(default_factory=time.monotonic)
     is_accepted: bool = False
     """Whether the endpoint has asked for the body or has begun its response."""
+    progress: asyncio.Event = field(default_factory=asyncio.Event)
+    """Set whenever bytes move."""
     may_be_applied: bool = False
     retry_after_s: float = 0.0
     response_time_s: float = 0.0
@@ -112,6 +115,7 @@ class Attempt:
         if not self.is_accepted:
             self.record_response_time(self.started_at)
         self.is_accepted = True
+        self.progress.set()
         self.progressed_at = time.monotonic()
 
     async def _generate_chunks(self) -> AsyncIterator[memoryview]:

@@ -10,7 +10,7 @@ import aiohttp
 
 from fedkin.client.attempt import Attempt, Request, Response
 from fedkin.client.connections import Endpoint
-from fedkin.client.monitor import MAX_PROBE_INTERVAL_S, compare_endpoints, get_probe_delay_s
+from fedkin.client.monitor import ACCEPT_TIMEOUT_S, MAX_PROBE_INTERVAL_S, compare_endpoints, get_probe_delay_s
 from fedkin.protocol.errors import (
     FedkinError,
     OutcomeUnknownError,
@@ -27,7 +27,6 @@ FIRST_BACKOFF_S = 0.1
 MAX_BACKOFF_S = 4.0
 MAX_TIMEOUT_FACTOR = 10
 MAX_CONCURRENT_ATTEMPTS = 2
-ACCEPT_TIMEOUT_S = 1.0
 MAX_RECONNECT_COUNT = 2
 MIN_QUEUE_WAIT_S = 1.5
 """A shorter wait on a ready node may be an election and is not taken as a sign of overload."""
@@ -207,7 +206,7 @@ class Call(Generic[T]):
     async def _probe_endpoints(self, attempt: Attempt) -> tuple[bool | None, Endpoint | None]:
         alternatives = [endpoint for endpoint in self._rank_endpoints() if endpoint is not attempt.endpoint]
         try:
-            async with asyncio.timeout(max(MAX_PROBE_INTERVAL_S, self._deadline - time.monotonic())):
+            async with asyncio.timeout(max(2 * MAX_PROBE_INTERVAL_S, self._deadline - time.monotonic())):
                 return await compare_endpoints(self._session, attempt, alternatives)
         except TimeoutError:
             return None, None

@@ -8,6 +8,7 @@ journal/failover-and-hedging.md compares this with fixed timers.
 
 import asyncio
 import collections
+import itertools
 import time
 from collections.abc import Sequence
 
@@ -16,10 +17,14 @@ import aiohttp
 from fedkin.client.attempt import Attempt
 from fedkin.client.connections import Endpoint
 
-FIRST_PROBE_DELAY_S = 0.2
+FIRST_PROBE_DELAY_S = 0.3
+MIN_PROBE_INTERVAL_S = 0.2
 MAX_PROBE_INTERVAL_S = 1.0
-PROBE_STAGGER_S = 0.12
-MAX_STAGGER_FACTOR = 4
+PROBE_MARGIN_S = 0.1
+WAVE_INTERVAL_S = 0.5
+FIRST_WAVE_SIZES = (1, 1, 3)
+"""Each first probe of a node is a TLS handshake, so the waves start small. The fourth probes all the rest."""
+ACCEPT_TIMEOUT_S = 1.5
 PROBE_TIMEOUT_S = 5.0
 
 
@@ -40,75 +45,89 @@ async def probe_endpoint(session: aiohttp.ClientSession, endpoint: Endpoint) -> 
 
 def get_probe_delay_s(attempt: Attempt, silence_s: float) -> float:
     """Return the time until the next probe. It grows with the wait so far and with the load."""
-    return min(MAX_PROBE_INTERVAL_S, max(FIRST_PROBE_DELAY_S, silence_s / 2)) + 2 * attempt.response_time_s
+    interval_s = min(MAX_PROBE_INTERVAL_S, silence_s / 2) if silence_s > 0 else FIRST_PROBE_DELAY_S
+    return max(MIN_PROBE_INTERVAL_S, interval_s) + 2 * attempt.response_time_s
 
 
 async def compare_endpoints(
     session: aiohttp.ClientSession, attempt: Attempt, alternatives: Sequence[Endpoint]
 ) -> tuple[bool | None, Endpoint | None]:
-    """Return the probe result of the attempt's endpoint, and the alternative to hedge to, if any."""
-    progressed_at, started_at = attempt.progressed_at, time.monotonic()
-    stagger_s = PROBE_STAGGER_S + 2 * attempt.response_time_s
-    own_probe = asyncio.create_task(probe_endpoint(session, attempt.endpoint))
-    search = asyncio.create_task(_find_ready_endpoint(session, alternatives, own_probe, stagger_s))
-    try:
-        await asyncio.wait([own_probe, search], return_when=asyncio.FIRST_COMPLETED)
-        if own_probe.done() and own_probe.result():
-            attempt.record_response_time(started_at)
-            return True, None
-        alternative, probe_duration_s = await search
-        if alternative is None:
-            return await own_probe, None
-        # A slow or lossy link delays every probe and has already made the transfer slow.
-        transfer_duration_s = progressed_at - attempt.started_at
-        await asyncio.wait(
-            [own_probe], timeout=PROBE_STAGGER_S + 3 * probe_duration_s + transfer_duration_s / 2
-        )
-        is_ready = own_probe.result() if own_probe.done() else None
-        if is_ready:
-            attempt.record_response_time(started_at)
-        return is_ready, None if is_ready or attempt.progressed_at > progressed_at else alternative
-    finally:
-        own_probe.cancel()
-        search.cancel()
-
-
-async def _find_ready_endpoint(
-    session: aiohttp.ClientSession,
-    endpoints: Sequence[Endpoint],
-    own_probe: asyncio.Task[bool | None],
-    stagger_s: float,
-) -> tuple[Endpoint | None, float]:
-    """Return the first endpoint that answers as ready, and the duration of its probe.
-
-    Probes start one by one. While any is unanswered, unready endpoints are probed again, since an
-    election leaves all of them unready for a moment.
+    """Return whether the attempt's endpoint is known to be ready (None if it is silent), and the
+    alternative to hedge to, if any. Progress of the attempt ends the comparison.
     """
-    await asyncio.wait([own_probe], timeout=stagger_s)
-    queue = collections.deque(endpoints)
-    probes: dict[asyncio.Task[bool | None], tuple[Endpoint, float]] = {}
-    started_count = 0
+    attempt.progress.clear()
+    own_probe = asyncio.create_task(_probe_own_endpoint(session, attempt))
+    search = asyncio.create_task(_find_better_endpoint(session, attempt, alternatives, own_probe))
+    progress = asyncio.create_task(attempt.progress.wait())
     try:
-        while not (
-            own_probe.done() and (own_probe.result() or (started_count >= len(endpoints) and not probes))
-        ):
-            if queue:
-                endpoint = queue.popleft()
-                probes[asyncio.create_task(probe_endpoint(session, endpoint))] = endpoint, time.monotonic()
-                started_count += 1
-            elif not probes:
+        await asyncio.wait([search, progress], return_when=asyncio.FIRST_COMPLETED)
+        if attempt.progress.is_set():
+            return False, None
+        return own_probe.result() if own_probe.done() else None, search.result()
+    finally:
+        for task in (own_probe, search, progress):
+            task.cancel()
+
+
+async def _probe_own_endpoint(session: aiohttp.ClientSession, attempt: Attempt) -> bool | None:
+    if attempt.request.body and not attempt.is_accepted:
+        # The unanswered `Expect: 100-continue` already is a probe, and one more would cost a handshake.
+        await asyncio.sleep(attempt.started_at + ACCEPT_TIMEOUT_S - time.monotonic())
+    started_at = time.monotonic()
+    is_ready = await probe_endpoint(session, attempt.endpoint)
+    if is_ready:
+        attempt.record_response_time(started_at)
+    return is_ready
+
+
+async def _find_better_endpoint(
+    session: aiohttp.ClientSession,
+    attempt: Attempt,
+    alternatives: Sequence[Endpoint],
+    own_probe: asyncio.Task[bool | None],
+) -> Endpoint | None:
+    """Probe the alternatives in waves until one is ready. Return None if `own_probe` is, or if none is.
+
+    While any probe is unanswered, unready endpoints join a later wave again.
+    """
+    load_delay_s = 2 * attempt.response_time_s
+    await asyncio.wait([own_probe], timeout=PROBE_MARGIN_S + load_delay_s)
+    queue = collections.deque(alternatives)
+    probes: dict[asyncio.Task[bool | None], tuple[Endpoint, float]] = {}
+    wave_sizes = itertools.chain(FIRST_WAVE_SIZES, itertools.repeat(len(alternatives)))
+    next_wave_at, started_count = 0.0, 0
+    try:
+        while not (own_probe.done() and own_probe.result()):
+            now, are_all_probed = time.monotonic(), started_count >= len(alternatives)
+            if own_probe.done() and are_all_probed and not probes:
                 break
-            next_start = time.monotonic() + stagger_s * min(1 + started_count, MAX_STAGGER_FACTOR)
-            while probes and (remaining_s := next_start - time.monotonic()) > 0:
-                done, _ = await asyncio.wait(probes, timeout=remaining_s, return_when=asyncio.FIRST_COMPLETED)
-                for probe in done:
-                    endpoint, started_at = probes.pop(probe)
-                    if probe.result():
-                        return endpoint, time.monotonic() - started_at
-                    queue.append(endpoint)
-            if started_count >= len(endpoints):
-                await asyncio.sleep(next_start - time.monotonic())
-        return None, 0.0
+            if now >= next_wave_at or not (probes or are_all_probed):
+                for _ in range(min(next(wave_sizes), len(queue))):
+                    endpoint = queue.popleft()
+                    probes[asyncio.create_task(probe_endpoint(session, endpoint))] = endpoint, now
+                    started_count += 1
+                next_wave_at = now + WAVE_INTERVAL_S + load_delay_s
+            tasks = [*probes] if own_probe.done() else [*probes, own_probe]
+            done, _ = await asyncio.wait(
+                tasks, timeout=next_wave_at - now, return_when=asyncio.FIRST_COMPLETED
+            )
+            for probe in done - {own_probe}:
+                endpoint, started_at = probes.pop(probe)
+                if probe.result():
+                    is_better = await _confirm_failure(attempt, own_probe, time.monotonic() - started_at)
+                    return endpoint if is_better else None
+                queue.append(endpoint)
+        return None
     finally:
         for probe in probes:
             probe.cancel()
+
+
+async def _confirm_failure(
+    attempt: Attempt, own_probe: asyncio.Task[bool | None], probe_duration_s: float
+) -> bool:
+    """Give the attempt's node a margin over the node that answered in `probe_duration_s`."""
+    # A slow or lossy link delays every probe and has already made the transfer slow.
+    transfer_duration_s = attempt.progressed_at - attempt.started_at
+    await asyncio.wait([own_probe], timeout=PROBE_MARGIN_S + 3 * probe_duration_s + transfer_duration_s / 2)
+    return not (own_probe.done() and own_probe.result())
