@@ -6,7 +6,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedkin.attention.adaptive import AdaptiveConstants, compute_adaptive_weights
+from fedkin.attention.adaptive import compute_adaptive_weights
+from fedkin.attention.constants import AdaptiveConstants
 from fedkin.attention.profiles import ProfileTable, create_profile, set_links, set_residual
 from fedkin.attention.published import compute_fedaghn_weights, compute_fedamp_weights
 from fedkin.attention.query import Query, Weights
@@ -66,7 +67,7 @@ class Attention:
         profile = query.profile
         set_residual(profile, query.update)
         if query.previous is not None:
-            for name in ("link_count", "links", "link_shares", "target", "gain"):
+            for name in ("link_count", "links", "link_shares", "gain"):
                 profile[name] = query.previous[name]
         return profile.tobytes()
 

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from fedkin.attention.kernels import quantize_vector
 from fedkin.attention.sketch import SKETCH_SIZE, Sketch, is_saturated
 
-PROFILE_VERSION = 1
+PROFILE_VERSION = 2
 LINK_COUNT = 32
 CODE_SIZE = 32
 RECENT_UPLOAD_COUNT = 512
@@ -18,12 +18,10 @@ PROFILE_DTYPE = np.dtype(
     [
         ("version", "<u2"),
         ("link_count", "<u2"),
-        # The client toward which the last update pointed, or -1, and the step size used for it.
-        ("target", "<i4"),
+        # The factor by which the last update's direction was amplified, or 0 if it pointed to no client.
         ("gain", "<f4"),
-        # The squared distance between the upload and the mean of its neighbors.
+        # The squared distance between the upload and the mean of its neighbors; 0 for a copy.
         ("noise", "<f4"),
-        ("update_energy", "<f4"),
         # The logarithm of the largest factor by which an update has exceeded those of the candidates.
         ("deviation", "<f4"),
         # The ordinal of the client's previous upload: the time at which this upload's training began.
@@ -48,7 +46,6 @@ Clients: TypeAlias = NDArray[np.int64]
 def create_profile(sketch: Sketch, base_ordinal: int) -> Profile:
     profile: Profile = np.zeros(1, PROFILE_DTYPE)[0]
     profile["version"] = PROFILE_VERSION
-    profile["target"] = -1
     profile["base_ordinal"] = base_ordinal
     profile["sketch"] = sketch
     return profile
@@ -100,8 +97,6 @@ class ProfileTable:
                 f"profile of client {client} has version {version} and {len(data)} bytes; expected version "
                 f"{PROFILE_VERSION} and at least {PROFILE_DTYPE.itemsize} bytes"
             )
-        if (link_count := int.from_bytes(data[2:4], "little")) > LINK_COUNT:  # The kernels check no bounds.
-            raise ValueError(f"profile of client {client} has {link_count} links; the limit is {LINK_COUNT}")
         self._grow(client + 1)
         self.rows[client : client + 1].view(np.uint8).data[:] = data[: PROFILE_DTYPE.itemsize]
         sketch = self.rows[client]["sketch"]

@@ -63,7 +63,7 @@ def find_candidates(
             ),
         ]
         if previous is not None:
-            seeds += [previous["links"][: previous["link_count"]], previous["target"][None]]
+            seeds.append(previous["links"][: previous["link_count"]])
         first = _compare(table.rows, np.concatenate(seeds), is_unseen, sketch, update)
         best = np.concatenate([first[1].argsort()[: limits.expanded_count], first[2].argsort()[-1:]])
         links = table.rows["links"][first[0][best]].ravel().astype(np.int64)
