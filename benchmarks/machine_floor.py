@@ -1,0 +1,120 @@
+"""Measures what two machines cost without fedkin: a bare TLS exchange, the link, and synced writes.
+
+Both take a node directory of `fedkin cluster init` for its certificates and ports. That node must be stopped.
+
+    python benchmarks/machine_floor.py serve node-0/node.toml      # on that node's machine
+    python benchmarks/machine_floor.py measure node-0/node.toml    # on another machine
+"""
+
+import asyncio
+import os
+import socket
+import ssl
+import sys
+import tempfile
+import threading
+import time
+from pathlib import Path
+
+import aiohttp
+import numpy as np
+import psutil
+from granian.server.embed.asyncio import Server
+
+from fedkin.cluster.config import NodeConfig, load_config
+
+MODEL = os.urandom(800_000)
+FRAGMENT = MODEL[:400_000]
+BLOCK = MODEL * 10
+SAMPLE_COUNT = 500
+BLOCK_COUNT = 125
+
+
+async def handle_exchange(scope, protocol) -> None:
+    await protocol.read()
+    protocol.write_bytes(200, [], MODEL)
+
+
+def discard_streams(listener: socket.socket) -> None:
+    buffer = bytearray(2**20)
+    while True:
+        with listener.accept()[0] as connection:
+            while connection.recv_into(buffer):
+                pass
+
+
+async def run_servers(config: NodeConfig) -> None:
+    listener = socket.create_server((config.bind_host, config.member.peer_port))
+    threading.Thread(target=discard_streams, args=(listener,), daemon=True).start()
+    await Server(
+        handle_exchange,
+        config.bind_host,
+        config.member.http_port,
+        interface="rsgi",
+        log_enabled=False,
+        ssl_cert=Path(config.tls.certificate_file),
+        ssl_key=Path(config.tls.key_file),
+    ).serve()
+
+
+def print_latency(name: str, durations_s: list[float]) -> None:
+    p50_ms, p99_ms = 1000 * np.percentile(durations_s, [50, 99])
+    print(f"{name}: p50 {p50_ms:.1f} ms, p99 {p99_ms:.1f} ms")
+
+
+async def measure_exchanges(config: NodeConfig) -> None:
+    context = ssl.create_default_context(cafile=config.tls.ca_file)
+    durations_s = []
+    async with aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(ssl=context, force_close=True)
+    ) as session:
+        for _ in range(SAMPLE_COUNT):
+            start_s = time.monotonic()
+            async with session.put(config.get_endpoint(config.node_index), data=MODEL) as response:
+                assert len(await response.read()) == len(MODEL)
+            durations_s.append(time.monotonic() - start_s)
+    print_latency("800 KB each way on a new TLS connection, one at a time", durations_s)
+
+
+def measure_link(config: NodeConfig) -> None:
+    with socket.create_connection((config.member.host, config.member.peer_port)) as connection:
+        start_s, start_cpu = time.monotonic(), psutil.cpu_times()
+        for _ in range(BLOCK_COUNT):
+            connection.sendall(BLOCK)
+        connection.shutdown(socket.SHUT_WR)
+        connection.recv(1)
+    size_mb, stop_cpu = BLOCK_COUNT * len(BLOCK) / 1e6, psutil.cpu_times()
+    busy_s = (sum(stop_cpu) - stop_cpu.idle) - (sum(start_cpu) - start_cpu.idle)
+    print(
+        f"one TCP stream: {size_mb / (time.monotonic() - start_s):.0f} MB/s, "
+        f"{1000 * busy_s / size_mb:.2f} ms of the sending machine's CPU per MB"
+    )
+
+
+def time_synced_writes(data: bytes, write_count: int) -> list[float]:
+    durations_s = []
+    with tempfile.TemporaryFile(buffering=0) as file:
+        for _ in range(write_count):
+            start_s = time.monotonic()
+            file.write(data)
+            os.fdatasync(file.fileno())
+            durations_s.append(time.monotonic() - start_s)
+    return durations_s
+
+
+def measure_disk() -> None:
+    print_latency("400 KB append and fdatasync under TMPDIR", time_synced_writes(FRAGMENT, SAMPLE_COUNT))
+    print(f"8 MB appends and fdatasync: {8 / np.mean(time_synced_writes(BLOCK, BLOCK_COUNT)):.0f} MB/s")
+
+
+if __name__ == "__main__":
+    match sys.argv[1:]:
+        case ["serve", path]:
+            asyncio.run(run_servers(load_config(Path(path))))
+        case ["measure", path]:
+            node_config = load_config(Path(path))
+            asyncio.run(measure_exchanges(node_config))
+            measure_link(node_config)
+            measure_disk()
+        case _:
+            sys.exit(__doc__)
