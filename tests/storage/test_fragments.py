@@ -300,3 +300,18 @@ async def test_file_system_without_direct_io_is_supported(tmp_path, monkeypatch)
     await write_fragments(store, range(3))
     assert await read_all(store) == {number: create_fragment(number) for number in range(3)}
     await store.close()
+
+
+async def test_lack_of_file_descriptors_refuses_writes_without_stopping_the_store(tmp_path, monkeypatch):
+    store = open_store(tmp_path)
+
+    def fail_open(*arguments):
+        raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
+
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "open", fail_open)
+        with pytest.raises(DiskFullError, match="Too many open files"):
+            await write_fragments(store, [0])
+    await write_fragments(store, [0])
+    assert await read_all(store) == {0: create_fragment(0)}
+    await store.close()

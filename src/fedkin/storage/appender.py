@@ -1,5 +1,6 @@
 """Blocking, durable appends to the newest segment, within the disk's limits."""
 
+import contextlib
 import errno
 import os
 import time
@@ -19,7 +20,6 @@ from fedkin.storage.segments import (
     get_record_size,
     open_direct,
     round_up,
-    sync_path,
 )
 
 MAX_SEGMENT_BYTES = 128 * 2**20
@@ -122,15 +122,18 @@ class SegmentAppender:
 
     def _create_segment(self) -> Segment:
         segment = Segment.from_number(self._space.directory, self._next_number)
-        try:
-            self._descriptor = open_direct(segment.path, os.O_WRONLY | os.O_CREAT)
-        except OSError as error:
-            if error.errno not in _NO_SPACE_ERRORS:
-                raise
-            raise DiskFullError(f"cannot create a segment: {error.strerror}") from error
+        with contextlib.ExitStack() as stack:
+            try:
+                directory_descriptor = os.open(self._space.directory, os.O_RDONLY)
+                stack.callback(os.close, directory_descriptor)
+                self._descriptor = open_direct(segment.path, os.O_WRONLY | os.O_CREAT)
+            except OSError as error:
+                if error.errno not in (*_NO_SPACE_ERRORS, errno.EMFILE, errno.ENFILE):
+                    raise
+                raise DiskFullError(f"cannot create a segment: {error.strerror}") from error
+            os.fsync(directory_descriptor)
         self._segment = segment
         self._next_number += 1
-        sync_path(self._space.directory)
         return segment
 
     def _write_blocks(self, data: memoryview) -> None:

@@ -4,7 +4,7 @@ from fedkin.protocol.errors import OverloadedError, UploadRefusedError
 
 
 class DiskFullError(UploadRefusedError):
-    """The write would exceed the disk's free space, its reserve or the configured size limit."""
+    """The write would exceed the disk's free space, its reserve, the size limit or the open file limit."""
 
 
 class WriteQueueFullError(OverloadedError):

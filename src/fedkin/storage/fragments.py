@@ -143,7 +143,7 @@ class FragmentStore:
                     await self._writer.seal_segment()
                 for number in sorted(numbers, key=live_bytes.__getitem__):
                     await self._compact_segment(self._segments[number])
-            except (DiskFullError, StoreClosedError) as error:
+            except (DiskFullError, StoreClosedError, OSError) as error:
                 _logger.warning("compaction stopped", error=str(error))
 
     async def scrub(self, bytes_per_s: float) -> None:
