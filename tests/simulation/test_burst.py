@@ -1,10 +1,12 @@
 import dataclasses
 import json
+import os
 import subprocess
 import sys
 from collections import Counter
 
 import numpy as np
+import psutil
 import pytest
 from click.testing import CliRunner
 
@@ -130,6 +132,17 @@ def test_shards_load_an_existing_cluster_and_are_merged(tmp_path):
     assert (merged.exit_code, "60/60" in merged.output) == (0, True)
     incomplete = CliRunner().invoke(main, ["bench", "merge", str(paths[1])])
     assert "cover shards [1], expected each of 0 to 1 once" in incomplete.output
+
+
+def test_sigterm_stops_the_generators_and_deletes_the_local_cluster(tmp_path):
+    command = [sys.executable, "-m", "fedkin", "bench", "burst", *SMALL_LOAD, "--nodes=1", "--duration=9999"]
+    environment = os.environ | {"TMPDIR": str(tmp_path)}
+    with subprocess.Popen(command, env=environment, stderr=subprocess.PIPE, text=True) as process:
+        assert any(line.startswith("burst 1") for line in process.stderr)
+        children = psutil.Process(process.pid).children(recursive=True)
+        process.terminate()
+    assert psutil.wait_procs(children, timeout=60)[1] == []
+    assert list(tmp_path.iterdir()) == []
 
 
 @pytest.mark.parametrize(

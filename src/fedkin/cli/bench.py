@@ -1,6 +1,7 @@
 """`fedkin bench`: measure a cluster under load."""
 
 import contextlib
+import signal
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -122,6 +123,9 @@ def run_burst(
         raise click.UsageError(f"--fault needs a --fault-node below {node_count} and no --concurrency")
     if repeat_count > 1 and (start_time or results_file):
         raise click.UsageError("--start-at and --results describe one burst, so omit --repeats")
+    signal.signal(
+        signal.SIGTERM, signal.default_int_handler
+    )  # Deletes the local cluster's files, like Ctrl-C.
     is_successful = True
     with contextlib.ExitStack() as stack:
         if admin_file is None:

@@ -39,8 +39,11 @@ class LoadGenerator:
         self._kept_models: list[tuple[str, Model]] = []
         self._keep_interval = -(-len(operations) // RECOMPUTED_MODEL_COUNT)
         self._start_time = 0.0
+        self._has_failure = False
 
-    async def run(self, start_time: float, concurrency: int | None) -> Measurements:
+    async def run(
+        self, start_time: float, concurrency: int | None, *, stops_on_failure: bool = False
+    ) -> Measurements:
         """Start at the Unix time `start_time`. With `concurrency`, ignore the operations' times."""
         self._start_time = time.monotonic() + start_time - time.time()
         pool = SharedSession.acquire()  # Keeps idle connections open between operations.
@@ -57,7 +60,7 @@ class LoadGenerator:
                 else:
                     operations = iter(self._operations)
                     for _ in range(concurrency):
-                        tasks.create_task(self._run_closed_loop(operations))
+                        tasks.create_task(self._run_closed_loop(operations, stops_on_failure))
             cpu_s = time.process_time() - start_cpu_s
         await pool.release()
         return Measurements(self._samples, self._checker.violations, cpu_s=cpu_s)
@@ -71,8 +74,10 @@ class LoadGenerator:
     def _get_time(self) -> float:
         return time.monotonic() - self._start_time
 
-    async def _run_closed_loop(self, operations: Iterator[Operation]) -> None:
+    async def _run_closed_loop(self, operations: Iterator[Operation], stops_on_failure: bool) -> None:
         for operation in operations:
+            if stops_on_failure and self._has_failure:
+                return
             await self._run_operation(operation._replace(time_s=self._get_time()))
 
     async def _run_operation(self, operation: Operation) -> None:
@@ -86,6 +91,7 @@ class LoadGenerator:
             model = await self._request_model(transport, operation, sample)
         except FedkinError as error:
             sample.error = f"{type(error).__name__}: {error}"[:500]
+            self._has_failure = True
         else:
             hub_id = get_client_id(HUB_INDEX)
             sample.input_count = len(model.lineage)

@@ -3,11 +3,15 @@
 import asyncio
 import functools
 import multiprocessing
+import os
 import resource
+import signal
+import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
+from multiprocessing.connection import Connection
 from typing import Any, Self, TypeAlias
 
 import msgspec
@@ -53,8 +57,12 @@ class BurstRunner:
         self._workload = workload
         self._shard = shard
         context = multiprocessing.get_context("spawn")
+        # The workers exit when this process closes the pipe or dies, also in the middle of a run.
+        self._exit_reader, self._exit_writer = context.Pipe(duplex=False)
         self._executors = [
-            ProcessPoolExecutor(1, context, _start_worker, (target, workload, partition, create_generator))
+            ProcessPoolExecutor(
+                1, context, _start_worker, (self._exit_reader, target, workload, partition, create_generator)
+            )
             for partition in shard.split(process_count)
         ]
 
@@ -62,6 +70,8 @@ class BurstRunner:
         return self
 
     def __exit__(self, *exception_info: object) -> None:
+        if exception_info[0] is not None:
+            self._exit_writer.close()
         for executor in self._executors:
             executor.shutdown()
 
@@ -148,9 +158,8 @@ class _Worker:
         clients = self._partition.list_clients(workload.client_count)
         operations = [Operation(0.0, "sync", client_index) for client_index in clients]
         generator = self._create_generator(self._target, workload, self._fleet, operations)
-        return asyncio.run(
-            generator.run(time.time(), max(1, self._partition.divide_total(PRELOAD_CONCURRENCY)))
-        )
+        concurrency = max(1, self._partition.divide_total(PRELOAD_CONCURRENCY))
+        return asyncio.run(generator.run(time.time(), concurrency, stops_on_failure=True))
 
     def prepare_burst(self) -> Measurements:
         operations = create_schedule(self._workload, self._partition)
@@ -169,10 +178,21 @@ class _Worker:
 _worker: _Worker
 
 
+def _exit_on_close(connection: Connection) -> None:
+    connection.poll(None)
+    os._exit(1)
+
+
 def _start_worker(
-    target: AdminFile, workload: Workload, partition: Partition, create_generator: GeneratorFactory
+    exit_reader: Connection,
+    target: AdminFile,
+    workload: Workload,
+    partition: Partition,
+    create_generator: GeneratorFactory,
 ) -> None:
     global _worker
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    threading.Thread(target=_exit_on_close, args=(exit_reader,), daemon=True).start()
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     # Freeing one large block raises glibc's mmap and trim thresholds, so bodies stop causing page faults.
