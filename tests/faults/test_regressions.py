@@ -1,11 +1,16 @@
-"""One test for each bug that a fault run found. journal/fault-testing.md has their causes."""
+"""Tests for bugs that fault runs found. journal/fault-testing.md has their causes."""
 
+import asyncio
 import shutil
+from types import SimpleNamespace
 
 import numpy as np
 
 from fedkin.cluster.peers import PeerStatus
 from fedkin.cluster.placement import rank_blenders
+from fedkin.ledger.state import Upload
+from fedkin.protocol.schema import Bytes
+from fedkin.server.slice_decoder import SliceDecoder
 from fedkin.testing import LocalCluster
 
 
@@ -27,3 +32,34 @@ def test_blend_is_hedged_to_a_cold_node_only_if_no_warm_node_is_ready() -> None:
     assert rank_blenders(0, 5, {0: cold, 1: warm}, slow_nodes=[1]) == [1]
     assert rank_blenders(0, 5, {0: warm, 1: warm}, slow_nodes=[0]) == [1, 0]
     assert rank_blenders(0, 5, {0: cold, 1: cut_off}, slow_nodes=[]) == [0, 1]
+
+
+async def test_decodes_are_shared_and_only_those_of_displaced_uploads_are_limited() -> None:
+    payload = np.arange(100, dtype=np.uint8)
+    uploads = [
+        Upload(index, "f", "store", index, index, "", bytes([index]), 2, index, 0) for index in range(200)
+    ]
+    *displaced, latest = uploads
+    runtime = SimpleNamespace(
+        schema=SimpleNamespace(size_bytes=8_000_000),
+        slice_size=64,
+        federation=SimpleNamespace(clients={"store": SimpleNamespace(upload=latest)}),
+    )
+    reads = []
+
+    async def read_payload(upload: Upload) -> Bytes:
+        reads.append(upload)
+        return payload
+
+    context = SimpleNamespace(registry=SimpleNamespace(get_runtime=lambda name: runtime))
+    decoder = SliceDecoder(context, SimpleNamespace(read_payload=read_payload))
+    results = await asyncio.gather(*(decoder.decode_slices(upload, {0}) for upload in displaced))
+    assert 0 < len(reads) == sum(map(bool, results)) < len(displaced) / 2
+
+    reads.clear()
+    first, second = await asyncio.gather(
+        decoder.decode_slices(latest, {0}), decoder.decode_slices(latest, {1})
+    )
+    assert reads == [latest]
+    assert first[0].tobytes() + second[1].tobytes() == payload.tobytes() + bytes(28)
+    assert abs(decoder.backlog_s) < 1e-9
