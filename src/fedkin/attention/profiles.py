@@ -97,6 +97,8 @@ class ProfileTable:
                 f"profile of client {client} has version {version} and {len(data)} bytes; expected version "
                 f"{PROFILE_VERSION} and at least {PROFILE_DTYPE.itemsize} bytes"
             )
+        if (link_count := int.from_bytes(data[2:4], "little")) > LINK_COUNT:  # The kernels check no bounds.
+            raise ValueError(f"profile of client {client} has {link_count} links; the limit is {LINK_COUNT}")
         self._grow(client + 1)
         self.rows[client : client + 1].view(np.uint8).data[:] = data[: PROFILE_DTYPE.itemsize]
         sketch = self.rows[client]["sketch"]
