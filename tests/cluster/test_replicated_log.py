@@ -107,9 +107,10 @@ def test_an_entry_that_is_corrupt_on_one_member_is_read_from_another():
     with LogCluster() as cluster:
         cluster.commit_entries(0, size_bytes=200)
         path = cluster.get_data_directory(1) / "etcd" / "member" / "snap" / "db"
-        wait_until(
-            lambda: cluster.acknowledged[-1].encode() in path.read_bytes(), "etcd commits its database"
-        )
+        # Until its database is committed, etcd would restore the entries from its write-ahead log.
+        cluster.call_etcd(1, "KV/Range", key=b"absent")
+        cluster.call_etcd(1, "Maintenance/Defragment")
+        assert cluster.acknowledged[-1].encode() in path.read_bytes()
         cluster.kill_node(1)
         path.write_bytes(path.read_bytes().replace(b"entry-", b"Entry-"))
         cluster.start_node(1)

@@ -15,7 +15,7 @@ _IDLE_PROBE_TIMEOUT_S = 0.25
 _SELECTION_INTERVAL_S = 0.025
 _SELECTION_PROBE_TIMEOUT_S = 2.0
 _LOCAL_PROBE_INTERVAL_S = 1.0
-_LOCAL_PROBE_TIMEOUT_S = 0.1
+_LOCAL_PROBE_MARGIN_S = 0.1
 _EXCLUSION_S = 10.0
 
 _logger = structlog.get_logger()
@@ -123,7 +123,11 @@ class MemberSelector:
     async def _return_to_local_member(self) -> None:
         while self._current is not self._local:
             await asyncio.sleep(_LOCAL_PROBE_INTERVAL_S)
-            if await self._probe(self._local, _LOCAL_PROBE_TIMEOUT_S) and self._is_selected.is_set():
+            # The bound is relative to the remote member, since an overloaded node delays both probes.
+            start_time = time.monotonic()
+            await self._probe(self._current, _SELECTION_PROBE_TIMEOUT_S)
+            timeout_s = _LOCAL_PROBE_MARGIN_S + 2 * (time.monotonic() - start_time)
+            if await self._probe(self._local, timeout_s) and self._is_selected.is_set():
                 self._select(self._local)
 
     async def _probe(
