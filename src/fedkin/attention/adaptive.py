@@ -8,13 +8,22 @@ import math
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from fedkin.attention.constants import AdaptiveConstants
 from fedkin.attention.evidence import Evidence, gather_evidence
-from fedkin.attention.kernels import Vector, compute_gram_matrix, fit_nonincreasing, minimize_on_simplex
-from fedkin.attention.profiles import ProfileTable
+from fedkin.attention.kernels import (
+    Vector,
+    compile_kernel,
+    compute_dot,
+    compute_gram_matrix,
+    find_lower_median,
+    find_smallest,
+    fit_nonincreasing,
+    minimize_on_simplex,
+)
+from fedkin.attention.profiles import Clients, Profiles
 from fedkin.attention.query import Query, Weights, compute_mean_offset
+from fedkin.attention.sketch import Sketch
 
 _TINY = 1e-60
 _MEDIAN_TO_DEVIATION = 1.48
@@ -31,10 +40,10 @@ _DEVIATION_DECAY = 0.03
 
 class _Scales(NamedTuple):
     update_energy: float
+    update_relevance: float
+    """Below 1 if the upload is nearer to another client than to its starting point: it has arrived."""
     fleet_noise: float
     """The median noise of the candidates."""
-    nearest_distance: float
-    """To the nearest candidate that does not mostly depend on this client."""
     noise: float
     """The unit of the objective."""
     chance_cosine: float
@@ -42,73 +51,77 @@ class _Scales(NamedTuple):
 
 
 def compute_adaptive_weights(
-    table: ProfileTable, query: Query, neighbor_count: int, constants: AdaptiveConstants
+    rows: Profiles, query: Query, neighbor_count: int, constants: AdaptiveConstants
 ) -> Weights:
     """Return the weights for a query with at least one candidate, and update `query.profile`."""
-    evidence = gather_evidence(table, query, neighbor_count, constants)
+    evidence = gather_evidence(rows, query, neighbor_count, constants)
     scales = _estimate_scales(query, evidence)
-    gram = compute_gram_matrix(evidence.offsets)
-    pulls = _compute_pulls(query, evidence, gram.diagonal(), scales, constants)
-    shares = _minimize_error(query, evidence, gram, pulls, scales, constants)
-    positions, shares = _order_shares(shares, evidence.distances, pulls, neighbor_count, scales, constants)
-
-    neighbors = evidence.clients[positions]
-    offset = compute_mean_offset(table.rows, neighbors, shares, query.sketch)
-    own_noise = float(offset @ offset) / (1 + float(shares @ shares))
-    nearest_distance = evidence.distances[0]
-    # Neighbors can interpolate an upload of few dimensions exactly, which does not make it noise-free.
-    query.profile["noise"] = max(own_noise, nearest_distance / 3) if nearest_distance else 0
-    own_share = shares.max() * (1 + nearest_distance / scales.noise) ** _TIE_BREAKING_EXPONENT
-    limit = _limit_neighbor_weight(query, evidence, own_noise, scales, constants)
-    return Weights(neighbors, shares, min(1 / (1 + own_share), limit), offset)
+    quadratic = compute_gram_matrix(evidence.offsets)
+    pulls = _compute_pulls(query, evidence, quadratic, scales, constants)
+    linear = _build_objective(query, evidence, quadratic, pulls, scales, constants)
+    shares = minimize_on_simplex(quadratic, linear)
+    neighbors, shares = _order_shares(shares, evidence, pulls, neighbor_count, scales, constants)
+    offset = compute_mean_offset(rows, neighbors, shares, query.sketch)
+    neighbor_weight = _compute_neighbor_weight(query, evidence, shares, offset, scales, constants)
+    return Weights(neighbors, shares, neighbor_weight, offset)
 
 
+@compile_kernel
 def _estimate_scales(query: Query, evidence: Evidence) -> _Scales:
+    fleet_noise = find_lower_median(evidence.noises)
     # Bounding the noise by the client's own progress bounds how far any neighbor can move its model.
-    progress = float(query.sketch @ query.sketch) or math.inf
-    fleet_noise = min(_get_lower_median(evidence.noises), 4 * progress) + _TINY
-    nearest_distance = float(evidence.distances[evidence.echoes < 0.5].min(initial=math.inf))
+    progress = compute_dot(query.sketch, query.sketch)
+    if progress > 0:
+        fleet_noise = min(fleet_noise, 4 * progress)
+    nearest_distance = math.inf
+    for index in range(len(evidence.clients)):
+        if evidence.echoes[index] < 0.5:
+            nearest_distance = min(nearest_distance, evidence.distances[index])
     # The first clients of each group have no similar client yet, so their noises are too large.
     noise = max(min(fleet_noise, 1.5 * nearest_distance), 1e-12 * evidence.distances[0], _TINY)
-    chance_cosine = _MEDIAN_TO_DEVIATION * _get_lower_median(evidence.residual_cosines)
-    return _Scales(float(query.update @ query.update), fleet_noise, nearest_distance, noise, chance_cosine)
+    chance_cosine = _MEDIAN_TO_DEVIATION * find_lower_median(evidence.residual_cosines)
+    update_energy = compute_dot(query.update, query.update)
+    update_relevance = min(1.0, nearest_distance / (update_energy + _TINY))
+    return _Scales(update_energy, update_relevance, fleet_noise + _TINY, noise, chance_cosine)
 
 
+@compile_kernel
 def _compute_pulls(
-    query: Query, evidence: Evidence, offset_energies: Vector, scales: _Scales, constants: AdaptiveConstants
+    query: Query, evidence: Evidence, gram: Vector, scales: _Scales, constants: AdaptiveConstants
 ) -> Vector:
     """Return the amplified product of the update with the direction to each candidate, less chance.
 
     One training pass covers a small part of the way to the true neighbors of a new or changed client.
     The gain grows for as long as the updates point to clients that the last blend moved toward.
     """
-    energy = scales.update_energy
-    energies = np.maximum(offset_energies + (2 * evidence.offset_products + energy), 0)
+    energy, previous = scales.update_energy, query.previous
     significance = constants.significance + constants.low_dimension_significance * scales.chance_cosine
-    chance = significance * scales.chance_cosine * np.sqrt(energies * energy)
-    excesses = evidence.offset_products + energy - chance
-    # An update that only undoes the noise of the last cloud model points to every client. The
-    # candidates within one update of that model show by how much.
-    excesses -= excesses[energies <= energy].max(initial=0)
-    is_pointed_to = excesses > 0
-    if not is_pointed_to.any():
-        return np.zeros(len(excesses))
-    gain = constants.initial_gain
-    if (previous := query.previous) is not None and previous["gain"]:
-        links = previous["links"][: previous["link_count"]]
-        if (evidence.clients[is_pointed_to, None] == links).any():
-            gain = min(constants.gain_growth * float(previous["gain"]), constants.max_gain)
+    pulls = np.empty(len(gram))
+    # An update that only undoes the noise of the last cloud model points to every client. The candidates
+    # within one update of that model show by how much.
+    baseline = 0.0
+    for index in range(len(pulls)):
+        product = evidence.offset_products[index]
+        model_distance = max(gram[index, index] + 2 * product + energy, 0)
+        chance = significance * scales.chance_cosine * math.sqrt(model_distance * energy)
+        pulls[index] = product + energy - chance
+        if model_distance <= energy:
+            baseline = max(baseline, pulls[index])
+    gain = 0.0
+    for index in range(len(pulls)):
+        if pulls[index] > baseline:
+            gain = max(gain, constants.initial_gain)
+            for link in range(previous["link_count"]):
+                if previous["links"][link] == evidence.clients[index]:
+                    gain = max(gain, min(constants.gain_growth * previous["gain"], constants.max_gain))
     query.profile["gain"] = gain
-    pulls: Vector = gain * _compute_update_relevance(scales) * np.maximum(excesses, 0)
+    for index in range(len(pulls)):
+        pulls[index] = gain * scales.update_relevance * max(pulls[index] - baseline, 0)
     return pulls
 
 
-def _compute_update_relevance(scales: _Scales) -> float:
-    """An upload that is much nearer to another client than to its starting point needs no extrapolation."""
-    return min(1.0, scales.nearest_distance / (scales.update_energy + _TINY))
-
-
-def _minimize_error(
+@compile_kernel
+def _build_objective(
     query: Query,
     evidence: Evidence,
     gram: Vector,
@@ -116,75 +129,117 @@ def _minimize_error(
     scales: _Scales,
     constants: AdaptiveConstants,
 ) -> Vector:
-    """Return the shares that minimize bias + variance + penalties, one per candidate."""
-    extrapolation = constants.extrapolation * _compute_update_relevance(scales)
-    linear = constants.distance_penalty * gram.diagonal()
-    linear -= 2 * (pulls + extrapolation * evidence.offset_products)
-    linear /= scales.noise
-    linear += constants.age_penalty * evidence.ages + constants.echo_penalty * np.minimum(
-        evidence.echoes, constants.max_echo
-    )
+    """Turn `gram` into the quadratic term of bias + variance + penalties, and return the linear term."""
+    count = len(gram)
+    extrapolation = constants.extrapolation * scales.update_relevance
+    chance_cosine = min(scales.chance_cosine, _MAX_CHANCE_COSINE)
+    overfit_penalty = constants.overfit_penalty + constants.low_dimension_penalty * chance_cosine**2
+    variance_penalty = constants.variance_penalty + overfit_penalty * min(1, count / _FULL_SHORTLIST_COUNT)
+    # The clients of a rare type share a large residual. Only noise above the client's own is penalized.
+    reference_noise = max(scales.noise, min(query.previous["noise"], evidence.distances[0]))
+    linear = np.empty(count)
+    for index in range(count):
+        pull = pulls[index] + extrapolation * evidence.offset_products[index]
+        linear[index] = (
+            (constants.distance_penalty * gram[index, index] - 2 * pull) / scales.noise
+            + constants.age_penalty * evidence.ages[index]
+            + constants.echo_penalty * min(evidence.echoes[index], constants.max_echo)
+        )
+        for column in range(count):
+            gram[index, column] /= scales.noise
+        gram[index, index] += variance_penalty * max(evidence.noises[index] / reference_noise, 1) ** 0.75
+    return linear
 
-    count = len(linear)
-    inverse_dimension = min(scales.chance_cosine, _MAX_CHANCE_COSINE) ** 2
-    overfit_penalty = constants.overfit_penalty + constants.low_dimension_penalty * inverse_dimension
-    penalty = constants.variance_penalty + overfit_penalty * min(1, count / _FULL_SHORTLIST_COUNT)
-    # The stores of a rare type share a large residual. Only noise above the client's own is penalized.
-    reference = scales.noise
-    if query.previous is not None:
-        reference = max(reference, min(float(query.previous["noise"]), evidence.distances[0]))
-    quadratic = gram / scales.noise
-    quadratic.ravel()[:: count + 1] += penalty * np.maximum(evidence.noises / reference, 1) ** 0.75
-    return minimize_on_simplex(quadratic, linear)
 
-
+@compile_kernel
 def _order_shares(
     shares: Vector,
-    distances: Vector,
+    evidence: Evidence,
     pulls: Vector,
     neighbor_count: int,
     scales: _Scales,
     constants: AdaptiveConstants,
-) -> tuple[NDArray[np.intp], Vector]:
-    """Keep the largest shares and make them decrease with distance. Returns positions and shares.
+) -> tuple[Clients, Vector]:
+    """Keep the largest shares and make them decrease with distance. Returns neighbors and their shares.
 
     A candidate that the update points to keeps its share: it is similar to where the client is going.
     """
-    positions = (-shares).argsort(kind="stable")[:neighbor_count]
-    positions = positions[(shares[positions] > 0) | (positions < _ALWAYS_RANKED_COUNT)]
-    tolerances = 1 + (constants.order_tolerance - 1) / shares[positions[0]] * shares
-    positions = positions[(distances / tolerances)[positions].argsort()]
-    ordered = shares[positions]
-    is_ranked = pulls[positions] == 0
-    ordered[is_ranked] = fit_nonincreasing(ordered[is_ranked])
-    ordered *= (1 + distances[positions] / scales.noise) ** -_TIE_BREAKING_EXPONENT
-    is_used = ordered > _MIN_SHARE_RATIO * ordered.max()
-    ordered = ordered[is_used]
-    return positions[is_used], ordered / ordered.sum()
+    keys = np.empty(len(shares))
+    for index in range(len(shares)):
+        keys[index] = -shares[index]
+    largest = find_smallest(keys, neighbor_count)
+    keys[:] = math.inf
+    count = 0
+    for index in largest:
+        if shares[index] > 0 or index < _ALWAYS_RANKED_COUNT:
+            tolerance = 1 + (constants.order_tolerance - 1) * shares[index] / shares[largest[0]]
+            keys[index] = evidence.distances[index] / tolerance
+            count += 1
+    order = find_smallest(keys, count)
+
+    ranked = np.empty(count)
+    ranked_count = 0
+    for index in order:
+        if pulls[index] == 0:
+            ranked[ranked_count] = shares[index]
+            ranked_count += 1
+    fitted = fit_nonincreasing(ranked[:ranked_count])
+    ranked_count = 0
+    largest_share = 0.0
+    for index in order:
+        if pulls[index] == 0:
+            shares[index] = fitted[ranked_count]
+            ranked_count += 1
+        shares[index] *= (1 + evidence.distances[index] / scales.noise) ** -_TIE_BREAKING_EXPONENT
+        largest_share = max(largest_share, shares[index])
+
+    neighbors, used_shares = np.empty(count, np.int64), np.empty(count)
+    count, total = 0, 0.0
+    for index in order:
+        if shares[index] > _MIN_SHARE_RATIO * largest_share:
+            neighbors[count], used_shares[count] = evidence.clients[index], shares[index]
+            count, total = count + 1, total + shares[index]
+    for index in range(count):
+        used_shares[index] /= total
+    return neighbors[:count], used_shares[:count]
 
 
-def _limit_neighbor_weight(
-    query: Query, evidence: Evidence, own_noise: float, scales: _Scales, constants: AdaptiveConstants
+@compile_kernel
+def _compute_neighbor_weight(
+    query: Query,
+    evidence: Evidence,
+    shares: Vector,
+    offset: Sketch,
+    scales: _Scales,
+    constants: AdaptiveConstants,
 ) -> float:
-    """Return an upper bound of the neighbor weight, which is low if the residual is more than noise.
+    """The client weighs as much as a neighbor at distance 0, and more if its residual is more than noise.
 
     A high self weight accumulates the residual, which would raise the self weight further. Below
     `outlier_ratio`, a residual therefore counts only as far as one single update has shown it.
     """
+    largest_share = squared_share_sum = 0.0
+    for share in shares:
+        largest_share, squared_share_sum = max(largest_share, share), squared_share_sum + share * share
+    own_noise = compute_dot(offset, offset) / (1 + squared_share_sum)
+    nearest_distance = evidence.distances[0]
+    # Neighbors can interpolate an upload of few dimensions exactly, which does not make it noise-free.
+    query.profile["noise"] = max(own_noise, nearest_distance / 3) if nearest_distance > 0 else 0
+
     log_ratio = math.log(own_noise / scales.fleet_noise + _TINY)
     shown = math.log(scales.update_energy / scales.fleet_noise + _TINY)
-    remembered = 0 if query.previous is None else float(query.previous["deviation"]) - _DEVIATION_DECAY
-    deviation = query.profile["deviation"] = min(log_ratio, max(shown, remembered))
-    if query.profile["gain"]:
+    deviation = min(log_ratio, max(shown, query.previous["deviation"] - _DEVIATION_DECAY))
+    query.profile["deviation"] = deviation
+    if query.profile["gain"] > 0:
         excess = log_ratio - math.log(constants.moving_outlier_ratio)
     else:
-        excess = log_ratio - math.log(constants.outlier_ratio)
-        if deviation > 0:
-            log_noises = np.log(evidence.noises / scales.fleet_noise + _TINY)
-            spread = min(_MEDIAN_TO_DEVIATION * _get_lower_median(np.abs(log_noises)), _MAX_LOG_SPREAD)
-            excess = max(excess, deviation - constants.deviation_significance * spread)
-    return math.exp(-2 * max(excess, 0))
-
-
-def _get_lower_median(values: Vector) -> float:
-    return float(np.sort(values)[(len(values) - 1) // 2])
+        log_errors = np.empty(len(evidence.noises))
+        for index in range(len(log_errors)):
+            log_errors[index] = abs(math.log(evidence.noises[index] / scales.fleet_noise + _TINY))
+        spread = min(_MEDIAN_TO_DEVIATION * find_lower_median(log_errors), _MAX_LOG_SPREAD)
+        excess = max(
+            log_ratio - math.log(constants.outlier_ratio),
+            deviation - constants.deviation_significance * spread,
+        )
+    own_share = largest_share * (1 + nearest_distance / scales.noise) ** _TIE_BREAKING_EXPONENT
+    return float(min(1 / (1 + own_share), math.exp(-2 * max(excess, 0))))

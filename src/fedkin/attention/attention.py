@@ -8,7 +8,8 @@ from numpy.typing import NDArray
 
 from fedkin.attention.adaptive import compute_adaptive_weights
 from fedkin.attention.constants import AdaptiveConstants
-from fedkin.attention.profiles import ProfileTable, create_profile, set_links, set_residual
+from fedkin.attention.kernels import compute_dot
+from fedkin.attention.profiles import ProfileTable, compute_update, create_profile, set_links, set_residual
 from fedkin.attention.published import compute_fedaghn_weights, compute_fedamp_weights
 from fedkin.attention.query import Query, Weights
 from fedkin.attention.search import SearchLimits, find_candidates
@@ -53,7 +54,7 @@ class Attention:
         set_links(profile, weights.neighbors, weights.shares)
         if weights.neighbor_weight < MIN_NEIGHBOR_WEIGHT:
             return Selection([], [1.0], profile.tobytes() + weights.suffix)
-        set_residual(profile, np.float32(-weights.neighbor_weight) * weights.mean_offset)
+        set_residual(profile, weights.mean_offset, -float(weights.neighbor_weight))
         return Selection(
             weights.neighbors.tolist(),
             [float(1 - weights.neighbor_weight), *(weights.neighbor_weight * weights.shares).tolist()],
@@ -65,10 +66,9 @@ class Attention:
         query = self._create_query(client_index, sketch)
         self._compute_weights(query)  # Estimates the upload's noise, which other clients' weights need.
         profile = query.profile
-        set_residual(profile, query.update)
-        if query.previous is not None:
-            for name in ("link_count", "links", "link_shares", "gain"):
-                profile[name] = query.previous[name]
+        set_residual(profile, query.update, 1.0)
+        for name in ("link_count", "links", "link_shares", "gain"):
+            profile[name] = query.previous[name]
         return profile.tobytes()
 
     def set_profile(self, client_index: int, profile: bytes, upload_ordinal: int) -> None:
@@ -86,35 +86,29 @@ class Attention:
     def _create_query(self, client: int, sketch: Sketch | None) -> Query:
         table = self._table
         previous = table.get(client)
-        if previous is None:
-            if sketch is None:
-                raise ValueError(f"client {client} has no stored upload")
-            update, base_ordinal = sketch, 0
+        if sketch is not None:
+            profile = create_profile(sketch, table.ordinals[client] if previous["version"] else 0)
+        elif previous["version"]:
+            profile = create_profile(previous["sketch"], previous["base_ordinal"])
         else:
-            update = previous["residual"] * previous["residual_scale"]
-            if sketch is None:
-                sketch, base_ordinal = previous["sketch"], previous["base_ordinal"]
-            else:
-                update, base_ordinal = update + (sketch - previous["sketch"]), table.ordinals[client]
-        profile = create_profile(sketch, base_ordinal)
+            raise ValueError(f"client {client} has no stored upload")
         sketch = profile["sketch"]
-        update = np.array(update, np.float32)
-        profile["noise"] = update @ update
+        update = compute_update(previous, sketch)
+        profile["noise"] = compute_dot(update, update)
         count = self.settings.neighbor_count
         candidates = find_candidates(table, client, previous, sketch, update, count, self.search_limits)
-        return Query(client, sketch, update, candidates, previous, profile)
+        return Query(
+            client, sketch, update, candidates, previous, profile, table.latest_ordinal, table.eligible_count
+        )
 
     def _compute_weights(self, query: Query) -> Weights | None:
         if is_saturated(query.sketch) or not len(query.candidates.clients):
             return None
-        arguments = self._table, query, self.settings.neighbor_count
-        match self.settings.weighting_rule:
-            case "adaptive":
-                return compute_adaptive_weights(*arguments, self.constants)
-            case "fedamp":
-                return compute_fedamp_weights(*arguments, **get_rule_parameters(self.settings))
-            case "fedaghn":
-                return compute_fedaghn_weights(*arguments, **get_rule_parameters(self.settings))
+        table, settings = self._table, self.settings
+        if settings.weighting_rule == "adaptive":
+            return compute_adaptive_weights(table.rows, query, settings.neighbor_count, self.constants)
+        compute = compute_fedamp_weights if settings.weighting_rule == "fedamp" else compute_fedaghn_weights
+        return compute(table, query, settings.neighbor_count, **get_rule_parameters(settings))
 
 
 def compile_attention_kernels() -> None:

@@ -6,10 +6,10 @@ from typing import NamedTuple
 import numpy as np
 
 from fedkin.attention.constants import AdaptiveConstants
-from fedkin.attention.kernels import Floats, Vector, compile_kernel, compute_dot
-from fedkin.attention.profiles import Clients, Profiles, ProfileTable
+from fedkin.attention.kernels import Floats, Positions, Vector, compile_kernel, compute_dot, find_smallest
+from fedkin.attention.profiles import Clients, Profiles
 from fedkin.attention.query import Query
-from fedkin.attention.sketch import SKETCH_SIZE, Sketch
+from fedkin.attention.sketch import SKETCH_SIZE
 
 MAX_AGE_PASSES = 3.0
 _MIN_NEAR_COUNT = 16
@@ -33,65 +33,71 @@ class Evidence(NamedTuple):
     """The products of `offsets` with the update."""
 
 
+@compile_kernel
 def gather_evidence(
-    table: ProfileTable, query: Query, neighbor_count: int, constants: AdaptiveConstants
+    rows: Profiles, query: Query, neighbor_count: int, constants: AdaptiveConstants
 ) -> Evidence:
     """Return the evidence on the nearest candidates and on those that the update points to."""
-    clients, distances, alignments = query.candidates
-    # A copy of another client's upload adds nothing and would multiply that upload's weight. Where most
-    # uploads are identical to another, that is the nature of the fleet.
-    is_copy = (table.rows["noise"][clients] == 0) & (distances > 0)
-    if 0 < np.count_nonzero(is_copy) < len(clients) / 2:
-        clients, distances, alignments = clients[~is_copy], distances[~is_copy], alignments[~is_copy]
-    ages = (table.latest_ordinal - table.rows["base_ordinal"][clients]) / table.eligible_count
-    ages = np.minimum(ages, MAX_AGE_PASSES)
-
-    near_count = max(math.ceil(constants.near_ratio * neighbor_count), _MIN_NEAR_COUNT)
-    aligned_count = math.ceil(constants.aligned_ratio * neighbor_count)
-    if len(clients) > near_count + aligned_count:
-        order = (distances * (1 + constants.shortlist_age_factor * ages)).argsort()
-        rest = order[near_count:]
-        rest[:] = rest[(-alignments[rest]).argsort()]
-        chosen = order[: near_count + aligned_count]
-        chosen.sort()
-        clients, distances, ages = clients[chosen], distances[chosen], ages[chosen]
-    fields = _read_profiles(
-        table.rows, clients, distances, query.client, query.sketch, query.update, constants.denoising
-    )
-    return Evidence(clients, distances, ages, *fields)
-
-
-@compile_kernel
-def _read_profiles(
-    rows: Profiles,
-    clients: Clients,
-    distances: Vector,
-    client: int,
-    sketch: Sketch,
-    update: Sketch,
-    denoising: float,
-) -> tuple[Vector, Vector, Vector, Floats, Vector]:
-    count = len(clients)
-    noises, echoes, cosines, products = np.zeros(count), np.zeros(count), np.zeros(count), np.zeros(count)
-    offsets = np.empty((count, SKETCH_SIZE), np.float32)
+    positions = _choose_shortlist(rows, query, neighbor_count, constants)
+    count = len(positions)
+    clients, offsets = np.empty(count, np.int64), np.empty((count, SKETCH_SIZE), np.float32)
+    distances, ages, noises = np.empty(count), np.empty(count), np.empty(count)
+    echoes, cosines, products = np.zeros(count), np.zeros(count), np.empty(count)
+    sketch, update = query.sketch, query.update
     update_energy = compute_dot(update, update)
-    for position in range(count):
-        row = rows[clients[position]]
+    for index in range(count):
+        clients[index] = query.candidates.clients[positions[index]]
+        distances[index] = query.candidates.distances[positions[index]]
+        row = rows[clients[index]]
+        ages[index] = min((query.latest_ordinal - row.base_ordinal) / query.fleet_size, MAX_AGE_PASSES)
         # A client that synced before any similar client did has overestimated its noise.
-        noises[position] = min(row.noise, distances[position])
+        noises[index] = min(row.noise, distances[index])
         for link in range(row.link_count):
-            if row.links[link] == client:
-                echoes[position] = row.link_shares[link] / 255
-        other, residual, offset = row.sketch, row.residual, offsets[position]
+            if row.links[link] == query.client:
+                echoes[index] = row.link_shares[link] / 255
+        other, residual, offset = row.sketch, row.residual, offsets[index]
         factor = np.float32(0)
         if row.residual_energy > 0:
             # A residual beyond the nearest distance is no noise: the cloud model was a poor blend.
-            noise_fraction = math.sqrt(min(1, min(noises[position], distances[0]) / row.residual_energy))
-            factor = np.float32(denoising * noise_fraction * row.residual_scale)
+            noise_fraction = math.sqrt(min(1, min(noises[index], distances[0]) / row.residual_energy))
+            factor = np.float32(constants.denoising * noise_fraction * row.residual_scale)
             if update_energy > 0:
                 norms = math.sqrt(update_energy * row.residual_energy)
-                cosines[position] = abs(compute_dot(residual, update)) * row.residual_scale / norms
-        for index in range(SKETCH_SIZE):
-            offset[index] = other[index] - sketch[index] - factor * np.float32(residual[index])
-        products[position] = compute_dot(offset, update)
-    return noises, echoes, cosines, offsets, products
+                cosines[index] = abs(compute_dot(residual, update) * row.residual_scale) / norms
+        for column in range(SKETCH_SIZE):
+            offset[column] = other[column] - sketch[column] - factor * np.float32(residual[column])
+        products[index] = compute_dot(offset, update)
+    return Evidence(clients, distances, ages, noises, echoes, cosines, offsets, products)
+
+
+@compile_kernel
+def _choose_shortlist(
+    rows: Profiles, query: Query, neighbor_count: int, constants: AdaptiveConstants
+) -> Positions:
+    """Return positions in `query.candidates`, in order of increasing distance."""
+    clients, distances, alignments = query.candidates
+    count = len(clients)
+    aged_distances, misalignments, chosen_distances = np.empty(count), np.empty(count), np.empty(count)
+    copy_count = 0
+    for position in range(count):
+        row = rows[clients[position]]
+        age = min((query.latest_ordinal - row.base_ordinal) / query.fleet_size, MAX_AGE_PASSES)
+        aged_distances[position] = distances[position] * (1 + constants.shortlist_age_factor * age)
+        misalignments[position] = -alignments[position]
+        chosen_distances[position] = math.inf
+        copy_count += row.noise == 0 and distances[position] > 0
+    # A copy of another client's upload adds nothing and would multiply that upload's weight. Where most
+    # uploads are identical to another, that is the nature of the fleet.
+    if 0 < copy_count < count / 2:
+        for position in range(count):
+            if rows[clients[position]].noise == 0 and distances[position] > 0:
+                aged_distances[position] = misalignments[position] = math.inf
+        count -= copy_count
+
+    near_count = min(max(math.ceil(constants.near_ratio * neighbor_count), _MIN_NEAR_COUNT), count)
+    aligned_count = min(math.ceil(constants.aligned_ratio * neighbor_count), count - near_count)
+    for position in find_smallest(aged_distances, near_count):
+        chosen_distances[position], misalignments[position] = distances[position], math.inf
+    for position in find_smallest(misalignments, aligned_count):
+        chosen_distances[position] = distances[position]
+    return find_smallest(chosen_distances, near_count + aligned_count)

@@ -1,4 +1,9 @@
-"""Compiled numerical routines that know nothing of clients."""
+"""Compiled numerical routines that know nothing of clients.
+
+The kernels of this package use plain loops, which Numba compiles several times faster than array
+expressions. Its cache does not notice a change in a kernel that another file calls: after editing one,
+delete this package's `__pycache__`.
+"""
 
 from typing import Any, TypeAlias
 
@@ -8,6 +13,7 @@ from numpy.typing import NDArray
 
 Vector: TypeAlias = NDArray[np.float64]
 Floats: TypeAlias = NDArray[np.float32]
+Positions: TypeAlias = NDArray[np.int64]
 
 # Reassociation lets sums be vectorized. Infinity keeps its meaning, unlike with fastmath=True.
 compile_kernel = numba.njit(cache=True, fastmath={"reassoc", "contract"}, error_model="numpy")
@@ -117,3 +123,27 @@ def fit_nonincreasing(values: Vector) -> Vector:
         if starts[index + 1] <= index:
             starts[index], fitted[index] = starts[index + 1], fitted[index + 1]
     return fitted
+
+
+@compile_kernel
+def find_smallest(values: Vector, count: int) -> Positions:
+    """Return the positions of the `count` smallest values in ascending order; ties keep their order.
+
+    For a few hundred values, insertion runs as fast as `np.argsort` and compiles in a tenth of the time.
+    """
+    count = min(count, len(values))
+    positions = np.empty(count, np.int64)
+    for position in range(len(values)):
+        rank = min(position, count)
+        while rank > 0 and values[positions[rank - 1]] > values[position]:
+            if rank < count:
+                positions[rank] = positions[rank - 1]
+            rank -= 1
+        if rank < count:
+            positions[rank] = position
+    return positions
+
+
+@compile_kernel
+def find_lower_median(values: Vector) -> float:
+    return float(values[find_smallest(values, (len(values) + 1) // 2)[-1]])

@@ -5,7 +5,7 @@ from typing import Any, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
-from fedkin.attention.kernels import quantize_vector
+from fedkin.attention.kernels import compile_kernel, compute_dot, quantize_vector
 from fedkin.attention.sketch import SKETCH_SIZE, Sketch, is_saturated
 
 PROFILE_VERSION = 2
@@ -29,7 +29,7 @@ PROFILE_DTYPE = np.dtype(
         # The upload less the client's cloud model is residual * residual_scale.
         ("residual_scale", "<f4"),
         ("residual_energy", "<f4"),
-        # The neighbors with the largest weights, and their shares of the neighbor weight times 255.
+        # The nearest neighbors, and their shares of the neighbor weight times 255.
         ("links", "<i4", LINK_COUNT),
         ("link_shares", "u1", LINK_COUNT),
         ("sketch", "<f4", SKETCH_SIZE),
@@ -51,22 +51,39 @@ def create_profile(sketch: Sketch, base_ordinal: int) -> Profile:
     return profile
 
 
-def set_residual(profile: Profile, residual: Sketch) -> None:
-    profile["residual_scale"] = quantize_vector(residual, profile["residual"])
-    profile["residual_energy"] = residual @ residual
+@compile_kernel
+def set_residual(profile: Profile, vector: Sketch, factor: float) -> None:
+    """Store `factor` * `vector`."""
+    profile["residual_scale"] = factor * quantize_vector(vector, profile["residual"])
+    profile["residual_energy"] = factor * factor * compute_dot(vector, vector)
 
 
+@compile_kernel
 def set_links(profile: Profile, neighbors: Clients, shares: NDArray[np.float64]) -> None:
     """Record the first `LINK_COUNT` neighbors."""
-    count = profile["link_count"] = min(len(neighbors), LINK_COUNT)
-    profile["links"][:count] = neighbors[:count]
-    profile["link_shares"][:count] = 255 * shares[:count] + 0.5
+    profile["link_count"] = min(len(neighbors), LINK_COUNT)
+    for link in range(profile["link_count"]):
+        profile["links"][link] = neighbors[link]
+        profile["link_shares"][link] = int(255 * shares[link] + 0.5)
 
 
-def compute_code(sketch: Sketch) -> Sketch:
-    """Fold a sketch to `CODE_SIZE` elements. The result is a smaller sketch of the same upload."""
-    code: Sketch = np.add.reduce(sketch.reshape(-1, CODE_SIZE))
-    return code
+@compile_kernel
+def compute_update(previous: Profile, sketch: Sketch) -> Sketch:
+    """Return `sketch` less the sketch of the client's last cloud model."""
+    update = np.empty(SKETCH_SIZE, np.float32)
+    for index in range(SKETCH_SIZE):
+        residual = previous["residual"][index] * previous["residual_scale"]
+        update[index] = residual + (sketch[index] - previous["sketch"][index])
+    return update
+
+
+@compile_kernel
+def fold_sketch(sketch: Sketch, code: Sketch) -> None:
+    """Fill `code`, of `CODE_SIZE` elements, with a smaller sketch of the same upload."""
+    code[:] = 0
+    for start in range(0, SKETCH_SIZE, CODE_SIZE):
+        for index in range(CODE_SIZE):
+            code[index] += sketch[start + index]
 
 
 class ProfileTable:
@@ -87,8 +104,10 @@ class ProfileTable:
         self.row_count = 0
         self.eligible_count = 0
 
-    def get(self, client: int) -> Profile | None:
-        return self.rows[client] if client < self.row_count and self.rows[client]["version"] else None
+    def get(self, client: int) -> Profile:
+        """Return the client's row, which is all zeros if it has no profile."""
+        profile: Profile = self.rows[client] if client < self.row_count else np.zeros(1, PROFILE_DTYPE)[0]
+        return profile
 
     def set(self, client: int, data: bytes, ordinal: int) -> None:
         version = int.from_bytes(data[:2], "little")
@@ -102,7 +121,7 @@ class ProfileTable:
         self._grow(client + 1)
         self.rows[client : client + 1].view(np.uint8).data[:] = data[: PROFILE_DTYPE.itemsize]
         sketch = self.rows[client]["sketch"]
-        self.codes[client] = compute_code(sketch)
+        fold_sketch(sketch, self.codes[client])
         self.ordinals[client] = ordinal
         self._set_eligible(client, not is_saturated(sketch))
         self.suffixes[client] = data[PROFILE_DTYPE.itemsize :]

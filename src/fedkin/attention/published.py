@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from fedkin.attention.kernels import quantize_vector
+from fedkin.attention.kernels import find_smallest, quantize_vector
 from fedkin.attention.profiles import ProfileTable
 from fedkin.attention.query import Query, Weights, compute_mean_offset
 from fedkin.attention.settings import RULE_PARAMETERS
@@ -30,12 +30,13 @@ def compute_fedamp_weights(
     Where the remainder would be below the largest neighbor weight, it is raised to that weight and all
     weights are normalized. The published formula becomes negative with many similar clients.
     """
-    distances = query.candidates.distances[:neighbor_count]
+    nearest = find_smallest(query.candidates.distances, neighbor_count)
+    distances = query.candidates.distances[nearest]
     shares = np.exp((distances[0] - distances) / sigma)
     shares = shares[shares > _MIN_SHARE_RATIO]
     total = alpha / sigma * np.exp(-distances[0] / sigma) * shares.sum()
     shares /= shares.sum()
-    neighbors = query.candidates.clients[: len(shares)]
+    neighbors = query.candidates.clients[nearest[: len(shares)]]
     offset = compute_mean_offset(table.rows, neighbors, shares, query.sketch)
     return Weights(neighbors, shares, min(total, 1 / (1 + shares[0])), offset)
 
@@ -48,7 +49,7 @@ def compute_fedaghn_weights(
     Each client's p and q start at the given values and take one gradient step per sync, in which the
     update stands in for the negative loss gradient. There is one p and one q for all tensors.
     """
-    if query.previous is not None and (suffix := table.suffixes[query.client]):
+    if suffix := table.suffixes.get(query.client):
         previous = np.frombuffer(suffix, _FEDAGHN_DTYPE)[0]
         p, q = float(previous["p"]), float(previous["q"])
         update = query.update.astype(np.float64)
@@ -59,7 +60,7 @@ def compute_fedaghn_weights(
 
     state = np.zeros(1, _FEDAGHN_DTYPE)[0]
     quantize_vector(query.update, state["update_direction"])
-    neighbors = query.candidates.clients[:neighbor_count]
+    neighbors = query.candidates.clients[find_smallest(query.candidates.distances, neighbor_count)]
     suffixes = b"".join(table.suffixes[client] or _EMPTY_FEDAGHN_STATE for client in neighbors.tolist())
     directions = np.frombuffer(suffixes, _FEDAGHN_DTYPE)["update_direction"].astype(np.float64)
     own_direction = state["update_direction"].astype(np.float64)

@@ -16,9 +16,12 @@ class Query(NamedTuple):
     update: Sketch
     """The sketch of the upload less the client's last cloud model."""
     candidates: Candidates
-    previous: Profile | None
+    previous: Profile
+    """All zeros for a new client."""
     profile: Profile
     """The client's next profile, in which a rule stores its state."""
+    latest_ordinal: int
+    fleet_size: int
 
 
 class Weights(NamedTuple):

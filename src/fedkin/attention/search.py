@@ -6,26 +6,35 @@ neighbors of the best of those. Each sync continues from the result of the previ
 search converges over a few syncs, and there is no index to rebuild.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedkin.attention.kernels import Floats, Vector, compile_kernel
-from fedkin.attention.profiles import CODE_SIZE, Clients, Profile, Profiles, ProfileTable, compute_code
+from fedkin.attention.kernels import Floats, Vector, compile_kernel, find_smallest
+from fedkin.attention.profiles import (
+    CODE_SIZE,
+    LINK_COUNT,
+    Clients,
+    Profile,
+    Profiles,
+    ProfileTable,
+    fold_sketch,
+)
 from fedkin.attention.sketch import SKETCH_SIZE, Sketch
 
 
 class SearchLimits(NamedTuple):
     full_comparison_count: int = 256
-    window_size: int = 8192
-    code_match_count: int = 32
-    recent_count: int = 96
+    window_size: int = 4096
+    code_match_count: int = 24
+    recent_count: int = 80
     expanded_count: int = 3
 
 
 class Candidates(NamedTuple):
-    """Eligible other clients, in order of increasing distance."""
+    """Eligible other clients, in no particular order."""
 
     clients: Clients
     distances: Vector
@@ -37,7 +46,7 @@ class Candidates(NamedTuple):
 def find_candidates(
     table: ProfileTable,
     client: int,
-    previous: Profile | None,
+    previous: Profile,
     sketch: Sketch,
     update: Sketch,
     neighbor_count: int,
@@ -46,77 +55,83 @@ def find_candidates(
     is_unseen = table.is_eligible[: table.row_count].copy()
     is_unseen[client : client + 1] = False
     if table.eligible_count <= max(limits.full_comparison_count, 2 * neighbor_count):
-        found = _compare(table.rows, np.flatnonzero(is_unseen), is_unseen, sketch, update)
-    else:
-        ordinals = table.latest_ordinal - np.arange(max(limits.recent_count, 2 * neighbor_count))
-        # The multiplier is a prime, so that consecutive uploads scan unrelated windows.
-        window_start = table.latest_ordinal * 2654435761 % table.row_count
-        seeds = [
-            table.recent_clients.take(ordinals, mode="wrap"),
-            _scan_codes(
-                table.codes,
-                is_unseen,
-                compute_code(sketch),
-                window_start,
-                limits.window_size,
-                limits.code_match_count,
-            ),
-        ]
-        if previous is not None:
-            seeds.append(previous["links"][: previous["link_count"]])
-        first = _compare(table.rows, np.concatenate(seeds), is_unseen, sketch, update)
-        best = np.concatenate([first[1].argsort()[: limits.expanded_count], first[2].argsort()[-1:]])
-        links = table.rows["links"][first[0][best]].ravel().astype(np.int64)
-        second = _compare(table.rows, links, is_unseen, sketch, update)
-        found = tuple(np.concatenate(pair) for pair in zip(first, second, strict=True))
-    order = found[1].argsort(kind="stable")
-    return Candidates(found[0][order], found[1][order], found[2][order])
+        return Candidates(*_compare(table.rows, is_unseen.nonzero()[0], 0, is_unseen, sketch, update))
+    recent_count = max(limits.recent_count, 2 * neighbor_count)
+    ordinals = np.arange(table.latest_ordinal, table.latest_ordinal - recent_count, -1)
+    code = np.empty(CODE_SIZE, np.float32)
+    fold_sketch(sketch, code)
+    # The multiplier is a prime, so that consecutive uploads scan unrelated windows.
+    window_start = table.latest_ordinal * 2654435761 % table.row_count
+    matches = _scan_codes(
+        table.codes, is_unseen, code, window_start, limits.window_size, limits.code_match_count
+    )
+    recent_clients = table.recent_clients[ordinals % len(table.recent_clients)]
+    seeds = np.concatenate([matches, recent_clients, previous["links"][: previous["link_count"]]])
+    return Candidates(*_compare(table.rows, seeds, limits.expanded_count, is_unseen, sketch, update))
 
 
 @compile_kernel
 def _compare(
-    rows: Profiles, clients: Clients, is_unseen: NDArray[np.bool_], sketch: Sketch, update: Sketch
-) -> tuple[NDArray[np.generic], ...]:
-    """Return the fields of `Candidates` for those of `clients` that are unseen, and mark them as seen."""
-    compared = np.empty(len(clients), np.int64)
-    distances, alignments = np.empty(len(clients)), np.empty(len(clients))
+    rows: Profiles,
+    seeds: Clients,
+    expanded_count: int,
+    is_unseen: NDArray[np.bool_],
+    sketch: Sketch,
+    update: Sketch,
+) -> tuple[Clients, Vector, Vector]:
+    """Return the fields of `Candidates` for the unseen among `seeds` and the links of the best seeds.
+
+    Those are the best aligned seed and the `expanded_count` - 1 nearest ones.
+    """
+    capacity = len(seeds) + expanded_count * LINK_COUNT
+    clients, distances, alignments = np.empty(capacity, np.int64), np.empty(capacity), np.empty(capacity)
     count = 0
-    for client in clients:
-        if not (0 <= client < len(is_unseen) and is_unseen[client]):
-            continue
-        is_unseen[client] = False
-        other = rows[client].sketch
-        distance = offset_energy = product = np.float32(0)
-        for index in range(SKETCH_SIZE):
-            difference = other[index] - sketch[index]
-            offset = difference + update[index]
-            distance += difference * difference
-            offset_energy += offset * offset
-            product += offset * update[index]
-        compared[count], distances[count] = client, distance
-        alignments[count] = product / np.sqrt(offset_energy) if offset_energy > 0 else 0
-        count += 1
-    return compared[:count], distances[:count], alignments[:count]
+    for is_expansion in (False, True):
+        start = count
+        for client in seeds:
+            if 0 <= client < len(is_unseen) and is_unseen[client]:
+                is_unseen[client] = False
+                clients[count] = client
+                count += 1
+        for position in range(start, count):
+            other = rows[clients[position]].sketch
+            distance = offset_energy = product = np.float32(0)
+            for index in range(SKETCH_SIZE):
+                difference = other[index] - sketch[index]
+                offset = difference + update[index]
+                distance += difference * difference
+                offset_energy += offset * offset
+                product += offset * update[index]
+            distances[position] = distance
+            alignments[position] = product / math.sqrt(offset_energy) if offset_energy > 0 else 0
+        if is_expansion or not count or not expanded_count:
+            break
+        expanded = find_smallest(distances[:count], expanded_count)
+        for position in range(count):
+            if alignments[position] > alignments[expanded[-1]]:
+                expanded[-1] = position
+        seeds = np.empty(len(expanded) * LINK_COUNT, np.int64)
+        for index in range(len(seeds)):
+            row = rows[clients[expanded[index // LINK_COUNT]]]
+            seeds[index] = row.links[index % LINK_COUNT] if index % LINK_COUNT < row.link_count else -1
+    return clients[:count], distances[:count], alignments[:count]
 
 
 @compile_kernel
 def _scan_codes(
     codes: Floats, is_unseen: NDArray[np.bool_], code: Floats, start: int, window_size: int, count: int
 ) -> Clients:
-    """Return the `count` unseen clients with the nearest codes in a cyclic window; -1 fills the rest."""
-    matches = np.full(count, -1)
-    distances = np.full(count, np.inf, np.float32)
+    """Return the `count` unseen clients with the nearest codes in a cyclic window."""
     row_count = len(is_unseen)
-    for position in range(start, start + min(window_size, row_count)):
-        client = position if position < row_count else position - row_count
-        other = codes[client]
+    distances = np.empty(min(window_size, row_count))
+    for position in range(len(distances)):
+        client = start + position if start + position < row_count else start + position - row_count
         distance = np.float32(0)
-        for index in range(CODE_SIZE):
-            distance += (other[index] - code[index]) * (other[index] - code[index])
-        if distance < distances[count - 1] and is_unseen[client]:
-            rank = count - 1
-            while rank > 0 and distances[rank - 1] > distance:
-                matches[rank], distances[rank] = matches[rank - 1], distances[rank - 1]
-                rank -= 1
-            matches[rank], distances[rank] = client, distance
+        # With a constant bound, LLVM unrolls this loop and does not vectorize it.
+        for index in range(len(code)):
+            distance += (codes[client, index] - code[index]) * (codes[client, index] - code[index])
+        distances[position] = distance if is_unseen[client] else math.inf
+    matches = find_smallest(distances, count)
+    for rank in range(len(matches)):
+        matches[rank] = (start + matches[rank]) % row_count
     return matches
