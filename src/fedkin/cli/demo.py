@@ -10,7 +10,7 @@ from fedkin.simulation.retail import DEFAULT_STORE_COUNT
 
 @click.command(context_settings={"show_default": True})
 @click.option("--stores", "store_count", type=click.IntRange(min=8), default=DEFAULT_STORE_COUNT)
-@click.option("--rounds", "round_count", type=click.IntRange(min=3), default=24)
+@click.option("--rounds", "round_count", type=click.IntRange(min=3), default=20)
 @click.option("--seed", type=click.IntRange(min=0), default=0)
 @click.option("--output-directory", type=click.Path(file_okay=False, path_type=Path), default="fedkin-demo")
 def command(store_count: int, round_count: int, seed: int, output_directory: Path) -> None:
