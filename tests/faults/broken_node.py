@@ -7,7 +7,8 @@ import sys
 from fedkin.cli import main
 from fedkin.ledger import state_machine
 from fedkin.protocol.errors import UploadRefusedError
-from fedkin.server import service, slice_worker
+from fedkin.server import service
+from fedkin.server.slices import worker
 from fedkin.storage.fragments import FragmentStore
 
 
@@ -49,12 +50,12 @@ def refuse_after_commit() -> None:
 
 
 def blend_with_equal_weights() -> None:
-    blend_range = slice_worker.blend_range
+    blend_range = worker.blend_range
 
     def blend_equally(schema: object, start: int, inputs: list, weights: list[float], output: object) -> None:
         blend_range(schema, start, inputs, [1 / len(weights)] * len(weights), output)
 
-    slice_worker.blend_range = blend_equally
+    worker.blend_range = blend_equally
 
 
 if __name__ == "__main__":

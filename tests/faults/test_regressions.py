@@ -10,7 +10,7 @@ from fedkin.cluster.peers import PeerStatus
 from fedkin.cluster.placement import rank_blenders
 from fedkin.ledger.state import Upload
 from fedkin.protocol.schema import Bytes
-from fedkin.server.slice_decoder import SliceDecoder
+from fedkin.server.slices.decoder import SliceDecoder
 from fedkin.testing import LocalCluster
 
 

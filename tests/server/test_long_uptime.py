@@ -7,8 +7,8 @@ from types import SimpleNamespace
 import numpy as np
 
 from fedkin.ledger.records import create_attempt_id
-from fedkin.server.batch_gate import BatchGate
-from fedkin.server.maintenance import find_garbage
+from fedkin.server.maintenance.collection import find_garbage
+from fedkin.server.sync.batch_gate import BatchGate
 from fedkin.storage.fragments import FragmentStore
 from fedkin.storage.index import FragmentIndex
 from fedkin.storage.segments import ENTRY_DTYPE

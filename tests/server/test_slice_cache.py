@@ -1,9 +1,9 @@
 import numpy as np
 import pytest
 
-from fedkin.server import slice_cache
-from fedkin.server.blend_plan import BlendPlan
-from fedkin.server.slice_cache import SliceCache
+from fedkin.server.slices import cache as slice_cache
+from fedkin.server.slices.cache import SliceCache
+from fedkin.server.sync.blend_plan import BlendPlan
 
 
 def put_latest(cache, attempt_id, displaced_attempt_id=None):

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 from fedkin.cluster.peers import PeerStatus
 from fedkin.ledger.state import create_state
-from fedkin.server import maintenance
+from fedkin.server.maintenance import ledger_tasks
 
 
 async def list_trimmed_positions(monkeypatch, first_status, interval_count):
@@ -30,8 +30,8 @@ async def list_trimmed_positions(monkeypatch, first_status, interval_count):
             get_serving_nodes=lambda: {index: each for index, each in statuses.items() if each.is_serving},
         ),
     )
-    monkeypatch.setattr(maintenance, "asyncio", SimpleNamespace(sleep=advance_interval))
-    (error,) = await asyncio.gather(maintenance.trim_log(context), return_exceptions=True)
+    monkeypatch.setattr(ledger_tasks, "asyncio", SimpleNamespace(sleep=advance_interval))
+    (error,) = await asyncio.gather(ledger_tasks.trim_log(context), return_exceptions=True)
     assert isinstance(error, TimeoutError)
     return positions
 

@@ -10,7 +10,7 @@ from fedkin.ledger.replica import Replica
 from fedkin.ledger.state import LedgerState, Upload
 from fedkin.protocol.errors import UploadRefusedError
 from fedkin.server.federations import FederationRegistry
-from fedkin.server.slice_cache import SliceCache
+from fedkin.server.slices.cache import SliceCache
 from fedkin.storage.erasure import ErasureCode, get_code
 from fedkin.storage.fragments import FragmentStore
 

@@ -17,10 +17,10 @@ from fedkin.protocol.errors import (
 from fedkin.protocol.messages import LineageEntry, ModelEnvelope, ModelInfo
 from fedkin.protocol.schema import Bytes
 from fedkin.server.authentication import Caller, get_client
-from fedkin.server.blend_plan import BlendPlan
-from fedkin.server.blender import Blender, MissingInputsError
 from fedkin.server.context import NodeContext
 from fedkin.server.federations import FederationRuntime
+from fedkin.server.sync.blend_plan import BlendPlan
+from fedkin.server.sync.blender import Blender, MissingInputsError
 
 MAX_CONCURRENT_BLENDS = 4
 # A version whose inputs stay unreadable this long is replaced by a higher one, built without them.

@@ -19,17 +19,18 @@ from fedkin.ledger.state_machine import Outcome
 from fedkin.protocol.errors import OutcomeUnknownError, UnavailableError
 from fedkin.protocol.files import create_directory
 from fedkin.protocol.messages import ClusterStatus, FragmentReport, NodeStatus
-from fedkin.server import maintenance
 from fedkin.server.admin import AdminService
 from fedkin.server.context import NodeContext
 from fedkin.server.federations import FederationRegistry
-from fedkin.server.repair import Repairer
+from fedkin.server.maintenance.collection import collect_fragments
+from fedkin.server.maintenance.ledger_tasks import report_progress, trim_log, write_checkpoints
+from fedkin.server.maintenance.repair import Repairer
+from fedkin.server.maintenance.verification import verify_uploads
 from fedkin.server.service import SyncService
-from fedkin.server.slice_cache import SliceCache
-from fedkin.server.slice_loader import SliceLoader
-from fedkin.server.slice_worker import SliceWorker
+from fedkin.server.slices.cache import SliceCache
+from fedkin.server.slices.loader import SliceLoader
+from fedkin.server.slices.worker import SliceWorker
 from fedkin.server.upload_reader import UploadReader
-from fedkin.server.verification import verify_uploads
 from fedkin.storage.fragments import FragmentStore
 
 # Longer than an election, so that a change of leader does not take every node out of the load balancer.
@@ -86,12 +87,12 @@ class Node:
                 context.ledger = Ledger(log, context.replica, self, self._snapshots.restore_snapshot)
                 tasks.create_task(self._membership.run())
                 tasks.create_task(context.ledger.run())
-                tasks.create_task(maintenance.write_checkpoints(context))
+                tasks.create_task(write_checkpoints(context))
                 await self._catch_up(self._membership.incarnation)
                 _logger.info("node_serving", position=context.state.cluster.position)
-                tasks.create_task(maintenance.report_progress(context))
-                tasks.create_task(maintenance.trim_log(context))
-                tasks.create_task(maintenance.collect_fragments(context))
+                tasks.create_task(report_progress(context))
+                tasks.create_task(trim_log(context))
+                tasks.create_task(collect_fragments(context))
                 tasks.create_task(self._loader.run())
                 tasks.create_task(self._repairer.run())
                 await self._fatal_error

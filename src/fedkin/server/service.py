@@ -22,14 +22,14 @@ from fedkin.protocol.messages import ClientStatus, ModelEnvelope, ModelInfo, Rec
 from fedkin.protocol.names import validate_sequence
 from fedkin.protocol.schema import MAX_PAYLOAD_BYTES, Buffer, Bytes, compute_digest
 from fedkin.server.authentication import Caller, authenticate, get_client
-from fedkin.server.batch_gate import BatchGate
-from fedkin.server.blend_plan import BlendPlan
-from fedkin.server.blender import Blender, BlendResult
 from fedkin.server.context import NodeContext
-from fedkin.server.distributor import Distributor, StoredUpload
 from fedkin.server.federations import FederationRuntime
 from fedkin.server.models import ModelReader, ModelReply, describe_model
 from fedkin.server.offload import run_kernel
+from fedkin.server.sync.batch_gate import BatchGate
+from fedkin.server.sync.blend_plan import BlendPlan
+from fedkin.server.sync.blender import Blender, BlendResult
+from fedkin.server.sync.distributor import Distributor, StoredUpload
 from fedkin.server.upload_reader import UploadReader
 
 # Requests past this number wait in order, so the timeouts between nodes measure failures and not queues.

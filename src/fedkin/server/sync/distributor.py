@@ -18,12 +18,12 @@ from fedkin.ledger.durability import choose_data_fragment_count, get_fault_toler
 from fedkin.ledger.records import create_attempt_id
 from fedkin.protocol.errors import OverloadedError, UploadRefusedError
 from fedkin.protocol.schema import Buffer, Bytes
-from fedkin.server.blend_plan import BlendPlan
 from fedkin.server.context import NodeContext
 from fedkin.server.federations import FederationRuntime
 from fedkin.server.offload import run_kernel
-from fedkin.server.scatter import Scatter
-from fedkin.server.slice_worker import SliceReply, SliceRequest
+from fedkin.server.slices.worker import SliceReply, SliceRequest
+from fedkin.server.sync.blend_plan import BlendPlan
+from fedkin.server.sync.scatter import Scatter
 from fedkin.storage.erasure import get_code
 
 STORE_TIMEOUT_S = 2.0

@@ -13,7 +13,7 @@ from fedkin.protocol.schema import Bytes
 from fedkin.server.context import NodeContext
 from fedkin.server.federations import FederationRuntime
 from fedkin.server.offload import run_kernel
-from fedkin.server.slice_loader import SliceLoader
+from fedkin.server.slices.loader import SliceLoader
 from fedkin.storage.fragments import DiskFullError, WriteQueueFullError
 
 

@@ -13,7 +13,7 @@ from fedkin.ledger.state import Upload
 from fedkin.protocol.errors import UnavailableError
 from fedkin.protocol.schema import Bytes
 from fedkin.server.context import NodeContext
-from fedkin.server.slice_decoder import SliceDecoder
+from fedkin.server.slices.decoder import SliceDecoder
 from fedkin.server.upload_reader import UploadReader
 
 MAX_CONCURRENT_LOADS = 4096

@@ -10,7 +10,7 @@ import msgspec
 from fedkin.attention import Selection
 from fedkin.ledger.records import Blend
 from fedkin.ledger.state import Federation, Upload
-from fedkin.server.slice_worker import BlendInputs
+from fedkin.server.slices.worker import BlendInputs
 
 
 @dataclass(frozen=True)

@@ -12,12 +12,12 @@ from fedkin.cluster.stragglers import StragglerDetector
 from fedkin.ledger.state import Upload
 from fedkin.protocol.errors import UnavailableError
 from fedkin.protocol.schema import Bytes, compute_digest
-from fedkin.server.blend_plan import BlendPlan
 from fedkin.server.context import NodeContext
-from fedkin.server.distributor import StoredUpload
 from fedkin.server.federations import FederationRuntime
 from fedkin.server.offload import run_kernel
-from fedkin.server.slice_worker import SliceReply, SliceRequest
+from fedkin.server.slices.worker import SliceReply, SliceRequest
+from fedkin.server.sync.blend_plan import BlendPlan
+from fedkin.server.sync.distributor import StoredUpload
 
 # How long nodes may load uncached inputs in each pass. Inputs still missing after a pass are left out.
 LOAD_TIMEOUTS_S = (1.5, 0.3, 0.3)

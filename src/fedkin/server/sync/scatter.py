@@ -7,7 +7,7 @@ from functools import partial
 from fedkin.cluster.peers import Call
 from fedkin.cluster.stragglers import HOLDER_TIMEOUT_S, StragglerDetector
 from fedkin.protocol.schema import Bytes
-from fedkin.server.slice_worker import SliceReply
+from fedkin.server.slices.worker import SliceReply
 
 
 class Scatter:

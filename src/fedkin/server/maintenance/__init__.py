@@ -1,0 +1,1 @@
+"""Work outside the sync path: checkpoints, trimming, collection, repair and verification."""

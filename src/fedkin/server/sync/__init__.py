@@ -1,0 +1,1 @@
+"""The coordinator's side of a sync: distributing an upload and assembling its model."""
