@@ -81,7 +81,7 @@ def store(single_node, create_federation, tmp_path, monkeypatch):
 def test_cycle_syncs_and_beats_the_seasonal_naive_forecast(store):
     assert "synced to version 1" in store.run_command()
     store.proxy.connections.clear()
-    assert "synced to version 2" in store.run_command("--horizon-days", "7")
+    assert re.search(r"a in federation \S+: synced to version 2", store.run_command("--horizon-days", "7"))
     assert not any(b"/model" in connection.sent for connection in store.proxy.connections)
     forecast, backtest = store.read_forecast(), store.read_report()["backtest"]
     assert forecast.height == 7 * len(PRODUCTS) and forecast["date"].min() == datetime.date(2024, 7, 1)

@@ -173,3 +173,14 @@ def test_federation_from_a_catalog_has_one_embedding_row_per_product(cluster, ru
         tensor for tensor in cluster.admin.get_federation(name).tensors if "embedding" in tensor.name
     ]
     assert embedding.shape[0] == 9
+
+
+def test_enroll_refuses_a_list_that_is_given_as_a_client_id(run_command, federation, tmp_path):
+    (tmp_path / "stores.csv").write_text("client_id\na\n")
+    assert "--list stores.csv" in run_command(f"client enroll {federation} stores.csv", exit_code=2)
+    assert json.loads(run_command(f"client list {federation} --json")) == []
+
+
+def test_admin_file_of_another_kind_names_the_expected_file(run_command, federation):
+    run_command(f"client enroll {federation} a")
+    assert "expected the admin.toml" in run_command("federation list --admin-file credentials/a.toml", 1)

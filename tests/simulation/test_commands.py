@@ -101,3 +101,10 @@ def test_the_demo_says_that_it_uses_one_node_without_etcd(tmp_path, monkeypatch)
     assert result.exit_code == 0, result.output
     assert "etcd is not installed" in result.output
     assert "restarted" in result.output
+
+
+def test_an_unusable_output_directory_creates_no_federation(cluster, tmp_path):
+    (tmp_path / "file").touch()
+    result = run_simulation(cluster, tmp_path / "file" / "output", "--federation unusable --stores 2")
+    assert result.exit_code == 1 and "cannot create --output-directory" in result.output
+    assert "unusable" not in [federation.name for federation in cluster.admin.list_federations()]

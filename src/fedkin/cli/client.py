@@ -104,6 +104,9 @@ def enroll_clients(
     Clients that are already enrolled keep their tokens, so the command can be repeated after an
     interruption or with a longer list.
     """
+    for client_id in client_ids:
+        if Path(client_id).is_file():
+            raise click.UsageError(f"client_id {client_id!r} names a file: pass it as --list {client_id}")
     listed_ids = read_client_ids(list_file, column, has_header=not no_header) if list_file else []
     all_ids = list(dict.fromkeys([*client_ids, *listed_ids]))
     if not all_ids:

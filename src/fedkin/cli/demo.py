@@ -4,6 +4,7 @@ from pathlib import Path
 
 import click
 
+from fedkin.cli.output_directory import create_output_directory
 from fedkin.simulation.demo.run import run_demo
 from fedkin.simulation.retail import DEFAULT_STORE_COUNT
 
@@ -15,8 +16,5 @@ from fedkin.simulation.retail import DEFAULT_STORE_COUNT
 @click.option("--output-directory", type=click.Path(file_okay=False, path_type=Path), default="fedkin-demo")
 def command(store_count: int, round_count: int, seed: int, output_directory: Path) -> None:
     """Train a synthetic fleet on a local cluster, kill a node midway, and compare with three baselines."""
-    try:
-        output_directory.mkdir(parents=True, exist_ok=True)
-    except OSError as error:
-        raise click.ClickException(f"cannot create --output-directory {output_directory}: {error}") from error
+    create_output_directory(output_directory)
     run_demo(store_count, round_count, seed, output_directory)

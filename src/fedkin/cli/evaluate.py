@@ -8,6 +8,7 @@ from pathlib import Path
 
 import click
 
+from fedkin.cli.output_directory import create_output_directory
 from fedkin.forecast.dates import DateOrder
 from fedkin.simulation.evaluation.comparison import METHODS, SIMPLE_BASELINES
 from fedkin.simulation.evaluation.fleets import FLEETS, LARGE_FLEETS, create_fleet
@@ -93,10 +94,7 @@ def command(
         create_task(1)  # Reports a bad file before the workers start.
         factories = {sales_path.name: functools.partial(_create_sales_fleet, create_task, round_count)}
         methods = methods or (*SIMPLE_BASELINES, "fedkin")
-    try:
-        output_directory.mkdir(parents=True, exist_ok=True)
-    except OSError as error:
-        raise click.ClickException(f"cannot create --output-directory {output_directory}: {error}") from error
+    create_output_directory(output_directory)
 
     selected_methods = [name for name in METHODS if name in methods]
     job_count = len(factories) * len(selected_methods)

@@ -13,10 +13,12 @@ import msgspec
 import numpy as np
 
 from fedkin.cli.admin_options import pass_admin_client
+from fedkin.cli.output_directory import create_output_directory
 from fedkin.client.admin import AdminClient
 from fedkin.forecast.dates import DateOrder
 from fedkin.forecast.model import ModelSize
 from fedkin.protocol.errors import ConfigurationError, ConflictError
+from fedkin.protocol.names import validate_name
 from fedkin.simulation.evaluation.task import Fleet
 from fedkin.simulation.retail import DEFAULT_PRODUCT_COUNT, DEFAULT_STORE_COUNT, create_retail_task
 from fedkin.simulation.sales_file import create_sales_task
@@ -108,6 +110,10 @@ def command(
         raise click.UsageError(f"--shard-count {shard_count} exceeds the {task.client_count} stores")
 
     federation = federation or f"simulation-{time.time():.0f}"
+    # Before the federation is created, since it cannot be deleted.
+    validate_name("federation", federation)
+    output_directory /= federation
+    create_output_directory(output_directory)
     store_indexes = range(shard_index, task.client_count, shard_count)
     client_ids = [task.get_store(index).client_id for index in store_indexes]
     try:
@@ -116,8 +122,6 @@ def command(
     except ConflictError as error:
         raise ConfigurationError(f"{error}; a simulation needs an unused --federation name") from error
 
-    output_directory /= federation
-    output_directory.mkdir(parents=True, exist_ok=True)
     with contextlib.ExitStack() as stack:
         sync_log = _SyncLog(stack.enter_context((output_directory / f"syncs-{shard_index}.jsonl").open("wb")))
         state_directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="fedkin-simulate-")))

@@ -18,6 +18,7 @@ from fedkin.forecast.sales import OPTIONAL_COLUMNS, REQUIRED_COLUMNS, SalesTable
 from fedkin.protocol.errors import FedkinError
 
 if TYPE_CHECKING:
+    from fedkin.client.credentials import Credentials
     from fedkin.forecast.output import CycleReport
 
 SalesReader = Callable[[Path], SalesTable]
@@ -168,7 +169,7 @@ def run_agent(
             lock_agent(state_directory),
         ):
             cycle = Cycle(client, read_file(sales_path), read_catalog(catalog_path), settings)
-            _print_report(cycle.run(), output_path)
+            _print_report(cycle.run(), output_path, client.credentials)
         if cycle.permanent_error is not None:
             raise cycle.permanent_error
 
@@ -188,7 +189,7 @@ def _repeat_cycle(run_cycle: Callable[[], None], interval_s: float) -> None:
         time.sleep(max(0.0, next_start - time.monotonic()))
 
 
-def _print_report(report: "CycleReport", output_path: Path) -> None:
+def _print_report(report: "CycleReport", output_path: Path, credentials: "Credentials") -> None:
     for warning in report.warnings:
         _logger.warning("%s", warning)
     click.echo(
@@ -198,7 +199,11 @@ def _print_report(report: "CycleReport", output_path: Path) -> None:
     sync_result = (
         "not synced" if report.cloud_version is None else f"synced to version {report.cloud_version}"
     )
-    click.echo(f"  {sync_result}; adopted the {report.adopted_model} model")
+    # Only the user can notice that these are another store's credentials.
+    click.echo(
+        f"  {credentials.client_id} in federation {credentials.federation}: {sync_result}; "
+        f"adopted the {report.adopted_model} model"
+    )
     if backtest := report.backtest:
         click.echo(
             f"  backtest {backtest.first_date} to {backtest.last_date}: WAPE {backtest.wape:.1%}, "

@@ -43,7 +43,9 @@ def load_admin_file(path: str | os.PathLike[str]) -> AdminFile:
     try:
         return msgspec.toml.decode(Path(path).read_text("utf-8-sig"), type=AdminFile)
     except (OSError, ValueError, msgspec.DecodeError) as error:
-        raise ConfigurationError(f"cannot read the admin file {path}: {error}") from error
+        raise ConfigurationError(
+            f"cannot read the admin file {path} (expected the admin.toml from 'fedkin cluster'): {error}"
+        ) from error
 
 
 class AdminClient:

@@ -33,7 +33,10 @@ def load_credentials(path: str | os.PathLike[str]) -> Credentials:
     try:
         return msgspec.toml.decode(Path(path).read_text("utf-8-sig"), type=Credentials)
     except (OSError, ValueError, msgspec.DecodeError, InvalidRequestError) as error:
-        raise ConfigurationError(f"cannot read the credentials file {path}: {error}") from error
+        raise ConfigurationError(
+            f"cannot read the credentials file {path} (expected a CLIENT_ID.toml from 'fedkin client'): "
+            f"{error}"
+        ) from error
 
 
 def encode_credentials(credentials: Credentials) -> bytes:

@@ -131,7 +131,9 @@ def load_config(path: Path) -> NodeConfig:
     try:
         config = msgspec.toml.decode(path.read_bytes(), type=NodeConfig)
     except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
-        raise ConfigurationError(f"cannot load the node configuration {path}: {error}") from error
+        raise ConfigurationError(
+            f"cannot load the node configuration {path} (expected a node.toml from 'fedkin cluster'): {error}"
+        ) from error
     directory = path.absolute().parent
     tls = config.tls and TlsFiles(*(str(directory / name) for name in msgspec.structs.astuple(config.tls)))
     return msgspec.structs.replace(config, data_directory=str(directory / config.data_directory), tls=tls)
