@@ -1,0 +1,128 @@
+# Fault testing: the method, and what it found
+
+The question was whether the promises in [docs/promises.md](../docs/promises.md) hold while nodes fail under
+load. The checker and the faults were written from the promises and the HTTP API, before the server could run.
+Current figures are in that page; the ones here are those that led to a decision.
+
+No run has shown a lost upload, a second round id, a version going back or a wrong blend. Every bug found was a
+stall or a crash, and the worst ones appeared only between machines with full-size models.
+
+## Method
+
+**Record below the client.** The client library checks digests and version floors and retries on a mismatch, so
+it would hide the server faults that matter most. Three quarters of the clients therefore speak raw HTTP. The
+others use the library through a recording proxy, and give the latency that an application sees. aiohttp resends
+a PUT after a disconnect, which would merge "maybe applied" and "refused" into one record; a middleware stops it.
+
+**One invariant for each promise, and no search.** Versions and round ids already order the operations, so a
+linearizability checker such as Porcupine is unnecessary. Running maxima and dictionaries check 80,000 syncs in
+seconds, and a violation names the promise and the request.
+
+**Checking a blend without the models.** Keeping 800 KB for each request is impossible, and sampling a few
+elements misses a wrong slice. Each payload is reduced to its dot product with one fixed random vector. That is
+linear, so the lineage's weighted sum of the uploads' projections must equal the model's, within 2^-20 of its
+norm. A history is about 2 KB for each sync and can be checked on another machine.
+
+**Clients that never retry.** "A refused attempt is never applied" is unobservable if the client then retries the
+same bytes. One client in eight sends each upload once.
+
+**Does the checker see anything?** 36 small histories each break exactly one promise, and 9 legal but unusual
+ones break none. Five servers with one defect each are caught: acknowledging before the write, acknowledging
+before the sync, no deduplication, a refusal after the commit, and blending with other weights than listed.
+
+| Fault | Chosen | Rejected |
+|---|---|---|
+| Power loss | ext4 on a loop device, shut down with `EXT4_IOC_SHUTDOWN` and no journal flush | SIGKILL keeps the page cache. An `LD_PRELOAD` shim cannot see etcd, whose Go runtime makes system calls directly |
+| Partition | One private network namespace. Each node has its own group id, nftables marks each connection with both ends, and drops by mark and direction | TCP proxies need other advertised addresses and cannot drop packets in one direction |
+| Slow disk | `fsfreeze` in cycles | Throttling needs a cgroup outside the test's namespaces |
+| Clock skew | The launcher offsets `time.time`, and a time namespace moves the monotonic origin at each start. Between machines, `date -s` | libfaketime 0.9.10 makes Python's `time.sleep` fail with EINVAL when it leaves the monotonic clock alone |
+| Client crash | A trace function sends SIGKILL at the n-th executed line of the library | Random timing almost never lands between a rename and its fsync |
+
+## Bugs in the system
+
+"Machines" means separate virtual machines with 3 or 4 cores, TLS and 200,000 parameters, one run each.
+
+### 1. A node that answers but cannot reach anyone kept its slice
+
+Five nodes; node 1 was down and node 0 could accept connections but not open any. Syncs took 9.6 s and about 170
+models lacked more than 10% of their weight. The slowdown began 3 s after the fault, which is the cache's
+lifetime for slices that are not yet known to be a client's latest. Node 0 no longer followed the ledger, so it
+evicted every new slice, while its heartbeats still called it warm. Heartbeats now carry readiness, and the next
+ready node takes over. The same seed (15) then gave a longest sync of 2.6 s and no incomplete model.
+
+### 2. The time to a refusal grew with the queue
+
+With a majority's disks frozen, the heartbeats are fine and each upload held one of 24 slots for the whole 2 s
+timeout. The quorum was checked only before that queue. Refusals took 4.8 s at 100 syncs/s. An upload is now
+refused at once if one ahead of it timed out while it waited: 2.7 s on five nodes at 70 syncs/s. At 200 syncs/s
+on a busy machine the figure went only from 6.7 to 5.7 s, but there the generator's own 30 ms timeouts fired
+more than a second late, so that run does not measure the node.
+
+### 3. A replacement machine crashed at start
+
+The local `wipe` empties the data directory. A new machine has none, and SQLite failed to open its file. It took
+real machines to notice. The node now creates the directory.
+
+### 4. A rejoining node repaired one fragment a second
+
+Machines, 12,000 stores, 67 syncs/s, one node wiped. Its counters showed 76 repairs, 4,906 slices fetched from
+peers and 6,076 *decoded*, although every slice was cached somewhere. Blends that were a little late were hedged
+to the cold node, and each started 32 loads. Thousands of reads queued on one link and hit their 0.5 s timeout.
+Each then fell back to decoding the whole upload, five times the bytes, and repair waited behind them in one FIFO.
+
+Three changes, measured together only: no hedging to a cold node while a warm one is ready; at most 16 slice
+reads on the link, so that their timeout measures the peer; and repair bypasses the queue.
+
+| | Repair | Longest sync | Incomplete models |
+|---|---|---|---|
+| Before | 1 fragment/s | 48 s | 44 of 16,000 |
+| After | 57 fragments/s, done in 240 s | 1.6 s | 0 |
+
+### 5. Losing adjacent nodes caused a collapse that outlasted the fault
+
+Machines, 480 clients, 50 syncs/s and some reads; an adjacent minority lost power for 8 s, and other faults
+followed every 25 to 40 s. When a slice's owner and standby are both gone, the next node decodes whole uploads.
+I expected only the cost of that warm-up, a few seconds. Instead syncs took minutes, and with 7 of 15 nodes
+destroyed only 33 model reads finished in 4 minutes.
+
+My first explanation was the reads. A model is recomputed from its lineage, whose inputs have mostly been
+displaced since, and displaced slices exist only on their owner's disk. So one read queued up to 33 decodes, and
+on 15 nodes again for each of 6 lost slices. That was real, but fixing it did not end the collapse. The throughput
+then sat at 20 syncs/s, which is 3 nodes x 12 slots / 1.8 s: a sync that waited for a decode held its slot. Clients
+that hedge after a second then multiplied the load, and the queues never drained.
+
+| Five nodes | Longest sync | p99 | Median |
+|---|---|---|---|
+| At first | 134 s | 35 s | 2.4 s |
+| One decode for all slices of an upload; displaced uploads get 10% of the time, and other reads build a new version; also the changes of bug 4 | 37 s | 17 s | 0.26 s |
+| The wait for slices is outside the slots; a queued duplicate is detected again; reads add no loads to a congested node | 3.8 s | 1.7 s | 0.12 s |
+
+The last row had the same load and the same first two faults, which gave 29 and 37 s in the second row, but
+lighter later ones. In it, one lost node cost 1.2 s and two that were not adjacent 1.3 s.
+
+At the second row's commit, two adjacent nodes killed under 67 syncs/s with 12,000 stores gave a median of 19 s
+and 29% incomplete models. Decoding 12,000 uploads takes minutes whatever the queueing, so five nodes now cache
+each slice three times, and no two failures need a decode. Seven and more nodes still have two copies. On 15 nodes
+with 7 adjacent ones down, the second row's commit had syncs of 93 s, which the checker reports as 39 violations
+of availability.
+
+### 6. `fedkin audit uploads` never ended under load
+
+There was always one more page. It now stops at the round in which it began.
+
+## Mistakes in the tests
+
+- The refusal time counted only uploads that were answered before the fault was healed, so it left out exactly
+  the slowest ones. They now count until the healing.
+- The read-back took the attempt that ended last as the result. With hedging that is a cancelled one, which gave
+  1,397 false violations when nodes were destroyed. Any successful attempt counts now, and a test has that history.
+- A five-node test expected a neighbor's upload, acknowledged by another node a moment before, in the next
+  blend. Nothing promises that. The test now does a linearizable read on the node first and still asserts the
+  exact set of inputs.
+- Flipping bits read a whole segment for each bit and stalled the generator for 3 s, which looked like a slow sync.
+
+## What I would test next
+
+A deterministic simulation of the membership protocol, since a seed here does not fix the timing; and rolling a
+disk back by less than a second while the majority restarts, which is a documented limit that random timing is
+unlikely to reach.
