@@ -53,6 +53,15 @@ def test_rows_without_units_are_a_plan():
     assert history.promotions[:, 0].tolist() == [0, 0, 0, 1]
 
 
+def test_the_price_of_a_promotion_ends_with_it():
+    sold = [(0, 0, 1, 2.0, 0), (1, 0, 1, 1.0, 1), (1, 1, 1, 5.0, 1)]
+    planned = [(3, 0, np.nan, 1.5, 1), (5, 0, np.nan, 3.0, 0)]
+    history = create_history(sold + planned).fill_regular_prices(horizon=5)
+    assert history.prices[:, 0].tolist() == [2, 1, 2, 1.5, 2, 3, 3]
+    # Product 1 has no regular price, so the features keep its only known one.
+    assert np.isnan(history.prices[2:, 1]).all()
+
+
 def test_a_mistyped_year_does_not_extend_the_history():
     history = create_history([(-20 * MAX_HISTORY_DAYS, 0, 1), (0, 0, 1), (1, 0, 1), (10**5, 0, np.nan)])
     assert history.units.shape == history.prices.shape == (2, 1)

@@ -111,6 +111,22 @@ class SalesHistory:
             promotions=self.promotions[start:],
         )
 
+    def fill_regular_prices(self, horizon: int) -> Self:
+        """Give the next `horizon` periods the latest price without a promotion, unless they have a plan.
+
+        The features fill a gap with the previous price, so a promotion's discount would otherwise never end.
+        """
+        padding = ((0, max(0, self.period_count + horizon - len(self.prices))), (0, 0))
+        prices = np.pad(self.prices, padding, constant_values=np.nan)
+        promotions = np.pad(self.promotions, padding)
+        regular_prices = np.full(prices.shape[1], np.nan, np.float32)
+        for period in range(self.period_count + horizon):
+            is_regular, is_known = promotions[period] == 0, ~np.isnan(prices[period])
+            np.copyto(regular_prices, prices[period], where=is_regular & is_known)
+            if period >= self.period_count:
+                np.copyto(prices[period], regular_prices, where=is_regular)
+        return dataclasses.replace(self, prices=prices, promotions=promotions)
+
 
 def detect_period_days(dates: Dates) -> int:
     """Return 7 if there are at least three distinct dates and their median gap is about a week, else 1."""

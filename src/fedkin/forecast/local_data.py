@@ -97,7 +97,8 @@ class LocalData:
     def forecast(self, parameters: Parameters, horizon_days: int) -> pl.DataFrame:
         """Return `date`, `product` and `units` for the periods after the last sale, from all the sales."""
         horizon = math.ceil(horizon_days / self.history.period_days)
-        units: Floats = forecast_demand(self._add_local_rows(parameters), FeatureTable(self.history), horizon)
+        table = FeatureTable(self.history.fill_regular_prices(horizon))
+        units: Floats = forecast_demand(self._add_local_rows(parameters), table, horizon)
         dates = self.history.get_dates(self.history.period_count + np.arange(horizon))
         return pl.DataFrame(
             {
