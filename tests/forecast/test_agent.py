@@ -245,3 +245,15 @@ def test_agent_repeats_outlives_a_bad_export_and_resumes_after_sigkill(store):
     # The same start and sales give the same bytes, so the interrupted upload is retried and applied once.
     assert store.federation.get_status().highest_sequence == sequence + 1
     assert store.read_forecast().height == 14 * len(PRODUCTS) and not list(store.directory.glob(".*.tmp"))
+
+
+def test_sigint_ends_the_agent_without_an_exception_that_jax_could_swallow(store):
+    (store.directory / "sales.csv").write_text("")
+    command = [sys.executable, "-m", "fedkin", *ARGUMENTS]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        try:
+            assert any("the file is empty" in line for line in process.stderr)
+            process.send_signal(signal.SIGINT)
+            assert process.wait(timeout=60) == -signal.SIGINT
+        finally:
+            process.kill()

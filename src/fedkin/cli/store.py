@@ -3,6 +3,7 @@
 import functools
 import logging
 import random
+import signal
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -151,6 +152,9 @@ def run_agent(
     read_file: SalesReader,
 ) -> None:
     """Train on the sales, sync, and write a forecast. The files are read again in each cycle."""
+    # JAX's garbage collection callback can swallow a KeyboardInterrupt. The agent may be killed at any point.
+    previous_handler = signal.signal(signal.SIGINT, signal.SIG_DFL)
+    click.get_current_context().call_on_close(lambda: signal.signal(signal.SIGINT, previous_handler))
     # Imported here, since JAX would add a second to `fedkin store inspect`.
     from fedkin.client.client import Client
     from fedkin.forecast.agent import AgentSettings, Cycle, lock_agent
