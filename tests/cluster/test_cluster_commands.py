@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import shutil
 import signal
 import socket
 import subprocess
@@ -170,3 +171,20 @@ def test_a_node_that_cannot_start_is_reported_with_its_log():
     with socket.create_server((member.host, member.peer_port)), expected_error:
         cluster.__enter__()
     assert not cluster.directory.exists()
+
+
+@pytest.mark.parametrize("cause", ["needs etcd", "cannot open data_directory", "cannot listen on peer_port"])
+def test_serve_names_the_cause_without_a_traceback(tmp_path, monkeypatch, cause):
+    with contextlib.closing(LocalCluster(3, directory=tmp_path)) as cluster, contextlib.ExitStack() as stack:
+        config = cluster.configs[0]
+        if cause == "needs etcd":
+            monkeypatch.setenv("FEDKIN_ETCD", "missing-etcd")
+        elif cause == "cannot open data_directory":
+            shutil.rmtree(config.data_path, ignore_errors=True)
+            config.data_path.touch()
+        else:
+            stack.enter_context(socket.create_server((config.member.host, config.member.peer_port)))
+        command = [sys.executable, "-m", "fedkin", "serve", "--config", tmp_path / "node-0" / "node.toml"]
+        result = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    assert result.returncode == 1 and cause in result.stderr and "Traceback" not in result.stderr
+    assert cause != "needs etcd" or not (config.data_path / "ledger.sqlite").exists()

@@ -20,6 +20,8 @@ class Membership:
 
     def __init__(self, config: NodeConfig, peers: Peers) -> None:
         self._config = config
+        if config.node_count > 1:
+            find_etcd()  # Before any file is written, since bootstrap needs an empty data directory.
         lock_data_directory(config)
         self._state_file = StateFile(config)
         self._witness = DiskWitness(config, peers, self._state_file)
@@ -43,7 +45,6 @@ class Membership:
         if self._config.node_count == 1:
             log = await self._open_embedded_log()
         else:
-            find_etcd()
             self._supervisor = EtcdSupervisor(self._config, self._peers, self._state_file, self._witness)
             self._resources.push_async_callback(self._supervisor.close)
             await self._supervisor.wait_until_joined()

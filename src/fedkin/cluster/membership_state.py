@@ -52,6 +52,8 @@ def lock_data_directory(config: NodeConfig) -> None:
         raise ConfigurationError(f"data_directory {config.data_path} is in use by another node") from None
     except OSError as error:
         raise ConfigurationError(f"cannot open data_directory {config.data_path}: {error}") from error
+    if not os.access(config.data_path, os.W_OK, effective_ids=True):
+        raise ConfigurationError(f"data_directory {config.data_path} is not writable by user {os.geteuid()}")
 
 
 def write_bootstrap_marker(config: NodeConfig) -> None:
@@ -61,7 +63,8 @@ def write_bootstrap_marker(config: NodeConfig) -> None:
         if names := sorted(path.name for path in config.data_path.iterdir() if path.name != "lost+found"):
             raise ConfigurationError(
                 f"data_directory {config.data_path} is not empty (it holds {names[0]!r}): "
-                "only a node of a new cluster is bootstrapped"
+                "only a node of a new cluster is bootstrapped. If the cluster has never had a quorum, "
+                "stop the node, empty that directory and repeat this command"
             )
         state = _create_empty_state(config)
         state.phase, state.incarnation = "bootstrap", 1

@@ -17,7 +17,6 @@ from fedkin.ledger.records import IncarnationRecord, Record
 from fedkin.ledger.replica import open_replica
 from fedkin.ledger.state_machine import Outcome
 from fedkin.protocol.errors import OutcomeUnknownError, UnavailableError
-from fedkin.protocol.files import create_directory
 from fedkin.protocol.messages import ClusterStatus, FragmentReport, NodeStatus
 from fedkin.server.admin import AdminService
 from fedkin.server.context import NodeContext
@@ -45,7 +44,6 @@ class Node:
     def __init__(self, config: NodeConfig) -> None:
         self.config = config
         self._fatal_error: asyncio.Future[None] = asyncio.get_running_loop().create_future()
-        create_directory(config.data_path, 0o700)
         peers = Peers(config)
         self._membership = Membership(config, peers)
         replica = open_replica(config.data_path / "ledger.sqlite", config.node_count)

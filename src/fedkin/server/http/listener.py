@@ -29,6 +29,7 @@ MAX_OPEN_FILE_COUNT = 2**20
 MAX_TLS_THREAD_COUNT = 4
 DRAIN_BODY_TIMEOUT_S = 15.0
 DRAIN_TIMEOUT_S = 20.0
+STOP_TIMEOUT_S = 0.2
 
 _logger = structlog.get_logger()
 
@@ -71,6 +72,8 @@ async def serve_http(node: Node, stop_event: asyncio.Event) -> None:
         background.cancel()
         for server in servers:
             server.stop()  # type: ignore[no-untyped-call]
+        # After a fatal error the loop closes next, and Granian logs a traceback if it is cancelled midway.
+        await asyncio.wait([serving], timeout=STOP_TIMEOUT_S)
     asyncio.get_running_loop().call_later(DRAIN_BODY_TIMEOUT_S, application.admission.abort_uploads)
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(DRAIN_TIMEOUT_S):
