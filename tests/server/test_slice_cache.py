@@ -7,7 +7,7 @@ from fedkin.server.sync.blend_plan import BlendPlan
 
 
 def put_latest(cache, attempt_id, displaced_attempt_id=None):
-    cache.put_slice(attempt_id, 0, np.zeros(10, np.uint8))
+    cache.put_slice(attempt_id, 0, np.zeros(10, np.uint8), is_committed=False)
     cache.mark_latest(attempt_id, displaced_attempt_id)
 
 
@@ -21,16 +21,26 @@ def test_bound_evicts_the_least_recently_used():
     assert cache.size_bytes == 20
 
 
-def test_only_latest_uploads_outlive_the_transient_lifetime(monkeypatch):
+def test_only_latest_uploads_stay_forever(monkeypatch):
     cache = SliceCache(1000, node_count=3)
     put_latest(cache, b"displaced")
     put_latest(cache, b"latest", b"displaced")
-    cache.put_slice(b"uncommitted", 0, np.zeros(10, np.uint8))
+    cache.put_slice(b"uncommitted", 0, np.zeros(10, np.uint8), is_committed=False)
     assert cache.size_bytes == 30
     monkeypatch.setattr(slice_cache.time, "monotonic", lambda: float("inf"))
     cache.evict_slices()
     assert cache.size_bytes == 10
     assert cache.has_slice(b"latest", 0)
+
+
+def test_new_slice_survives_a_commit_that_is_applied_ten_seconds_late(monkeypatch):
+    cache = SliceCache(1000, node_count=3)
+    cache.put_slice(b"new", 0, np.zeros(10, np.uint8), is_committed=False)
+    cache.put_slice(b"displaced", 0, np.zeros(10, np.uint8), is_committed=True)
+    later_s = slice_cache.time.monotonic() + 10
+    monkeypatch.setattr(slice_cache.time, "monotonic", lambda: later_s)
+    cache.evict_slices()
+    assert [cache.has_slice(key, 0) for key in (b"new", b"displaced")] == [True, False]
 
 
 def test_omitted_weight_accumulates_as_a_fraction_of_the_intended_neighbor_weight():

@@ -150,7 +150,7 @@ class SliceLoader:
             slices, source = await self._decoder.decode_slices(upload, {slice_index, *absent}), "decode"
         for index, loaded in slices.items():
             _LOADS.labels(source).inc()
-            context.cache.put_slice(upload.attempt_id, index, loaded)
+            context.cache.put_slice(upload.attempt_id, index, loaded, is_committed=True)
         return slices.get(slice_index)
 
     async def _find_local_slice(self, request: ReadSlice) -> Bytes | None:

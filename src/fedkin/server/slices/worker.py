@@ -71,7 +71,7 @@ class SliceWorker:
             write = context.fragments.write(request.attempt_id, fragment)
         attached = dict(zip(request.attached_slices, buffers, strict=False))
         for slice_index, data in attached.items():
-            context.cache.put_slice(request.attempt_id, slice_index, data)
+            context.cache.put_slice(request.attempt_id, slice_index, data, is_committed=False)
 
         blended: list[Bytes] = []
         missing_inputs: list[int] = []
