@@ -53,7 +53,9 @@ class ErasureCode:
         slices = self._split_payload(view_bytes(payload))
         node_count = self.node_count
         if self.data_fragment_count == 1:
-            return [[slices[node - symbol] for symbol in range(node_count)] for node in range(node_count)]
+            # All fragments share one object for each slice, by which a sender recognizes duplicates.
+            views = list(slices)
+            return [[views[node - symbol] for symbol in range(node_count)] for node in range(node_count)]
         fragments: list[list[Buffer]] = [[data] for data in slices]
         for symbol, row in enumerate(self._compute_parity_rows(slices), self.data_fragment_count):
             for stripe, parity in enumerate(row):
