@@ -18,10 +18,8 @@ demo: $(INSTALLED)
 	-scripts/unpack_tool.sh etcd
 	.venv/bin/fedkin demo
 
-# The first node to start compiles the kernels (15 s). One is started first, so that not every worker does.
 test: install
 	-scripts/unpack_tool.sh chromium
-	.venv/bin/python -c 'from fedkin.testing import LocalCluster; LocalCluster(1).__enter__().close()'
 	if [ -f .tools/chromium/environment ]; then . .tools/chromium/environment; fi; .venv/bin/pytest $(PYTEST_ARGS)
 
 lint: $(INSTALLED)

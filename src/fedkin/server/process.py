@@ -6,16 +6,13 @@ import logging
 import signal
 import sys
 
-import numpy as np
 import structlog
 import uvloop
 
-from fedkin.attention import compile_attention_kernels
-from fedkin.attention.blend import blend_parameters
 from fedkin.cluster.config import NodeConfig
 from fedkin.protocol.errors import FedkinError
-from fedkin.protocol.schema import DTYPES, FLOAT_DTYPES, Schema, view_bytes
 from fedkin.server.http import serve_http
+from fedkin.server.kernels import compile_kernels
 from fedkin.server.node import Node
 
 _logger = structlog.get_logger()
@@ -24,7 +21,7 @@ _logger = structlog.get_logger()
 def run_node(config: NodeConfig) -> None:
     """Serve until SIGTERM or SIGINT. Raises the error that stopped the node, if any."""
     _configure_logging(config)
-    _compile_kernels()
+    compile_kernels()
     try:
         uvloop.run(_serve(config))
     except* FedkinError as errors:
@@ -62,13 +59,3 @@ def _configure_logging(config: NodeConfig) -> None:
         logger_factory=structlog.WriteLoggerFactory(sys.stderr),
         cache_logger_on_first_use=True,
     )
-
-
-def _compile_kernels() -> None:
-    """Compile or load every numba kernel now. Later it would stall the event loop during a sync."""
-    parameters = {name: np.ones(4, DTYPES[name]) for name in FLOAT_DTYPES}
-    schema = Schema.from_parameters(parameters)
-    payload = schema.pack(parameters)
-    read_only_payload = view_bytes(payload.tobytes())
-    blend_parameters(schema, [payload, read_only_payload], [0.5, 0.5])
-    compile_attention_kernels()
