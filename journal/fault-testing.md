@@ -119,6 +119,8 @@ There was always one more page. It now stops at the round in which it began.
 - A five-node test expected a neighbor's upload, acknowledged by another node a moment before, in the next
   blend. Nothing promises that. The test now does a linearizable read on the node first and still asserts the
   exact set of inputs.
+- The same tests assumed that the default rule gives weight to each of five alike neighbors. A later rule is
+  sparse, so they now select `fedamp` and keep their assertions.
 - Flipping bits read a whole segment for each bit and stalled the generator for 3 s, which looked like a slow sync.
 
 ## What I would test next

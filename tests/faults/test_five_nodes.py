@@ -63,6 +63,10 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
 async def fleet(cluster: LocalCluster, tmp_path: Path) -> AsyncIterator[Fleet]:
     settings = TrafficSettings(federation=tmp_path.name, client_count=CLIENT_COUNT, upload_retention_s=3600)
     async with open_traffic(cluster.admin, settings, tmp_path / "history.jsonl") as traffic:
+        # The default rule may give a neighbor no weight. This one gives every client some, so that the tests
+        # can assert the exact inputs.
+        rule = {"weighting_rule": "fedamp", "rule_parameters": {"sigma": 50, "alpha": 10}}
+        cluster.admin.update_settings(settings.federation, rule)
         yield Fleet(traffic)
         restart_nodes(cluster)
         await traffic.read_back()
