@@ -36,6 +36,7 @@ _TIE_BREAKING_EXPONENT = 0.1
 _MIN_SHARE_RATIO = 0.002
 _MAX_LOG_SPREAD = 2.0
 _DEVIATION_DECAY = 0.03
+_MAX_MOVE_RATIO = 9.0
 
 
 class _Scales(NamedTuple):
@@ -221,7 +222,8 @@ def _compute_neighbor_weight(
     largest_share = squared_share_sum = 0.0
     for share in shares:
         largest_share, squared_share_sum = max(largest_share, share), squared_share_sum + share * share
-    own_noise = compute_dot(offset, offset) / (1 + squared_share_sum)
+    offset_energy = compute_dot(offset, offset)
+    own_noise = offset_energy / (1 + squared_share_sum)
     nearest_distance = evidence.distances[0]
     # Neighbors can interpolate an upload of few dimensions exactly, which does not make it noise-free.
     query.profile["noise"] = max(own_noise, nearest_distance / 3) if nearest_distance > 0 else 0
@@ -241,5 +243,11 @@ def _compute_neighbor_weight(
             log_ratio - math.log(constants.outlier_ratio),
             deviation - constants.deviation_significance * spread,
         )
+    limit = math.exp(-2 * max(excess, 0))
+    # A far mean is no sign of an outlier if consecutive updates point to it and it is of the model's scale.
+    is_in_reach = 0 < offset_energy < _MAX_MOVE_RATIO * compute_dot(query.sketch, query.sketch)
+    if query.profile["gain"] > constants.initial_gain and is_in_reach:
+        step = query.profile["gain"] * scales.update_relevance * compute_dot(query.update, offset)
+        limit = max(limit, step / offset_energy)
     own_share = largest_share * (1 + nearest_distance / scales.noise) ** _TIE_BREAKING_EXPONENT
-    return float(min(1 / (1 + own_share), math.exp(-2 * max(excess, 0))))
+    return float(min(1 / (1 + own_share), limit))

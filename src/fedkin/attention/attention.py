@@ -64,12 +64,12 @@ class Attention:
     def observe(self, client_index: int, sketch: Sketch) -> bytes:
         """Return the profile for an upload that requests no model, so that the cloud model stays."""
         query = self._create_query(client_index, sketch)
-        self._compute_weights(query)  # Estimates the upload's noise, which other clients' weights need.
+        weights = self._compute_weights(query)  # Other clients' weights need this upload's noise estimate.
         profile = query.profile
         set_residual(profile, query.update, 1.0)
         for name in ("link_count", "links", "link_shares", "gain"):
             profile[name] = query.previous[name]
-        return profile.tobytes()
+        return profile.tobytes() + (weights.suffix if weights else b"")
 
     def set_profile(self, client_index: int, profile: bytes, upload_ordinal: int) -> None:
         """Store a profile. `upload_ordinal` is the federation's upload count at the profile's upload."""

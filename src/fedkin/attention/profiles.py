@@ -125,7 +125,7 @@ class ProfileTable:
         self.ordinals[client] = ordinal
         self._set_eligible(client, not is_saturated(sketch))
         self.suffixes[client] = data[PROFILE_DTYPE.itemsize :]
-        self.latest_ordinal = max(self.latest_ordinal, ordinal)
+        self.latest_ordinal = max(self.latest_ordinal, int(ordinal))
         slot = ordinal % RECENT_UPLOAD_COUNT
         if ordinal >= self._recent_ordinals[slot]:
             self._recent_ordinals[slot] = ordinal

@@ -52,7 +52,8 @@ def compute_fedaghn_weights(
     if suffix := table.suffixes.get(query.client):
         previous = np.frombuffer(suffix, _FEDAGHN_DTYPE)[0]
         p, q = float(previous["p"]), float(previous["q"])
-        update = query.update.astype(np.float64)
+        # The step for an upload is taken once, also if its model is built later.
+        update = query.update.astype(np.float64) * (query.sketch != query.previous["sketch"]).any()
         p_gradient = query.previous["residual_scale"] * (query.previous["residual"] @ update) / (1 + p)
         q_gradient = previous["q_derivative_scale"] * (previous["q_derivative"] @ update)
         p = RULE_PARAMETERS["fedaghn"]["p"].clip(p + learning_rate * p_gradient)

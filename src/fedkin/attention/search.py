@@ -60,8 +60,8 @@ def find_candidates(
     ordinals = np.arange(table.latest_ordinal, table.latest_ordinal - recent_count, -1)
     code = np.empty(CODE_SIZE, np.float32)
     fold_sketch(sketch, code)
-    # The multiplier is a prime, so that consecutive uploads scan unrelated windows.
-    window_start = table.latest_ordinal * 2654435761 % table.row_count
+    # A hash that is linear in the ordinal would give a client the same window in every fleet pass.
+    window_start = (table.latest_ordinal**2 * 2654435761 % 2**32 * table.row_count) >> 32
     matches = _scan_codes(
         table.codes, is_unseen, code, window_start, limits.window_size, limits.code_match_count
     )
