@@ -27,7 +27,7 @@ from fedkin.protocol.messages import FederationSettings, LineageEntry, ModelEnve
 from fedkin.protocol.schema import Schema, compute_digest
 from fedkin.server.admin import _parse_initial_parameters
 from fedkin.server.federations import FederationRuntime
-from fedkin.server.slices.worker import SliceRequest
+from fedkin.server.slices.messages import SliceRequest
 from fedkin.storage.segments import HEADER_BYTES, Segment
 from tests.ledger.records import LedgerDriver, create_blend
 

@@ -2,6 +2,7 @@
 
 import asyncio
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import structlog
 
@@ -30,6 +31,11 @@ _MAX_BUILD_ATTEMPTS = 5
 _ISOLATED_READ_TIMEOUT_S = 0.2
 
 _logger = structlog.get_logger()
+
+
+class CloudModel(NamedTuple):
+    info: ModelInfo
+    payload: Bytes
 
 
 @dataclass(frozen=True)
@@ -74,7 +80,7 @@ class ModelReader:
             )
         return ModelReply(ModelEnvelope(info), payload)
 
-    async def read_current_model(self, caller: Caller) -> tuple[ModelInfo, Bytes]:
+    async def read_current_model(self, caller: Caller) -> CloudModel:
         """Return the model of the client's latest upload, building a new version if necessary."""
         for _ in range(_MAX_BUILD_ATTEMPTS):
             runtime, client = get_client(self._context, caller)
@@ -105,9 +111,9 @@ class ModelReader:
             raise ExpiredError(f"the lineage of version {version} is older than history_retention_s")
         return describe_model(models[0], self._find_inputs(models[0]))
 
-    async def _recompute_model(self, runtime: FederationRuntime, client: Client) -> tuple[ModelInfo, Bytes]:
+    async def _recompute_model(self, runtime: FederationRuntime, client: Client) -> CloudModel:
         if not (model := client.model):
-            return _describe_initial_model(runtime, client), runtime.initial_payload
+            return CloudModel(_describe_initial_model(runtime, client), runtime.initial_payload)
         inputs = self._find_inputs(model)
         plan = BlendPlan(inputs[1:], model.get_weights())
         async with self._blend_slots:
@@ -115,11 +121,11 @@ class ModelReader:
         if result.digest != model.blend.digest:
             _logger.error("model_digest_mismatch", client_id=client.client_id, version=model.version)
             raise UnavailableError(f"version {model.version} was recomputed with another digest")
-        return describe_model(model, inputs), result.payload
+        return CloudModel(describe_model(model, inputs), result.payload)
 
     async def _build_model(
         self, runtime: FederationRuntime, client: Client, upload: Upload
-    ) -> tuple[ModelInfo, Bytes] | None:
+    ) -> CloudModel | None:
         """Commit the next version. Return None if the client changed in the meantime."""
         version = client.version
         async with self._blend_slots:
@@ -134,7 +140,9 @@ class ModelReader:
             model = (await self._context.ledger.commit(record)).model
         except OutcomeUnknownError as error:
             raise UnavailableError(str(error)) from error
-        return (describe_model(model, [upload, *result.plan.neighbors]), result.payload) if model else None
+        if not model:
+            return None
+        return CloudModel(describe_model(model, [upload, *result.plan.neighbors]), result.payload)
 
     def _find_inputs(self, model: Model) -> list[Upload]:
         upload_ids = model.get_upload_ids()

@@ -28,6 +28,7 @@ from fedkin.server.maintenance.verification import verify_uploads
 from fedkin.server.service import SyncService
 from fedkin.server.slices.cache import SliceCache
 from fedkin.server.slices.loader import SliceLoader
+from fedkin.server.slices.warmer import SliceWarmer
 from fedkin.server.slices.worker import SliceWorker
 from fedkin.server.upload_reader import UploadReader
 from fedkin.storage.fragments import FragmentStore
@@ -57,8 +58,9 @@ class Node:
         self.context = NodeContext(config, peers, replica, FederationRegistry(replica), fragments, cache)
         self._snapshots = SnapshotExchange(peers, replica, config.data_path / "snapshots")
         self._reader = UploadReader(self.context)
-        self._loader = SliceLoader(self.context, self._reader)
-        self._worker = SliceWorker(self.context, self._loader)
+        loader = SliceLoader(self.context, self._reader)
+        self._warmer = SliceWarmer(self.context, loader)
+        self._worker = SliceWorker(self.context, loader)
         self._repairer = Repairer(self.context, self._reader)
         self.service = SyncService(self.context, self._reader)
         self.admin = AdminService(self.context)
@@ -91,7 +93,7 @@ class Node:
                 tasks.create_task(report_progress(context))
                 tasks.create_task(trim_log(context))
                 tasks.create_task(collect_fragments(context))
-                tasks.create_task(self._loader.run())
+                tasks.create_task(self._warmer.run())
                 tasks.create_task(self._repairer.run())
                 await self._fatal_error
         finally:
@@ -105,12 +107,13 @@ class Node:
         self.context.registry.handle_applied(record)
         if upload := outcome.upload:
             self._repairer.handle_upload(upload)
-            if self.context.state.federations[upload.federation].clients[upload.client_id].upload is upload:
-                self._loader.handle_latest_upload(upload, outcome.displaced_upload)
+            client = self.context.state.federations[upload.federation].clients[upload.client_id]
+            if client.upload is upload:
+                self._warmer.handle_latest_upload(upload, outcome.displaced_upload)
 
     def handle_reset(self) -> None:
         self.context.registry.rebuild_runtimes()
-        self._loader.handle_reset()
+        self._warmer.handle_reset()
         self._repairer.handle_reset()
 
     def get_healthy_endpoints(self) -> list[str]:
@@ -153,7 +156,7 @@ class Node:
             is_ready=self.is_ready,
             is_voting=self._membership.is_voting,
             is_disk_full=context.fragments.is_full,
-            warm_slices=self._loader.get_warm_slices(),
+            warm_slices=self._warmer.get_warm_slices(),
             applied_position=context.state.cluster.position,
             synced_position=context.replica.synced_position,
             repair_backlog=self._repairer.get_backlog_size(),

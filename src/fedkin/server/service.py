@@ -24,7 +24,7 @@ from fedkin.protocol.schema import MAX_PAYLOAD_BYTES, Buffer, Bytes, compute_dig
 from fedkin.server.authentication import Caller, authenticate, get_client
 from fedkin.server.context import NodeContext
 from fedkin.server.federations import FederationRuntime
-from fedkin.server.models import ModelReader, ModelReply, describe_model
+from fedkin.server.models import CloudModel, ModelReader, ModelReply, describe_model
 from fedkin.server.offload import run_kernel
 from fedkin.server.sync.batch_gate import BatchGate
 from fedkin.server.sync.blend_plan import BlendPlan
@@ -73,8 +73,7 @@ class SyncService:
                 raise OutcomeUnknownError(
                     f"the upload is saved in round {receipt.round_id}, but its model is unavailable: {error}"
                 ) from error
-        info, payload = model
-        return ModelReply(ModelEnvelope(info, receipt=receipt), payload)
+        return ModelReply(ModelEnvelope(model.info, receipt=receipt), model.payload)
 
     async def get_model(self, caller: Caller, min_version: int | None) -> ModelReply:
         return await self._models.get_model(caller, min_version)
@@ -98,39 +97,30 @@ class SyncService:
 
     async def _ingest(
         self, caller: Caller, sequence: int, body: Buffer, *, should_blend: bool
-    ) -> tuple[Receipt, tuple[ModelInfo, Bytes] | None]:
+    ) -> tuple[Receipt, CloudModel | None]:
         """Commit an upload exactly once. Return its receipt, and its model if this call built one."""
         validate_sequence(sequence)
-        context, arrived_at = self._context, time.monotonic()
-        with context.ledger.appender.expect_record():
-            runtime, _ = get_client(context, caller)
+        arrived_at = time.monotonic()
+        with self._context.ledger.appender.expect_record():
+            runtime, _ = get_client(self._context, caller)
             parsed = await run_kernel(len(body), _parse_upload, runtime, body)
             if receipt := self._find_receipt(caller, sequence, parsed.digest):
                 return receipt, None
+
             await self._distributor.wait_for_quorum()
-            async with self._upload_slots.acquire(1 + len(parsed.payload) // _BYTES_PER_SLOT):
+            slot_count = 1 + len(parsed.payload) // _BYTES_PER_SLOT
+            async with self._upload_slots.acquire(slot_count):
                 # A retry on another node may have committed while this attempt waited.
                 if receipt := self._find_receipt(caller, sequence, parsed.digest):
                     return receipt, None
                 plan, profile = self._plan_blend(caller, parsed.sketch, should_blend)
                 stored = await self._distributor.store_upload(runtime, parsed.payload, plan, arrived_at)
-            # Waiting for uncached inputs uses no CPU here, so it must not keep other uploads out.
+
+            # Waiting for uncached inputs uses no CPU on this node, so it holds no upload slot.
             blended = await self._finish_blend(runtime, parsed, stored, plan) if plan else None
             outcome = await self._commit_upload(caller, sequence, parsed.digest, stored, profile, blended)
-
-        receipt = (
-            outcome.upload.get_receipt()
-            if outcome.upload
-            else self._find_receipt(caller, sequence, parsed.digest)
-        )
-        if not receipt:
-            raise UploadRefusedError(f"the ledger rejected the upload: {outcome.verdict.value}")
-        if blended and outcome.upload and outcome.model:
-            return receipt, (
-                describe_model(outcome.model, [outcome.upload, *blended.plan.neighbors]),
-                blended.payload,
-            )
-        return receipt, None
+        receipt = self._get_committed_receipt(caller, sequence, parsed.digest, outcome)
+        return receipt, _get_committed_model(outcome, blended)
 
     def _plan_blend(
         self, caller: Caller, sketch: Sketch, should_blend: bool
@@ -180,6 +170,14 @@ class SyncService:
         except UnavailableError as error:
             raise UploadRefusedError(str(error)) from error
 
+    def _get_committed_receipt(self, caller: Caller, sequence: int, digest: str, outcome: Outcome) -> Receipt:
+        """Return the receipt of this attempt, or of a concurrent attempt that committed first."""
+        if outcome.upload:
+            return outcome.upload.get_receipt()
+        if receipt := self._find_receipt(caller, sequence, digest):
+            return receipt
+        raise UploadRefusedError(f"the ledger rejected the upload: {outcome.verdict.value}")
+
     def _find_receipt(self, caller: Caller, sequence: int, digest: str) -> Receipt | None:
         upload = self._find_upload(caller, sequence)
         if upload and upload.digest != digest:
@@ -206,3 +204,10 @@ def _parse_upload(runtime: FederationRuntime, body: Buffer) -> _ParsedUpload:
     payload = runtime.schema.parse_body(body)
     runtime.schema.check_finite(payload)
     return _ParsedUpload(payload, compute_digest(payload), runtime.sketcher.compute_sketch(payload))
+
+
+def _get_committed_model(outcome: Outcome, blended: BlendResult | None) -> CloudModel | None:
+    if not (blended and outcome.upload and outcome.model):
+        return None
+    inputs = [outcome.upload, *blended.plan.neighbors]
+    return CloudModel(describe_model(outcome.model, inputs), blended.payload)

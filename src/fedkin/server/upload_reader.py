@@ -57,9 +57,8 @@ class UploadReader:
             while len(fragments) < count and (calls or unasked) and loop.time() < deadline:
                 while unasked and len(calls) + len(fragments) < count + hedge_count:
                     node_index = unasked.pop()
-                    calls[
-                        self._context.peers.start_call(node_index, ReadFragment(upload.attempt_id), bool)
-                    ] = node_index
+                    call = self._context.peers.start_call(node_index, ReadFragment(upload.attempt_id), bool)
+                    calls[call] = node_index
                 done, _ = await asyncio.wait(
                     calls, timeout=_HEDGE_DELAY_S, return_when=asyncio.FIRST_COMPLETED
                 )
@@ -67,7 +66,8 @@ class UploadReader:
                 for call in done:
                     node_index = calls.pop(call)
                     if not call.exception():
-                        fragments[node_index] = call.result()[1][0]
+                        _, buffers = call.result()
+                        fragments[node_index] = buffers[0]
         finally:
             for call in calls:
                 call.cancel()

@@ -46,7 +46,6 @@ def _select_garbage(keys: NDArray[np.void], retained_ids: bytearray, attempt_hor
     keys = keys[keys.view(ATTEMPT_ID_DTYPE)["start_position"] < attempt_horizon]
     nonces = keys.view(ATTEMPT_ID_DTYPE)["nonce"]
     retained = np.sort(np.frombuffer(retained_ids, ATTEMPT_ID_DTYPE)["nonce"])
-    garbage: list[bytes] = keys[
-        retained.searchsorted(nonces) == retained.searchsorted(nonces, "right")
-    ].tolist()
+    is_garbage = retained.searchsorted(nonces, "left") == retained.searchsorted(nonces, "right")
+    garbage: list[bytes] = keys[is_garbage].tolist()
     return garbage

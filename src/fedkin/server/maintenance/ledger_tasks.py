@@ -19,6 +19,7 @@ _LAGGING_TRIM_COUNT = 12
 _RESTORING_TRIM_COUNT = 360
 _MIN_PROGRESS_INTERVAL_S = 1.0
 _PROGRESS_RECORDS_PER_S = 2
+_PROGRESS_RETRY_DELAY_S = 0.01
 
 
 async def write_checkpoints(context: NodeContext) -> None:
@@ -50,7 +51,7 @@ async def report_progress(context: NodeContext) -> None:
         with suppress(UnavailableError, OutcomeUnknownError):
             await context.ledger.commit(record)
             await asyncio.sleep(interval_s)
-        await asyncio.sleep(0.01)
+        await asyncio.sleep(_PROGRESS_RETRY_DELAY_S)
 
 
 async def trim_log(context: NodeContext) -> None:

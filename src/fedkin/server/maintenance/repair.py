@@ -8,14 +8,14 @@ from prometheus_client import Counter
 from fedkin.ledger.state import Upload
 from fedkin.protocol.errors import UnavailableError
 from fedkin.server.context import NodeContext
-from fedkin.server.offload import run_kernel
+from fedkin.server.offload import encode_fragments
 from fedkin.server.upload_reader import UploadReader
 from fedkin.storage.fragments import DiskFullError, WriteQueueFullError
 
 # A few repairs in flight keep the repair traffic below that of live syncs.
 CONCURRENT_REPAIR_COUNT = 4
 _POLL_INTERVAL_S = 0.25
-_SCRUB_PAUSE_S = 5.0
+_SCRUB_INTERVAL_S = 5.0
 
 _REPAIRS = Counter("fedkin_repaired_fragments", "Fragments that this node rebuilt from those of its peers.")
 _logger = structlog.get_logger()
@@ -97,11 +97,11 @@ class Repairer:
             await asyncio.sleep(0)
             return
         payload = await self._reader.read_payload_now(upload)
-        fragments = await run_kernel(len(payload) // 16, context.get_code(upload).encode, payload)
+        fragments = await encode_fragments(context.get_code(upload), payload)
         await context.fragments.write(upload.attempt_id, fragments[context.config.node_index], is_repair=True)
         _REPAIRS.inc()
 
     async def _scrub_fragments(self) -> None:
         while True:
-            await asyncio.sleep(_SCRUB_PAUSE_S)
+            await asyncio.sleep(_SCRUB_INTERVAL_S)
             await self._context.fragments.scrub(self._context.config.scrub_bytes_per_s)

@@ -41,9 +41,8 @@ async def verify_uploads(
 
 async def _verify_upload(context: NodeContext, reader: UploadReader, upload: Upload) -> FragmentReport:
     node_count = context.config.node_count
-    fragments = await reader.fetch_fragments(
-        upload, list(filter(context.peers.is_alive, range(node_count))), node_count
-    )
+    reachable_nodes = [index for index in range(node_count) if context.peers.is_alive(index)]
+    fragments = await reader.fetch_fragments(upload, reachable_nodes, node_count)
     try:
         expected = context.get_code(upload).encode(await reader.decode_payload(upload, fragments))
     except UnavailableError:

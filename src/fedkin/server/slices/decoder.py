@@ -33,9 +33,8 @@ class SliceDecoder:
         runtime = self._context.registry.get_runtime(upload.federation)
         if upload.attempt_id not in self._decodes:
             cost_s = _DECODE_OVERHEAD_S + runtime.schema.size_bytes / _DECODE_BYTES_PER_S
-            if runtime.federation.clients[upload.client_id].upload != upload and not self._spend_budget(
-                cost_s
-            ):
+            is_displaced = runtime.federation.clients[upload.client_id].upload != upload
+            if is_displaced and not self._spend_budget(cost_s):
                 return {}
             self.backlog_s += cost_s
             self._decodes[upload.attempt_id] = asyncio.create_task(self._read_payload(upload, cost_s))

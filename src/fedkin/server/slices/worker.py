@@ -1,8 +1,8 @@
-"""A node's share of every sync: store its fragment and blend its slice."""
+"""A node's part of every sync: it stores its fragment and blends its slices."""
 
 import asyncio
 from contextlib import suppress
-from typing import cast
+from typing import NamedTuple, cast
 
 import msgspec
 import numpy as np
@@ -12,46 +12,20 @@ from fedkin.protocol.errors import NotFoundError, UnavailableError
 from fedkin.protocol.schema import Bytes
 from fedkin.server.context import NodeContext
 from fedkin.server.federations import FederationRuntime
-from fedkin.server.offload import run_kernel
+from fedkin.server.offload import MIN_BLEND_OFFLOAD_BYTES, run_kernel
 from fedkin.server.slices.loader import SliceLoader
+from fedkin.server.slices.messages import OWN_INPUT_INDEX, BlendInputs, SliceReply, SliceRequest
 from fedkin.storage.fragments import DiskFullError, WriteQueueFullError
 
-
-class BlendInputs(msgspec.Struct, frozen=True, array_like=True):
-    """The inputs of a blend, the client's own upload first."""
-
-    attempt_ids: list[bytes]
-    upload_ids: list[int]
-    """0 for the upload of the sync in progress, which is not committed yet."""
-    weights: list[float]
-    position: int
-    """A log position at which the other inputs are committed."""
-    load_timeout_s: float
-
-
-class SliceRequest(msgspec.Struct, frozen=True, array_like=True):
-    """Attachments: one for each of `attached_slices`, then the rest of the fragment, if there is one."""
-
-    federation: str
-    attempt_id: bytes
-    attached_slices: list[int]
-    stored_slice_count: int
-    """How many of the first attachments begin this node's fragment. 0 if there is nothing to sync."""
-    blend_slices: list[int]
-    inputs: msgspec.Raw
-    """`BlendInputs`, encoded once for all nodes."""
-
-
-class SliceReply(msgspec.Struct, frozen=True, array_like=True):
-    """Attachments: one for each of `blend_slices`, or none if the node could not blend them."""
-
-    incarnation: int
-    """The disk that has synced the fragment, or 0."""
-    missing_inputs: list[int]
-    """Indexes of the inputs that could not be loaded within `load_timeout_s`."""
-
-
 _INPUTS_DECODER = msgspec.msgpack.Decoder(BlendInputs)
+
+# By slice index, that slice of each input, or None while it is not loaded.
+_InputSlices = dict[int, list[Bytes | None]]
+
+
+class _InputSliceKey(NamedTuple):
+    slice_index: int
+    input_index: int
 
 
 class SliceWorker:
@@ -88,59 +62,79 @@ class SliceWorker:
     async def _blend_slices(
         self, request: SliceRequest, attached: dict[int, Bytes]
     ) -> tuple[list[Bytes], list[int]]:
+        """Return the blended slices, or else the indexes of the missing inputs."""
+        registry = self._context.registry
         inputs = _INPUTS_DECODER.decode(request.inputs)
-        rows = {
-            index: self._context.cache.get_slices(inputs.attempt_ids, index) for index in request.blend_slices
-        }
-        for slice_index, row in rows.items():
-            row[0] = attached.get(slice_index, row[0])
-        if request.federation not in self._context.registry.runtimes or _find_missing(rows):
-            await self._load_missing(inputs, rows)
-            if missing := _find_missing(rows):
+        input_slices = self._get_cached_inputs(inputs, request.blend_slices, attached)
+        if request.federation not in registry.runtimes or _find_missing(input_slices):
+            await self._load_missing(inputs, input_slices)
+            if missing := _find_missing(input_slices):
                 return [], sorted({input_index for _, input_index in missing})
-        runtime = self._context.registry.get_runtime(request.federation)
-        size_bytes = len(rows) * len(inputs.weights) * runtime.slice_size
-        complete_rows = cast(dict[int, list[Bytes]], rows)
-        return await run_kernel(size_bytes // 16, _blend_rows, runtime, complete_rows, inputs.weights), []
 
-    async def _load_missing(self, inputs: BlendInputs, rows: dict[int, list[Bytes | None]]) -> None:
-        """Fill `rows` as far as possible within the timeout. Loads that are late go on for later blends."""
-        context = self._context
+        runtime = registry.get_runtime(request.federation)
+        size_bytes = len(input_slices) * len(inputs.weights) * runtime.slice_size
+        blended = await run_kernel(
+            size_bytes,
+            _blend_inputs,
+            runtime,
+            cast(dict[int, list[Bytes]], input_slices),
+            inputs.weights,
+            min_offload_bytes=MIN_BLEND_OFFLOAD_BYTES,
+        )
+        return blended, []
+
+    def _get_cached_inputs(
+        self, inputs: BlendInputs, slice_indexes: list[int], attached: dict[int, Bytes]
+    ) -> _InputSlices:
+        input_slices = {}
+        for slice_index in slice_indexes:
+            slices = self._context.cache.get_slices(inputs.attempt_ids, slice_index)
+            if slice_index in attached:
+                slices[OWN_INPUT_INDEX] = attached[slice_index]
+            input_slices[slice_index] = slices
+        return input_slices
+
+    async def _load_missing(self, inputs: BlendInputs, input_slices: _InputSlices) -> None:
+        """Fill `input_slices` until `load_timeout_s` expires. Unfinished loads continue for later blends."""
         loop = asyncio.get_running_loop()
         deadline = loop.time() + inputs.load_timeout_s
         with suppress(TimeoutError):
             async with asyncio.timeout_at(deadline):
-                await context.ledger.wait_for_position(inputs.position)
-        missing = _find_missing(rows)
-        if self._loader.is_congested:
-            # A new model omits the neighbors, and a read builds a new version from the cached uploads.
-            missing = [(slice_index, input_index) for slice_index, input_index in missing if input_index == 0]
-        found = context.replica.find_uploads([inputs.upload_ids[input_index] for _, input_index in missing])
-        uploads = {upload.upload_id: upload for upload in found}
-        loads = {
-            (slice_index, input_index): self._loader.start_load(upload, slice_index)
-            for slice_index, input_index in missing
-            if (upload := uploads.get(inputs.upload_ids[input_index]))
-        }
+                await self._context.ledger.wait_for_position(inputs.position)
+        loads = self._start_loads(inputs, _find_missing(input_slices))
         if loads:
             await asyncio.wait(loads.values(), timeout=max(deadline - loop.time(), 0))
         for (slice_index, input_index), load in loads.items():
-            rows[slice_index][input_index] = load.result() if load.done() else None
+            input_slices[slice_index][input_index] = load.result() if load.done() else None
+
+    def _start_loads(
+        self, inputs: BlendInputs, missing: list[_InputSliceKey]
+    ) -> dict[_InputSliceKey, asyncio.Task[Bytes | None]]:
+        if self._loader.is_congested:
+            # A new model omits the neighbors, and a read builds a new version from the cached uploads.
+            missing = [key for key in missing if key.input_index == OWN_INPUT_INDEX]
+        upload_ids = [inputs.upload_ids[key.input_index] for key in missing]
+        uploads = {upload.upload_id: upload for upload in self._context.replica.find_uploads(upload_ids)}
+        return {
+            key: self._loader.start_load(uploads[upload_id], key.slice_index)
+            for key, upload_id in zip(missing, upload_ids, strict=True)
+            if upload_id in uploads
+        }
 
 
-def _find_missing(rows: dict[int, list[Bytes | None]]) -> list[tuple[int, int]]:
+def _find_missing(input_slices: _InputSlices) -> list[_InputSliceKey]:
     return [
-        (slice_index, input_index)
-        for slice_index, row in rows.items()
-        for input_index, data in enumerate(row)
+        _InputSliceKey(slice_index, input_index)
+        for slice_index, slices in input_slices.items()
+        for input_index, data in enumerate(slices)
         if data is None
     ]
 
 
-def _blend_rows(
-    runtime: FederationRuntime, rows: dict[int, list[Bytes]], weights: list[float]
+def _blend_inputs(
+    runtime: FederationRuntime, input_slices: dict[int, list[Bytes]], weights: list[float]
 ) -> list[Bytes]:
-    outputs = [np.empty(runtime.slice_size, np.uint8) for _ in rows]
-    for (slice_index, row), output in zip(rows.items(), outputs, strict=True):
-        blend_range(runtime.schema, slice_index * runtime.slice_size, row, weights, output)
+    outputs = [np.empty(runtime.slice_size, np.uint8) for _ in input_slices]
+    for (slice_index, slices), output in zip(input_slices.items(), outputs, strict=True):
+        blend_range(runtime.schema, slice_index * runtime.slice_size, slices, weights, output)
     return outputs

@@ -10,7 +10,7 @@ import msgspec
 from fedkin.attention import Selection
 from fedkin.ledger.records import Blend
 from fedkin.ledger.state import Federation, Upload
-from fedkin.server.slices.worker import BlendInputs
+from fedkin.server.slices.messages import BlendInputs
 
 
 @dataclass(frozen=True)
@@ -24,9 +24,8 @@ class BlendPlan:
     def from_selection(cls, federation: Federation, selection: Selection) -> Self:
         """Resolve neighbors to their latest uploads. Call this before the ledger can advance."""
         clients = federation.clients_by_index
-        return cls(
-            [upload for index in selection.neighbors if (upload := clients[index].upload)], selection.weights
-        )
+        neighbors = [upload for index in selection.neighbors if (upload := clients[index].upload)]
+        return cls(neighbors, selection.weights)
 
     def omit_inputs(self, input_indexes: Collection[int]) -> "BlendPlan":
         """Leave out neighbors, given as indexes of `weights`, and normalize the remaining weights."""

@@ -1,6 +1,7 @@
 """Assembles a cloud model from the slices that the nodes blend."""
 
 import asyncio
+from asyncio import FIRST_COMPLETED
 from dataclasses import dataclass
 
 import numpy as np
@@ -11,11 +12,11 @@ from fedkin.cluster.placement import rank_blenders
 from fedkin.cluster.stragglers import StragglerDetector
 from fedkin.ledger.state import Upload
 from fedkin.protocol.errors import UnavailableError
-from fedkin.protocol.schema import Bytes, compute_digest
+from fedkin.protocol.schema import Buffer, Bytes, compute_digest
 from fedkin.server.context import NodeContext
 from fedkin.server.federations import FederationRuntime
-from fedkin.server.offload import run_kernel
-from fedkin.server.slices.worker import SliceReply, SliceRequest
+from fedkin.server.offload import MIN_JOIN_OFFLOAD_BYTES, run_kernel
+from fedkin.server.slices.messages import OWN_INPUT_INDEX, UNCOMMITTED_UPLOAD_ID, SliceReply, SliceRequest
 from fedkin.server.sync.blend_plan import BlendPlan
 from fedkin.server.sync.distributor import StoredUpload
 
@@ -57,7 +58,7 @@ class Blender:
             try:
                 return await self.compute_blend(runtime, own, plan, slices, load_timeout_s)
             except MissingInputsError as error:
-                if 0 in error.input_indexes:
+                if OWN_INPUT_INDEX in error.input_indexes:
                     raise
                 _OMITTED_INPUTS.inc(len(error.input_indexes))
                 plan, slices = plan.omit_inputs(error.input_indexes), {}
@@ -72,21 +73,39 @@ class Blender:
         load_timeout_s: float,
     ) -> BlendResult:
         """Blend exactly `plan`, of which `slices` are already blended. Raises `MissingInputsError`."""
-        node_count = self._context.config.node_count
-        if absent_slices := [index for index in range(node_count) if index not in slices]:
-            load_timeout_s += runtime.slice_size / _SLOWEST_BYTES_PER_S
-            results = await asyncio.gather(
-                *(self._fetch_slice(runtime, own, plan, index, load_timeout_s) for index in absent_slices)
-            )
-            if missing_inputs := {
-                index for result in results if isinstance(result, list) for index in result
-            }:
-                raise MissingInputsError(missing_inputs)
-            fetched = zip(absent_slices, results, strict=True)
-            slices = slices | {index: result for index, result in fetched if not isinstance(result, list)}
+        slice_indexes = range(self._context.config.node_count)
+        if absent_slices := [index for index in slice_indexes if index not in slices]:
+            slices = slices | await self._fetch_slices(runtime, own, plan, absent_slices, load_timeout_s)
         size_bytes = runtime.schema.size_bytes
-        ordered_slices = [slices[index] for index in range(node_count)]
-        return BlendResult(plan, *await run_kernel(size_bytes // 2, _join_slices, ordered_slices, size_bytes))
+        ordered_slices = [slices[index] for index in slice_indexes]
+        payload, digest = await run_kernel(
+            size_bytes, _join_slices, ordered_slices, size_bytes, min_offload_bytes=MIN_JOIN_OFFLOAD_BYTES
+        )
+        return BlendResult(plan, payload, digest)
+
+    async def _fetch_slices(
+        self,
+        runtime: FederationRuntime,
+        own: Upload | StoredUpload,
+        plan: BlendPlan,
+        slice_indexes: list[int],
+        load_timeout_s: float,
+    ) -> dict[int, Bytes]:
+        """Raises `MissingInputsError` with the inputs that any of the slices lacks."""
+        load_timeout_s += runtime.slice_size / _SLOWEST_BYTES_PER_S
+        results = await asyncio.gather(
+            *(self._fetch_slice(runtime, own, plan, index, load_timeout_s) for index in slice_indexes)
+        )
+        slices: dict[int, Bytes] = {}
+        missing_inputs: set[int] = set()
+        for slice_index, result in zip(slice_indexes, results, strict=True):
+            if isinstance(result, list):
+                missing_inputs.update(result)
+            else:
+                slices[slice_index] = result
+        if missing_inputs:
+            raise MissingInputsError(missing_inputs)
+        return slices
 
     async def _fetch_slice(
         self,
@@ -97,48 +116,63 @@ class Blender:
         load_timeout_s: float,
     ) -> Bytes | list[int]:
         """Return the blended slice or the missing inputs. Another node is asked after each hedge delay."""
-        context, loop = self._context, asyncio.get_running_loop()
-        late_nodes, own_upload_id, attached = self._stragglers.get_slow_nodes(), 0, {}
+        peers, loop = self._context.peers, asyncio.get_running_loop()
+        request, attachments = self._create_request(runtime, own, plan, slice_index, load_timeout_s)
+        late_nodes = self._stragglers.get_slow_nodes()
         if isinstance(own, StoredUpload):
-            late_nodes, attached = late_nodes | own.late_nodes, {slice_index: own.slices[slice_index]}
-        else:
-            own_upload_id = own.upload_id
-        inputs = plan.encode_inputs(
-            own.attempt_id, own_upload_id, context.state.cluster.position, load_timeout_s
-        )
-        request = SliceRequest(
-            runtime.federation.name, own.attempt_id, list(attached), 0, [slice_index], inputs
-        )
-
+            late_nodes |= own.late_nodes
         deadline = loop.time() + load_timeout_s + _REPLY_TIMEOUT_S
         hedge_delay_s = self._stragglers.get_hedge_delay_s(runtime.schema.size_bytes)
-        calls: dict[Call[SliceReply], int] = {}
+
+        pending_calls: dict[Call[SliceReply], int] = {}
         failed_nodes: set[int] = set()
         while loop.time() < deadline:
-            serving_nodes = context.peers.get_serving_nodes()
-            if not (
-                statuses := {
-                    index: status for index, status in serving_nodes.items() if index not in failed_nodes
-                }
-            ):
+            serving_nodes = peers.get_serving_nodes()
+            statuses = {index: status for index, status in serving_nodes.items() if index not in failed_nodes}
+            if not statuses:
                 break
-            for node_index in rank_blenders(slice_index, context.config.node_count, statuses, late_nodes):
-                if node_index not in calls.values():
-                    _SLICE_REQUESTS.inc()
-                    calls[context.peers.start_call(node_index, request, SliceReply, [*attached.values()])] = (
-                        node_index
-                    )
-                    break
-            done, _ = await asyncio.wait(calls, timeout=hedge_delay_s, return_when=asyncio.FIRST_COMPLETED)
+            ranked_nodes = rank_blenders(slice_index, peers.node_count, statuses, late_nodes)
+            if unasked_nodes := [index for index in ranked_nodes if index not in pending_calls.values()]:
+                _SLICE_REQUESTS.inc()
+                call = peers.start_call(unasked_nodes[0], request, SliceReply, attachments)
+                pending_calls[call] = unasked_nodes[0]
+
+            done, _ = await asyncio.wait(pending_calls, timeout=hedge_delay_s, return_when=FIRST_COMPLETED)
             for call in done:
-                failed_nodes.add(calls.pop(call))
-                if not call.exception():
-                    reply, buffers = call.result()
-                    if buffers:
-                        return buffers[0]
-                    if reply.missing_inputs and not any(index in statuses for index in calls.values()):
-                        return reply.missing_inputs
+                failed_nodes.add(pending_calls.pop(call))
+                if call.exception():
+                    continue
+                reply, buffers = call.result()
+                if buffers:
+                    return buffers[0]
+                is_another_reply_expected = any(index in statuses for index in pending_calls.values())
+                if reply.missing_inputs and not is_another_reply_expected:
+                    return reply.missing_inputs
         raise UnavailableError(f"no node blended slice {slice_index} in time")
+
+    def _create_request(
+        self,
+        runtime: FederationRuntime,
+        own: Upload | StoredUpload,
+        plan: BlendPlan,
+        slice_index: int,
+        load_timeout_s: float,
+    ) -> tuple[SliceRequest, list[Buffer]]:
+        """No node can load an uncommitted upload, so its slice is attached to the request."""
+        if isinstance(own, StoredUpload):
+            upload_id, attached = UNCOMMITTED_UPLOAD_ID, {slice_index: own.slices[slice_index]}
+        else:
+            upload_id, attached = own.upload_id, {}
+        position = self._context.state.cluster.position
+        request = SliceRequest(
+            federation=runtime.federation.name,
+            attempt_id=own.attempt_id,
+            attached_slices=list(attached),
+            stored_slice_count=0,
+            blend_slices=[slice_index],
+            inputs=plan.encode_inputs(own.attempt_id, upload_id, position, load_timeout_s),
+        )
+        return request, list(attached.values())
 
 
 def _join_slices(slices: list[Bytes], size_bytes: int) -> tuple[Bytes, str]:

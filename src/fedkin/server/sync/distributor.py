@@ -1,10 +1,9 @@
 """Makes an upload durable on the cluster, and starts its blend in the same round trip."""
 
 import asyncio
-import operator
 import time
 from dataclasses import dataclass
-from itertools import takewhile
+from typing import NamedTuple
 
 import msgspec
 from prometheus_client import Counter
@@ -20,8 +19,8 @@ from fedkin.protocol.errors import OverloadedError, UploadRefusedError
 from fedkin.protocol.schema import Buffer, Bytes
 from fedkin.server.context import NodeContext
 from fedkin.server.federations import FederationRuntime
-from fedkin.server.offload import run_kernel
-from fedkin.server.slices.worker import SliceReply, SliceRequest
+from fedkin.server.offload import encode_fragments
+from fedkin.server.slices.messages import UNCOMMITTED_UPLOAD_ID, SliceReply, SliceRequest
 from fedkin.server.sync.blend_plan import BlendPlan
 from fedkin.server.sync.scatter import Scatter
 from fedkin.storage.erasure import get_code
@@ -49,6 +48,15 @@ class StoredUpload:
     late_nodes: set[int]
 
 
+class _Targets(NamedTuple):
+    """The nodes that one attempt is sent to, and the code that they can make durable."""
+
+    statuses: dict[int, PeerStatus]
+    storing_nodes: set[int]
+    late_nodes: set[int]
+    data_fragment_count: int
+
+
 class Distributor:
     def __init__(self, context: NodeContext, stragglers: StragglerDetector) -> None:
         self._context = context
@@ -64,7 +72,7 @@ class Distributor:
             if self._context.has_peer_quorum and not is_stalled:
                 return
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
-        self._get_storing_nodes(self._context.peers.get_serving_nodes())
+        self._check_storage_quorum(self._context.peers.get_serving_nodes())
         if is_stalled:
             raise UploadRefusedError("the ledger has no quorum")
 
@@ -78,36 +86,35 @@ class Distributor:
         loop = asyncio.get_running_loop()
         deadline = loop.time() + STORE_TIMEOUT_S + len(payload) / _SLOWEST_BYTES_PER_S
         while True:
-            statuses = self._get_target_nodes()
-            storing_nodes = self._get_storing_nodes(statuses)
-            stalled_nodes = self._stragglers.get_stalled_nodes()
-            late_nodes = self._stragglers.get_slow_nodes() | stalled_nodes
-            data_fragment_count = choose_data_fragment_count(
-                self._node_count, len(storing_nodes - stalled_nodes)
-            )
+            targets = self._choose_targets()
             attempt_id = create_attempt_id(self._context.state.cluster.position)
-            code = get_code(len(payload), self._node_count, data_fragment_count)
-            fragments = await run_kernel(len(payload) // 16, code.encode, payload)
-            required_holder_count = data_fragment_count + get_fault_tolerance(self._node_count)
+            code = get_code(len(payload), self._node_count, targets.data_fragment_count)
+            fragments = await encode_fragments(code, payload)
+            required_holder_count = targets.data_fragment_count + get_fault_tolerance(self._node_count)
             scatter = Scatter(self._stragglers, len(payload), self._quorum_size, required_holder_count)
-            self._send_fragments(scatter, runtime, attempt_id, fragments, plan, statuses, late_nodes)
+            self._send_fragments(scatter, runtime, attempt_id, fragments, plan, targets)
             await scatter.wait(deadline)
+
             holders = dict(scatter.holder_incarnations)
             if scatter.is_durable:
                 self._refused_at = 0.0
-                slices = [fragment[0] for fragment in fragments]
-                late_nodes.update(scatter.pending_nodes)
                 return StoredUpload(
-                    attempt_id, data_fragment_count, holders, slices, scatter.blended_slices, late_nodes
+                    attempt_id=attempt_id,
+                    data_fragment_count=targets.data_fragment_count,
+                    holder_incarnations=holders,
+                    slices=[fragment[0] for fragment in fragments],
+                    blended_slices=scatter.blended_slices,
+                    late_nodes=targets.late_nodes.union(scatter.pending_nodes),
                 )
-            if data_fragment_count == 1 or loop.time() >= deadline:
+            if targets.data_fragment_count == 1 or loop.time() >= deadline:
                 self._refused_at = time.monotonic()
                 raise self._create_timeout_error(
                     f"{len(holders)} of {self._node_count} nodes synced the upload in time, "
                     f"and {required_holder_count} are needed"
                 )
+            # Stalled nodes are not counted in the next attempt, which therefore uses a smaller code.
+            self._stragglers.record_stalled(targets.storing_nodes - holders.keys())
             _REENCODINGS.inc()
-            self._stragglers.record_stalled(storing_nodes - holders.keys())
 
     def _create_timeout_error(self, cause: str) -> UploadRefusedError:
         """If heartbeats and the ledger still work, clients should back off instead of failing over."""
@@ -115,24 +122,29 @@ class Distributor:
             return OverloadedError(f"overloaded: {cause}")
         return UploadRefusedError(f"no quorum: {cause}")
 
-    def _get_target_nodes(self) -> dict[int, PeerStatus]:
-        statuses = self._context.peers.get_serving_nodes()
+    def _choose_targets(self) -> _Targets:
+        statuses = self._exclude_backlogged_nodes(self._context.peers.get_serving_nodes())
+        self._check_storage_quorum(statuses)
+        storing_nodes = _get_storing_nodes(statuses)
+        stalled_nodes = self._stragglers.get_stalled_nodes()
+        late_nodes = self._stragglers.get_slow_nodes() | stalled_nodes
+        data_fragment_count = choose_data_fragment_count(self._node_count, len(storing_nodes - stalled_nodes))
+        return _Targets(statuses, storing_nodes, late_nodes, data_fragment_count)
+
+    def _exclude_backlogged_nodes(self, statuses: dict[int, PeerStatus]) -> dict[int, PeerStatus]:
+        """Return `statuses` unchanged if the other nodes are not a quorum."""
         backlogged_nodes = self._stragglers.get_backlogged_nodes()
         others = {index: status for index, status in statuses.items() if index not in backlogged_nodes}
-        return (
-            others
-            if sum(not status.is_disk_full for status in others.values()) >= self._quorum_size
-            else statuses
-        )
+        return others if len(_get_storing_nodes(others)) >= self._quorum_size else statuses
 
-    def _get_storing_nodes(self, statuses: dict[int, PeerStatus]) -> set[int]:
-        storing_nodes = {index for index, status in statuses.items() if not status.is_disk_full}
-        if len(storing_nodes) >= self._quorum_size:
-            return storing_nodes
+    def _check_storage_quorum(self, statuses: dict[int, PeerStatus]) -> None:
+        storing_count = len(_get_storing_nodes(statuses))
+        if storing_count >= self._quorum_size:
+            return
         if len(statuses) < self._quorum_size:
             cause = f"no quorum: {len(statuses)} of {self._node_count} nodes are reachable"
         else:
-            cause = f"disk full: {len(storing_nodes)} of {self._node_count} nodes have free space"
+            cause = f"disk full: {storing_count} of {self._node_count} nodes have free space"
         raise UploadRefusedError(f"{cause}, and {self._quorum_size} are needed")
 
     def _send_fragments(
@@ -142,35 +154,44 @@ class Distributor:
         attempt_id: bytes,
         fragments: list[list[Buffer]],
         plan: BlendPlan | None,
-        statuses: dict[int, PeerStatus],
-        late_nodes: set[int],
+        targets: _Targets,
     ) -> None:
-        blend_slices: dict[int, list[int]] = {index: [] for index in statuses}
-        inputs = _NO_INPUTS
+        """Send each node one request: its fragment, the slices that it caches, and the slices to blend."""
+        inputs, blenders = _NO_INPUTS, []
         if plan and plan.neighbors:
             # A cache miss must not delay the acknowledgement, so loads only start in this round trip.
-            inputs = plan.encode_inputs(attempt_id, 0, self._context.state.cluster.position, load_timeout_s=0)
-            for slice_index in range(self._node_count):
-                blender = choose_blender(slice_index, self._context.config, statuses, late_nodes)
-                blend_slices[blender].append(slice_index)
-        for node_index, status in statuses.items():
-            attached_slices = list(
-                dict.fromkeys(get_cached_slices(node_index, self._node_count) + blend_slices[node_index])
-            )
-            attachments: list[Attachment] = [fragments[slice_index][0] for slice_index in attached_slices]
+            position = self._context.state.cluster.position
+            inputs = plan.encode_inputs(attempt_id, UNCOMMITTED_UPLOAD_ID, position, load_timeout_s=0)
+            blenders = [
+                choose_blender(slice_index, self._context.config, targets.statuses, targets.late_nodes)
+                for slice_index in range(self._node_count)
+            ]
+        for node_index, status in targets.statuses.items():
+            blend_slices = [index for index, blender in enumerate(blenders) if blender == node_index]
+            cached_slices = get_cached_slices(node_index, self._node_count)
+            attached_slices = cached_slices + [index for index in blend_slices if index not in cached_slices]
+            attachments: list[Attachment] = [fragments[index][0] for index in attached_slices]
             stored_slice_count = 0
             if not status.is_disk_full:
-                # A full copy continues with the standby slices, which are then sent only once.
-                parts = fragments[node_index]
-                stored_slice_count = len(list(takewhile(bool, map(operator.is_, parts, attachments))))
-                attachments.append(parts[stored_slice_count:])
+                # With k = 1 a fragment continues with the standby slices, which are then sent only once.
+                stored_slice_count = _count_shared_prefix(fragments[node_index], attachments)
+                attachments.append(fragments[node_index][stored_slice_count:])
             request = SliceRequest(
-                runtime.federation.name,
-                attempt_id,
-                attached_slices,
-                stored_slice_count,
-                blend_slices[node_index],
-                inputs,
+                runtime.federation.name, attempt_id, attached_slices, stored_slice_count, blend_slices, inputs
             )
             call = self._context.peers.start_call(node_index, request, SliceReply, attachments)
-            scatter.add_call(node_index, call, blend_slices[node_index])
+            scatter.add_call(node_index, call, blend_slices)
+
+
+def _get_storing_nodes(statuses: dict[int, PeerStatus]) -> set[int]:
+    return {index for index, status in statuses.items() if not status.is_disk_full}
+
+
+def _count_shared_prefix(fragment: list[Buffer], attachments: list[Attachment]) -> int:
+    """Return how many leading buffers of the two lists are the same objects."""
+    count = 0
+    for buffer, attachment in zip(fragment, attachments, strict=False):
+        if buffer is not attachment:
+            break
+        count += 1
+    return count

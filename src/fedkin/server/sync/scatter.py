@@ -1,4 +1,4 @@
-"""Sends an upload to all nodes in one round trip, and decides how long to wait for their replies."""
+"""Collects the nodes' replies to one upload attempt, and decides how long to wait for them."""
 
 import asyncio
 from collections.abc import Collection
@@ -7,7 +7,7 @@ from functools import partial
 from fedkin.cluster.peers import Call
 from fedkin.cluster.stragglers import HOLDER_TIMEOUT_S, StragglerDetector
 from fedkin.protocol.schema import Bytes
-from fedkin.server.slices.worker import SliceReply
+from fedkin.server.slices.messages import SliceReply
 
 
 class Scatter:
@@ -53,21 +53,29 @@ class Scatter:
         blend_slices = self._pending_slices.pop(node_index)
         self._stragglers.record_reply(node_index, is_in_time=not self._is_hedging)
         if not call.cancelled() and not call.exception():
-            reply, buffers = call.result()
-            if not self._finished.done():
-                self.blended_slices.update(zip(blend_slices, buffers, strict=False))
-            if reply.incarnation:
-                self.holder_incarnations[node_index] = reply.incarnation
+            self._record_result(node_index, blend_slices, *call.result())
         if self._hedge_timer is None and len(self.holder_incarnations) >= self._quorum_size:
-            self._stragglers.record_quorum_latency(self._loop.time() - self._started_at)
-            delay_s = self._stragglers.get_hedge_delay_s(self._payload_size)
-            self._hedge_timer = self._loop.call_later(delay_s, self._start_hedging)
+            self._schedule_hedging()
+        are_blends_awaited = not self._is_hedging and any(self._pending_slices.values())
         if not self._pending_slices:
             if self._hedge_timer:
                 self._hedge_timer.cancel()
             self._finish()
-        elif self.is_durable and (self._is_hedging or not any(self._pending_slices.values())):
+        elif self.is_durable and not are_blends_awaited:
             self._finish()
+
+    def _record_result(
+        self, node_index: int, blend_slices: list[int], reply: SliceReply, buffers: list[Bytes]
+    ) -> None:
+        if not self._finished.done():
+            self.blended_slices.update(zip(blend_slices, buffers, strict=False))
+        if reply.incarnation:
+            self.holder_incarnations[node_index] = reply.incarnation
+
+    def _schedule_hedging(self) -> None:
+        self._stragglers.record_quorum_latency(self._loop.time() - self._started_at)
+        delay_s = self._stragglers.get_hedge_delay_s(self._payload_size)
+        self._hedge_timer = self._loop.call_later(delay_s, self._start_hedging)
 
     def _start_hedging(self) -> None:
         self._is_hedging = True
