@@ -1,4 +1,4 @@
-"""The command line for each etcd release, against a script that stands in for etcd."""
+"""The command line for each etcd release, against a stub etcd script."""
 
 import pytest
 

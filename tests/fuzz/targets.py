@@ -163,8 +163,13 @@ def check_model_body(data):
 
 
 def check_client_state(data):
+    with contextlib.suppress(ConfigurationError):
+        load_client_state(data)
+
+
+def load_client_state(data):
     """The checksum is made to match, so that the input reaches the decoder."""
-    with tempfile.TemporaryDirectory() as directory, contextlib.suppress(ConfigurationError):
+    with tempfile.TemporaryDirectory() as directory:
         Path(directory, "state.0").write_bytes(compute_digest(data).encode() + b"\n" + data)
         get_schema(StateDirectory(Path(directory), "f", "a").state.tensors)
 

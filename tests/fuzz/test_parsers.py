@@ -7,7 +7,8 @@ import numpy as np
 import pytest
 
 from fedkin.attention.profiles import LINK_COUNT, PROFILE_DTYPE
-from tests.fuzz.targets import TARGETS, create_attention
+from fedkin.protocol.errors import ConfigurationError
+from tests.fuzz.targets import TARGETS, create_attention, load_client_state
 
 MUTATION_COUNT = 400
 # MessagePack headers of the largest array, map and string, JSON nesting, and extreme numbers.
@@ -21,7 +22,7 @@ TOKENS = [
 TOKENS += [b"\xcf" + b"\xff" * 8, b"\xcb\x7f\xf8" + bytes(6), b"-1", b"1e999", b"9" * 20]
 
 
-def mutate(generator, data):
+def mutate_input(generator, data):
     for _ in range(generator.randint(1, 3)):
         offset = generator.randrange(len(data) + 1)
         inserted = generator.choice(
@@ -40,7 +41,7 @@ def test_mutated_input_is_accepted_or_rejected_within_bounded_memory(target_name
     tracemalloc.start()
     try:
         for _ in range(MUTATION_COUNT):
-            data = mutate(generator, generator.choice(seeds))
+            data = mutate_input(generator, generator.choice(seeds))
             check_input(data)
             assert tracemalloc.get_traced_memory()[1] < 2**30, data
     finally:
@@ -48,8 +49,9 @@ def test_mutated_input_is_accepted_or_rejected_within_bounded_memory(target_name
 
 
 def test_client_state_with_an_unknown_dtype_is_a_configuration_error():
-    check_input, (seed,) = TARGETS["client_state"]
-    check_input(seed.replace(b'"I64"', b'"I01"'))
+    _, (seed,) = TARGETS["client_state"]
+    with pytest.raises(ConfigurationError, match="I01"):
+        load_client_state(seed.replace(b'"I64"', b'"I01"'))
 
 
 def test_profile_with_more_links_than_its_row_holds_is_rejected():

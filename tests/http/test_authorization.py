@@ -50,17 +50,21 @@ def test_every_route_accepts_only_the_tokens_that_it_documents(cluster, client):
 def test_error_does_not_reveal_whether_a_client_or_federation_exists(client):
     messages = set()
     for federation, client_id in [("chain", client.client_id), ("chain", "absent"), ("absent", "absent")]:
-        stranger = replace(client, token="wrong", prefix=f"/v1/federations/{federation}/clients/{client_id}")
-        response = stranger.send("GET", "/model")
+        unauthorized_client = replace(
+            client, token="wrong", prefix=f"/v1/federations/{federation}/clients/{client_id}"
+        )
+        response = unauthorized_client.send("GET", "/model")
         messages.add((response.status, re.sub("'.*?'", "", response.json["message"])))
     assert len(messages) == 1
 
 
 def test_bad_token_is_refused_before_the_body_is_requested(client):
-    stranger = replace(client, token="wrong")
-    with stranger.connect() as connection:
+    unauthorized_client = replace(client, token="wrong")
+    with unauthorized_client.connect() as connection:
         connection.sendall(
-            stranger.create_head("PUT", "/uploads/1", {"Content-Length": 9, "Expect": "100-continue"})
+            unauthorized_client.create_head(
+                "PUT", "/uploads/1", {"Content-Length": 9, "Expect": "100-continue"}
+            )
         )
         assert connection.recv(4096).startswith(b"HTTP/1.1 401")
 

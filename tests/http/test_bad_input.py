@@ -135,9 +135,9 @@ def test_sequence_reused_with_other_bytes_conflicts_on_every_node(client):
     ],
 )
 def test_hostile_client_id_is_rejected(cluster, client, admin, client_id):
-    hostile = replace(client, prefix=f"/v1/federations/chain/clients/{quote(client_id, safe='')}")
+    invalid_client = replace(client, prefix=f"/v1/federations/chain/clients/{quote(client_id, safe='')}")
     expected = (404, "not_found") if "/" in client_id else (400, "invalid_request")
-    hostile.send("PUT", "/uploads/1", BODY).assert_error(*expected, "client_id")
+    invalid_client.send("PUT", "/uploads/1", BODY).assert_error(*expected, "client_id")
     update = json.dumps({"token_hashes": {"valid-id": "0" * 64, client_id: "0" * 64}}).encode()
     admin.send("POST", "/v1/federations/chain/credentials", update).assert_error(
         400, "invalid_request", "client_id"

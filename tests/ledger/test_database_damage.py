@@ -1,4 +1,4 @@
-"""A damaged `ledger.sqlite` or snapshot never changes what a node believes."""
+"""A damaged `ledger.sqlite` or snapshot never changes a node's state."""
 
 import asyncio
 import contextlib
@@ -144,11 +144,12 @@ def test_single_node_keeps_a_damaged_database_and_names_a_missing_one():
             cluster.wait_until_ready(timeout_s=30)
 
 
-async def test_export_that_nobody_reads_is_deleted(tmp_path, monkeypatch):
+async def test_export_that_is_never_read_is_deleted(tmp_path, monkeypatch):
     """Its requester died or chose another donor, and it can be as large as the database."""
     monkeypatch.setattr("fedkin.cluster.snapshots.EXPORT_IDLE_TIMEOUT_S", 0)
     exchange = SnapshotExchange(Mock(), await create_replica(tmp_path / "donor", 1), tmp_path / "snapshots")
     await exchange._create_snapshot(CreateSnapshot(1, 0, 0), [])
+    assert any((tmp_path / "snapshots").iterdir())
     await asyncio.to_thread(
         wait_until, lambda: not any((tmp_path / "snapshots").iterdir()), "it is deleted", 20
     )

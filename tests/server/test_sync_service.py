@@ -20,7 +20,7 @@ def create_parameters(generator, size=3001):
         "weight": generator.normal(size=size).astype(np.float32),
         "double": generator.normal(size=5),
         "half": generator.normal(size=33).astype(np.float16),
-        "brain": generator.normal(size=7).astype(ml_dtypes.bfloat16),
+        "bfloat16": generator.normal(size=7).astype(ml_dtypes.bfloat16),
         "counter": np.array(generator.integers(1000)),
     }
 
@@ -28,7 +28,7 @@ def create_parameters(generator, size=3001):
 def assert_lineage_reproduces_model(model, uploads):
     inputs = [(entry.weight, uploads[entry.client_id, entry.sequence]) for entry in model.lineage]
     assert sum(weight for weight, _ in inputs) == pytest.approx(1)
-    for name, tolerance in {"weight": 1e-6, "double": 1e-12, "half": 2e-3, "brain": 2e-2}.items():
+    for name, tolerance in {"weight": 1e-6, "double": 1e-12, "half": 2e-3, "bfloat16": 2e-2}.items():
         expected = sum(weight * parameters[name].astype(np.float64) for weight, parameters in inputs)
         np.testing.assert_allclose(model.parameters[name].astype(np.float64), expected, atol=tolerance)
     assert model.parameters["counter"] == inputs[0][1]["counter"]

@@ -8,7 +8,7 @@ import click
 
 from fedkin.cluster.config import load_config
 
-# By default malloc maps each model-sized buffer anew and faults in every 4 KiB page. These settings reuse
+# By default malloc maps each model-sized buffer again and faults in every 4 KiB page. These settings reuse
 # buffers and put the heap on huge pages. They are read only when a process starts. See
 # journal/sync-cpu.md.
 _ALLOCATOR_ENVIRONMENT = {

@@ -71,7 +71,7 @@ class Attempt:
         """Return a successful response, or raise the `FedkinError` that describes the failure.
 
         With `expects_continue` the body is sent only after the node has admitted the request, so a
-        paused or overloaded node costs no upload traffic and leaves no doubt about the outcome.
+        paused or overloaded node costs no upload traffic and makes the outcome certain.
         """
         request = self.request
         headers = {"Authorization": f"Bearer {token}"}

@@ -163,7 +163,7 @@ class Call(Generic[T]):
             self._backoff_s = min(MAX_BACKOFF_S, 1.5 * self._backoff_s)
         remaining_s = self._deadline - time.monotonic()
         if attempt.is_accepted:
-            # A failure after a long wait suggests overload too, which an immediate resend would feed.
+            # A failure after a long wait indicates overload too, which an immediate resend would increase.
             queue_wait_s = time.monotonic() - attempt.progressed_at - MIN_QUEUE_WAIT_S
             delay_s = max(delay_s, _jitter.random() * min(2 * queue_wait_s, remaining_s / 2))
         await asyncio.sleep(min(delay_s, remaining_s))

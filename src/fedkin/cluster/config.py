@@ -73,7 +73,9 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
 
     def __post_init__(self) -> None:
         if self.node_count % 2 == 0 or self.node_count > MAX_NODE_COUNT:
-            raise ValueError(f"members has {self.node_count} entries, expected an odd number up to 31")
+            raise ValueError(
+                f"members has {self.node_count} entries, expected an odd number up to {MAX_NODE_COUNT}"
+            )
         if not 0 <= self.node_index < self.node_count:
             raise ValueError(f"node_index {self.node_index} is outside 0 to {self.node_count - 1}")
         addresses = [member.get_address(port) for member in self.members for port in member.ports]

@@ -53,7 +53,7 @@ class Leadership:
         self._delays = delays
 
     async def transfer(self) -> None:
-        """If the local member leads, hand over to the first voter that proves to be current."""
+        """If the local member leads, transfer leadership to the first voter that is current."""
         await self._transfer(
             [other for other in self._connections if other is not self._local], _PROBE_TIMEOUT_S
         )

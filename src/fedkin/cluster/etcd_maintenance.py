@@ -66,7 +66,7 @@ class EtcdMaintenance:
         _DATABASE_BYTES.set(status.db_size)
         has_alarm = any("NOSPACE" in error for error in status.errors)
         if has_alarm and status.db_size > self._config.etcd_quota_bytes * 0.75:
-            # db_size_in_use falls only with later writes, which the alarm refuses. Only a rewrite tells.
+            # db_size_in_use falls only with later writes, which the alarm refuses, or with a rewrite.
             _logger.error("etcd_quota_exceeded", size_bytes=status.db_size, setting="etcd_quota_bytes")
             await self._defragment()
         elif has_alarm:

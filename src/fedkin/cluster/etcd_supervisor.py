@@ -75,16 +75,19 @@ class EtcdSupervisor:
                 if time.monotonic() - start_time > _STABLE_RUN_S:
                     backoff_s, crash_count = _MIN_BACKOFF_S, 0
                 crash_count = crash_count + 1 if cause == "unknown" else 0
-                # Without a quorum of the others the data is the only way back, however it looks.
-                if cause == "invalid_member" or (
-                    crash_count >= _MAX_CRASH_COUNT and await self._replacement.has_remote_quorum()
-                ):
+                if await self._should_abandon_member(cause, crash_count):
                     crash_count = 0
                     await self._abandon_member("etcd cannot run on its data")
             except OSError as error:
                 _logger.error("etcd_supervision_failed", error=str(error))
             await asyncio.sleep(backoff_s)
             backoff_s = min(2 * backoff_s, _MAX_BACKOFF_S)
+
+    async def _should_abandon_member(self, cause: ExitCause, crash_count: int) -> bool:
+        if cause == "invalid_member":
+            return True
+        # Without a quorum of the other members, only this data can restore the cluster, so it is kept.
+        return crash_count >= _MAX_CRASH_COUNT and await self._replacement.has_remote_quorum()
 
     async def _verify_disk(self) -> None:
         """Runs once per process: a disk is not rolled back below a running node."""

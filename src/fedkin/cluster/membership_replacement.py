@@ -132,9 +132,8 @@ class MemberReplacement:
         while True:
             try:
                 revision = revision or await self._get_revision()
-                if (
-                    await self._local.call("Maintenance/Status", _READ_TIMEOUT_S)
-                ).header.revision >= revision:
+                status = await self._local.call("Maintenance/Status", _READ_TIMEOUT_S)
+                if status.header.revision >= revision:
                     return
                 await asyncio.sleep(_RETRY_INTERVAL_S)
             except EtcdError as error:

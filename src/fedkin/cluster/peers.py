@@ -82,7 +82,7 @@ class Peers:
 
     async def start(self) -> None:
         handshake = self._compute_handshake(self.node_index)
-        host, port = self._config.listen_host or self._config.member.host, self._config.member.peer_port
+        host, port = self._config.bind_host, self._config.member.peer_port
         try:
             self._server = await asyncio.get_running_loop().create_server(
                 lambda: InboundConnection(handshake, self._handlers, self._inbound_connections),
@@ -235,6 +235,6 @@ def _join_attachments(attachments: Sequence[Attachment]) -> list[Bytes]:
 
 
 def _retrieve_exception(future: asyncio.Future[Any]) -> None:
-    """Prevent asyncio's warning about a failed call that nobody awaited."""
+    """Prevent asyncio's warning about a failed call that is never awaited."""
     if not future.cancelled():
         future.exception()

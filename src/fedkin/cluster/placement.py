@@ -14,7 +14,7 @@ from fedkin.ledger.durability import get_quorum_size
 def get_copy_count(node_count: int) -> int:
     """Return how many nodes cache each slice.
 
-    Up to five nodes, every minority leaves a copy. Larger clusters cannot afford that in memory or traffic.
+    Up to five nodes, every minority leaves a copy. Above that, memory and traffic would be too high.
     See journal/overload.md.
     """
     return get_quorum_size(node_count) if node_count <= 5 else 2

@@ -8,7 +8,7 @@ from contextlib import contextmanager, suppress
 
 from prometheus_client import Histogram
 
-from fedkin.ledger.log import MAX_ENTRY_BYTES, Log, LogTimeoutError, LogUnavailableError
+from fedkin.ledger.log import MAX_ENTRY_BYTES, RETRY_DELAY_S, Log, LogTimeoutError, LogUnavailableError
 from fedkin.ledger.records import Record, encode_entry, encode_record
 from fedkin.ledger.state_machine import Outcome
 from fedkin.protocol.errors import InvalidRequestError, OutcomeUnknownError, UnavailableError
@@ -18,7 +18,7 @@ MAX_BATCH_BYTES = MAX_ENTRY_BYTES - 1024
 MAX_QUEUED_RECORDS = 8192
 # A proposal sent to a failed leader is lost without an error, so an entry is appended again this soon.
 _FIRST_APPEND_TIMEOUT_S = 0.3
-_RETRY_DELAY_S = 0.025
+_APPEND_TIMEOUT_GROWTH = 1.2
 # An entry costs every etcd member a sync, whatever its size. A busy node therefore waits for more records.
 _LINGER_PER_PRODUCER_S = 0.001
 _MAX_LINGER_S = 0.1
@@ -83,10 +83,9 @@ class Appender:
                 await self._queue_changed.wait()
             if not self._is_batch_complete():
                 self._queue_changed.clear()
+                linger_s = min(self._producer_count * _LINGER_PER_PRODUCER_S, _MAX_LINGER_S)
                 with suppress(TimeoutError):
-                    async with asyncio.timeout(
-                        min(self._producer_count * _LINGER_PER_PRODUCER_S, _MAX_LINGER_S)
-                    ):
+                    async with asyncio.timeout(linger_s):
                         await self._queue_changed.wait()
             await self._commit_batch()
 
@@ -129,11 +128,11 @@ class Appender:
             try:
                 await self._log.append(entry, min(timeout_s, remaining_s))
             except LogUnavailableError:
-                await asyncio.sleep(_RETRY_DELAY_S)
+                await asyncio.sleep(RETRY_DELAY_S)
             except LogTimeoutError:
                 was_sent = True
-                timeout_s *= 1.2
-                await asyncio.sleep(_RETRY_DELAY_S)
+                timeout_s *= _APPEND_TIMEOUT_GROWTH
+                await asyncio.sleep(RETRY_DELAY_S)
             else:
                 if not applied.done():
                     await asyncio.wait([applied], timeout=max(deadline - loop.time(), 0))

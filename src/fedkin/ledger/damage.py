@@ -1,4 +1,4 @@
-"""Detects a damaged `ledger.sqlite`, and sets it aside so that the node copies the state from its peers.
+"""Detects a damaged `ledger.sqlite`, and quarantines it so that the node copies the state from its peers.
 
 SQLite has no checksums. One flipped bit in a row would otherwise give wrong answers, delete a retained
 fragment, or make this replica diverge from the others. See journal/library-review.md.
@@ -52,11 +52,11 @@ def is_damage(error: sqlite3.DatabaseError) -> bool:
 
 
 def get_marker_path(path: Path) -> Path:
-    """Return the file that tells the next start-up of damage that was found while the node ran."""
+    """Return the file that marks, for the next start-up, damage that was found while the node ran."""
     return path.with_name(f"{path.name}-damaged")
 
 
-def set_aside_database(path: Path) -> Path:
+def quarantine_database(path: Path) -> Path:
     """Move the closed database to a directory, which is returned. The marker covers a crash midway."""
     directory, marker_path = path.with_name("damaged"), get_marker_path(path)
     create_directory(directory)

@@ -145,9 +145,8 @@ class Database:
                     f"{self._path} belongs to a cluster of {len(state.cluster.nodes)} nodes, "
                     f"but members has {self._node_count} entries"
                 )
-            for name, definition, data in reader.execute(
-                "SELECT name, d.data, f.data FROM definitions AS d JOIN federations AS f USING (name)"
-            ):
+            query = "SELECT name, d.data, f.data FROM definitions AS d JOIN federations AS f USING (name)"
+            for name, definition, data in reader.execute(query):
                 state.federations[name] = Federation(
                     decode_row("definitions", definition, FederationDefinition),
                     *decode_row("federations", data, _FederationRow),

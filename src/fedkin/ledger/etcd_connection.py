@@ -141,7 +141,7 @@ class EtcdWatch:
                     await self._responses.put(response)
 
     def _end_stream(self, task: asyncio.Task[None]) -> None:
-        """Make room for the end marker. A new watch delivers the discarded responses again."""
+        """Free a queue slot for the end marker. A new watch delivers the discarded responses again."""
         if self._responses.full():
             while not self._responses.empty():
                 self._responses.get_nowait()

@@ -114,10 +114,10 @@ class MemberSelector:
         while True:
             self._has_activity = False
             await asyncio.sleep(_IDLE_PROBE_INTERVAL_S)
+            if self._has_activity:
+                continue
             connection = self._current
-            if not self._has_activity and not await self._probe(
-                connection, _IDLE_PROBE_TIMEOUT_S, is_local_read=True
-            ):
+            if not await self._probe(connection, _IDLE_PROBE_TIMEOUT_S, is_local_read=True):
                 self.report_failure(connection)
 
     async def _return_to_local_member(self) -> None:

@@ -1,6 +1,7 @@
 """The ledger as a node uses it: follow the log, commit records, and read linearizably."""
 
 import asyncio
+from collections import deque
 from collections.abc import Awaitable, Callable
 from contextlib import aclosing
 from typing import Protocol
@@ -8,7 +9,7 @@ from typing import Protocol
 import structlog
 
 from fedkin.ledger.appender import Appender
-from fedkin.ledger.log import Log, LogTrimmedError, LogUnavailableError
+from fedkin.ledger.log import RETRY_DELAY_S, Log, LogTrimmedError, LogUnavailableError
 from fedkin.ledger.records import Record, decode_entry
 from fedkin.ledger.replica import Replica
 from fedkin.ledger.state_machine import Outcome, Verdict
@@ -16,7 +17,7 @@ from fedkin.protocol.errors import UnavailableError
 
 READ_TIMEOUT_S = 2.0
 _BARRIER_ATTEMPT_TIMEOUT_S = 0.4
-_RETRY_DELAY_S = 0.025
+_MAX_PENDING_BARRIER_COUNT = 256
 _ENTRIES_PER_YIELD = 32
 
 _logger = structlog.get_logger()
@@ -77,17 +78,17 @@ class Ledger:
         """Answer all waiting readers with one request. A reader never joins a request already sent."""
         while True:
             await self._barrier_requested.wait()
-            barriers: list[asyncio.Future[int]] = []
+            barriers: deque[asyncio.Future[int]] = deque(maxlen=_MAX_PENDING_BARRIER_COUNT)
             position = None
             while position is None:
                 if self._barrier_requested.is_set():
                     self._barrier_requested.clear()
-                    barriers = [*barriers[-255:], self._next_barrier]
+                    barriers.append(self._next_barrier)
                     self._next_barrier = asyncio.get_running_loop().create_future()
                 try:
                     position = await self.log.get_committed_position(_BARRIER_ATTEMPT_TIMEOUT_S)
                 except LogUnavailableError:
-                    await asyncio.sleep(_RETRY_DELAY_S)
+                    await asyncio.sleep(RETRY_DELAY_S)
             for barrier in barriers:
                 barrier.set_result(position)
 

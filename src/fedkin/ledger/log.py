@@ -3,6 +3,7 @@
 from collections.abc import AsyncGenerator
 from typing import Protocol
 
+RETRY_DELAY_S = 0.025
 MAX_ENTRY_BYTES = 2**20
 
 

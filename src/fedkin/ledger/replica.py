@@ -7,7 +7,7 @@ from pathlib import Path
 
 import structlog
 
-from fedkin.ledger.damage import DamagedDatabaseError, set_aside_database
+from fedkin.ledger.damage import DamagedDatabaseError, quarantine_database
 from fedkin.ledger.database import Database, create_checkpoint
 from fedkin.ledger.state import Client, LedgerState, Model, Upload
 from fedkin.ledger.state_machine import Changes, StateMachine
@@ -73,24 +73,20 @@ class Replica:
     def find_upload(self, federation: str, client: Client, sequence: int) -> Upload | None:
         if client.upload and client.upload.sequence == sequence:
             return client.upload
+        key = (sequence, client.client_id, federation)
         for changes in (self.machine.changes, self._unsynced):
             for upload in changes.uploads.values():
-                if (upload.sequence, upload.client_id, upload.federation) == (
-                    sequence,
-                    client.client_id,
-                    federation,
-                ):
+                if (upload.sequence, upload.client_id, upload.federation) == key:
                     return upload
         return self.database.find_upload(federation, client.client_id, sequence)
 
     def find_uploads(self, upload_ids: Sequence[int]) -> list[Upload]:
         """Return the uploads in the order of `upload_ids`, without those whose history is deleted."""
+        recent, unsynced = self.machine.changes.uploads, self._unsynced.uploads
         uploads = {
             upload_id: upload
             for upload_id in upload_ids
-            if (
-                upload := self.machine.changes.uploads.get(upload_id) or self._unsynced.uploads.get(upload_id)
-            )
+            if (upload := recent.get(upload_id) or unsynced.get(upload_id))
         }
         if other_ids := [upload_id for upload_id in upload_ids if upload_id not in uploads]:
             uploads |= {upload.upload_id: upload for upload in self.database.find_uploads(other_ids)}
@@ -98,9 +94,8 @@ class Replica:
 
     async def iterate_retained_uploads(self, after_upload_id: int = 0) -> AsyncIterator[list[Upload]]:
         """Yield pages of the uploads that are retained according to the synced state."""
-        while page := await asyncio.to_thread(
-            self.database.list_retained_uploads, after_upload_id, _PAGE_SIZE
-        ):
+        list_page = self.database.list_retained_uploads
+        while page := await asyncio.to_thread(list_page, after_upload_id, _PAGE_SIZE):
             yield page
             after_upload_id = page[-1].upload_id
 
@@ -134,5 +129,5 @@ def open_replica(path: Path, node_count: int) -> Replica:
     except DamagedDatabaseError as error:
         if node_count == 1:
             raise
-        _logger.error("ledger_database_damaged", cause=str(error), moved_to=str(set_aside_database(path)))
+        _logger.error("ledger_database_damaged", cause=str(error), moved_to=str(quarantine_database(path)))
     return Replica(Database(path, node_count))

@@ -16,9 +16,9 @@ def add_time_mark(marks: list[TimeMark], mark: TimeMark, now_s: float) -> list[T
 
     A missing mark only delays expiry, by at most about 6% of the retention.
     """
-    if mark.clock_s > now_s + _MAX_MARK_LEAD_S or (
-        marks and mark.clock_s < marks[-1].clock_s + _MARK_INTERVAL_S
-    ):
+    is_in_future = mark.clock_s > now_s + _MAX_MARK_LEAD_S
+    is_too_soon = bool(marks) and mark.clock_s < marks[-1].clock_s + _MARK_INTERVAL_S
+    if is_in_future or is_too_soon:
         return marks
     thinned = marks[:1]
     for candidate in marks[1:]:

@@ -33,6 +33,8 @@ from fedkin.ledger.state import (
 )
 from fedkin.protocol.schema import compute_digest
 
+_ARRAY_ITEM_BYTES = 8
+
 
 class Verdict(Enum):
     """Every verdict but APPLIED is final: a replay of the record changes nothing either."""
@@ -148,22 +150,26 @@ class StateMachine:
     ) -> Model | None:
         """Assign the next version, unless an input is uncommitted or expired."""
         cluster = self.state.cluster
-        if len(blend.neighbor_upload_ids) % 8 or len(blend.weights) != len(blend.neighbor_upload_ids) + 8:
-            return None
-        upload_ids = memoryview(blend.neighbor_upload_ids).cast("q").tolist()
-        if upload_ids and (
-            max(upload_ids) > cluster.last_upload_id
-            or (
-                min(upload_ids) <= federation.retention.upload_horizon
-                and not all(map(federation.retention.is_retained, upload_ids))
-            )
-        ):
+        if not self._has_valid_inputs(federation, blend):
             return None
         client.model = Model(
             federation.name, client.client_id, client.version + 1, cluster.position, upload.upload_id, blend
         )
         self.changes.models.append(client.model)
         return client.model
+
+    def _has_valid_inputs(self, federation: Federation, blend: Blend) -> bool:
+        """Return whether `blend` has one weight for each input, and every neighbor upload is retained."""
+        neighbor_count, remainder = divmod(len(blend.neighbor_upload_ids), _ARRAY_ITEM_BYTES)
+        if remainder or len(blend.weights) != (1 + neighbor_count) * _ARRAY_ITEM_BYTES:
+            return False
+        upload_ids = memoryview(blend.neighbor_upload_ids).cast("q").tolist()
+        if not upload_ids:
+            return True
+        if max(upload_ids) > self.state.cluster.last_upload_id:
+            return False
+        are_all_recent = min(upload_ids) > federation.retention.upload_horizon
+        return are_all_recent or all(map(federation.retention.is_retained, upload_ids))
 
     def _apply_credentials(self, record: CredentialRecord) -> Verdict:
         if not (federation := self.state.federations.get(record.federation)):
@@ -241,9 +247,8 @@ class StateMachine:
             if chunks.last_position < cluster.attempt_horizon:
                 del cluster.initial_chunks[attempt_id]
         for federation in self.state.federations.values():
-            if now_s - federation.retention.expired_at_s >= retention.get_expiry_interval_s(
-                federation.settings
-            ):
+            interval_s = retention.get_expiry_interval_s(federation.settings)
+            if now_s - federation.retention.expired_at_s >= interval_s:
                 federation.retention = retention.compute_retention(federation, marks, now_s)
                 self.changes.federation_names.add(federation.name)
         return Verdict.APPLIED

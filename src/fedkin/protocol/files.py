@@ -42,9 +42,12 @@ def remove_temporary_files(directory: Path, name: str | None = None) -> None:
 
 
 def sync_directory(directory: Path) -> None:
-    if os.name == "nt":  # Windows cannot open a directory; NTFS journals the rename.
-        return
-    descriptor = os.open(directory, os.O_RDONLY)
+    if os.name != "nt":  # Windows cannot open a directory; NTFS journals the rename.
+        sync_path(directory)
+
+
+def sync_path(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)
     finally:

@@ -11,11 +11,12 @@ import numpy as np
 import structlog
 from numpy.typing import NDArray
 
+from fedkin.protocol.files import sync_directory
 from fedkin.protocol.schema import Buffer, Bytes
 from fedkin.storage.appender import DiskSpace, Record
 from fedkin.storage.errors import DiskFullError, StoreClosedError, WriteQueueFullError
 from fedkin.storage.index import FragmentIndex, Location
-from fedkin.storage.segments import BLOCK_BYTES, ENTRY_DTYPE, Segment, list_segments, sync_path
+from fedkin.storage.segments import BLOCK_BYTES, ENTRY_DTYPE, Segment, list_segments
 from fedkin.storage.writer import GroupWriter, Priority, WriteRequest
 
 __all__ = ["DiskFullError", "FragmentStore", "StoreClosedError", "WriteQueueFullError"]
@@ -49,8 +50,8 @@ class FragmentStore:
         on_fatal_error: Callable[[BaseException], None],
     ) -> None:
         directory.mkdir(parents=True, exist_ok=True)
-        sync_path(directory.parent)
-        sync_path(directory)
+        sync_directory(directory.parent)
+        sync_directory(directory)
         segments = list_segments(directory)
         self._segments = {segment.number: segment for segment in segments}
         self._segment_sizes = {segment.number: segment.path.stat().st_size for segment in segments}

@@ -28,6 +28,7 @@ from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
 from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.files import sync_path
 from fedkin.protocol.schema import Bytes
 
 FORMAT_VERSION = 1
@@ -69,14 +70,6 @@ def open_direct(path: Path, flags: int) -> int:
         if error.errno != errno.EINVAL:
             raise
         return os.open(path, flags, 0o600)
-
-
-def sync_path(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 @dataclass(frozen=True)

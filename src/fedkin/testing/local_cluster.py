@@ -110,9 +110,8 @@ class LocalCluster:
     def create_credentials(self, federation: str, client_ids: Iterable[str]) -> list[Credentials]:
         """Enroll the clients that this object has not enrolled yet, and return the credentials of all."""
         client_ids = list(client_ids)
-        if new_ids := [
-            client_id for client_id in client_ids if (federation, client_id) not in self._credentials
-        ]:
+        new_ids = [client_id for client_id in client_ids if (federation, client_id) not in self._credentials]
+        if new_ids:
             for credentials in self.admin.enroll_clients(federation, new_ids):
                 self._credentials[federation, credentials.client_id] = credentials
         return [self._credentials[federation, client_id] for client_id in client_ids]

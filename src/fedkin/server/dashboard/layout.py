@@ -1,4 +1,4 @@
-"""Places sketches on a plane, so that similar clients are close.
+"""Embeds sketches in two dimensions, so that similar clients are close.
 
 Exact t-SNE (van der Maaten and Hinton, 2008) runs on a few hundred landmarks, and every client is put among
 its nearest landmarks, so the cost is linear in the fleet size. journal/dashboard.md compares this with PCA.

@@ -81,10 +81,9 @@ class SignalView:
     async def _compute_fleet_signals(self, federation: str) -> FleetSignals:
         clients = self._context.registry.get_runtime(federation).federation.clients_by_index
         candidates = random.sample(clients, min(len(clients), 16 * SAMPLED_CLIENT_COUNT))
+        eligible_clients = [client for client in candidates if client.model and client.token_hash]
         signals = []
-        for client in [client for client in candidates if client.model and client.token_hash][
-            :SAMPLED_CLIENT_COUNT
-        ]:
+        for client in eligible_clients[:SAMPLED_CLIENT_COUNT]:
             signals += [summary.signals for summary in await self._summarize_models(federation, client, 1)]
         if not signals:
             return FleetSignals(0)

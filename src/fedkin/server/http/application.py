@@ -35,7 +35,7 @@ _logger = structlog.get_logger()
 
 
 class Application:
-    """The RSGI application. Granian never cancels it, so an upload is applied even if its client is gone."""
+    """The RSGI application. Granian never cancels it, so an upload is applied after a disconnect too."""
 
     def __init__(self, node: Node) -> None:
         self._config = node.config

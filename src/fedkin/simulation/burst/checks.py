@@ -44,11 +44,8 @@ class AnswerChecker:
     def check_receipt(self, client_id: str, sequence: int, digest: str, model: Model) -> None:
         subject = f"{client_id} sequence {sequence}"
         receipt = model.receipt
-        if receipt is None or (receipt.client_id, receipt.sequence, receipt.digest) != (
-            client_id,
-            sequence,
-            digest,
-        ):
+        expected = (client_id, sequence, digest)
+        if receipt is None or (receipt.client_id, receipt.sequence, receipt.digest) != expected:
             self.violations.append(f"{subject} got the receipt {receipt}")
         elif self._round_ids.setdefault((client_id, sequence), receipt.round_id) != receipt.round_id:
             self.violations.append(f"{subject} got two round ids")

@@ -18,7 +18,7 @@ _SEQUENCE_WINDOW_COUNT = 1_000_003
 _NOISE_SCALE = 0.01
 _SEQUENCE_NOISE_SHARE = 0.2
 _HUB_SPREAD = 0.1
-"""With a hub, positions vary by this much of the noise variance, so that the hub is nearest to everyone."""
+"""With a hub, positions vary by this much of the noise variance, so that the hub is nearest to all."""
 
 
 class SyntheticFleet:

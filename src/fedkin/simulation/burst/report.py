@@ -70,12 +70,10 @@ def create_report(result: RunResult) -> Report:
     measurements, nodes = result.measurements, result.nodes
     samples = measurements.samples
     groups: dict[str, list[Sample]] = {}
-    for sample in sorted(
-        samples, key=lambda sample: (sample.has_slow_link, sample.kind != "sync", sample.kind)
-    ):
-        groups.setdefault(f"{sample.kind}_slow_link" if sample.has_slow_link else sample.kind, []).append(
-            sample
-        )
+    ordered = sorted(samples, key=lambda sample: (sample.has_slow_link, sample.kind != "sync", sample.kind))
+    for sample in ordered:
+        group_name = f"{sample.kind}_slow_link" if sample.has_slow_link else sample.kind
+        groups.setdefault(group_name, []).append(sample)
     syncs = [sample for sample in samples if sample.kind == "sync" and sample.error is None]
     sync_count, sample_count = max(1, len(syncs)), max(1, len(samples))
     errors = [sample.error for sample in samples if sample.error]

@@ -71,9 +71,8 @@ class RunResult(msgspec.Struct, kw_only=True):
 def merge_results(results: Sequence[RunResult]) -> RunResult:
     """Combine the shards of one run. The node counters are those of shard 0, which alone scrapes them."""
     first = min(results, key=lambda result: result.shard_indexes)
-    if any(
-        (result.workload, result.shard_count) != (first.workload, first.shard_count) for result in results
-    ):
+    expected = (first.workload, first.shard_count)
+    if any((result.workload, result.shard_count) != expected for result in results):
         raise ConfigurationError("the results have different workloads or shard counts")
     shard_indexes = sorted(index for result in results for index in result.shard_indexes)
     if shard_indexes != list(range(first.shard_count)):

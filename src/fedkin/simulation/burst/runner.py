@@ -118,10 +118,9 @@ class BurstRunner:
     async def _collect_measurements(self, method_name: str, *arguments: Any) -> Measurements:
         """Call a method of `_Worker` in every process and merge the results."""
         call = functools.partial(_call_worker, method_name, *arguments)
+        futures = [asyncio.wrap_future(pool.submit(call)) for pool in self._executors]
         total = Measurements()
-        for part in await asyncio.gather(
-            *(asyncio.wrap_future(pool.submit(call)) for pool in self._executors)
-        ):
+        for part in await asyncio.gather(*futures):
             total.extend(part)
         return total
 

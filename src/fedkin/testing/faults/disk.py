@@ -32,7 +32,7 @@ class LoopDisk:
         self.mount()
 
     def mount(self) -> None:
-        # A long commit interval and no auto_da_alloc keep ext4 from saving data that nobody synced.
+        # A long commit interval and no auto_da_alloc keep ext4 from saving unsynced data.
         options = "loop,discard,commit=600,noauto_da_alloc"
         run_command("mount", "-o", options, self._image_path, self.directory)
 

@@ -1,4 +1,4 @@
-"""A simulated client that speaks raw HTTP and makes the unusual requests that the promises cover."""
+"""A simulated client that uses raw HTTP and makes the unusual requests that the promises cover."""
 
 import asyncio
 import random

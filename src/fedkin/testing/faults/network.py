@@ -13,7 +13,7 @@ from fedkin.testing.faults.disk import run_command
 
 FIRST_GROUP_ID = 61000
 CLIENTS = 63
-"""Stands for all clients where a node index is expected."""
+"""Denotes all clients where a node index is expected."""
 
 Link = tuple[int, int]
 

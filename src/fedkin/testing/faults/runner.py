@@ -87,7 +87,7 @@ class EpisodeRunner:
         is_healthy = all(node.state == "ready" for node in status.nodes)
         return None if is_healthy and status.tolerable_failure_count == self._node_count // 2 else status
 
-    def _wait_until(self, goal: str, describe_problem: Callable[[], object]) -> None:
+    def _wait_until(self, expectation: str, describe_problem: Callable[[], object]) -> None:
         deadline_s = time.monotonic() + RECOVERY_TIMEOUT_S
         while True:
             try:
@@ -97,7 +97,9 @@ class EpisodeRunner:
             if not problem:
                 return
             if time.monotonic() > deadline_s:
-                raise RecoveryError(f"the cluster did not {goal} within {RECOVERY_TIMEOUT_S} s: {problem}")
+                raise RecoveryError(
+                    f"the cluster did not {expectation} within {RECOVERY_TIMEOUT_S} s: {problem}"
+                )
             time.sleep(0.25)
 
 

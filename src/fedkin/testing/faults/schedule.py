@@ -79,17 +79,17 @@ def _create_minority_episodes(node_count: int, is_isolated: bool, generator: ran
 
 
 def _create_majority_episodes(node_count: int, is_isolated: bool, generator: random.Random) -> list[Episode]:
-    everyone = list(range(node_count))
-    minority, majority = everyone[: node_count // 2], everyone[node_count // 2 :]
+    all_nodes = list(range(node_count))
+    minority, majority = all_nodes[: node_count // 2], all_nodes[node_count // 2 :]
     crash = "cut_power" if is_isolated else "kill"
     fault_lists = [
         *([Fault(name, majority)] for name in (crash, "pause", "pause_etcd")),
-        [Fault(crash, everyone)],
+        [Fault(crash, all_nodes)],
         [Fault("wipe", minority), Fault(crash, majority)],
         [Fault("roll_back", minority), Fault(crash, majority)],
     ]
     if is_isolated:
-        fault_lists += [[Fault(name, everyone)] for name in ("split_all", "fill_disk_reserve", "fill_disk")]
+        fault_lists += [[Fault(name, all_nodes)] for name in ("split_all", "fill_disk_reserve", "fill_disk")]
         fault_lists.append([Fault("freeze_disk", majority)])
     return [
         Episode(faults, OUTAGE_DURATION_S, has_quorum=False, is_leader_first=generator.random() < 0.5)
