@@ -102,7 +102,7 @@ class FedAghn(SequentialAggregator):
 
     def build_model(self, client: int, round_index: int) -> Matrix:
         update = self.uploads[client] - self.models[client]
-        model = np.empty_like(update)
+        model: Matrix = np.empty_like(update)
         for scalars, columns in zip(self._scalars[client], self.columns.values(), strict=True):
             jacobian = self._jacobians[client, :, columns]
             scalars += self._learning_rate * np.nan_to_num(jacobian @ update[columns], posinf=0, neginf=0)
@@ -164,7 +164,8 @@ class Oracle(SequentialAggregator):
 
 
 def _normalize(vector: Matrix) -> Matrix:
-    return vector / max(float(np.linalg.norm(vector.astype(np.float64))), 1e-30)
+    direction: Matrix = vector / max(float(np.linalg.norm(vector.astype(np.float64))), 1e-30)
+    return direction
 
 
 def _softmax_over_others(

@@ -27,18 +27,22 @@ METHODS = {
     "local": Method(LocalOnly, {"pass_count": 16}, {"pass_count": (1, 2, 4, 8, 16, 32, math.inf)}),
     "fedavg": Method(FedAvg, {}, {}),
     "fedavg_finetuned": Method(FedAvg, {"pass_count": 2}, {"pass_count": (1, 2, 4, 8, 16, 32)}),
+    # Both rules work only in a narrow range of sigma, between blending all clients and blending none.
     "fedamp": Method(
         FedAmp,
-        {"relative_sigma": 1, "alpha_over_sigma": 1},
+        {"relative_sigma": 0.25, "alpha_over_sigma": 100},
         {
-            "relative_sigma": (0.01, 0.03, 0.06, 0.12, 0.25, 0.5, 1, 2, 4, 8, 16, 50, 200),
-            "alpha_over_sigma": (0.003, 0.01, 0.03, 0.1, 0.3, 1, 3, 10),
+            "relative_sigma": [2 ** (exponent / 3) for exponent in range(-24, 13)],
+            "alpha_over_sigma": (0.003, 0.01, 0.03, 0.1, 0.3, 1, 3, 10, 100, 1e3, 1e4, 1e6),
         },
     ),
     "heurfedamp": Method(
         HeurFedAmp,
-        {"sigma": 25, "self_weight": 0.1},
-        {"sigma": (1, 3, 6, 12, 25, 50, 100, 200, 400), "self_weight": (0.01, 0.03, 0.1, 0.3, 0.6, 0.9)},
+        {"sigma": 32, "self_weight": 0.1},
+        {
+            "sigma": [2 ** (exponent / 4) for exponent in range(12, 35)],
+            "self_weight": (0.01, 0.03, 0.1, 0.3, 0.6, 0.9),
+        },
     ),
     "fedaghn": Method(
         FedAghn,

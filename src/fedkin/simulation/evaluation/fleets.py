@@ -175,7 +175,9 @@ LARGE_FLEETS = {
         _FACTORIZED_ADAM,
         is_held_out=True,
     ),
-    "types-wide": FleetDefinition(_create_types, Training("wide", "adam", 0.002, 8), is_held_out=True),
+    "types-wide": FleetDefinition(
+        lambda g: _create_types(g, (36, 8, 3, 1)), Training("wide", "adam", 0.002, 8), is_held_out=True
+    ),
 }
 """Fleets that take minutes per run and are evaluated only on request."""
 

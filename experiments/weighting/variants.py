@@ -1,0 +1,51 @@
+"""Rules that lost to the default."""
+
+import numpy as np
+
+from fedkin.attention import Attention, Sketcher
+from fedkin.protocol.messages import FederationSettings
+from fedkin.protocol.schema import Schema
+from fedkin.simulation.evaluation.aggregator import SequentialAggregator
+
+
+class DistanceKernel(SequentialAggregator):
+    """The first rule: exp(-3 * max(0, d_ij / sqrt(r_i * r_j) - 1)) over the 32 nearest, on exact parameters.
+
+    r is the squared distance to the third nearest client.
+    """
+
+    def __init__(self, fleet):
+        super().__init__(fleet)
+        self._scales = np.zeros(len(self.models))
+
+    def build_model(self, client, round_index):
+        distances = np.square(self.uploads - self.uploads[client]).sum(axis=1)
+        inputs = np.flatnonzero(self.has_upload)
+        inputs = inputs[distances[inputs].argsort()[:33]]
+        self._scales[client] = distances[inputs[min(3, len(inputs) - 1)]]
+        ratios = distances[inputs] / (np.sqrt(self._scales[client] * self._scales[inputs]) + 1e-30)
+        weights = np.exp(-3 * np.maximum(0, ratios - 1))
+        return (weights / weights.sum()).astype(np.float32) @ self.uploads[inputs]
+
+
+class PerTensorAttention(SequentialAggregator):
+    """The default rule, run separately for each tensor."""
+
+    def __init__(self, fleet):
+        super().__init__(fleet)
+        self._upload_count = 0
+        self._attentions = []
+        for columns in self.columns.values():
+            initial = self.initial[columns]
+            sketcher = Sketcher(Schema.from_parameters({"tensor": initial}), initial.view(np.uint8))
+            self._attentions.append((columns, Attention(FederationSettings(), sketcher)))
+
+    def build_model(self, client, round_index):
+        self._upload_count += 1
+        model = np.empty_like(self.initial)
+        for columns, attention in self._attentions:
+            sketch = attention.sketcher.compute_sketch(self.uploads[client, columns].view(np.uint8))
+            neighbors, weights, profile = attention.attend(client, sketch)
+            attention.set_profile(client, profile, self._upload_count)
+            model[columns] = np.float32(weights) @ self.uploads[[client, *neighbors], columns]
+        return model

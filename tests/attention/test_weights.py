@@ -1,0 +1,112 @@
+"""Properties of the default rule."""
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from tests.attention.fleet import AttentionDriver, draw_groups
+
+property_settings = settings(derandomize=True, deadline=None, max_examples=25)
+seeds = st.integers(0, 10_000)
+
+
+@property_settings
+@given(seeds, st.integers(2, 4), st.integers(2, 12), st.sampled_from([50, 3000]), st.sampled_from([0, 0.05]))
+def test_untrained_groups_blend_within_their_group_from_the_first_sync(
+    seed, group_count, size, dimension, noise
+):
+    generator = np.random.default_rng(seed)
+    groups = generator.permutation(np.arange(group_count * size) % group_count)
+    draw_uploads = draw_groups(generator, groups, dimension, noise)
+    driver = AttentionDriver(np.zeros(dimension))
+    is_mate = (groups[:, None] == groups) & ~np.eye(len(groups), dtype=bool)
+    for pass_index in range(3):
+        weights = driver.sync_all(draw_uploads())
+        has_mate = (is_mate if pass_index else np.tril(is_mate)).any(axis=1)
+        assert (weights * is_mate).sum(axis=1)[has_mate].min() > 0.3
+        assert (weights * (groups[:, None] != groups)).sum(axis=1)[has_mate].max() < 0.05
+
+
+@property_settings
+@given(seeds, st.integers(3, 8))
+def test_nearer_neighbors_weigh_more_and_the_client_weighs_most(seed, count):
+    generator = np.random.default_rng(seed)
+    radii = np.array([0, *0.1 * 1.4 ** np.arange(count)])
+    uploads = 3 + radii[:, None] * generator.standard_normal((count + 1, 400))
+    driver = AttentionDriver(np.zeros(400))
+    driver.sync_all(uploads)
+    for _ in range(2):
+        weights = driver.sync_all(uploads)[0]
+        assert weights[1] > 0.1 and (np.diff(weights[weights > 0]) < 0).all()
+        assert (np.diff(weights) <= 0).all()
+
+
+@property_settings
+@given(seeds, st.sampled_from([2.0**-10, 2.0**10]))
+def test_weights_do_not_depend_on_the_scale_of_the_parameters(seed, scale):
+    generator = np.random.default_rng(seed)
+    draw_uploads = draw_groups(generator, np.arange(15) % 3, 700, noise=0.3)
+    initial = generator.standard_normal(700)
+    plain, scaled = AttentionDriver(initial), AttentionDriver(scale * initial)
+    for _ in range(3):
+        uploads = draw_uploads()
+        np.testing.assert_allclose(scaled.sync_all(scale * uploads), plain.sync_all(uploads), atol=1e-6)
+
+
+@pytest.mark.parametrize("value", [1e4, 1e12, 1e30])
+@pytest.mark.parametrize(("outlier_count", "honest_count"), [(1, 1), (2, 1), (5, 2), (3, 30)])
+def test_huge_uploads_do_not_reach_other_models(value, outlier_count, honest_count):
+    generator = np.random.default_rng(0)
+    driver = AttentionDriver(np.zeros(100))
+    for _ in range(3):
+        for client in range(outlier_count):
+            driver.sync(client, value * generator.uniform(0.9, 1.1, 100))
+        for client in range(outlier_count, outlier_count + honest_count):
+            assert np.abs(driver.sync_model(client, generator.normal(1, 0.05, 100)) - 1).max() < 0.3
+
+
+@pytest.mark.parametrize("client_count", [1, 2, 3, 40, 300])
+@pytest.mark.parametrize("value", [0.0, 1.5])
+def test_identical_uploads_are_blended(client_count, value):
+    driver = AttentionDriver(np.zeros(10))
+    driver.sync_all(np.full((client_count, 10), value))
+    weights = driver.sync_all(np.full((client_count, 10), value))
+    np.testing.assert_allclose(weights.sum(axis=1), 1)
+    assert (np.count_nonzero(weights, axis=1) >= min(client_count, 2)).all()
+
+
+def test_one_of_a_kind_client_keeps_its_own_upload():
+    draw_uploads = draw_groups(np.random.default_rng(0), [0] * 10 + [1] * 10 + [2], 200)
+    driver = AttentionDriver(np.zeros(200))
+    for _ in range(3):
+        weights = driver.sync_all(draw_uploads())
+        assert weights[-1, -1] > 0.99 and weights[:-1, -1].max() < 0.01
+
+
+def test_copies_do_not_isolate_their_source():
+    draw_uploads = draw_groups(np.random.default_rng(0), [0] * 20, 200)
+    driver = AttentionDriver(np.zeros(200))
+    for _ in range(3):
+        uploads = draw_uploads()
+        weights = driver.sync_all(np.vstack([uploads, np.tile(uploads[0], (8, 1))]))
+    assert weights[:20, 20:].max() == 0 and weights[0, 1:20].sum() > 0.7
+
+
+@pytest.mark.parametrize("client_count", [60, 600])
+def test_slowly_training_client_follows_its_change_of_type_within_five_syncs(client_count):
+    generator = np.random.default_rng(0)
+    groups = np.arange(client_count) % 3
+    centers = generator.standard_normal((3, 300))
+    data_errors = 1.5 * generator.standard_normal((client_count, 300))
+    driver = AttentionDriver(np.zeros(300))
+    models = centers[groups]
+    for pass_index in range(13):
+        if pass_index == 8:
+            groups[0] = 1
+        for client in generator.permutation(client_count).tolist():
+            # A pass covers a tenth of the way to the client's own noisy optimum.
+            step = 0.1 * (centers[groups[client]] + data_errors[client] - models[client])
+            models[client] = driver.sync_model(client, models[client] + step)
+    distances = np.square(centers - models[0]).sum(axis=1)
+    assert distances[1] < 0.2 * distances[0]
