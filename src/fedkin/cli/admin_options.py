@@ -8,6 +8,7 @@ from typing import Any
 import click
 import msgspec
 
+from fedkin.cli.parameter_types import FILE_PATH
 from fedkin.client.admin import AdminClient
 
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
@@ -21,7 +22,7 @@ def pass_admin_client(callback: Callable[..., None]) -> Callable[..., None]:
 
     @click.option(
         "--admin-file",
-        type=click.Path(dir_okay=False, path_type=Path),
+        type=FILE_PATH,
         default="admin.toml",
         envvar="FEDKIN_ADMIN_FILE",
         show_default=True,

@@ -10,6 +10,7 @@ from typing import IO, Any, TypeVar, get_args
 import click
 import msgspec
 
+from fedkin.cli.parameter_types import EXISTING_FILE, POSITIVE_INTEGER
 from fedkin.client.admin import load_admin_file
 from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.schema import MAX_PAYLOAD_BYTES
@@ -24,10 +25,8 @@ from fedkin.testing.local_cluster import LocalCluster
 F = TypeVar("F", bound=Callable[..., None])
 
 _DEFAULTS = Workload()
-_POSITIVE = click.IntRange(min=1)
 _SHARE = click.FloatRange(0, 1)
 _SECONDS = click.FloatRange(0, 1e9, min_open=True)
-_EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 _json_option = click.option(
     "--json", "json_file", type=click.File("wb", lazy=False), help="Write each report as one line of JSON."
 )
@@ -43,17 +42,20 @@ def command() -> None:
 
 
 @command.command("burst")
-@_workload_option("--clients", "client_count", "Enrolled clients.", type=_POSITIVE)
+@_workload_option("--clients", "client_count", "Enrolled clients.", type=POSITIVE_INTEGER)
 @_workload_option(
     "--parameters",
     "parameter_count",
     "float32 values per model.",
     type=click.IntRange(1, MAX_PAYLOAD_BYTES // 4),
 )
-@_workload_option("--syncs", "sync_count", "Syncs in the burst, over all shards.", type=_POSITIVE)
+@_workload_option("--syncs", "sync_count", "Syncs in the burst, over all shards.", type=POSITIVE_INTEGER)
 @_workload_option("--duration", "duration_s", "Seconds in which the syncs arrive.", type=_SECONDS)
 @_workload_option(
-    "--concurrency", "concurrency", "Keep this many syncs in progress instead (saturation).", type=_POSITIVE
+    "--concurrency",
+    "concurrency",
+    "Keep this many syncs in progress instead (saturation).",
+    type=POSITIVE_INTEGER,
 )
 @_workload_option("--front-share", "front_share", "Syncs in four fronts at 9 x the mean rate.", type=_SHARE)
 @_workload_option("--retry-share", "retry_share", "Repeated uploads per sync.", type=_SHARE)
@@ -66,8 +68,8 @@ def command() -> None:
 @_workload_option("--keep-alive", "keep_alive", "Reuse connections between syncs.", is_flag=True)
 @_workload_option("--timeout", "timeout_s", "The clients' timeout_s.", type=_SECONDS)
 @_workload_option("--seed", "seed", "Seed of the fleet and the schedule.", type=click.IntRange(0, 2**32))
-@click.option("--admin-file", type=_EXISTING_FILE, help="Load this cluster instead of starting a local one.")
-@click.option("--nodes", "node_count", default=5, type=_POSITIVE, help="Size of the local cluster.")
+@click.option("--admin-file", type=EXISTING_FILE, help="Load this cluster instead of starting a local one.")
+@click.option("--nodes", "node_count", default=5, type=POSITIVE_INTEGER, help="Size of the local cluster.")
 @click.option("--tls", is_flag=True, help="Use TLS in the local cluster.")
 @click.option("--directory", type=click.Path(file_okay=False), help="Keep the local cluster's files here.")
 @click.option(
@@ -85,7 +87,7 @@ def command() -> None:
 @click.option(
     "--repeats", "repeat_count", default=1, type=click.IntRange(min=0), help="Bursts; 0 only preloads."
 )
-@click.option("--processes", "process_count", default=3, type=_POSITIVE, help="Generator processes.")
+@click.option("--processes", "process_count", default=3, type=POSITIVE_INTEGER, help="Generator processes.")
 @click.option(
     "--shard", nargs=2, type=int, default=(0, 1), metavar="INDEX COUNT", help="This machine's part."
 )
@@ -156,7 +158,7 @@ def run_burst(
 
 
 @command.command("merge")
-@click.argument("paths", nargs=-1, required=True, type=_EXISTING_FILE)
+@click.argument("paths", nargs=-1, required=True, type=EXISTING_FILE)
 @_json_option
 def merge_shards(paths: tuple[Path, ...], json_file: IO[bytes] | None) -> None:
     """Report on one burst from the --results files of all its shards."""

@@ -13,6 +13,7 @@ import msgspec
 from fedkin.attention.signals import compute_signals
 from fedkin.cli.admin_options import json_option, pass_admin_client, print_json, print_table
 from fedkin.cli.client_list import read_client_ids
+from fedkin.cli.parameter_types import DIRECTORY_PATH, EXISTING_FILE
 from fedkin.client.admin import AdminClient
 from fedkin.client.connections import create_endpoint
 from fedkin.client.credentials import Credentials
@@ -21,7 +22,6 @@ from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.names import generate_token
 
 CredentialsFactory = Callable[[str], Credentials]
-_INPUT_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 
 
 @click.group()
@@ -34,7 +34,7 @@ def _pass_credentials_factory(callback: Callable[..., None]) -> Callable[..., No
 
     @click.option(
         "--output-directory",
-        type=click.Path(file_okay=False, path_type=Path),
+        type=DIRECTORY_PATH,
         default="credentials",
         show_default=True,
         help="Directory of the files CLIENT_ID.toml.",
@@ -46,7 +46,7 @@ def _pass_credentials_factory(callback: Callable[..., None]) -> Callable[..., No
         metavar="URL",
         help="Address that clients call, such as a load balancer's. Repeatable. Default: the admin file's.",
     )
-    @click.option("--ca-file", type=_INPUT_FILE, help="CA that clients trust. Default: the cluster's.")
+    @click.option("--ca-file", type=EXISTING_FILE, help="CA that clients trust. Default: the cluster's.")
     @click.option("--system-ca", is_flag=True, help="Let clients trust their system's CAs instead.")
     @functools.wraps(callback)
     def call_with_factory(
@@ -83,7 +83,7 @@ def _pass_credentials_factory(callback: Callable[..., None]) -> Callable[..., No
 @click.argument("federation")
 @click.argument("client_ids", nargs=-1)
 @click.option(
-    "--list", "list_file", type=_INPUT_FILE, help="CSV, Excel or Parquet table, or one id per line."
+    "--list", "list_file", type=EXISTING_FILE, help="CSV, Excel or Parquet table, or one id per line."
 )
 @click.option("--column", metavar="HEADER", help="Header of the list's column of ids.")
 @click.option("--no-header", is_flag=True, help="Take every line of the list as an id.")
@@ -113,14 +113,12 @@ def enroll_clients(
         raise click.UsageError("give CLIENT_IDS or --list")
     report = enroll_into_directory(admin, federation, all_ids, output_directory, generate_credentials)
     click.echo(f"Enrolled {_describe_ids(report.enrolled)}; credentials are in {output_directory}")
-    for ids, text in (
-        (report.unchanged, "Already enrolled"),
-        (
-            report.without_file,
-            "Already enrolled, with no valid file here ('fedkin client rotate' issues one)",
-        ),
-        (report.revoked, "Left revoked ('fedkin client rotate' readmits a client)"),
-    ):
+    skipped_ids = {
+        "Already enrolled": report.unchanged,
+        "Already enrolled, with no valid file here ('fedkin client rotate' issues one)": report.without_file,
+        "Left revoked ('fedkin client rotate' readmits a client)": report.revoked,
+    }
+    for text, ids in skipped_ids.items():
         if ids:
             click.echo(f"{text}: {_describe_ids(ids)}")
 

@@ -9,6 +9,7 @@ from urllib.parse import urlsplit
 import click
 
 from fedkin.cli.admin_options import json_option, pass_admin_client, print_json, print_table
+from fedkin.cli.parameter_types import DIRECTORY_PATH
 from fedkin.client.admin import AdminClient
 from fedkin.cluster.config import MAX_NODE_COUNT, Member, is_loopback, load_config
 from fedkin.cluster.membership_state import write_bootstrap_marker
@@ -20,7 +21,7 @@ DEFAULT_PORT = 7400
 
 _directory_option = click.option(
     "--directory",
-    type=click.Path(file_okay=False, path_type=Path),
+    type=DIRECTORY_PATH,
     default="fedkin-cluster",
     show_default=True,
     help="The cluster directory: admin.toml, the CA, and one directory per node.",

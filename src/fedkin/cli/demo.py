@@ -5,6 +5,7 @@ from pathlib import Path
 import click
 
 from fedkin.cli.output_directory import create_output_directory
+from fedkin.cli.parameter_types import DIRECTORY_PATH
 from fedkin.simulation.demo.run import run_demo
 from fedkin.simulation.retail import DEFAULT_STORE_COUNT
 
@@ -13,7 +14,7 @@ from fedkin.simulation.retail import DEFAULT_STORE_COUNT
 @click.option("--stores", "store_count", type=click.IntRange(min=8), default=DEFAULT_STORE_COUNT)
 @click.option("--rounds", "round_count", type=click.IntRange(min=3), default=20)
 @click.option("--seed", type=click.IntRange(min=0), default=0)
-@click.option("--output-directory", type=click.Path(file_okay=False, path_type=Path), default="fedkin-demo")
+@click.option("--output-directory", type=DIRECTORY_PATH, default="fedkin-demo")
 def command(store_count: int, round_count: int, seed: int, output_directory: Path) -> None:
     """Train a synthetic fleet on a local cluster, kill a node midway, and compare with three baselines."""
     create_output_directory(output_directory)

@@ -9,6 +9,7 @@ from pathlib import Path
 import click
 
 from fedkin.cli.output_directory import create_output_directory
+from fedkin.cli.parameter_types import DIRECTORY_PATH, EXISTING_FILE, POSITIVE_INTEGER
 from fedkin.forecast.dates import DateOrder
 from fedkin.simulation.evaluation.comparison import METHODS, SIMPLE_BASELINES
 from fedkin.simulation.evaluation.fleets import FLEETS, LARGE_FLEETS, create_fleet
@@ -17,7 +18,6 @@ from fedkin.simulation.evaluation.task import DEFAULT_ROUND_COUNT, Fleet, Task
 from fedkin.simulation.evaluation.workers import evaluate_fleets
 from fedkin.simulation.sales_file import create_sales_task
 
-_POSITIVE = click.IntRange(min=1)
 _FLEET_SETS = {
     "tuning": [name for name, fleet in FLEETS.items() if not fleet.is_held_out],
     "held-out": [name for name, fleet in FLEETS.items() if fleet.is_held_out],
@@ -37,10 +37,10 @@ _DEFAULT_FLEETS = ("types", "changes")
 @click.option(
     "--sales",
     "sales_path",
-    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    type=EXISTING_FILE,
     help="A sales file with a store column, instead of synthetic fleets. Its last weeks are held out.",
 )
-@click.option("--history-days", type=_POSITIVE, help="With --sales: train on only this many days.")
+@click.option("--history-days", type=POSITIVE_INTEGER, help="With --sales: train on only this many days.")
 @click.option("--stores", "store_count", type=click.IntRange(min=2), help="With --sales: sample this many.")
 @click.option("--date-order", type=click.Choice(typing.get_args(DateOrder)), help="With --sales.")
 @click.option(
@@ -50,11 +50,11 @@ _DEFAULT_FLEETS = ("types", "changes")
     type=click.Choice(list(METHODS)),
     help="Repeatable.  [default: all; with --sales, local, fedavg, fedavg_finetuned and fedkin]",
 )
-@click.option("--rounds", "round_count", type=_POSITIVE, default=DEFAULT_ROUND_COUNT)
-@click.option("--seeds", "seed_count", type=_POSITIVE, default=1, help="Use the seeds 1 to this number.")
+@click.option("--rounds", "round_count", type=POSITIVE_INTEGER, default=DEFAULT_ROUND_COUNT)
 @click.option(
-    "--output-directory", type=click.Path(file_okay=False, path_type=Path), default="fedkin-evaluation"
+    "--seeds", "seed_count", type=POSITIVE_INTEGER, default=1, help="Use the seeds 1 to this number."
 )
+@click.option("--output-directory", type=DIRECTORY_PATH, default="fedkin-evaluation")
 def command(
     fleet_names: tuple[str, ...],
     sales_path: Path | None,

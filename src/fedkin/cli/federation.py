@@ -12,13 +12,13 @@ import click
 import msgspec
 
 from fedkin.cli.admin_options import json_option, pass_admin_client, print_json, print_table
+from fedkin.cli.parameter_types import EXISTING_FILE
 from fedkin.client.admin import AdminClient
 from fedkin.protocol.errors import ConfigurationError, InvalidUploadError
 from fedkin.protocol.messages import FederationInfo, FederationSettings, WeightingRule
 from fedkin.protocol.schema import MAX_PAYLOAD_BYTES, Parameters, load_parameters
 
 _UNITS_S = {"d": 86_400, "h": 3600, "m": 60, "s": 1}
-_INPUT_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 
 
 @click.group()
@@ -90,9 +90,11 @@ def _pass_settings(callback: Callable[..., None]) -> Callable[..., None]:
 
 @command.command("create")
 @click.argument("name")
-@click.option("--parameters", "parameters_file", type=_INPUT_FILE, help="Initial parameters, as safetensors.")
 @click.option(
-    "--catalog", "catalog_file", type=_INPUT_FILE, help="Product list, for the built-in forecaster."
+    "--parameters", "parameters_file", type=EXISTING_FILE, help="Initial parameters, as safetensors."
+)
+@click.option(
+    "--catalog", "catalog_file", type=EXISTING_FILE, help="Product list, for the built-in forecaster."
 )
 @click.option(
     "--product-capacity",

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import click
 
+from fedkin.cli.parameter_types import FILE_PATH
 from fedkin.cluster.config import load_config
 
 # By default malloc maps each model-sized buffer again and faults in every 4 KiB page. These settings reuse
@@ -24,7 +25,7 @@ _ALLOCATOR_ENVIRONMENT = {
 @click.option(
     "--config",
     "config_path",
-    type=click.Path(dir_okay=False, path_type=Path),
+    type=FILE_PATH,
     required=True,
     help="The node's configuration file, written by 'fedkin cluster init'.",
 )

@@ -14,6 +14,7 @@ import numpy as np
 
 from fedkin.cli.admin_options import pass_admin_client
 from fedkin.cli.output_directory import create_output_directory
+from fedkin.cli.parameter_types import DIRECTORY_PATH, EXISTING_FILE, POSITIVE_INTEGER
 from fedkin.client.admin import AdminClient
 from fedkin.forecast.dates import DateOrder
 from fedkin.forecast.model import ModelSize
@@ -25,19 +26,19 @@ from fedkin.simulation.sales_file import create_sales_task
 from fedkin.simulation.simulator import DEFAULT_CONCURRENCY, Simulator, SyncRecord
 from fedkin.simulation.stores import StoreTask
 
-_POSITIVE = click.IntRange(min=1)
-
 
 @click.command(context_settings={"show_default": True})
 @click.option("--federation", help="Name of the federation to create. Default: simulation-<Unix time>.")
 @click.option(
     "--stores",
     "store_count",
-    type=_POSITIVE,
+    type=POSITIVE_INTEGER,
     help=f"Stores over all shards. Default: {DEFAULT_STORE_COUNT}, or all of --sales.",
 )
-@click.option("--rounds", "round_count", type=_POSITIVE, default=30, help="In each, 70% of the stores sync.")
-@click.option("--products", "product_count", type=_POSITIVE, default=DEFAULT_PRODUCT_COUNT)
+@click.option(
+    "--rounds", "round_count", type=POSITIVE_INTEGER, default=30, help="In each, 70% of the stores sync."
+)
+@click.option("--products", "product_count", type=POSITIVE_INTEGER, default=DEFAULT_PRODUCT_COUNT)
 @click.option(
     "--model-size",
     type=click.Choice(typing.get_args(ModelSize)),
@@ -46,22 +47,22 @@ _POSITIVE = click.IntRange(min=1)
 @click.option(
     "--sales",
     "sales_path",
-    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    type=EXISTING_FILE,
     help="Use the stores of this sales file, which has a store column, in place of synthetic ones.",
 )
-@click.option("--history-days", type=_POSITIVE, help="With --sales: train on only this many days.")
+@click.option("--history-days", type=POSITIVE_INTEGER, help="With --sales: train on only this many days.")
 @click.option("--date-order", type=click.Choice(typing.get_args(DateOrder)), help="With --sales.")
 @click.option("--compare-local", is_flag=True, help="Also train each store alone, and report that error.")
 @click.option("--shard-index", type=click.IntRange(min=0), default=0)
-@click.option("--shard-count", type=_POSITIVE, default=1, help="Processes that share the fleet.")
+@click.option("--shard-count", type=POSITIVE_INTEGER, default=1, help="Processes that share the fleet.")
 @click.option("--round-interval-s", type=click.FloatRange(min=0), default=0, help="Least time per round.")
 @click.option(
-    "--concurrency", type=_POSITIVE, default=DEFAULT_CONCURRENCY, help="Stores in progress at once."
+    "--concurrency", type=POSITIVE_INTEGER, default=DEFAULT_CONCURRENCY, help="Stores in progress at once."
 )
 @click.option("--seed", type=click.IntRange(min=0), default=0)
 @click.option(
     "--output-directory",
-    type=click.Path(file_okay=False, path_type=Path),
+    type=DIRECTORY_PATH,
     default="output/simulate",
     help="Receives FEDERATION/syncs-SHARD.jsonl and FEDERATION/stores-SHARD.jsonl.",
 )

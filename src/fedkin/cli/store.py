@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any
 import click
 import polars as pl
 
+from fedkin.cli.parameter_types import DIRECTORY_PATH, EXISTING_FILE, FILE_PATH
 from fedkin.forecast.catalog import normalize_code, read_catalog
 from fedkin.forecast.dates import DateOrder
 from fedkin.forecast.numbers import DecimalMark
@@ -25,7 +26,6 @@ if TYPE_CHECKING:
 SalesReader = Callable[[Path], SalesTable]
 
 INTERVAL_JITTER = 0.2
-_INPUT_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 _logger = logging.getLogger("fedkin.store")
 
 
@@ -75,8 +75,8 @@ def command() -> None:
 
 
 @command.command("inspect")
-@click.argument("sales_path", metavar="FILE", type=_INPUT_FILE)
-@click.option("--catalog", "catalog_path", type=_INPUT_FILE, help="Also list the products that it lacks.")
+@click.argument("sales_path", metavar="FILE", type=EXISTING_FILE)
+@click.option("--catalog", "catalog_path", type=EXISTING_FILE, help="Also list the products that it lacks.")
 @_pass_sales_reader
 def inspect_sales(sales_path: Path, catalog_path: Path | None, read_file: SalesReader) -> None:
     """Print what is read from a sales file, and which rows are left out."""
@@ -111,20 +111,22 @@ def inspect_sales(sales_path: Path, catalog_path: Path | None, read_file: SalesR
 
 @command.command("run", context_settings={"show_default": True})
 @click.option(
-    "--credentials", "credentials_path", type=_INPUT_FILE, required=True, help="The store's TOML file."
+    "--credentials", "credentials_path", type=EXISTING_FILE, required=True, help="The store's TOML file."
 )
-@click.option("--sales", "sales_path", type=_INPUT_FILE, required=True, help="CSV, Excel or Parquet.")
-@click.option("--catalog", "catalog_path", type=_INPUT_FILE, required=True, help="The federation's products.")
+@click.option("--sales", "sales_path", type=EXISTING_FILE, required=True, help="CSV, Excel or Parquet.")
+@click.option(
+    "--catalog", "catalog_path", type=EXISTING_FILE, required=True, help="The federation's products."
+)
 @click.option(
     "--output",
     "output_path",
-    type=click.Path(dir_okay=False, path_type=Path),
+    type=FILE_PATH,
     default="forecast.csv",
     help="The forecast, as .csv or .xlsx. The backtest goes beside it, to NAME.report.json.",
 )
 @click.option(
     "--state-directory",
-    type=click.Path(file_okay=False, path_type=Path),
+    type=DIRECTORY_PATH,
     help="Holds the outbox and the adopted model.  [default: NAME.state beside the credentials file]",
 )
 @click.option("--horizon-days", type=click.IntRange(1, 28), default=14, help="Days to forecast.")

@@ -146,15 +146,15 @@ class Attempt:
 
     def _parse_error(self, response: aiohttp.ClientResponse, body: bytearray) -> FedkinError:
         with suppress(ValueError):  # The HTTP-date form is left to the exponential backoff.
-            self.retry_after_s = max(
-                0.0, min(MAX_RETRY_AFTER_S, float(response.headers.get("Retry-After", 0)))
-            )
+            retry_after_s = float(response.headers.get("Retry-After", 0))
+            self.retry_after_s = max(0.0, min(MAX_RETRY_AFTER_S, retry_after_s))
         try:
             error_body = msgspec.json.decode(body, type=ErrorBody)
         except (msgspec.DecodeError, UnicodeDecodeError):
             # The answer of a load balancer or proxy says nothing about what a node did.
             is_transient = response.status >= 500 or response.status in (408, 429)
-            return (UnavailableError if is_transient else InvalidRequestError)(
+            error_type = UnavailableError if is_transient else InvalidRequestError
+            return error_type(
                 f"{self.endpoint.url} answered HTTP {response.status} without a fedkin error body: "
                 f"{bytes(body[:200])!r}"
             )

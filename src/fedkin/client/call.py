@@ -25,6 +25,7 @@ T = TypeVar("T")
 AVOID_DURATION_S = 30.0
 FIRST_BACKOFF_S = 0.1
 MAX_BACKOFF_S = 4.0
+BACKOFF_FACTOR = 1.5
 MAX_TIMEOUT_FACTOR = 10
 MAX_CONCURRENT_ATTEMPTS = 2
 MAX_RECONNECT_COUNT = 2
@@ -160,7 +161,7 @@ class Call(Generic[T]):
         if is_overloaded or endpoint in self._retry_times:
             delay_s = max(delay_s, self._retry_times.get(endpoint, 0.0) - time.monotonic())
             delay_s += _jitter.uniform(0, self._backoff_s)
-            self._backoff_s = min(MAX_BACKOFF_S, 1.5 * self._backoff_s)
+            self._backoff_s = min(MAX_BACKOFF_S, BACKOFF_FACTOR * self._backoff_s)
         remaining_s = self._deadline - time.monotonic()
         if attempt.is_accepted:
             # A failure after a long wait indicates overload too, which an immediate resend would increase.
@@ -184,23 +185,23 @@ class Call(Generic[T]):
                 ready_at = now
                 self._extend_deadline()
             # A node that queued the request for long is overloaded, and then its readiness flaps.
-            if now - ready_at < ready_at - attempt.progressed_at - MIN_QUEUE_WAIT_S:
+            queue_wait_s = ready_at - attempt.progressed_at - MIN_QUEUE_WAIT_S
+            if now - ready_at < queue_wait_s:
                 alternative = None
-            if alternative is None and is_ready is not None and self._is_connection_stuck(attempt):
+            is_probe_answered = is_ready is not None
+            silence_s = now - attempt.progressed_at
+            if alternative is None and is_probe_answered and self._is_connection_stalled(attempt):
                 self._reconnect_count += 1
                 alternative = self._rank_endpoints()[0]
-            if alternative is None and now - attempt.progressed_at > stall_timeout_s:
+            if alternative is None and silence_s > stall_timeout_s:
                 alternative = self._rank_endpoints()[0]
             # Past the deadline, wait for a live node that has the request: it will state the outcome.
-            is_live = is_ready is not None or now - attempt.progressed_at < self._timeout_s
+            is_live = is_probe_answered or silence_s < self._timeout_s
             is_answer_expected = (
-                attempt.is_accepted
-                and is_live
-                and now - attempt.progressed_at < MAX_TIMEOUT_FACTOR * self._timeout_s
+                attempt.is_accepted and is_live and silence_s < MAX_TIMEOUT_FACTOR * self._timeout_s
             )
             if alternative is not None or (now >= self._deadline and not is_answer_expected):
-                error = UnavailableError(f"no response for {now - attempt.progressed_at:.1f} s")
-                self._record_failure(attempt, error)
+                self._record_failure(attempt, UnavailableError(f"no response for {silence_s:.1f} s"))
                 return alternative if now < self._deadline else None
 
     async def _probe_endpoints(self, attempt: Attempt) -> tuple[bool | None, Endpoint | None]:
@@ -211,7 +212,7 @@ class Call(Generic[T]):
         except TimeoutError:
             return None, None
 
-    def _is_connection_stuck(self, attempt: Attempt) -> bool:
+    def _is_connection_stalled(self, attempt: Attempt) -> bool:
         """Whether an endpoint that answers probes has left the request itself unaccepted.
 
         A load balancer has then chosen a failed node, or an intermediary ignores `Expect: 100-continue`.

@@ -130,7 +130,7 @@ class Admission:
             )
 
     def _evict_upload(self) -> None:
-        if (ticket := self._select_victim(time.monotonic())) is None:
+        if (ticket := self._select_upload_to_evict(time.monotonic())) is None:
             raise OverloadedError(f"node has reached max_admitted_bytes, {self._max_admitted_bytes}")
         self._abort_upload(ticket)
 
@@ -141,16 +141,16 @@ class Admission:
         if not timeout.expired():
             timeout.reschedule(0)
 
-    def _select_victim(self, now: float) -> Ticket | None:
-        """Choose an unfinished body to abort, so that slow uploads cannot keep out fast ones.
+    def _select_upload_to_evict(self, now: float) -> Ticket | None:
+        """Choose an unfinished body to abort, so that slow uploads cannot starve fast ones.
 
-        That is the oldest if it is overdue, else the youngest that has proved slow. The older half is
-        spared: otherwise, with only slow clients, each would be aborted before it finishes.
+        That is the oldest if it is overdue, else the newest that is slow. The older half is
+        exempt: otherwise, with only slow clients, each would be aborted before it finishes.
         """
         for ticket, (start_time, _) in itertools.islice(self._receiving.items(), 1):
             if now - start_time >= EVICTION_AGE_S + ticket.size_bytes / SLOW_LINK_BYTES_PER_S:
                 return ticket
-        younger_half = itertools.islice(reversed(self._receiving.items()), len(self._receiving) // 2)
+        newer_half = itertools.islice(reversed(self._receiving.items()), len(self._receiving) // 2)
         return next(
-            (ticket for ticket, (start_time, _) in younger_half if now - start_time >= EVICTION_AGE_S), None
+            (ticket for ticket, (start_time, _) in newer_half if now - start_time >= EVICTION_AGE_S), None
         )

@@ -111,9 +111,8 @@ def _create_error_response(error: FedkinError) -> Response:
     response = create_json_response(ErrorBody(error.code, str(error)), error.http_status)
     if error.is_retryable:
         is_load_error = isinstance(error, OverloadedError | RateLimitedError)
-        response.headers.append(
-            ("retry-after", str(random.randint(1, 3) if is_load_error else random.randint(0, 1)))
-        )
+        retry_after_s = random.randint(1, 3) if is_load_error else random.randint(0, 1)
+        response.headers.append(("retry-after", str(retry_after_s)))
     elif isinstance(error, AuthenticationError):
         response.headers.append(("www-authenticate", "Bearer"))
     elif isinstance(error, MethodNotAllowedError):

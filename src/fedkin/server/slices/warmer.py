@@ -43,7 +43,7 @@ class SliceWarmer:
             self._backlogs[slice_index] = uploads.copy()
 
     async def run(self) -> None:
-        """Load the slices of the latest uploads, newest first, while the cache has room."""
+        """Load the slices of the latest uploads, newest first, until the cache is nearly full."""
         while True:
             await asyncio.sleep(_INTERVAL_S)
             self._context.cache.evict_slices()
