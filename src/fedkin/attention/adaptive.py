@@ -32,6 +32,8 @@ _FULL_SHORTLIST_COUNT = 48
 _MAX_CHANCE_COSINE = 0.4
 _ALWAYS_RANKED_COUNT = 6
 """This many nearest candidates take part in the ordering of the weights even if their share is 0."""
+_NEAREST_SHARE_RATIO = 0.05
+"""The least share, relative to the largest, of those among them that are about as near as the nearest."""
 _TIE_BREAKING_EXPONENT = 0.1
 _MIN_SHARE_RATIO = 0.002
 _MAX_LOG_SPREAD = 2.0
@@ -172,6 +174,9 @@ def _order_shares(
     keys[:] = math.inf
     count = 0
     for index in largest:
+        is_among_nearest = evidence.distances[index] <= constants.order_tolerance * evidence.distances[0]
+        if index < _ALWAYS_RANKED_COUNT and is_among_nearest:
+            shares[index] = max(shares[index], _NEAREST_SHARE_RATIO * shares[largest[0]])
         if shares[index] > 0 or index < _ALWAYS_RANKED_COUNT:
             tolerance = 1 + (constants.order_tolerance - 1) * shares[index] / shares[largest[0]]
             keys[index] = evidence.distances[index] / tolerance
