@@ -76,6 +76,16 @@ def test_identical_uploads_are_blended(client_count, value):
     assert (np.count_nonzero(weights, axis=1) >= min(client_count, 2)).all()
 
 
+@property_settings
+@given(seeds)
+def test_small_fleet_of_alike_clients_blends_every_upload(seed):
+    draw_uploads = draw_groups(np.random.default_rng(seed), [0] * 6, 2000)
+    driver = AttentionDriver(np.zeros(2000))
+    driver.sync_all(draw_uploads())
+    for _ in range(3):
+        assert driver.sync_all(draw_uploads()).min() > 0
+
+
 def test_one_of_a_kind_client_keeps_its_own_upload():
     draw_uploads = draw_groups(np.random.default_rng(0), [0] * 10 + [1] * 10 + [2], 200)
     driver = AttentionDriver(np.zeros(200))
