@@ -188,14 +188,17 @@ async def test_thousand_clients_start_before_the_server(tmp_path):
 
         clients = [AsyncClient(entry, tmp_path / entry.client_id, timeout_s=300) for entry in credentials]
         tasks = [asyncio.create_task(client.sync(parameters)) for client in clients]
+
+        def have_clients_spread_out():
+            """Without jitter the clients would retry in step, at most one attempt apart."""
+            attempt_counts = [client.transport.attempt_count for client in clients]
+            return min(attempt_counts) >= 1 and max(attempt_counts) - min(attempt_counts) >= 3
+
+        await asyncio.to_thread(wait_until, have_clients_spread_out, "the retries have spread out", 200)
         await asyncio.to_thread(cluster.start_node, 0)
         models = await asyncio.gather(*tasks)
         await asyncio.gather(*(client.close() for client in clients))
     assert [model.version for model in models] == [1] * 1000
-    # A model, a status and an upload take three attempts. Without jitter all clients would need equally many.
-    assert (
-        len({client.transport.attempt_count for client in clients if client.transport.attempt_count > 3}) > 1
-    )
 
 
 def test_slow_client_delays_nobody(cluster, create_federation):
