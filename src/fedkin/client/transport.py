@@ -5,7 +5,7 @@ import math
 import random
 import time
 from collections.abc import Callable, Sequence
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import aiohttp
 import msgspec
@@ -62,8 +62,13 @@ class Transport:
         self._keep_alive = keep_alive
         self._shared_session: SharedSession | None = None
         self.timeout_s = timeout_s
-        self.attempt_count = 0
-        """Number of attempts over all requests, without probes."""
+        self._calls: list[Call[Any]] = []
+        self._finished_attempt_count = 0
+
+    @property
+    def attempt_count(self) -> int:
+        """Number of attempts over all requests, including those in progress, without probes."""
+        return self._finished_attempt_count + sum(call.attempt_count for call in self._calls)
 
     async def send(
         self, request: Request, parse: Callable[[Response], T], *, timeout_s: float | None = None
@@ -101,11 +106,13 @@ class Transport:
         call = Call(
             session, self._endpoints, self._token, request, parse_response, timeout_s or self.timeout_s
         )
+        self._calls.append(call)
         try:
             return await call.run()
         finally:
             call.close()
-            self.attempt_count += call.attempt_count
+            self._calls.remove(call)
+            self._finished_attempt_count += call.attempt_count
 
     def _avoid_unhealthy_endpoints(self, response: Response) -> None:
         """Use the node's list of healthy endpoints to reorder the configured ones, never to add any."""
