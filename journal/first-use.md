@@ -69,9 +69,9 @@ take several steps, or that succeed.
 
 ## Left as it is
 
-- The cluster does not know the catalog, so a store that *starts* with a sorted or foreign one trains the wrong
-  embedding rows, and nothing reports it. A check needs the catalog's digests in the federation, which is a format
-  change.
+- A store that *started* with a sorted or foreign catalog trained the wrong embedding rows in silence. This looked
+  like a change to the server's formats, but is not: the catalog's digest is now an integer tensor of the initial
+  parameters, which the server returns unblended. Products appended after the federation was created stay unchecked.
 - Admin commands retry for 30 s in silence before they report a cluster that is down or a wrong CA.
 - `demo`, `simulate` and `evaluate` also use JAX, so they may need a second Ctrl-C. They have processes or temporary
   files to clean up, and cannot use the default action.

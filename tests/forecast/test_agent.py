@@ -17,7 +17,7 @@ from fedkin.cli import main
 from fedkin.client.client import Client
 from fedkin.client.credentials import save_credentials
 from fedkin.forecast.agent import AgentSettings, Cycle, lock_agent
-from fedkin.forecast.catalog import read_catalog
+from fedkin.forecast.catalog import FINGERPRINT_NAME, Catalog, read_catalog
 from fedkin.forecast.model import create_initial_parameters
 from fedkin.forecast.sales import read_sales
 from fedkin.protocol.schema import Schema
@@ -72,10 +72,16 @@ class Store:
         return json.loads((self.directory / "forecast.report.json").read_text())
 
 
+def create_federation_parameters():
+    return create_initial_parameters(len(PRODUCTS)) | {
+        FINGERPRINT_NAME: Catalog(PRODUCTS).create_fingerprint()
+    }
+
+
 @pytest.fixture
 def store(single_node, create_federation, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
-    return Store(create_federation(single_node, create_initial_parameters(len(PRODUCTS))), tmp_path)
+    return Store(create_federation(single_node, create_federation_parameters()), tmp_path)
 
 
 def test_cycle_syncs_and_beats_the_seasonal_naive_forecast(store):
@@ -90,6 +96,13 @@ def test_cycle_syncs_and_beats_the_seasonal_naive_forecast(store):
     assert backtest["wape"] < backtest["seasonal_naive_wape"]
 
 
+def test_store_that_starts_with_a_sorted_catalog_forecasts_but_uploads_nothing(store):
+    pl.DataFrame({"product": sorted(PRODUCTS)}).write_csv("catalog.csv")
+    assert "does not begin with the 12 products of the federation" in store.run_command(exit_code=1)
+    assert store.read_forecast().height == 14 * len(PRODUCTS)
+    assert not any(b"PUT " in connection.sent for connection in store.proxy.connections)
+
+
 def test_workbook_keeps_product_codes_as_text(store):
     store.run_command("--output", "out/forecast.xlsx")
     forecast = pl.read_excel(store.directory / "out" / "forecast.xlsx")
@@ -100,7 +113,7 @@ def test_agent_sends_only_tensors_and_protocol_fields(store):
     """Every byte on every connection must belong to one of four request forms."""
     store.run_command()
     store.run_command()
-    schema = Schema.from_parameters(create_initial_parameters(len(PRODUCTS)))
+    schema = Schema.from_parameters(create_federation_parameters())
     path = f"/v1/federations/{store.federation.name}/clients/a"
     probe_headers = {f"Host: {store.proxy.endpoint.removeprefix('http://')}"}
     read_headers = {*probe_headers, f"Authorization: Bearer {store.federation.get_credentials().token}"}
@@ -141,7 +154,8 @@ def test_worse_cloud_model_is_neither_adopted_nor_trained_from(store):
     store.run_command()
     good_wape = store.read_report()["backtest"]["wape"]
     other_copy = store.federation.create_client(state_name="other")
-    other_copy.sync({name: array + 1 for name, array in other_copy.get_model().parameters.items()})
+    parameters = other_copy.get_model().parameters
+    other_copy.sync({name: array + (name != FINGERPRINT_NAME) for name, array in parameters.items()})
     (store.directory / "a.state" / "cloud_model.msgpack").unlink()
     store.run_command()
     report = store.read_report()

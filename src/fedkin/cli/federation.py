@@ -184,15 +184,16 @@ def _read_parameters(path: Path) -> Parameters:
 
 def _create_forecaster_parameters(path: Path, product_capacity: int | None, model_size: Any) -> Parameters:
     try:
-        from fedkin.forecast.catalog import read_catalog
+        from fedkin.forecast.catalog import FINGERPRINT_NAME, read_catalog
         from fedkin.forecast.model import create_initial_parameters
     except ModuleNotFoundError as error:
         raise ConfigurationError(
             f"--catalog needs the module {error.name!r}: install fedkin with the extra [all]"
         ) from error
-    product_count = len(read_catalog(path))
-    click.echo(f"Read {product_count:,} products from {path}")
-    return create_initial_parameters(product_count, product_capacity=product_capacity, size=model_size)
+    catalog = read_catalog(path)
+    click.echo(f"Read {len(catalog):,} products from {path}")
+    parameters = create_initial_parameters(len(catalog), product_capacity=product_capacity, size=model_size)
+    return parameters | {FINGERPRINT_NAME: catalog.create_fingerprint()}
 
 
 def _count_parameters(federation: FederationInfo) -> int:

@@ -12,7 +12,7 @@ from fedkin.client.client import Client
 from fedkin.client.file_lock import FileLock
 from fedkin.client.model import Model
 from fedkin.forecast.agent_state import SavedModel, load_model, save_model
-from fedkin.forecast.catalog import Catalog, normalize_code
+from fedkin.forecast.catalog import FINGERPRINT_NAME, Catalog, normalize_code
 from fedkin.forecast.local_data import LocalData
 from fedkin.forecast.model import create_initial_parameters, get_product_capacity
 from fedkin.forecast.output import CycleReport, write_forecast
@@ -62,6 +62,7 @@ class Cycle:
         self._cloud_path = settings.state_directory / "cloud_model.msgpack"
         self.data = LocalData(sales if settings.includes_today else _exclude_today(sales), catalog)
         self.candidates: dict[str, Candidate] = {}
+        self._fingerprint: Parameters = {}
         self._warnings = [f"rows left out: {issue}" for issue in sales.left_out]
         self._warnings += [f"values ignored: {issue}" for issue in sales.ignored_values]
         self.permanent_error: FedkinError | None = None
@@ -78,7 +79,7 @@ class Cycle:
             trained = self.data.train(start.parameters, seed=start.cloud_version or 0)
             self._add_candidate("trained", trained, start.cloud_version)
             if "cloud" in self.candidates:
-                self._exchange_model("blended", lambda: self._client.sync(trained))
+                self._exchange_model("blended", lambda: self._client.sync(trained | self._fingerprint))
         else:
             self._warnings.append("the history is too short to train on, so nothing was uploaded")
         name = min(self.candidates, key=lambda name: self.candidates[name].error)
@@ -90,6 +91,10 @@ class Cycle:
         return report
 
     def _add_candidate(self, name: str, parameters: Parameters, cloud_version: int | None) -> None:
+        if FINGERPRINT_NAME in parameters:
+            self._catalog.check_fingerprint(parameters[FINGERPRINT_NAME])
+            self._fingerprint = {FINGERPRINT_NAME: parameters[FINGERPRINT_NAME]}
+            parameters = {name: tensor for name, tensor in parameters.items() if name != FINGERPRINT_NAME}
         self.candidates[name] = Candidate(
             parameters, cloud_version, self.data.compute_holdout_error(parameters)
         )
@@ -110,7 +115,8 @@ class Cycle:
 
     def _save_candidate(self, name: str, path: Path) -> None:
         candidate = self.candidates[name]
-        save_model(path, SavedModel(candidate.parameters, candidate.cloud_version, self._catalog.products))
+        parameters = candidate.parameters | self._fingerprint
+        save_model(path, SavedModel(parameters, candidate.cloud_version, self._catalog.products))
 
     def _exchange_model(self, name: str, request_model: Callable[[], Model]) -> None:
         """Add the cluster's answer as the candidate `name` and keep it for the next cycle."""

@@ -6,12 +6,19 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import Self
 
+import msgspec
+import numpy as np
 import polars as pl
 
 from fedkin.forecast.history import SalesHistory
 from fedkin.forecast.sales import SalesTable, clean_codes
 from fedkin.forecast.tables import TableLayout, read_table
 from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.schema import Bytes, compute_digest
+
+FINGERPRINT_NAME = "catalog_fingerprint"
+"""An integer tensor of the federation's initial parameters: the same for all stores, and never blended."""
+_COUNT_BYTES = 8
 
 
 class Catalog:
@@ -33,6 +40,20 @@ class Catalog:
 
     def __len__(self) -> int:
         return len(self.products)
+
+    def create_fingerprint(self) -> Bytes:
+        """Return the product count, followed by a digest of the codes in order."""
+        digest = compute_digest(msgspec.json.encode([normalize_code(product) for product in self.products]))
+        return np.frombuffer(len(self).to_bytes(_COUNT_BYTES, "little") + bytes.fromhex(digest), np.uint8)
+
+    def check_fingerprint(self, fingerprint: Bytes) -> None:
+        """Raise `ConfigurationError` unless this catalog begins with the one of `fingerprint`."""
+        count = int.from_bytes(fingerprint[:_COUNT_BYTES].tobytes(), "little")
+        if not np.array_equal(Catalog(self.products[:count]).create_fingerprint(), fingerprint):
+            raise ConfigurationError(
+                f"the catalog does not begin with the {count} products of the federation in their order: "
+                "get the current catalog from head office, and do not sort it"
+            )
 
     def find_index(self, product: str) -> int | None:
         """Match exactly, or else without letter case and leading zeros if that fits only one product."""
