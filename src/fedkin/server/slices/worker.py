@@ -101,6 +101,10 @@ class SliceWorker:
         with suppress(TimeoutError):
             async with asyncio.timeout_at(deadline):
                 await self._context.ledger.wait_for_position(inputs.position)
+        # A node that is behind the log cannot start loads, but other coordinators' slices still reach it.
+        for slice_index, input_index in _find_missing(input_slices):
+            (data,) = self._context.cache.get_slices([inputs.attempt_ids[input_index]], slice_index)
+            input_slices[slice_index][input_index] = data
         loads = self._start_loads(inputs, _find_missing(input_slices))
         if loads:
             await asyncio.wait(loads.values(), timeout=max(deadline - loop.time(), 0))
