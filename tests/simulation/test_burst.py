@@ -20,7 +20,15 @@ from fedkin.simulation.burst.fleet import SyntheticFleet
 from fedkin.simulation.burst.workload import HUB_INDEX, Partition, Workload, create_schedule, get_client_id
 from fedkin.testing import LocalCluster
 
-SMALL_LOAD = ["--clients=40", "--parameters=500", "--syncs=60", "--duration=2", "--processes=1"]
+# These tests check the generator, not the speed of the cluster, so the timeout is long.
+SMALL_LOAD = [
+    "--clients=40",
+    "--parameters=500",
+    "--syncs=60",
+    "--duration=2",
+    "--processes=1",
+    "--timeout=120",
+]
 
 
 def run_bench(*arguments):
