@@ -37,7 +37,7 @@ writer thread's CPU for a single write:
 | Change | Series 1 | Series 2 | Kept |
 |---|---|---|---|
 | `statvfs` before every group | 693 | 725 | |
-| Its result reused for 0.25 s while more than 1 GiB is free (the base of the next rows) | 703 | 654 | yes: the event loop also asks, once per sync |
+| Its result reused for 0.25 s while more than 1 GiB is free (the base of the next rows) | 703 | 654 | only on the event loop, which asks once per sync. The writer went on into the reserve ([fault-testing.md](fault-testing.md)) |
 | One `RWF_DSYNC` write instead of `pwrite` and `fdatasync` | 617 | 595 | no |
 | Preallocation | 645 | 679 | no |
 | Overwriting a zero-filled segment, so that no metadata changes | | 619 | no |

@@ -26,9 +26,14 @@ def acknowledge_before_write() -> None:
 
 
 def acknowledge_before_sync() -> None:
-    """Fragments reach only the page cache, which survives SIGKILL but not a power loss."""
-    os.O_DIRECT = 0
-    os.fdatasync = lambda descriptor: None
+    """Segments are written but never synced, which survives SIGKILL but not a power loss."""
+    sync = os.fsync
+
+    def sync_except_segments(descriptor: int) -> None:
+        if "fragments" not in os.readlink(f"/proc/self/fd/{descriptor}").split("/")[-2:]:
+            sync(descriptor)
+
+    os.fsync = os.fdatasync = sync_except_segments
 
 
 def skip_deduplication() -> None:

@@ -26,9 +26,12 @@ async def find_violated_promises(
     )
     path = directory / "history.jsonl"
     with contextlib.ExitStack() as stack:
-        if has_power_loss:
-            disk = LoopDisk(cluster.get_data_directory(0), directory / "disk.image", 2**29)
-            stack.callback(disk.unmount)
+        # The segments have their own file system, whose journal no sync of another file can commit.
+        disks = []
+        for name in (".", "fragments") * has_power_loss:
+            (mount_point := cluster.get_data_directory(0) / name).mkdir(exist_ok=True)
+            disks.append(LoopDisk(mount_point, directory / f"disk-{len(disks)}.image", 2**29))
+            stack.callback(disks[-1].unmount)
         stack.enter_context(cluster)
         async with open_traffic(cluster.admin, TrafficSettings(client_count=4), path) as traffic:
             *clients, prober = (
@@ -37,12 +40,13 @@ async def find_violated_promises(
             )
             for _ in range(40):
                 await asyncio.gather(prober.probe_once(), *(client.write_once() for client in clients))
-            if has_power_loss:
-                cluster.pause_node(0)
+            cluster.pause_node(0)
+            for disk in disks:
                 disk.cut_power()
             cluster.kill_node(0)
-            if has_power_loss:
+            for disk in reversed(disks):
                 disk.unmount()
+            for disk in disks:
                 disk.mount()
             cluster.start_node(0)
             traffic.recorder.writer.write_event(verify_durability(cluster.admin))

@@ -1,16 +1,20 @@
 """Tests for bugs that fault runs found. journal/fault-testing.md has their causes."""
 
 import asyncio
+import os
 import shutil
+from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
+import pytest
 
 from fedkin.cluster.peers import PeerStatus
 from fedkin.cluster.placement import rank_blenders
 from fedkin.ledger.state import Upload
 from fedkin.protocol.schema import Bytes
 from fedkin.server.slices.decoder import SliceDecoder
+from fedkin.storage.fragments import DiskFullError, FragmentStore
 from fedkin.testing import LocalCluster
 
 
@@ -63,3 +67,18 @@ async def test_decodes_are_shared_and_only_those_of_displaced_uploads_are_limite
     assert reads == [latest]
     assert first[0].tobytes() + second[1].tobytes() == payload.tobytes() + bytes(28)
     assert abs(decoder.backlog_s) < 1e-9
+
+
+async def test_write_is_refused_as_soon_as_another_program_takes_the_reserve(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    statistics = SimpleNamespace(f_frsize=4096, f_blocks=2**30, f_bavail=2**30)
+    monkeypatch.setattr(os, "statvfs", lambda path: statistics)
+    fatal_errors = []
+    store = FragmentStore(tmp_path, reserve_bytes=2**30, on_fatal_error=fatal_errors.append)
+    await store.write(bytes(16), [b"first"])
+    statistics.f_bavail = 2**10
+    with pytest.raises(DiskFullError):
+        await store.write(bytes(range(16)), [b"second"])
+    await store.close()
+    assert fatal_errors == []

@@ -52,18 +52,24 @@ class DiskSpace:
         return self.added_bytes - self.removed_bytes
 
     def get_available_bytes(self) -> int:
-        """Return how many bytes of new fragments fit. Compaction may also use the reserve."""
+        """Return a recent result of `measure_available_bytes`, whose `statvfs` releases the GIL."""
         measured_at, usable_bytes = self._measurement
-        # `statvfs` releases the GIL, so its result is reused while the disk is far from full.
         if (
             time.monotonic() - measured_at > _SPACE_MAX_AGE_S
             or usable_bytes - self.size_bytes < _SPACE_MARGIN_BYTES
         ):
-            statistics = os.statvfs(self.directory)
-            usable_bytes = statistics.f_bavail * statistics.f_frsize - self.reserve_bytes + self.size_bytes
-            self._measurement = time.monotonic(), usable_bytes
-        available = usable_bytes - self.size_bytes
-        return available if self.max_bytes is None else min(available, self.max_bytes - self.size_bytes)
+            return self.measure_available_bytes()
+        return self._limit_available_bytes(usable_bytes)
+
+    def measure_available_bytes(self) -> int:
+        """Return how many bytes of new fragments fit. Compaction may also use the reserve."""
+        statistics = os.statvfs(self.directory)
+        usable_bytes = statistics.f_bavail * statistics.f_frsize - self.reserve_bytes + self.size_bytes
+        self._measurement = time.monotonic(), usable_bytes
+        return self._limit_available_bytes(usable_bytes)
+
+    def _limit_available_bytes(self, usable_bytes: int) -> int:
+        return min(usable_bytes, usable_bytes if self.max_bytes is None else self.max_bytes) - self.size_bytes
 
     def choose_segment_bytes(self) -> int:
         """Return a segment size whose compaction needs only a small part of the capacity."""

@@ -139,7 +139,8 @@ class GroupWriter:
         return group
 
     def _commit_group(self, group: list[WriteRequest]) -> None:
-        available_bytes = self._space.get_available_bytes()
+        # Another program may have filled the disk since the last measurement.
+        available_bytes = self._space.measure_available_bytes()
         accepted, refused = [], []
         for request in reversed(group):
             if request.priority is Priority.COMPACTION or request.cost_bytes <= available_bytes:
