@@ -44,7 +44,7 @@ def main() -> None:
     parser.add_argument("methods", nargs="+", help="NAME or NAME:HYPERPARAMETER=VALUE,...")
     parser.add_argument("--data-directory", type=Path, default=Path("/usr/share/datasets/fashion-mnist"))
     parser.add_argument("--seeds", type=int, nargs="+", default=[0])
-    parser.add_argument("--rounds", type=int, default=100)
+    parser.add_argument("--rounds", type=int, default=60)
     options = parser.parse_args()
     jobs = list(itertools.product(options.methods, options.seeds))
     with start_workers(len(jobs)) as executor:
