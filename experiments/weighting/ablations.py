@@ -44,7 +44,7 @@ def vary(**arguments):
 VARIANTS = {
     "default": vary(),
     "no denoising": vary(denoising=0),
-    "no echo penalty": vary(echo_penalty=0),
+    "no echo penalty": vary(reciprocity_penalty=0),
     "no distance penalty": vary(distance_penalty=0),
     "no overfit penalty": vary(overfit_penalty=0, low_dimension_penalty=0),
     "no staleness discount": vary(age_penalty=0, shortlist_age_factor=0),

@@ -60,10 +60,10 @@ def compute_adaptive_weights(
     evidence = gather_evidence(rows, query, neighbor_count, constants)
     scales = _estimate_scales(query, evidence)
     quadratic = compute_gram_matrix(evidence.offsets)
-    pulls = _compute_pulls(query, evidence, quadratic, scales, constants)
-    linear = _build_objective(query, evidence, quadratic, pulls, scales, constants)
+    projections = _compute_projections(query, evidence, quadratic, scales, constants)
+    linear = _build_objective(query, evidence, quadratic, projections, scales, constants)
     shares = minimize_on_simplex(quadratic, linear)
-    neighbors, shares = _order_shares(shares, evidence, pulls, neighbor_count, scales, constants)
+    neighbors, shares = _order_shares(shares, evidence, projections, neighbor_count, scales, constants)
     offset = compute_mean_offset(rows, neighbors, shares, query.sketch)
     neighbor_weight = _compute_neighbor_weight(query, evidence, shares, offset, scales, constants)
     return Weights(neighbors, shares, neighbor_weight, offset)
@@ -78,7 +78,7 @@ def _estimate_scales(query: Query, evidence: Evidence) -> _Scales:
         fleet_noise = min(fleet_noise, 4 * progress)
     nearest_distance = math.inf
     for index in range(len(evidence.clients)):
-        if evidence.echoes[index] < 0.5:
+        if evidence.reciprocal_shares[index] < 0.5:
             nearest_distance = min(nearest_distance, evidence.distances[index])
     # The first clients of each group have no similar client yet, so their noises are too large.
     noise = max(min(fleet_noise, 1.5 * nearest_distance), 1e-12 * evidence.distances[0], _TINY)
@@ -89,7 +89,7 @@ def _estimate_scales(query: Query, evidence: Evidence) -> _Scales:
 
 
 @compile_kernel
-def _compute_pulls(
+def _compute_projections(
     query: Query, evidence: Evidence, gram: Vector, scales: _Scales, constants: AdaptiveConstants
 ) -> Vector:
     """Return the amplified product of the update with the direction to each candidate, less chance.
@@ -99,28 +99,28 @@ def _compute_pulls(
     """
     energy, previous = scales.update_energy, query.previous
     significance = constants.significance + constants.low_dimension_significance * scales.chance_cosine
-    pulls = np.empty(len(gram))
+    projections = np.empty(len(gram))
     # An update that only undoes the noise of the last cloud model points to every client. The candidates
     # within one update of that model show by how much.
     baseline = 0.0
-    for index in range(len(pulls)):
+    for index in range(len(projections)):
         product = evidence.offset_products[index]
         model_distance = max(gram[index, index] + 2 * product + energy, 0)
         chance = significance * scales.chance_cosine * math.sqrt(model_distance * energy)
-        pulls[index] = product + energy - chance
+        projections[index] = product + energy - chance
         if model_distance <= energy:
-            baseline = max(baseline, pulls[index])
+            baseline = max(baseline, projections[index])
     gain = 0.0
-    for index in range(len(pulls)):
-        if pulls[index] > baseline:
+    for index in range(len(projections)):
+        if projections[index] > baseline:
             gain = max(gain, constants.initial_gain)
             for link in range(previous["link_count"]):
                 if previous["links"][link] == evidence.clients[index]:
                     gain = max(gain, min(constants.gain_growth * previous["gain"], constants.max_gain))
     query.profile["gain"] = gain
-    for index in range(len(pulls)):
-        pulls[index] = gain * scales.update_relevance * max(pulls[index] - baseline, 0)
-    return pulls
+    for index in range(len(projections)):
+        projections[index] = gain * scales.update_relevance * max(projections[index] - baseline, 0)
+    return projections
 
 
 @compile_kernel
@@ -128,7 +128,7 @@ def _build_objective(
     query: Query,
     evidence: Evidence,
     gram: Vector,
-    pulls: Vector,
+    projections: Vector,
     scales: _Scales,
     constants: AdaptiveConstants,
 ) -> Vector:
@@ -142,11 +142,12 @@ def _build_objective(
     reference_noise = max(scales.noise, min(query.previous["noise"], evidence.distances[0]))
     linear = np.empty(count)
     for index in range(count):
-        pull = pulls[index] + extrapolation * evidence.offset_products[index]
+        projection = projections[index] + extrapolation * evidence.offset_products[index]
+        reciprocal_share = min(evidence.reciprocal_shares[index], constants.max_reciprocal_share)
         linear[index] = (
-            (constants.distance_penalty * gram[index, index] - 2 * pull) / scales.noise
+            (constants.distance_penalty * gram[index, index] - 2 * projection) / scales.noise
             + constants.age_penalty * evidence.ages[index]
-            + constants.echo_penalty * min(evidence.echoes[index], constants.max_echo)
+            + constants.reciprocity_penalty * reciprocal_share
         )
         for column in range(count):
             gram[index, column] /= scales.noise
@@ -158,7 +159,7 @@ def _build_objective(
 def _order_shares(
     shares: Vector,
     evidence: Evidence,
-    pulls: Vector,
+    projections: Vector,
     neighbor_count: int,
     scales: _Scales,
     constants: AdaptiveConstants,
@@ -186,14 +187,14 @@ def _order_shares(
     ranked = np.empty(count)
     ranked_count = 0
     for index in order:
-        if pulls[index] == 0:
+        if projections[index] == 0:
             ranked[ranked_count] = shares[index]
             ranked_count += 1
     fitted = fit_nonincreasing(ranked[:ranked_count])
     ranked_count = 0
     largest_share = 0.0
     for index in order:
-        if pulls[index] == 0:
+        if projections[index] == 0:
             shares[index] = fitted[ranked_count]
             ranked_count += 1
         shares[index] *= (1 + evidence.distances[index] / scales.noise) ** -_TIE_BREAKING_EXPONENT
@@ -250,8 +251,8 @@ def _compute_neighbor_weight(
         )
     limit = math.exp(-2 * max(excess, 0))
     # A far mean is no sign of an outlier if consecutive updates point to it and it is of the model's scale.
-    is_in_reach = 0 < offset_energy < _MAX_MOVE_RATIO * compute_dot(query.sketch, query.sketch)
-    if query.profile["gain"] > constants.initial_gain and is_in_reach:
+    is_offset_bounded = 0 < offset_energy < _MAX_MOVE_RATIO * compute_dot(query.sketch, query.sketch)
+    if query.profile["gain"] > constants.initial_gain and is_offset_bounded:
         step = query.profile["gain"] * scales.update_relevance * compute_dot(query.update, offset)
         limit = max(limit, step / offset_energy)
     own_share = largest_share * (1 + nearest_distance / scales.noise) ** _TIE_BREAKING_EXPONENT

@@ -23,9 +23,9 @@ class AdaptiveConstants(NamedTuple):
     distance_penalty: float = 0.13
     age_penalty: float = 0.2
     """Per fleet pass since the candidate received the model that it trained from."""
-    echo_penalty: float = 3.0
+    reciprocity_penalty: float = 3.0
     """Per unit of the candidate's neighbor weight that is on the client itself."""
-    max_echo: float = 0.5
+    max_reciprocal_share: float = 0.5
     """The penalty stops growing here, since the members of a small group must depend on each other."""
 
     extrapolation: float = 0.7

@@ -23,7 +23,7 @@ class Evidence(NamedTuple):
     ages: Vector
     """In fleet passes: uploads since, divided by the number of clients."""
     noises: Vector
-    echoes: Vector
+    reciprocal_shares: Vector
     """The querying client's share of the candidate's neighbor weight."""
     residual_cosines: Vector
     """Absolute cosines between the update and the candidates' residuals: a sample of chance alignment."""
@@ -42,7 +42,7 @@ def gather_evidence(
     count = len(positions)
     clients, offsets = np.empty(count, np.int64), np.empty((count, SKETCH_SIZE), np.float32)
     distances, ages, noises = np.empty(count), np.empty(count), np.empty(count)
-    echoes, cosines, products = np.zeros(count), np.zeros(count), np.empty(count)
+    reciprocal_shares, cosines, products = np.zeros(count), np.zeros(count), np.empty(count)
     sketch, update = query.sketch, query.update
     update_energy = compute_dot(update, update)
     for index in range(count):
@@ -54,7 +54,7 @@ def gather_evidence(
         noises[index] = min(row.noise, distances[index])
         for link in range(row.link_count):
             if row.links[link] == query.client:
-                echoes[index] = row.link_shares[link] / 255
+                reciprocal_shares[index] = row.link_shares[link] / 255
         other, residual, offset = row.sketch, row.residual, offsets[index]
         factor = np.float32(0)
         if row.residual_energy > 0:
@@ -67,7 +67,7 @@ def gather_evidence(
         for column in range(SKETCH_SIZE):
             offset[column] = other[column] - sketch[column] - factor * np.float32(residual[column])
         products[index] = compute_dot(offset, update)
-    return Evidence(clients, distances, ages, noises, echoes, cosines, offsets, products)
+    return Evidence(clients, distances, ages, noises, reciprocal_shares, cosines, offsets, products)
 
 
 @compile_kernel

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -102,7 +103,9 @@ def _create_outages(generator: Generator) -> _Layout:
     starts = generator.integers(3, 15, len(offline))
     layout.fleet_arguments = {
         "subgroups": {"often offline": offline},
-        "offline_rounds": {int(s): range(t, t + 36) for s, t in zip(offline, starts, strict=True)},
+        "offline_rounds": {
+            int(store): range(start, start + 36) for store, start in zip(offline, starts, strict=True)
+        },
     }
     return layout
 
@@ -141,11 +144,13 @@ FLEETS = {
     "types": FleetDefinition(_create_types, _MLP_ADAM),
     "types-sgd": FleetDefinition(_create_types, _FACTORIZED_SGD),
     "subtle-types": FleetDefinition(
-        lambda g: _create_types(g, SIMILAR_SIZES, contrast=0.4), _FACTORIZED_ADAM
+        partial(_create_types, sizes=SIMILAR_SIZES, contrast=0.4), _FACTORIZED_ADAM
     ),
-    "individual": FleetDefinition(lambda g: _create_types(g, SIMILAR_SIZES, 0.5, 0.3), _LINEAR_ADAM),
-    "ring": FleetDefinition(lambda g: _create_continuum(g, is_ring=True), _MLP_SGD),
-    "alike": FleetDefinition(lambda g: _create_types(g, (160,)), _MLP_ADAM),
+    "individual": FleetDefinition(
+        partial(_create_types, sizes=SIMILAR_SIZES, contrast=0.5, individuality=0.3), _LINEAR_ADAM
+    ),
+    "ring": FleetDefinition(partial(_create_continuum, is_ring=True), _MLP_SGD),
+    "alike": FleetDefinition(partial(_create_types, sizes=(160,)), _MLP_ADAM),
     "changes": FleetDefinition(_create_changes, _MLP_ADAM),
     "newcomers": FleetDefinition(_create_newcomers, _FACTORIZED_ADAM),
     "histories": FleetDefinition(_create_unequal_histories, _LINEAR_SGD),
@@ -153,14 +158,14 @@ FLEETS = {
     "departments": FleetDefinition(_create_departments, _LINEAR_ADAM),
 }
 FAULT_FLEETS = {
-    f"faults-{fault}": FleetDefinition(lambda g, fault=fault: _create_faults(g, fault), _FACTORIZED_ADAM)  # type: ignore[misc]
+    f"faults-{fault}": FleetDefinition(partial(_create_faults, fault=fault), _FACTORIZED_ADAM)
     for fault in ("absent", "noise", "huge", "copy", "sign_flip")
 }
 _HELD_OUT_FLEETS = {
     "types-deep": FleetDefinition(_create_types, _DEEP_ADAM, row_count=200),
     "types-few-steps": FleetDefinition(_create_types, replace(_LINEAR_SGD, step_count=5)),
-    "small-fleet": FleetDefinition(lambda g: _create_types(g, (8, 6, 4, 2)), _FACTORIZED_ADAM),
-    "plane": FleetDefinition(lambda g: _create_continuum(g, is_ring=False), _LINEAR_ADAM),
+    "small-fleet": FleetDefinition(partial(_create_types, sizes=(8, 6, 4, 2)), _FACTORIZED_ADAM),
+    "plane": FleetDefinition(partial(_create_continuum, is_ring=False), _LINEAR_ADAM),
     "changes-sgd": FleetDefinition(_create_changes, _FACTORIZED_SGD),
     "newcomers-deep": FleetDefinition(_create_newcomers, _DEEP_SGD),
     "histories-many-steps": FleetDefinition(_create_unequal_histories, replace(_MLP_ADAM, step_count=48)),
@@ -169,14 +174,14 @@ FLEETS |= FAULT_FLEETS | {name: replace(fleet, is_held_out=True) for name, fleet
 
 LARGE_FLEETS = {
     "types-12000": FleetDefinition(
-        lambda g: _create_types(
-            g, (5000, 3000, 1500, *[400] * 4, *[100] * 6, *[20] * 10, *[4] * 20, *[1] * 20)
+        partial(
+            _create_types, sizes=(5000, 3000, 1500, *[400] * 4, *[100] * 6, *[20] * 10, *[4] * 20, *[1] * 20)
         ),
         _FACTORIZED_ADAM,
         is_held_out=True,
     ),
     "types-wide": FleetDefinition(
-        lambda g: _create_types(g, (36, 8, 3, 1)), Training("wide", "adam", 0.002, 8), is_held_out=True
+        partial(_create_types, sizes=(36, 8, 3, 1)), Training("wide", "adam", 0.002, 8), is_held_out=True
     ),
 }
 """Fleets that take minutes per run and are evaluated only on request."""
