@@ -4,8 +4,8 @@ The question was whether the promises in [docs/promises.md](../docs/promises.md)
 load. The checker and the faults were written from the promises and the HTTP API, before the server could run.
 Current figures are in that page; the ones here are those that led to a decision.
 
-No run has shown a lost upload, a second round id, a version going back or a wrong blend. Every bug found was a
-stall or a crash, and the worst ones appeared only between machines with full-size models.
+No run has shown a lost upload, a second round id, a version going back or a wrong blend. The worst bugs were
+stalls, and they appeared only between machines with full-size models.
 
 ## Method
 
@@ -15,13 +15,13 @@ others use the library through a recording proxy, and give the latency that an a
 a PUT after a disconnect, which would merge "maybe applied" and "refused" into one record; a middleware stops it.
 
 **One invariant for each promise, and no search.** Versions and round ids already order the operations, so a
-linearizability checker such as Porcupine is unnecessary. Running maxima and dictionaries check 80,000 syncs in
-seconds, and a violation names the promise and the request.
+linearizability checker such as Porcupine is unnecessary. Running maxima and dictionaries check 98,000 syncs in
+22 s, and a violation names the promise and the request.
 
 **Checking a blend without the models.** Keeping 800 KB for each request is impossible, and sampling a few
 elements misses a wrong slice. Each payload is reduced to its dot product with one fixed random vector. That is
 linear, so the lineage's weighted sum of the uploads' projections must equal the model's, within 2^-20 of its
-norm. A history is about 2 KB for each sync and can be checked on another machine.
+norm. A history is about 3 KB for each sync and can be checked on another machine.
 
 **Clients that never retry.** "A refused attempt is never applied" is unobservable if the client then retries the
 same bytes. One client in eight sends each upload once.
@@ -110,6 +110,19 @@ of availability.
 
 There was always one more page. It now stops at the round in which it began.
 
+### 7. Uploads went into the disk reserve
+
+The first complete long suite reported 8 uploads that were sent and committed while all five disks were below their
+reserve, all within 0.25 s of the fault. That is how long a newly added cache kept the result of `statvfs`. The uploads
+were durable, so it was tempting to give the checker some slack. But the cache's gain in the writer was within the noise
+([segments.md](segments.md)), so the writer measures again before each group. Only the event loop keeps the cache.
+
+## The soak
+
+Node memory was the one figure in doubt. A first run of 31 minutes went from 304 to 320 MiB in its first five sixths, by
+less in most later steps, which could have been a small leak. A second one of 37 minutes stopped growing after
+about 20. Neither rules out a leak of a few bytes for each sync.
+
 ## Mistakes in the tests
 
 - The refusal time counted only uploads that were answered before the fault was healed, so it left out exactly
@@ -121,6 +134,8 @@ There was always one more page. It now stops at the round in which it began.
   exact set of inputs.
 - The same tests assumed that the default rule gives weight to each of five alike neighbors. A later rule is
   sparse, so they now select `fedamp` and keep their assertions.
+- The server that skips its sync went undetected once on a busy machine. Probably the kernel wrote its pages back and
+  SQLite's sync committed the shared ext4 journal. The segments now have their own file system in that test.
 - Flipping bits read a whole segment for each bit and stalled the generator for 3 s, which looked like a slow sync.
 
 ## What I would test next
