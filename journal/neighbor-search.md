@@ -1,0 +1,83 @@
+# Sketches and the neighbor search
+
+## Problem
+
+`attend` runs on the event loop in every sync, and `set_profile` on every node for every upload. A flat scan of float32 sketches reads
+24 MB at 12,000 clients and 240 MB at 120,000. Every upload moves its vector, and the whole fleet drifts as it trains, so trained centroids
+go stale and a graph index pays an update per sync on every node. Quantized sketches were ruled out as the only copy, because uploads
+can differ by less than a quantization step.
+
+## Decision: no index
+
+A client's neighbors change slowly and it returns regularly, so its search can continue from the last result. One sync compares, exactly:
+
+| Source | Count | Purpose |
+|---|---|---|
+| The client's previous neighbors | 32 | Keeps what was found. |
+| The latest uploads | 80 | Fresh candidates, and a random sample of the large types for the update to point to. |
+| The nearest 32-element codes in a window of 4,096 clients | 24 | Finds rare types. |
+| The neighbors of the two nearest and of the best aligned of those | up to 96 | One mate leads to the rest. |
+
+The cost does not depend on the fleet size, nothing is rebuilt, and a restart only copies profiles. Current figures are in docs/quality.md.
+
+Exhaustive search is not even better. On 1,640 training stores, in 1000 x RMSE above the oracle, one run each:
+
+| Search | Fleet | Rare types |
+|---|---|---|
+| Every client compared | 2.1 | 17 |
+| The four sources | 1.1 | 13 |
+| Without the code window | 0.5 | 11 |
+| Without neighbors of neighbors | 0.3 | -3 |
+| Four sources, fresh candidates preferred for the shortlist | -0.6 | 13 |
+
+The differences are near the noise. Among a thousand equivalent stores, the nearest are those whose noise resembles mine, which is what a blend
+should avoid. The window and the second hop are kept for fleets in which the latest uploads are a tiny sample: at 12,000 clients a member of a type of
+10 has 97% of its neighbor weight on its mates after the first pass.
+
+The price is at 120,000 clients, where the window covers 3.4% of the fleet. Types of 10 reach 30%, 56% and 65% in three passes, against 97% with
+a full comparison. A client that has not found its mates has a high self weight meanwhile.
+
+**A bug:** the window started at ordinal x prime modulo the fleet size. With a fixed sync order, a client's ordinal grows by the fleet size, so it
+scanned the same window forever. A test found three clients of 1,550 that never met their mates. The hash is now quadratic.
+
+## CPU time
+
+Microseconds at 12,000 clients, on a machine shared with other load, so the columns are comparable only roughly. The parts are from cProfile.
+
+| Part | NumPy between small kernels | Compiled |
+|---|---|---|
+| Code scan | 214 (8,192 rows) | 44 (4,096 rows) |
+| Exact comparisons | 112 | 86 |
+| Shortlist and denoising | 99 | 67 |
+| Gram matrix, solver | 38, 37 | 32, 32 |
+| Whole `attend`, without the profiler | 790 | 320 |
+
+- The scan got 2.4 times faster per row from a loop bound of `len(code)` instead of the constant 32, presumably because LLVM unrolls a
+  constant loop and then does not vectorize it.
+- The rest was NumPy call overhead on arrays of 70 elements. Compiling it raised the one-time compilation from about 10 to 17 CPU-seconds, even with plain
+  loops and an insertion sort in place of `np.argsort`. Numba's `no_cfunc_wrapper` saved none of that.
+- The roofline is about 0.1 ms: 1.1 MB of reads, half of them scattered, at about 15 GB/s, and 1.3 million multiply-adds for the Gram matrix. What is left is
+  dispatch into a dozen kernels and cache misses.
+- Profiles grow by `realloc` in steps of 512 rows. If the first upload comes from client number 120,000, zeroing 330 MB takes 0.24 s, once.
+
+## The sketch
+
+A count sketch scatters each parameter to a random bucket. Here each block of 512 parameters is added to the sketch with random signs and one random rotation,
+so all accesses are sequential: 0.06 ms for 200,000 parameters. Without the rotation, one column of a 512-wide matrix would land in one bucket.
+
+The seed is public, so large values can be arranged to cancel. The kernel also sums the squares, and an upload with 16 times more energy than its sketch shows is
+nobody's neighbor.
+
+I assumed that 512 elements cost nothing, and for models below 1,000 parameters they cost at most 0.4%. At 200,000 parameters they do cost
+(`python -m experiments.weighting.exact_pairs`, RMSE):
+
+| Sketch | Seed 1 | Seed 2 | Seed 3 | Mean above exact |
+|---|---|---|---|---|
+| 512, top 32 | 0.4626 | 0.4681 | 0.4809 | 1.8% |
+| 2,048, top 32 | 0.4569 | 0.4614 | 0.4744 | 0.4% |
+| Exact, all pairs | 0.4571 | 0.4606 | 0.4692 | |
+
+A sketch adds 0.044 of noise to every cosine. In a small model chance alignment is about as large anyway; in a large one the sketch is the limit.
+2,048 elements remove most of the cost, and the top-32 limit is not its cause. They would also make every profile 10 KB, in every
+ledger record and on every node, and quadruple the bytes that `attend` reads. I kept 512. The next thing to try is 2,048 elements of 16 bits.
+Seed 1 of the first and last rows predates three small fixes to the rule.
