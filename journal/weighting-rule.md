@@ -38,12 +38,12 @@ are chaotic: a rounding difference moves a fleet by 1 or 2 and a subgroup of fou
 |---|---|---|---|---|---|---|---|---|---|
 | default | 0 / 43 | 7 | -4 | -6 / -7 | -1 / 0 | -1 / 9 | -4 | 27 / -1 | 39 |
 | no denoising | 4 / 42 | 12 | 1 | -1 / 1 | 6 / 7 | 1 / 13 | -1 | 40 / 0 | 39 |
-| no echo penalty | -3 / 38 | 4 | 0 | -6 / -6 | -1 / 1 | 8 / 40 | -2 | 28 / -1 | 39 |
+| no reciprocity penalty | -3 / 38 | 4 | 0 | -6 / -6 | -1 / 1 | 8 / 40 | -2 | 28 / -1 | 39 |
 | no distance penalty | 2 / 56 | 8 | -5 | -3 / -3 | 2 / 3 | -3 / 2 | -3 | 32 / 0 | 42 |
 | no overfit penalty | -4 / 57 | 5 | -2 | -4 / -1 | 1 / 2 | 16 / 63 | -1 | 57 / 1 | 67 |
 | no staleness discount | 6 / 53 | 12 | 3 | -1 / 4 | 2 / 2 | 3 / 13 | -3 | 26 / -1 | 40 |
 | no extrapolation | 3 / 62 | 10 | -3 | -7 / -7 | 0 / 0 | 1 / 15 | -4 | 24 / -1 | 40 |
-| no amplified pulls | 0 / 58 | 7 | -4 | 4 / 67 | -1 / 0 | -2 / 4 | -4 | 26 / -1 | 39 |
+| no amplified projections | 0 / 58 | 7 | -4 | 4 / 67 | -1 / 0 | -2 / 4 | -4 | 26 / -1 | 39 |
 | no aligned candidates | 0 / 65 | 6 | -2 | 3 / 60 | -1 / 0 | 1 / 17 | -4 | 27 / -1 | 40 |
 | no deviation test | 3 / 89 | 6 | -4 | -6 / -2 | -1 / 0 | -3 / 2 | -4 | 27 / -1 | 39 |
 | no outlier test | 0 / 43 | 7 | -4 | -5 / 0 | -1 / 0 | -2 / 7 | -4 | 12 / 60 | 25 |
@@ -54,7 +54,7 @@ are chaotic: a rounding difference moves a fleet by 1 or 2 and a subgroup of fou
 | fedamp setting | 277 / 133 | 321 | 253 | 262 / 265 | 368 / 399 | 180 / 226 | 382 | 88 / 0 | 77 |
 | fedaghn setting | 33 / 43 | 16 | 27 | 47 / 164 | 44 / 107 | 43 / 65 | 37 | 316 / 577 | 126 |
 
-- Most parts are worth a few points alone, because they cover for each other. The echo and overfit penalties even cost 2 to 4 on `types` and
+- Most parts are worth a few points alone, because they cover for each other. The reciprocity and overfit penalties even cost 2 to 4 on `types` and
   `subtle-types`; they are there for short histories and small models. The outlier test costs the tiny fleets 15 and keeps their lone stores from
   doing worse than local training.
 - Attention per tensor is worse almost everywhere, also on `departments`: each tensor has less evidence than the whole. Stores that are alike in
@@ -81,7 +81,7 @@ the number of candidates and with the inverse dimension of the updates. Those tw
 client can fit. The second part took the tiny ring from 48 to 23. Scaling it by the number of *near* candidates
 seemed more exact and was unstable (a 50-parameter fleet went from 24 to 107), since a clique shrinks its own count.
 
-**Denoising and echo.** I expected a gain from fitting the upload with the neighbors' cloud models, which are free of
+**Denoising and reciprocity.** I expected a gain from fitting the upload with the neighbors' cloud models, which are free of
 most noise, and blending their uploads. It first made everything far worse: mean 38 with half of the residual removed,
 69 with three quarters. A neighbor's cloud model contains my upload, so it matches my noise, so I choose it, and it
 chooses me. Stein's risk estimate has a term for that covariance. A penalty on the share that the candidate gave to me
