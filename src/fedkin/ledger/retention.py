@@ -1,14 +1,17 @@
 """Pure decisions on ledger time and on what has expired."""
 
 import numpy as np
+from numpy.typing import NDArray
 
-from fedkin.ledger.state import Federation, Retention, TimeMark
+from fedkin.ledger.state import Client, Federation, Retention, TimeMark
 from fedkin.protocol.messages import FederationSettings
 
 MAX_ATTEMPT_AGE_S = 20.0
 _MARK_INTERVAL_S = 1.0
 _MAX_MARK_LEAD_S = 30.0
 _MARKS_PER_AGE = 32
+# A batch stays in the CPU's cache, which shortens the pause of all event loops. See journal/scale.md.
+_CLIENT_BATCH_SIZE = 256
 
 
 def add_time_mark(marks: list[TimeMark], mark: TimeMark, now_s: float) -> list[TimeMark]:
@@ -43,15 +46,24 @@ def compute_retention(federation: Federation, marks: list[TimeMark], now_s: floa
     history_mark = find_time_mark(marks, now_s - settings.history_retention_s)
     upload_horizon = max(previous.upload_horizon, upload_mark.upload_id)
     clients = federation.clients_by_index
+    batches = [
+        _find_referenced_ids(clients[start : start + _CLIENT_BATCH_SIZE], upload_horizon)
+        for start in range(0, len(clients), _CLIENT_BATCH_SIZE)
+    ]
+    # np.unique hashes since NumPy 2.3, which takes seconds for a large fleet, on all nodes at once.
+    old_ids = np.sort(np.concatenate([np.empty(0, np.int64), *batches]))
+    pinned_ids = frozenset(old_ids[np.diff(old_ids, prepend=0) != 0].tolist())
+    return Retention(upload_horizon, pinned_ids, max(previous.history_horizon, history_mark.position), now_s)
+
+
+def _find_referenced_ids(clients: list[Client], max_upload_id: int) -> NDArray[np.int64]:
+    """Return the ids up to `max_upload_id` of the clients' latest uploads and current models' inputs."""
     models = [client.model for client in clients if client.model]
-    referenced_ids = np.concatenate(
+    upload_ids = np.concatenate(
         [
             np.array([client.upload.upload_id for client in clients if client.upload], np.int64),
             np.array([model.own_upload_id for model in models], np.int64),
             np.frombuffer(b"".join(model.blend.neighbor_upload_ids for model in models), np.int64),
         ]
     )
-    # np.unique hashes since NumPy 2.3, which takes seconds for a large fleet, on all nodes at once.
-    old_ids = np.sort(referenced_ids[referenced_ids <= upload_horizon])
-    pinned_ids = frozenset(old_ids[np.diff(old_ids, prepend=0) != 0].tolist())
-    return Retention(upload_horizon, pinned_ids, max(previous.history_horizon, history_mark.position), now_s)
+    return upload_ids[upload_ids <= max_upload_id]
