@@ -21,8 +21,6 @@ the throughput, so about half of the cost is per message. On one saturated node 
 The first guess for the p99 of 375 ms was queueing in the server. A bare TLS exchange with no server logic has a p99 of 84 to 312 ms on these
 machines, so they cannot show a p99 under 100 ms for any server.
 
-The fleet's size was expected to cause pauses, and did not: with 120,000 clients and no overload the loop was at most 0.1 s late.
-
 ## Faults that the runs found
 
 ### A late node evicted the slices that it had just received
@@ -56,6 +54,19 @@ an earlier one, and NumPy indexing made a new view each time. No test looked at 
 
 By arithmetic the duplicates were 0.67 of the difference in bytes. The rest was loads and repairs on the slow node.
 
+### An expiry pauses every node at once
+
+With 120,000 clients and no overload the loops were at most 0.1 s late, with one exception: 15 minutes after the start, all 15 were up to 1 s late in
+the same interval. The p99 was over 2 s for the next 12 s. That is the period of the expiry record, whose application lists the inputs of every current model.
+
+| `compute_retention` alone, 120,000 clients, median of five | Before | In batches of 256 clients |
+|---|---|---|
+| 1% of the uploads are older than the horizon | 404 ms | 302 ms |
+| All are | 633 ms | 482 ms |
+
+The guess that the two 30 MB copies dominated was wrong: most of the time is cache misses on the clients' objects. Removing the pause needs
+reference counts kept by each sync, or an expiry split over several records. Neither is built.
+
 ### The generator failed the sharp front
 
 With three generator machines, 1,471 of 8,000 syncs failed, nearly all at 30 s and with "no response". That looked like a server stall.
@@ -76,7 +87,7 @@ The metrics show this sequence:
 
 1. The failed node's standby blends two slices, and decodes displaced inputs for reads. Its loop was at 80 to 90% before the failure.
 2. It falls behind the log. Its own commits time out, and it reports inputs as missing. Other nodes load or decode in its place.
-3. A retry of a sync with an unknown outcome is a read, which needs displaced inputs and can wait 1.5 s in one of four slots.
+3. A retry of a sync with an unknown outcome is a read, which needs displaced inputs and can wait 8 s in one of four slots.
 4. Requests pile up to the admission limit, and new syncs are refused although many loops are half idle. That the waiting requests are
    those reads is an inference, not a measurement.
 
@@ -86,6 +97,14 @@ The metrics show this sequence:
 | Give reads their own, smaller admission limit | Retried syncs are reads too, so it needs a run at this scale to tune |
 | A node that is behind the log answers "unavailable", not "missing" | With adjacent nodes down it could start decodes on one successor after another |
 | Move a node's share of a sync into native threads | It is the root cause of all the limits here, and the largest change |
+
+## Many machines
+
+A rehearsal with 2,400 stores on 20 machines completed 11,807 syncs with a server killed. The run on 795 machines found no fault either. Its slowest
+syncs came in the first 50 s, not at the failure. Their cause was not investigated.
+
+`fedkin audit uploads` asks for one page at a time, and verified about 190 small uploads per second in the rehearsal. For the large run, ten callers
+of `AdminClient.verify_uploads` took one range of upload ids each and finished in 35 s.
 
 ## Bytes between 15 nodes
 
