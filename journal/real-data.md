@@ -46,9 +46,9 @@ initialization; its grid was wrong for FedAMP. The second used the present PyTor
 | First | FedAMP (`relative_sigma`, `alpha_over_sigma`) | (1, 0.03): 90.15; (1, 0.3): 88.05; six settings with 4 to 64: 86.5 to 86.8 |
 | First | HeurFedAMP (`sigma`, `self_weight`) | (3, 0.05): 87.52; (10, 0.05): 87.70; (10, 0.3): 90.70; (25, 0.05): 92.77 |
 | First | Others | local-only 89.08; fine-tuned FedAvg 93.03; fedkin's starting rule 93.21 |
-| Second | FedAMP | (0.5, 0.1): 89.09; (0.25, 1): 91.77; (0.12, 30): 91.90 |
+| Second | FedAMP | (0.5, 0.1): 89.09; (0.25, 1): 91.77; (0.12, 30): 91.90; (0.12, 1000): 92.15, found last and run on this seed only |
 | Second | HeurFedAMP, `self_weight` 0.05 | 25: 91.54; 50: 91.50; 100: 91.22 |
 
-A wrong sigma makes either baseline worse than local-only, often only after 20 good rounds, when groups merge.
-FedAMP's best setting is at the edge of what was searched. Fine-tuned FedAvg was within 0.2 of fedkin in the first
-search, so it is the strongest baseline here too.
+A wrong sigma makes either baseline worse than local-only, sometimes only after 20 good rounds.
+FedAMP's best setting is at the edge of what was searched. Fine-tuned FedAvg was within 0.2 of fedkin in both
+searches, so it is the strongest baseline here too.
