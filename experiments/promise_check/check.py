@@ -159,7 +159,9 @@ class Checker:
         if tag == "foreign":
             self.expect("another party's token is rejected", status in (401, None, 429, 503), event)
         elif tag == "old_token":
-            self.expect("an old token is rejected", status in (401, *RETRYABLE_STATUSES), event)
+            # docs/threat-model.md allows a stale model, and `check_freshness` requires a fault for that.
+            is_allowed = status in (401, *RETRYABLE_STATUSES) or event.get("is_stale")
+            self.expect("an old token is rejected", is_allowed, event)
             self.expect("an old token uploads nothing", (event["client"], 2) not in self.commits, event)
             self.figures[f"old token, {status}"].append(event["end"] - event["start"])
         elif status is not None and (tag == "new_token" or not event.get("client", "").startswith("revoked")):
