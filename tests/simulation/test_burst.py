@@ -20,15 +20,7 @@ from fedkin.simulation.burst.fleet import SyntheticFleet
 from fedkin.simulation.burst.workload import HUB_INDEX, Partition, Workload, create_schedule, get_client_id
 from fedkin.testing import LocalCluster
 
-# These tests check the generator, not the speed of the cluster, so the timeout is long.
-SMALL_LOAD = [
-    "--clients=40",
-    "--parameters=500",
-    "--syncs=60",
-    "--duration=2",
-    "--processes=1",
-    "--timeout=120",
-]
+SMALL_LOAD = ["--clients=40", "--parameters=500", "--syncs=60", "--duration=2", "--processes=1"]
 
 
 def run_bench(*arguments):
@@ -130,7 +122,8 @@ def test_burst_completes_over_tls_and_slow_links_with_a_node_killed(tmp_path):
 def test_shards_load_an_existing_cluster_and_are_merged(tmp_path):
     paths = [tmp_path / "0.json", tmp_path / "1.json"]
     with LocalCluster(1) as cluster:
-        options = [*SMALL_LOAD, "--concurrency=4", "--admin-file", cluster.admin_path]
+        # This test checks the merge and not the speed of the cluster, so the timeout is long.
+        options = [*SMALL_LOAD, "--timeout=120", "--concurrency=4", "--admin-file", cluster.admin_path]
         refused = run_bench("burst", *options, "--no-preload")
         for index, path in enumerate(paths):
             process = run_bench("burst", *options, "--shard", index, 2, "--results", path)
