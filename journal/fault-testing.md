@@ -26,7 +26,7 @@ norm. A history is about 3 KB for each sync and can be checked on another machin
 **Clients that never retry.** "A refused attempt is never applied" is unobservable if the client then retries the
 same bytes. One client in eight sends each upload once.
 
-**Does the checker see anything?** 36 small histories each break exactly one promise, and 9 legal but unusual
+**Does the checker see anything?** 40 small histories each break exactly one promise, and 13 legal but unusual
 ones break none. Five servers with one defect each are caught: acknowledging before the write, acknowledging
 before the sync, no deduplication, a refusal after the commit, and blending with other weights than listed.
 
@@ -127,6 +127,8 @@ about 20. Neither rules out a leak of a few bytes for each sync.
 
 - The refusal time counted only uploads that were answered before the fault was healed, so it left out exactly
   the slowest ones. They now count until the healing.
+- The refusal time was only reported, so no run could fail on it. Over 5 s is now a violation, also for an upload that was
+  already waiting when the quorum was lost, and on a node whose etcd alone is paused. Nodes that a fault stops are exempt.
 - The read-back took the attempt that ended last as the result. With hedging that is a cancelled one, which gave
   1,397 false violations when nodes were destroyed. Any successful attempt counts now, and a test has that history.
 - A five-node test expected a neighbor's upload, acknowledged by another node a moment before, in the next

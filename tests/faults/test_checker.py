@@ -66,9 +66,13 @@ def create_upload(digest: str, time_s: float = 10, **fields: object) -> Operatio
     return create_operation("sync" if "model" in fields else "upload", time_s, digest[0], **defaults | fields)
 
 
-def create_outage(start_s: float, end_s: float) -> FaultEvent:
+def create_refusal(start_s: float, end_s: float, node_index: int = 2, error: str = "upload_refused") -> Event:
+    return replace(create_upload("a3", start_s, error=error), end_s=end_s, node_index=node_index)
+
+
+def create_outage(start_s: float, end_s: float, name: str = "kill") -> FaultEvent:
     times = {"start_s": start_s, "injected_s": start_s, "healing_s": end_s, "recovered_s": end_s}
-    return FaultEvent(names=["kill"], node_indexes=[0, 1], has_quorum=False, **times)
+    return FaultEvent(names=[name], node_indexes=[0, 1], has_quorum=False, **times)
 
 
 def create_completion(start_s: float, end_s: float, **fields: object) -> Completion:
@@ -108,6 +112,10 @@ PERMITTED_EVENTS: dict[str, list[Event]] = {
         create_operation("get_upload", 10.1, sequence=2, error="no_response", is_final=True),
     ],
     "replayed receipt without a quorum": [create_outage(9, 20), create_upload("a2")],
+    "refusal within 5 s": [create_outage(9, 20), create_refusal(10, 14.9)],
+    "refusal within 5 s of the loss of the quorum": [create_outage(9, 20), create_refusal(5, 13.9)],
+    "quorum restored within 5 s": [create_outage(9, 20), create_refusal(15.1, 25)],
+    "paused node": [create_outage(9, 20, "pause"), create_refusal(10, 20, node_index=0)],
     "long sync during an outage": [create_outage(9, 200), create_completion(10, 201, version=3)],
 }
 BROKEN_EVENTS: dict[str, list[Event]] = {
@@ -165,6 +173,13 @@ BROKEN_EVENTS: dict[str, list[Event]] = {
         create_operation("get_status", status=ClientStatus("a", 3, 2)),
     ],
     "refusal: acknowledged without a quorum": [create_outage(9, 20), create_upload("a3")],
+    "refusal: late": [create_outage(9, 20), create_refusal(10, 15.1)],
+    "refusal: late for a waiting upload": [create_outage(9, 20), create_refusal(8, 14.1)],
+    "refusal: unanswered": [create_outage(9, 20), create_refusal(10, 25, error="no_response")],
+    "refusal: late on a node whose etcd is paused": [
+        create_outage(9, 20, "pause_etcd"),
+        create_refusal(10, 15.1, node_index=0),
+    ],
     "availability: stall": [create_completion(10, 100, version=3)],
     "availability: failed sync": [create_completion(10, 11, error="upload_refused")],
     "availability: internal error": [create_operation("get_model", error="internal_error")],

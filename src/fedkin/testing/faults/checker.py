@@ -20,11 +20,17 @@ from fedkin.testing.faults.history import (
     Incident,
     Operation,
 )
+from fedkin.testing.faults.schedule import NETWORK_FAULTS
 
 REFUSAL_ERRORS = frozenset({NOT_SENT, "upload_refused", "overloaded", "rate_limited", "unavailable"})
 RETRYABLE_ERRORS = REFUSAL_ERRORS | {NO_RESPONSE, "outcome_unknown"}
 STALL_TIMEOUT_S = 60.0
 """A sync that takes longer while a quorum exists has failed. The report has the actual latencies."""
+REFUSAL_TIMEOUT_S = 5.0
+# Under these faults an affected node still runs and is reachable by clients, so it must answer them.
+_RESPONSIVE_FAULTS = frozenset(
+    {*NETWORK_FAULTS, "split_all", "pause_etcd", "kill_etcd", "fill_disk", "fill_disk_reserve", "skew_clock"}
+)
 # Rounding each element to float32 changes a projection by a normal error whose standard deviation is below
 # 2**-24 times the norm, so this tolerance is more than 16 standard deviations.
 PROJECTION_TOLERANCE = 2**-20
@@ -247,6 +253,25 @@ def _check_refusal(index: _Index) -> Iterator[str]:
             attempts = index.find_attempts((commit.client_id, commit.sequence), commit.digest)
             if attempts and all(attempt.start_s > fault.injected_s for attempt in attempts):
                 yield f"{commit} was sent and committed during {fault.names}, without a quorum"
+    for operation, fault, wait_s in iterate_outage_waits(index.history):
+        if wait_s > REFUSAL_TIMEOUT_S:
+            yield (
+                f"{_describe(operation)} was unanswered for {wait_s:.1f} s without a quorum during "
+                f"{fault.names}, expected at most {REFUSAL_TIMEOUT_S} s"
+            )
+
+
+def iterate_outage_waits(history: History) -> Iterator[tuple[Operation, FaultEvent, float]]:
+    """Yield the time for which a running node left each upload unanswered while no quorum existed."""
+    uploads = [operation for operation in history.select_events(Operation) if operation.sent]
+    for fault in history.select_events(FaultEvent):
+        if fault.has_quorum:
+            continue
+        stopped_nodes = [] if _RESPONSIVE_FAULTS.issuperset(fault.names) else fault.node_indexes
+        for upload in uploads:
+            wait_s = min(upload.end_s, fault.healing_s) - max(upload.start_s, fault.injected_s)
+            if wait_s > 0 and upload.node_index not in stopped_nodes:
+                yield upload, fault, wait_s
 
 
 def _are_all_refused(attempts: list[Operation]) -> bool:

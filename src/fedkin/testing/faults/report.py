@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 import msgspec
 import numpy as np
 
-from fedkin.testing.faults.checker import Violation, check_history
+from fedkin.testing.faults.checker import Violation, check_history, iterate_outage_waits
 from fedkin.testing.faults.history import (
     Completion,
     DurabilityEvent,
@@ -41,7 +41,7 @@ class Report(msgspec.Struct, kw_only=True):
     library_sync_s: dict[str, float]
     """Quantiles of the library's sync latency, over the syncs that overlap no loss of the quorum."""
     longest_refusal_s: float
-    """The longest time for which a working node left an upload unanswered during a loss of the quorum."""
+    """The longest time for which a running node left an upload unanswered during a loss of the quorum."""
     faults: dict[str, FaultFigures]
     """Figures for each fault that was injected alone, and for all combinations together."""
     resources_mib: dict[str, list[float]]
@@ -86,25 +86,14 @@ def create_report(history: History) -> Report:
             name: round(float(np.quantile(durations_s or [0.0], quantile)), 3)
             for name, quantile in {"p50": 0.5, "p99": 0.99, "max": 1.0}.items()
         },
-        longest_refusal_s=_find_longest_refusal_s(operations, outages, history.header.node_count),
+        longest_refusal_s=round(
+            max((wait_s for *_, wait_s in iterate_outage_waits(history)), default=0.0), 3
+        ),
         faults=_summarize_faults(faults, completions),
         resources_mib=_summarize_resources(history.select_events(ResourceSample)),
         violation_counts={promise: len(items) for promise, items in listed_violations.items()},
         violations=[item for items in listed_violations.values() for item in items[:MAX_LISTED_VIOLATIONS]],
     )
-
-
-def _find_longest_refusal_s(operations: list[Operation], outages: list[FaultEvent], node_count: int) -> float:
-    """An upload that is still unanswered when the fault is healed counts with its duration until then."""
-    durations_s = [
-        min(item.end_s, fault.healing_s) - item.start_s
-        for fault in outages
-        for item in operations
-        if item.sent
-        and fault.injected_s < item.start_s < fault.healing_s
-        and (item.node_index not in fault.node_indexes or len(fault.node_indexes) == node_count)
-    ]
-    return round(max(durations_s, default=0.0), 3)
 
 
 def _overlaps_fault(completion: Completion, fault: FaultEvent) -> bool:
