@@ -34,7 +34,33 @@ The ranges are capped at 64 for a client that uses timestamps as sequences. Past
 as used, so the error is always "too old", never a second application.
 
 Reference counts for "input of a current model" would cost 66 updates for each sync on each node. The pinned
-set is instead computed at expiry, in one NumPy pass over all current lineages.
+set is instead computed at expiry, by a scan of all current lineages.
+
+## An expiry in steps
+
+A scan in one record paused every node at once ([scale.md](scale.md)).
+
+| Option | Why not |
+|---|---|
+| Reference counts | The cost for each sync, above |
+| Scan in a thread and apply the result later | The scan holds the GIL, and replicas would disagree on the position at which an input expired |
+| One node scans and commits the pinned ids | Up to megabytes in the log, and the state machine would trust one node with a deletion |
+| **Each progress record scans 2,048 clients** | Chosen. The scan's cursor and ids are replicated state, so a restart continues it |
+
+The horizon moves only when the scan ends. Meanwhile a client that was scanned can blend an old upload whose owner
+displaces it before being scanned, so each new model adds its old inputs to the scan. A change of the settings cancels
+the scan, or a longer retention would not apply to it. The pinned ids are a sorted array and not a set, because
+building, encoding and freeing a set are pauses too. While a scan runs, each checkpoint writes its ids, 8 bytes each.
+
+`python -m experiments.ledger_state.measure_expiry`: 120,000 clients, 480,000 uploads that are all older than the horizon,
+checkpoints included. One run each, on two cores of a busy AMD EPYC machine.
+
+| | One record | In steps |
+|---|---|---|
+| Longest delay of the event loop | 568 ms | 21 ms |
+| Progress records, of which a cluster commits two a second | 1 | 59 |
+| Applying a sync with recent inputs | 21.3 µs | 21.1 µs |
+| Applying a sync with two pinned inputs | 30.4 µs | 25.9 µs |
 
 ## One record for a sync
 

@@ -64,8 +64,8 @@ the same interval. The p99 was over 2 s for the next 12 s. That is the period of
 | 1% of the uploads are older than the horizon | 404 ms | 302 ms |
 | All are | 633 ms | 482 ms |
 
-The guess that the two 30 MB copies dominated was wrong: most of the time is cache misses on the clients' objects. Removing the pause needs
-reference counts kept by each sync, or an expiry split over several records. Neither is built.
+The guess that the two 30 MB copies dominated was wrong: most of the time is cache misses on the clients' objects. The expiry is now
+split over several records, which [ledger-state.md](ledger-state.md#an-expiry-in-steps) describes.
 
 ### The generator failed the sharp front
 

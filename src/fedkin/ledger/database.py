@@ -62,6 +62,8 @@ _HISTORY_TABLES = ("uploads", "models")
 _UPDATED_TABLE_KEYS = {"cluster": "id", "federations": "name", "clients": "federation, client_index"}
 # SQLite releases the GIL at each statement. Many rows in one statement avoid a handover for each row.
 _ROWS_PER_STATEMENT = 128
+# Encoding the ids holds the GIL, and so blocks the event loop.
+_PINNED_IDS_PER_STATEMENT = 8192
 
 
 class _ClusterRow(NamedTuple):
@@ -285,11 +287,18 @@ class Database:
         A receipt is deleted by the position at which its upload expired. No later model can list that
         upload, so every remaining lineage finds the receipts of its inputs.
         """
-        self._writer.execute(
-            "UPDATE main.uploads SET expired_position = ? WHERE expired_position IS NULL AND upload_id <= ? "
-            "AND federation = ? AND upload_id NOT IN (SELECT value FROM json_each(?))",
-            (position, retention.upload_horizon, federation, _to_json(retention.pinned_upload_ids)),
-        )
+        pinned_ids = memoryview(retention.pinned_upload_ids).cast("q")
+        after_id = 0
+        for start in range(0, len(pinned_ids) + 1, _PINNED_IDS_PER_STATEMENT):
+            group = pinned_ids[start : start + _PINNED_IDS_PER_STATEMENT].tolist()
+            last_id = group[-1] if len(group) == _PINNED_IDS_PER_STATEMENT else retention.upload_horizon
+            self._writer.execute(
+                "UPDATE main.uploads SET expired_position = ? WHERE expired_position IS NULL "
+                "AND upload_id > ? AND upload_id <= ? AND federation = ? "
+                "AND upload_id NOT IN (SELECT value FROM json_each(?))",
+                (position, after_id, last_id, federation, _to_json(group)),
+            )
+            after_id = last_id
         for table, column in (("uploads", "expired_position"), ("models", "round_id")):
             self._writer.execute(
                 f"DELETE FROM main.{table} WHERE {column} <= ? AND federation = ?",
@@ -318,5 +327,5 @@ def _count_clients(state: LedgerState) -> dict[str, int]:
     return {name: len(federation.clients) for name, federation in state.federations.items()}
 
 
-def _to_json(values: Sequence[int] | frozenset[int]) -> str:
+def _to_json(values: Sequence[int]) -> str:
     return msgspec.json.encode(values).decode()

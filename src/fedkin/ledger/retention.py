@@ -3,15 +3,15 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from fedkin.ledger.state import Client, Federation, Retention, TimeMark
+from fedkin.ledger.state import Client, ExpiryScan, Federation, LedgerState, Retention, TimeMark
 from fedkin.protocol.messages import FederationSettings
 
 MAX_ATTEMPT_AGE_S = 20.0
 _MARK_INTERVAL_S = 1.0
 _MAX_MARK_LEAD_S = 30.0
 _MARKS_PER_AGE = 32
-# A batch stays in the CPU's cache, which shortens the pause of all event loops. See journal/scale.md.
-_CLIENT_BATCH_SIZE = 256
+CLIENTS_PER_STEP = 2048
+"""Every node blocks its event loop for a step at the same time. See journal/scale.md."""
 
 
 def add_time_mark(marks: list[TimeMark], mark: TimeMark, now_s: float) -> list[TimeMark]:
@@ -39,21 +39,59 @@ def get_expiry_interval_s(settings: FederationSettings) -> float:
     return min(max(min(settings.upload_retention_s, settings.history_retention_s) / 20, 2.0), 900.0)
 
 
-def compute_retention(federation: Federation, marks: list[TimeMark], now_s: float) -> Retention:
-    """Expire old uploads, except each client's latest and the inputs of each current model."""
+def advance_expiry(state: LedgerState) -> list[str]:
+    """Start the scans that are due, and scan at most `CLIENTS_PER_STEP` clients over all federations.
+
+    A finished scan expires old uploads, except each client's latest and the inputs of each current model.
+    Return the names of the federations whose scans finished.
+    """
+    cluster, scans = state.cluster, state.cluster.expiry_scans
+    # The order of `state.federations` differs between a node that has restarted and one that has not.
+    for name, federation in sorted(state.federations.items()):
+        elapsed_s = cluster.clock_s - federation.retention.expired_at_s
+        if name not in scans and elapsed_s >= get_expiry_interval_s(federation.settings):
+            scans[name] = _create_scan(federation, cluster.time_marks, cluster.clock_s)
+    finished_names = []
+    remaining_count = CLIENTS_PER_STEP
+    for name, scan in list(scans.items()):
+        federation = state.federations[name]
+        clients = federation.clients_by_index[
+            scan.next_client_index : scan.next_client_index + remaining_count
+        ]
+        _scan_clients(scan, clients)
+        remaining_count -= len(clients)
+        if scan.next_client_index < len(federation.clients_by_index):
+            break
+        federation.retention = Retention(
+            scan.upload_horizon, scan.pinned_upload_ids, scan.history_horizon, scan.started_at_s
+        )
+        del scans[name]
+        finished_names.append(name)
+    return finished_names
+
+
+def _create_scan(federation: Federation, marks: list[TimeMark], now_s: float) -> ExpiryScan:
     previous, settings = federation.retention, federation.settings
     upload_mark = find_time_mark(marks, now_s - settings.upload_retention_s)
     history_mark = find_time_mark(marks, now_s - settings.history_retention_s)
-    upload_horizon = max(previous.upload_horizon, upload_mark.upload_id)
-    clients = federation.clients_by_index
-    batches = [
-        _find_referenced_ids(clients[start : start + _CLIENT_BATCH_SIZE], upload_horizon)
-        for start in range(0, len(clients), _CLIENT_BATCH_SIZE)
-    ]
-    # np.unique hashes since NumPy 2.3, which takes seconds for a large fleet, on all nodes at once.
-    old_ids = np.sort(np.concatenate([np.empty(0, np.int64), *batches]))
-    pinned_ids = frozenset(old_ids[np.diff(old_ids, prepend=0) != 0].tolist())
-    return Retention(upload_horizon, pinned_ids, max(previous.history_horizon, history_mark.position), now_s)
+    return ExpiryScan(
+        max(previous.upload_horizon, upload_mark.upload_id),
+        max(previous.history_horizon, history_mark.position),
+        now_s,
+    )
+
+
+def _scan_clients(scan: ExpiryScan, clients: list[Client]) -> None:
+    new_ids = np.append(
+        _find_referenced_ids(clients, scan.upload_horizon), np.array(scan.new_input_ids, np.int64)
+    )
+    # The stable sort merges two sorted runs in linear time. np.unique would hash every id.
+    upload_ids = np.append(np.frombuffer(scan.pinned_upload_ids, np.int64), np.sort(new_ids))
+    upload_ids.sort(kind="stable")
+    is_first = np.ones(len(upload_ids), bool)
+    is_first[1:] = upload_ids[1:] != upload_ids[:-1]
+    scan.pinned_upload_ids, scan.new_input_ids = upload_ids[is_first].tobytes(), []
+    scan.next_client_index += len(clients)
 
 
 def _find_referenced_ids(clients: list[Client], max_upload_id: int) -> NDArray[np.int64]:

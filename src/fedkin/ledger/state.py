@@ -1,5 +1,6 @@
 """The replicated state. Only the state machine changes it."""
 
+import bisect
 from dataclasses import dataclass, field
 
 import msgspec
@@ -76,13 +77,31 @@ class Retention(msgspec.Struct, frozen=True):
 
     upload_horizon: int = 0
     """The bytes of uploads up to this id are expired, except `pinned_upload_ids`."""
-    pinned_upload_ids: frozenset[int] = frozenset()
+    pinned_upload_ids: bytes = b""
+    """Sorted little-endian int64. A set of a million ids would block the event loop in each expiry."""
     history_horizon: int = 0
     """The log position up to which lineages, and receipts of uploads expired by then, may be deleted."""
     expired_at_s: float = 0.0
 
     def is_retained(self, upload_id: int) -> bool:
-        return upload_id > self.upload_horizon or upload_id in self.pinned_upload_ids
+        if upload_id > self.upload_horizon:
+            return True
+        pinned_ids = memoryview(self.pinned_upload_ids).cast("q")
+        index = bisect.bisect_left(pinned_ids, upload_id)
+        return index < len(pinned_ids) and pinned_ids[index] == upload_id
+
+
+class ExpiryScan(msgspec.Struct, array_like=True):
+    """An expiry in progress, which finds the uploads up to `upload_horizon` that must stay pinned."""
+
+    upload_horizon: int
+    history_horizon: int
+    started_at_s: float
+    next_client_index: int = 0
+    pinned_upload_ids: bytes = b""
+    """Sorted little-endian int64."""
+    new_input_ids: list[int] = []
+    """Inputs up to `upload_horizon` of the models that were committed since the scan's last step."""
 
 
 @dataclass
@@ -136,6 +155,8 @@ class ClusterState(msgspec.Struct):
     attempt_horizon: int = 0
     """Attempts that began before this position can no longer commit."""
     initial_chunks: dict[bytes, InitialChunks] = {}
+    expiry_scans: dict[str, ExpiryScan] = {}
+    """By federation, in the order of their starts."""
 
 
 @dataclass

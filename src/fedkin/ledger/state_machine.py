@@ -150,7 +150,7 @@ class StateMachine:
     ) -> Model | None:
         """Assign the next version, unless an input is uncommitted or expired."""
         cluster = self.state.cluster
-        if not self._has_valid_inputs(federation, blend):
+        if not self._pin_inputs(federation, blend):
             return None
         client.model = Model(
             federation.name, client.client_id, client.version + 1, cluster.position, upload.upload_id, blend
@@ -158,8 +158,11 @@ class StateMachine:
         self.changes.models.append(client.model)
         return client.model
 
-    def _has_valid_inputs(self, federation: Federation, blend: Blend) -> bool:
-        """Return whether `blend` has one weight for each input, and every neighbor upload is retained."""
+    def _pin_inputs(self, federation: Federation, blend: Blend) -> bool:
+        """Return whether `blend` has one weight for each input, and every neighbor upload is retained.
+
+        If so, they are added to a running expiry scan, which may have passed the model's client already.
+        """
         neighbor_count, remainder = divmod(len(blend.neighbor_upload_ids), _ARRAY_ITEM_BYTES)
         if remainder or len(blend.weights) != (1 + neighbor_count) * _ARRAY_ITEM_BYTES:
             return False
@@ -168,8 +171,16 @@ class StateMachine:
             return True
         if max(upload_ids) > self.state.cluster.last_upload_id:
             return False
-        are_all_recent = min(upload_ids) > federation.retention.upload_horizon
-        return are_all_recent or all(map(federation.retention.is_retained, upload_ids))
+        scan = self.state.cluster.expiry_scans.get(federation.name)
+        upload_horizon = (scan or federation.retention).upload_horizon
+        if min(upload_ids) > upload_horizon:
+            return True
+        old_ids = [upload_id for upload_id in upload_ids if upload_id <= upload_horizon]
+        if not all(map(federation.retention.is_retained, old_ids)):
+            return False
+        if scan:
+            scan.new_input_ids += old_ids
+        return True
 
     def _apply_credentials(self, record: CredentialRecord) -> Verdict:
         if not (federation := self.state.federations.get(record.federation)):
@@ -214,6 +225,8 @@ class StateMachine:
             return Verdict.PREDECESSOR_CHANGED
         federation.settings = record.settings
         federation.settings_generation += 1
+        # The horizons of a running scan may be too recent for the new retention.
+        self.state.cluster.expiry_scans.pop(federation.name, None)
         self.changes.federation_names.add(federation.name)
         return Verdict.APPLIED
 
@@ -246,11 +259,7 @@ class StateMachine:
         for attempt_id, chunks in list(cluster.initial_chunks.items()):
             if chunks.last_position < cluster.attempt_horizon:
                 del cluster.initial_chunks[attempt_id]
-        for federation in self.state.federations.values():
-            interval_s = retention.get_expiry_interval_s(federation.settings)
-            if now_s - federation.retention.expired_at_s >= interval_s:
-                federation.retention = retention.compute_retention(federation, marks, now_s)
-                self.changes.federation_names.add(federation.name)
+        self.changes.federation_names.update(retention.advance_expiry(self.state))
         return Verdict.APPLIED
 
     def _is_expired(self, attempt_id: bytes) -> bool:
