@@ -8,7 +8,7 @@ from fedkin.cli import main
 from fedkin.ledger import state_machine
 from fedkin.protocol.errors import UploadRefusedError
 from fedkin.server import service
-from fedkin.server.slices import worker
+from fedkin.server.slices import handler
 from fedkin.storage.fragments import FragmentStore
 
 
@@ -55,12 +55,12 @@ def refuse_after_commit() -> None:
 
 
 def blend_with_equal_weights() -> None:
-    blend_range = worker.blend_range
+    blend_range = handler.blend_range
 
     def blend_equally(schema: object, start: int, inputs: list, weights: list[float], output: object) -> None:
         blend_range(schema, start, inputs, [1 / len(weights)] * len(weights), output)
 
-    worker.blend_range = blend_equally
+    handler.blend_range = blend_equally
 
 
 if __name__ == "__main__":

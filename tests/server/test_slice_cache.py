@@ -12,7 +12,7 @@ def put_latest(cache, attempt_id, displaced_attempt_id=None):
 
 
 def test_bound_evicts_the_least_recently_used():
-    cache = SliceCache(20, node_count=3)
+    cache = SliceCache(20)
     put_latest(cache, b"a")
     put_latest(cache, b"b")
     cache.get_slices([b"a"], 0)
@@ -22,7 +22,7 @@ def test_bound_evicts_the_least_recently_used():
 
 
 def test_only_latest_uploads_stay_forever(monkeypatch):
-    cache = SliceCache(1000, node_count=3)
+    cache = SliceCache(1000)
     put_latest(cache, b"displaced")
     put_latest(cache, b"latest", b"displaced")
     cache.put_slice(b"uncommitted", 0, np.zeros(10, np.uint8), is_committed=False)
@@ -34,7 +34,7 @@ def test_only_latest_uploads_stay_forever(monkeypatch):
 
 
 def test_new_slice_survives_a_commit_that_is_applied_ten_seconds_late(monkeypatch):
-    cache = SliceCache(1000, node_count=3)
+    cache = SliceCache(1000)
     cache.put_slice(b"new", 0, np.zeros(10, np.uint8), is_committed=False)
     cache.put_slice(b"displaced", 0, np.zeros(10, np.uint8), is_committed=True)
     later_s = slice_cache.time.monotonic() + 10

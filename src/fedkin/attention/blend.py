@@ -42,7 +42,7 @@ def blend_range(
         raise ValueError(
             f"inputs have {sorted(set(map(len, inputs)))} bytes, expected {size} like the output"
         )
-    addresses = np.fromiter(map(_get_address, inputs), np.uintp, len(inputs))
+    addresses = np.fromiter(map(get_address, inputs), np.uintp, len(inputs))
     weight_array = np.array(weights, np.float64)
     position = 0
     for region in schema.float_regions:
@@ -79,7 +79,7 @@ def _get_table(dtype_name: str) -> NDArray[np.float32]:
 @numba.njit(
     [(types.Array(types.uint8, 1, "C", readonly=is_readonly),) for is_readonly in (False, True)], cache=True
 )
-def _get_address(array: Bytes) -> int:
+def get_address(array: Bytes) -> int:
     return array.ctypes.data
 
 

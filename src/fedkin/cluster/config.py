@@ -9,6 +9,7 @@ import msgspec
 from fedkin.protocol.errors import ConfigurationError
 
 MAX_NODE_COUNT = 31
+_MAX_DEFAULT_WORKER_COUNT = 6
 
 Host = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9:][A-Za-z0-9.:_-]*\Z", max_length=253)]
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
@@ -51,6 +52,8 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     public_endpoint: Annotated[str, msgspec.Meta(pattern=r"^https?://[][A-Za-z0-9.:_-]+\Z")] | None = None
     """The URL of a load balancer. Clients are then told this endpoint instead of the nodes' own."""
     tls: TlsFiles | None = None
+    worker_count: Annotated[int, msgspec.Meta(ge=0, le=32)] | None = None
+    """Processes that transfer and blend parameters. The default is cores - 1, up to 6, or 0 below 3 cores."""
     cache_bytes: int | None = None
     """Limit of the slice cache. The default is half of the machine's memory."""
     disk_reserve_bytes: int = 2**30
@@ -115,6 +118,11 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     def get_etcd_peer_url(self, node_index: int) -> str:
         member = self.members[node_index]
         return f"{self.url_scheme}://{member.get_address(member.etcd_peer_port)}"
+
+
+def choose_worker_count(core_count: int) -> int:
+    """Return the default `worker_count`. Past the maximum, the main process limits throughput."""
+    return min(core_count - 1, _MAX_DEFAULT_WORKER_COUNT) if core_count > 2 else 0
 
 
 def format_address(host: str, port: int) -> str:

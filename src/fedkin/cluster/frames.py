@@ -11,7 +11,7 @@ from typing import NamedTuple, TypeAlias
 
 import numpy as np
 
-from fedkin.protocol.schema import MAX_PAYLOAD_BYTES, Buffer, Bytes
+from fedkin.protocol.schema import MAX_PAYLOAD_BYTES, Buffer, Bytes, view_bytes
 
 PROTOCOL_VERSION = 1
 MAX_FRAME_BYTES = 3 * MAX_PAYLOAD_BYTES
@@ -20,6 +20,7 @@ _READ_AHEAD_BYTES = 8192
 
 # A list of buffers is sent as one attachment, their concatenation.
 Attachment: TypeAlias = Buffer | list[Buffer]
+Allocator: TypeAlias = Callable[[int], Bytes]
 
 
 class FrameKind(IntEnum):
@@ -39,6 +40,16 @@ class FrameError(Exception):
     """The byte stream is not a valid frame. The connection must be closed."""
 
 
+def allocate_private(size_bytes: int) -> Bytes:
+    return np.empty(size_bytes, np.uint8)
+
+
+def join_buffers(buffers: Sequence[Buffer], allocate: Allocator) -> Bytes:
+    arrays = list(map(view_bytes, buffers))
+    joined = allocate(sum(map(len, arrays)))
+    return np.concatenate(arrays, out=joined) if arrays else joined
+
+
 def encode_frame(
     kind: FrameKind, call_id: int, message: bytes, attachments: Sequence[Attachment] = ()
 ) -> list[bytes | memoryview]:
@@ -56,8 +67,11 @@ def encode_frame(
 class FrameParser:
     """Incremental parser with the `get_buffer` and `buffer_updated` of `asyncio.BufferedProtocol`."""
 
-    def __init__(self, on_frame: Callable[[Frame], None], max_frame_bytes: int) -> None:
+    def __init__(
+        self, on_frame: Callable[[Frame], None], max_frame_bytes: int, allocate: Allocator = allocate_private
+    ) -> None:
         self.max_frame_bytes = max_frame_bytes
+        self._allocate = allocate
         self._on_frame = on_frame
         self._read_ahead = memoryview(bytearray(_READ_AHEAD_BYTES))
         self._targets = self._generate_targets()
@@ -95,7 +109,7 @@ class FrameParser:
             yield memoryview(header)
             sizes = struct.unpack_from(f"<{attachment_count}I", header)
             self._check_size(len(header) + sum(sizes))
-            attachments = [np.empty(size, np.uint8) for size in sizes]
+            attachments = list(map(self._allocate, sizes))
             for attachment in attachments:
                 yield attachment.data
             self._on_frame(Frame(FrameKind(kind), call_id, header[4 * attachment_count :], attachments))

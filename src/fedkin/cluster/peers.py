@@ -1,27 +1,21 @@
-"""Calls to the other nodes, and their liveness and status from heartbeats."""
+"""The main process's connections to the other nodes, and their liveness and status from heartbeats."""
 
 import asyncio
-import hmac
-from collections.abc import Sequence
-from typing import Any, TypeAlias, TypeVar
+import socket
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from typing import NamedTuple
 
 import msgspec
-import numpy as np
 import structlog
 
 from fedkin.cluster.config import NodeConfig
-from fedkin.cluster.frames import Attachment
-from fedkin.cluster.tls import create_peer_contexts
-from fedkin.cluster.transport import (
-    Handler,
-    Handlers,
-    InboundConnection,
-    OutboundConnection,
-    PeerError,
-    run_handler,
-)
+from fedkin.cluster.frames import allocate_private
+from fedkin.cluster.peer_calls import Call, PeerCalls, PeerStatus, retrieve_exception
+from fedkin.cluster.sockets import create_listener
+from fedkin.cluster.transport import HANDSHAKE_TIMEOUT_S, OutboundConnection, PeerError
 from fedkin.protocol.errors import ConfigurationError
-from fedkin.protocol.schema import Bytes, view_bytes
+from fedkin.protocol.schema import Bytes
 
 __all__ = ["Call", "PeerError", "PeerStatus", "Peers"]
 
@@ -30,10 +24,7 @@ HEARTBEAT_INTERVAL_S = 0.1
 DEAD_TICK_COUNT = 5
 # After a partition TCP may wait long before it retransmits, so a silent connection is replaced.
 RECONNECT_TICK_COUNT = 20
-CONNECT_TIMEOUT_S = 2.0
-
-ReplyT = TypeVar("ReplyT")
-Call: TypeAlias = asyncio.Future[tuple[ReplyT, list[Bytes]]]
+MAIN_PROCESS_ROUTE = 0
 
 _logger = structlog.get_logger()
 
@@ -42,124 +33,63 @@ class Heartbeat(msgspec.Struct):
     pass
 
 
-class PeerStatus(msgspec.Struct, frozen=True, array_like=True):
-    is_serving: bool = False
-    is_ready: bool = False
-    """Whether the node reaches a quorum and follows the ledger, and so can load uncached slices."""
-    is_voting: bool = False
-    is_disk_full: bool = False
-    warm_slices: tuple[int, ...] = ()
-    """Indexes of the slices that the node has cached for nearly all latest uploads."""
-    applied_position: int = 0
-    synced_position: int = 0
-    repair_backlog: int = 0
-    fragment_bytes: int = 0
-    cache_bytes: int = 0
-    is_restoring: bool = False
-    """Whether the node is copying a snapshot, after which it needs the log from that position."""
+class PeerView(NamedTuple):
+    """What the main process knows about the nodes."""
+
+    local_status: PeerStatus
+    statuses: dict[int, PeerStatus]
+    connection_ids: dict[int, int]
+    """The connected nodes. An id changes when the connection is replaced."""
 
 
-class Peers:
-    def __init__(self, config: NodeConfig) -> None:
-        self.node_index = config.node_index
-        self.node_count = config.node_count
-        self.local_status = PeerStatus()
-        self._config = config
-        contexts = create_peer_contexts(config)
-        self._server_context = contexts[0] if contexts else None
-        self._client_context = contexts[1] if contexts else None
-        self._handlers: Handlers = {}
-        self._connections: dict[int, OutboundConnection] = {}
-        self._inbound_connections: set[InboundConnection] = set()
-        self._statuses: dict[int, PeerStatus] = {}
-        self._tasks: set[asyncio.Task[Any]] = set()
-        self._server: asyncio.Server | None = None
+class Peers(PeerCalls):
+    def __init__(self, config: NodeConfig, worker_sockets: Sequence[socket.socket] = ()) -> None:
+        """Connections from other nodes' workers are passed to this node's through `worker_sockets`."""
+        super().__init__(config, allocate_private)
+        self.on_update: Callable[[], None] = lambda: None
+        """Called whenever the result of `get_view` may have changed."""
+        self._worker_sockets = worker_sockets
+        self._connection_ids: dict[int, int] = {}
         self.register(Heartbeat, self._answer_heartbeat)
 
-    def register(self, request_type: type[msgspec.Struct], handler: Handler) -> None:
-        """Serve `request_type`, whose class name identifies it on the wire."""
-        self._handlers[request_type.__name__] = (request_type, handler)
-
     async def start(self) -> None:
-        handshake = self._compute_handshake(self.node_index)
         host, port = self._config.bind_host, self._config.member.peer_port
         try:
-            self._server = await asyncio.get_running_loop().create_server(
-                lambda: InboundConnection(handshake, self._handlers, self._inbound_connections),
-                host,
-                port,
-                ssl=self._server_context,
-            )
+            listener = create_listener(host, port)
         except OSError as error:
             raise ConfigurationError(f"cannot listen on peer_port {host}:{port}: {error}") from error
+        self._start_task(self._accept_connections(listener)).add_done_callback(lambda _: listener.close())
         for node_index in range(self.node_count):
             if node_index != self.node_index:
                 self._start_task(self._maintain_connections(node_index))
 
-    async def close(self) -> None:
-        if self._server:
-            self._server.close()
-        for connection in list(self._inbound_connections):
-            connection.close()
-        for task in self._tasks:
-            task.cancel()
-        await asyncio.gather(*self._tasks, return_exceptions=True)
+    def set_local_status(self, status: PeerStatus) -> None:
+        self.local_status = status
+        self.on_update()
 
-    def is_alive(self, node_index: int) -> bool:
-        return self.get_status(node_index) is not None
+    def get_view(self) -> PeerView:
+        statuses = {index: status.omit_counters() for index, status in self._statuses.items()}
+        return PeerView(self.local_status.omit_counters(), statuses, dict(self._connection_ids))
 
-    def get_status(self, node_index: int) -> PeerStatus | None:
-        """Return the status in the node's last heartbeat, or None if the node is unreachable."""
-        if node_index == self.node_index:
-            return self.local_status
-        connection = self._connections.get(node_index)
-        return self._statuses.get(node_index) if connection and connection.is_open else None
+    async def _accept_connections(self, listener: socket.socket) -> None:
+        while True:
+            try:
+                connection, _ = await asyncio.get_running_loop().sock_accept(listener)
+            except OSError as error:
+                _logger.warning("peer_accept_failed", cause=repr(error))
+                await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+            else:
+                self._start_task(self._route_connection(connection))
 
-    def get_serving_nodes(self) -> dict[int, PeerStatus]:
-        statuses = ((index, self.get_status(index)) for index in range(self.node_count))
-        return {index: status for index, status in statuses if status and status.is_serving}
-
-    def start_call(
-        self,
-        node_index: int,
-        request: msgspec.Struct,
-        reply_type: type[ReplyT],
-        buffers: Sequence[Attachment] = (),
-    ) -> Call[ReplyT]:
-        """Send `request` now. The future fails with `PeerError`, and need not be awaited."""
-        connection = self._connections.get(node_index)
-        call: Call[ReplyT]
-        if node_index == self.node_index:
-            call = self._start_task(self._call_locally(request, buffers))
-        elif connection and connection.is_open:
-            call = connection.start_call(request, reply_type, buffers)
-        else:
-            call = asyncio.get_running_loop().create_future()
-            call.set_exception(PeerError(f"node {node_index} is not connected"))
-        call.add_done_callback(_retrieve_exception)
-        return call
-
-    async def call(
-        self,
-        node_index: int,
-        request: msgspec.Struct,
-        reply_type: type[ReplyT],
-        buffers: Sequence[Attachment] = (),
-        *,
-        timeout_s: float,
-    ) -> tuple[ReplyT, list[Bytes]]:
-        try:
-            async with asyncio.timeout(timeout_s):
-                return await self.start_call(node_index, request, reply_type, buffers)
-        except TimeoutError:
-            raise PeerError(f"node {node_index} did not answer within {timeout_s} s") from None
-
-    async def _call_locally(
-        self, request: msgspec.Struct, buffers: Sequence[Attachment]
-    ) -> tuple[Any, list[Bytes]]:
-        _, handler = self._handlers[type(request).__name__]
-        reply, attachments = await run_handler(handler, request, _join_attachments(buffers))
-        return reply, _join_attachments(attachments)
+    async def _route_connection(self, connection: socket.socket) -> None:
+        with connection, suppress(OSError, ValueError):
+            async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
+                (route,) = await asyncio.get_running_loop().sock_recv(connection, 1)
+            if route == MAIN_PROCESS_ROUTE or not self._worker_sockets:
+                self.serve_connection(connection.dup())
+            else:
+                worker_socket = self._worker_sockets[route % len(self._worker_sockets)]
+                socket.send_fds(worker_socket, [bytes([route])], [connection.fileno()])
 
     async def _answer_heartbeat(
         self, request: Heartbeat, buffers: list[Bytes]
@@ -168,36 +98,29 @@ class Peers:
 
     async def _maintain_connections(self, node_index: int) -> None:
         """Keep two connections to a node, so that heartbeats do not queue behind fragments."""
+        connection_id = 0
         while True:
             connections = []
             try:
                 for _ in range(2):
-                    connections.append(await self._connect(node_index))
+                    connections.append(await self._connect(node_index, MAIN_PROCESS_ROUTE))
                 heartbeat_connection, self._connections[node_index] = connections
+                self._connection_ids[node_index] = connection_id = connection_id + 1
+                self.on_update()
                 await self._exchange_heartbeats(node_index, heartbeat_connection)
             except (OSError, PeerError) as error:
                 _logger.debug("peer_connection_failed", node_index=node_index, cause=repr(error))
             finally:
+                self._connection_ids.pop(node_index, None)
                 self._set_status(node_index, None)
                 for connection in connections:
                     connection.close()
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
-    async def _connect(self, node_index: int) -> OutboundConnection:
-        member = self._config.members[node_index]
-        async with asyncio.timeout(CONNECT_TIMEOUT_S):
-            _, connection = await asyncio.get_running_loop().create_connection(
-                lambda: OutboundConnection(self._compute_handshake(node_index)),
-                member.host,
-                member.peer_port,
-                ssl=self._client_context,
-            )
-        return connection
-
     async def _exchange_heartbeats(self, node_index: int, connection: OutboundConnection) -> None:
         while connection.is_open and self._connections[node_index].is_open:
             call = connection.start_call(Heartbeat(), PeerStatus, ())
-            call.add_done_callback(_retrieve_exception)
+            call.add_done_callback(retrieve_exception)
             for tick_count in range(1, RECONNECT_TICK_COUNT + 1):
                 await asyncio.sleep(HEARTBEAT_INTERVAL_S)
                 if call.done():
@@ -209,32 +132,10 @@ class Peers:
             self._set_status(node_index, call.result()[0])
 
     def _set_status(self, node_index: int, status: PeerStatus | None) -> None:
-        if (self._statuses.pop(node_index, None) is None) != (status is None):
+        previous = self._statuses.pop(node_index, None)
+        if (previous is None) != (status is None):
             _logger.info("peer_reachable" if status else "peer_unreachable", peer_index=node_index)
         if status:
             self._statuses[node_index] = status
-
-    def _compute_handshake(self, target_index: int) -> bytes:
-        subject = f"{self._config.cluster_id}/{self.node_count}/{target_index}"
-        return hmac.digest(self._config.peer_secret.encode(), subject.encode(), "sha256")
-
-    def _start_task(self, coroutine: Any) -> asyncio.Task[Any]:
-        task = asyncio.create_task(coroutine)
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
-        return task
-
-
-def _join_attachments(attachments: Sequence[Attachment]) -> list[Bytes]:
-    return [
-        np.concatenate([np.empty(0, np.uint8), *map(view_bytes, attachment)])
-        if isinstance(attachment, list)
-        else view_bytes(attachment)
-        for attachment in attachments
-    ]
-
-
-def _retrieve_exception(future: asyncio.Future[Any]) -> None:
-    """Prevent asyncio's warning about a failed call that is never awaited."""
-    if not future.cancelled():
-        future.exception()
+        if not (previous and status and previous.omit_counters() == status.omit_counters()):
+            self.on_update()

@@ -12,11 +12,13 @@ from prometheus_client import Counter
 
 from fedkin.cluster.frames import (
     MAX_FRAME_BYTES,
+    Allocator,
     Attachment,
     Frame,
     FrameError,
     FrameKind,
     FrameParser,
+    allocate_private,
     encode_frame,
 )
 from fedkin.protocol.errors import FedkinError
@@ -30,7 +32,7 @@ _MAX_HANDSHAKE_BYTES = 256
 Handler: TypeAlias = Callable[[Any, list[Bytes]], Awaitable[tuple[Any, Sequence[Attachment]]]]
 Handlers: TypeAlias = dict[str, tuple[type[msgspec.Struct], Handler]]
 
-_SENT_BYTES = Counter("fedkin_peer_sent_bytes", "Bytes sent to other nodes, without etcd's traffic.")
+SENT_BYTES = Counter("fedkin_peer_sent_bytes", "Bytes sent to other nodes, without etcd's traffic.")
 _REQUEST_DECODER = msgspec.msgpack.Decoder(tuple[str, msgspec.Raw])
 _logger = structlog.get_logger()
 
@@ -53,10 +55,11 @@ async def run_handler(
 
 
 class _Connection(asyncio.BufferedProtocol):
-    def __init__(self, max_frame_bytes: int) -> None:
+    def __init__(self, max_frame_bytes: int, allocate: Allocator) -> None:
         self.is_open = False
+        self.closed = asyncio.Event()
         self._loop = asyncio.get_running_loop()
-        self._parser = FrameParser(self._receive_frame, max_frame_bytes)
+        self._parser = FrameParser(self._receive_frame, max_frame_bytes, allocate)
         self._unsent_parts: list[bytes | memoryview] = []
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -65,6 +68,7 @@ class _Connection(asyncio.BufferedProtocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.is_open = False
+        self.closed.set()
 
     def get_buffer(self, sizehint: int) -> memoryview:
         return self._parser.get_buffer()
@@ -95,7 +99,7 @@ class _Connection(asyncio.BufferedProtocol):
         if self._transport.is_closing() or self._transport.get_write_buffer_size() > MAX_WRITE_BUFFER_BYTES:
             self.close()
         else:
-            _SENT_BYTES.inc(sum(map(len, parts)))
+            SENT_BYTES.inc(sum(map(len, parts)))
             self._transport.writelines(parts)
 
     def _receive_frame(self, frame: Frame) -> None:
@@ -105,8 +109,8 @@ class _Connection(asyncio.BufferedProtocol):
 class OutboundConnection(_Connection):
     """Sends requests to one peer. Its first frame is the handshake, which proves membership."""
 
-    def __init__(self, handshake: bytes) -> None:
-        super().__init__(MAX_FRAME_BYTES)
+    def __init__(self, handshake: bytes, allocate: Allocator) -> None:
+        super().__init__(MAX_FRAME_BYTES, allocate)
         self._handshake = handshake
         self._call_ids = itertools.count(1)
         self._calls: dict[int, tuple[asyncio.Future[Any], Any]] = {}
@@ -151,9 +155,13 @@ class InboundConnection(_Connection):
     """Serves the requests of one peer, after it has sent `expected_handshake`."""
 
     def __init__(
-        self, expected_handshake: bytes, handlers: Handlers, open_connections: set["InboundConnection"]
+        self,
+        expected_handshake: bytes,
+        handlers: Handlers,
+        open_connections: set["InboundConnection"],
+        allocate: Allocator = allocate_private,
     ) -> None:
-        super().__init__(_MAX_HANDSHAKE_BYTES)
+        super().__init__(_MAX_HANDSHAKE_BYTES, allocate)
         self._expected_handshake = expected_handshake
         self._handlers = handlers
         self._open_connections = open_connections

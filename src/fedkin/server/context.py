@@ -11,7 +11,7 @@ from fedkin.ledger.state import LedgerState, Upload
 from fedkin.protocol.errors import UploadRefusedError
 from fedkin.server.federations import FederationRegistry
 from fedkin.server.slices.cache import SliceCache
-from fedkin.storage.erasure import ErasureCode, get_code
+from fedkin.server.workers.heap import Heap
 from fedkin.storage.fragments import FragmentStore
 
 
@@ -23,6 +23,7 @@ class NodeContext:
     registry: FederationRegistry
     fragments: FragmentStore
     cache: SliceCache
+    heap: Heap
     incarnation: int = 0
     """Identifies this node's disk. It is 0 until the node has joined and caught up."""
     ledger: Ledger = field(init=False)
@@ -49,10 +50,6 @@ class NodeContext:
             raise UploadRefusedError(
                 f"node {self.config.node_index} has not joined the cluster and caught up yet"
             )
-
-    def get_code(self, upload: Upload) -> ErasureCode:
-        size_bytes = self.registry.get_runtime(upload.federation).schema.size_bytes
-        return get_code(size_bytes, self.config.node_count, upload.data_fragment_count)
 
     def is_retained(self, upload: Upload) -> bool:
         return self.state.federations[upload.federation].retention.is_retained(upload.upload_id)

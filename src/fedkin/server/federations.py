@@ -1,5 +1,9 @@
 """What a node derives from each federation in the ledger: its schema and its attention index."""
 
+from dataclasses import dataclass
+
+import numpy as np
+
 from fedkin.attention import Attention, Sketcher
 from fedkin.ledger.records import (
     CredentialRecord,
@@ -12,18 +16,39 @@ from fedkin.ledger.records import (
 from fedkin.ledger.replica import Replica
 from fedkin.ledger.state import Client, Federation
 from fedkin.protocol.errors import NotFoundError
-from fedkin.protocol.schema import Schema, view_bytes
-from fedkin.storage.erasure import get_slice_size
+from fedkin.protocol.schema import Bytes, Schema, view_bytes
+from fedkin.storage.erasure import ErasureCode, get_code, get_slice_size
+
+
+@dataclass(frozen=True)
+class PayloadLayout:
+    """What a worker needs to know about a federation. It never changes."""
+
+    federation: str
+    schema: Schema
+    sketcher: Sketcher
+    node_count: int
+
+    @property
+    def slice_size(self) -> int:
+        return get_slice_size(self.schema.size_bytes, self.node_count)
+
+    def get_code(self, data_fragment_count: int) -> ErasureCode:
+        return get_code(self.schema.size_bytes, self.node_count, data_fragment_count)
+
+    def get_slice(self, payload: Bytes, slice_index: int) -> Bytes:
+        data = payload[slice_index * self.slice_size : (slice_index + 1) * self.slice_size]
+        return data if len(data) == self.slice_size else np.pad(data, (0, self.slice_size - len(data)))
 
 
 class FederationRuntime:
     def __init__(self, federation: Federation, node_count: int) -> None:
         self.federation = federation
         self.schema = Schema(federation.definition.tensors)
-        self.slice_size = get_slice_size(self.schema.size_bytes, node_count)
         self.initial_payload = view_bytes(federation.definition.initial_payload)
-        self.sketcher = Sketcher(self.schema, self.initial_payload)
-        self.attention = Attention(federation.settings, self.sketcher)
+        sketcher = Sketcher(self.schema, self.initial_payload)
+        self.layout = PayloadLayout(federation.name, self.schema, sketcher, node_count)
+        self.attention = Attention(federation.settings, sketcher)
         for client in federation.clients_by_index:
             self.index_client(client)
 

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 import prometheus_client
 import psutil
 from prometheus_client import Counter, Gauge, Histogram
-from prometheus_client.core import CounterMetricFamily
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from fedkin.server.node import Node
@@ -70,35 +70,59 @@ _DISK_FREE_BYTES = Gauge("fedkin_disk_free_bytes", "Free space on the data direc
 _DISK_TOTAL_BYTES = Gauge("fedkin_disk_total_bytes", "Size of the data directory's file system.")
 
 
-class _CpuCollector(Collector):
-    """Reports the CPU time of the node and its etcd child, including children that have exited."""
+class _ProcessCollector(Collector):
+    """Reports the resources of all the node's processes, including children that have exited."""
 
     def __init__(self) -> None:
-        self.cpu_seconds = 0.0
+        self._cpu_seconds = 0.0
+        self._etcd_cpu_seconds = 0.0
+        self._memory_bytes = 0
         self._children: list[psutil.Process] = []
 
-    def update(self, has_etcd: bool) -> None:
-        process = psutil.Process()
-        if has_etcd and not (self._children and all(child.is_running() for child in self._children)):
-            self._children = process.children()  # Slow: it reads every process of the machine.
-        cpu_seconds = sum(process.cpu_times()[:4])
+    def update(self, node: Node) -> None:
+        main = psutil.Process()
+        worker_pids = {process.pid for process in node.workers.processes}
+        child_count = len(worker_pids) + (node.config.node_count > 1)
+        if sum(child.is_running() for child in self._children) < child_count:
+            self._children = main.children()  # Slow: it reads every process of the machine.
+        times = main.cpu_times()
+        cpu_seconds, etcd_cpu_seconds = sum(times[:2]), sum(times[2:4])
+        memory_bytes = node.context.heap.get_shared_bytes() + _get_private_bytes(main)
         for child in self._children:
             with contextlib.suppress(psutil.NoSuchProcess):
-                cpu_seconds += sum(child.cpu_times()[:2])
-        self.cpu_seconds = max(self.cpu_seconds, cpu_seconds)
+                memory_bytes += _get_private_bytes(child)
+                if child.pid in worker_pids:
+                    cpu_seconds += sum(child.cpu_times()[:2])
+                else:
+                    etcd_cpu_seconds += sum(child.cpu_times()[:2])
+        self._etcd_cpu_seconds = max(self._etcd_cpu_seconds, etcd_cpu_seconds)
+        self._cpu_seconds = max(self._cpu_seconds, cpu_seconds + etcd_cpu_seconds)
+        self._memory_bytes = memory_bytes
 
-    def collect(self) -> Iterator[CounterMetricFamily]:
+    def collect(self) -> Iterator[Metric]:
         yield CounterMetricFamily(
-            "fedkin_node_cpu_seconds", "CPU time of the node and its etcd.", self.cpu_seconds
+            "fedkin_node_cpu_seconds", "CPU time of the node, its workers and its etcd.", self._cpu_seconds
+        )
+        yield CounterMetricFamily("fedkin_etcd_cpu_seconds", "CPU time of etcd.", self._etcd_cpu_seconds)
+        yield GaugeMetricFamily(
+            "fedkin_node_memory_bytes",
+            "Resident memory of the node, its workers and its etcd, without mapped files.",
+            self._memory_bytes,
         )
 
 
-_CPU = _CpuCollector()
-prometheus_client.REGISTRY.register(_CPU)
+def _get_private_bytes(process: psutil.Process) -> int:
+    memory = process.memory_info()
+    return memory.rss - memory.shared
+
+
+_PROCESSES = _ProcessCollector()
+prometheus_client.REGISTRY.register(_PROCESSES)
 
 
 async def update_node_metrics(node: Node) -> None:
     """Refresh the gauges before a scrape."""
+    await node.workers.collect_metrics()
     await asyncio.to_thread(_update_system_metrics, node)
     status = node.get_local_status()
     _READY.set(node.is_ready)
@@ -122,7 +146,7 @@ async def measure_event_loop_delay() -> None:
 
 
 def _update_system_metrics(node: Node) -> None:
-    _CPU.update(has_etcd=node.config.node_count > 1)
+    _PROCESSES.update(node)
     usage = shutil.disk_usage(node.config.data_path)
     _DISK_FREE_BYTES.set(usage.free)
     _DISK_TOTAL_BYTES.set(usage.total)

@@ -20,8 +20,9 @@ from fedkin.protocol.schema import Bytes
 from fedkin.server.authentication import Caller, get_client
 from fedkin.server.context import NodeContext
 from fedkin.server.federations import FederationRuntime
+from fedkin.server.sync.assembler import MissingInputsError
 from fedkin.server.sync.blend_plan import BlendPlan
-from fedkin.server.sync.blender import Blender, MissingInputsError
+from fedkin.server.sync.coordinator import Coordinator
 
 MAX_CONCURRENT_BLENDS = 4
 # A version whose inputs stay unreadable this long is replaced by a higher one, built without them.
@@ -53,9 +54,9 @@ def describe_model(model: Model, inputs: list[Upload]) -> ModelInfo:
 
 
 class ModelReader:
-    def __init__(self, context: NodeContext, blender: Blender) -> None:
+    def __init__(self, context: NodeContext, coordinator: Coordinator) -> None:
         self._context = context
-        self._blender = blender
+        self._coordinator = coordinator
         self._blend_slots = asyncio.Semaphore(MAX_CONCURRENT_BLENDS)
 
     async def get_model(self, caller: Caller, min_version: int | None) -> ModelReply:
@@ -117,7 +118,7 @@ class ModelReader:
         inputs = self._find_inputs(model)
         plan = BlendPlan(inputs[1:], model.get_weights())
         async with self._blend_slots:
-            result = await self._blender.compute_blend(runtime, inputs[0], plan, {}, RECOMPUTE_TIMEOUT_S)
+            result = await self._coordinator.compute_blend(inputs[0], plan, RECOMPUTE_TIMEOUT_S)
         if result.digest != model.blend.digest:
             _logger.error("model_digest_mismatch", client_id=client.client_id, version=model.version)
             raise UnavailableError(f"version {model.version} was recomputed with another digest")
@@ -131,7 +132,7 @@ class ModelReader:
         async with self._blend_slots:
             selection = runtime.attention.attend(client.index, None)
             plan = BlendPlan.from_selection(runtime.federation, selection)
-            result = await self._blender.build_model(runtime, upload, plan)
+            result = await self._coordinator.build_model(upload, plan)
         blend = result.plan.create_blend(result.digest)
         record = ModelRecord(
             upload.federation, client.client_id, version, upload.upload_id, selection.profile, blend

@@ -1,6 +1,7 @@
 """One node: its parts, its start-up order, and its status."""
 
 import asyncio
+from collections.abc import Sequence
 from contextlib import suppress
 from typing import Literal
 
@@ -27,10 +28,13 @@ from fedkin.server.maintenance.repair import Repairer
 from fedkin.server.maintenance.verification import verify_uploads
 from fedkin.server.service import SyncService
 from fedkin.server.slices.cache import SliceCache
+from fedkin.server.slices.holder import SliceHolder
 from fedkin.server.slices.loader import SliceLoader
 from fedkin.server.slices.warmer import SliceWarmer
-from fedkin.server.slices.worker import SliceWorker
-from fedkin.server.upload_reader import UploadReader
+from fedkin.server.workers.heap import Heap
+from fedkin.server.workers.pool import WorkerPool
+from fedkin.server.workers.process import WorkerProcess
+from fedkin.server.workers.worker import Worker
 from fedkin.storage.fragments import FragmentStore
 
 # Longer than an election, so that a change of leader does not take every node out of the load balancer.
@@ -42,10 +46,10 @@ _logger = structlog.get_logger()
 class Node:
     """Construct it on the event loop that runs it."""
 
-    def __init__(self, config: NodeConfig) -> None:
+    def __init__(self, config: NodeConfig, heap: Heap, processes: Sequence[WorkerProcess]) -> None:
         self.config = config
         self._fatal_error: asyncio.Future[None] = asyncio.get_running_loop().create_future()
-        peers = Peers(config)
+        peers = Peers(config, [process.connection_socket for process in processes])
         self._membership = Membership(config, peers)
         replica = open_replica(config.data_path / "ledger.sqlite", config.node_count)
         fragments = FragmentStore(
@@ -54,15 +58,17 @@ class Node:
             max_bytes=config.max_fragment_bytes,
             on_fatal_error=self._handle_fatal_error,
         )
-        cache = SliceCache(config.cache_bytes or psutil.virtual_memory().total // 2, config.node_count)
-        self.context = NodeContext(config, peers, replica, FederationRegistry(replica), fragments, cache)
+        cache = SliceCache(config.cache_bytes or psutil.virtual_memory().total // 2)
+        self.context = NodeContext(
+            config, peers, replica, FederationRegistry(replica), fragments, cache, heap
+        )
         self._snapshots = SnapshotExchange(peers, replica, config.data_path / "snapshots")
-        self._reader = UploadReader(self.context)
-        loader = SliceLoader(self.context, self._reader)
+        self.workers = WorkerPool(self.context, processes)
+        loader = SliceLoader(self.context, lambda upload: self.workers.call(Worker.read_payload, upload))
         self._warmer = SliceWarmer(self.context, loader)
-        self._worker = SliceWorker(self.context, loader)
-        self._repairer = Repairer(self.context, self._reader)
-        self.service = SyncService(self.context, self._reader)
+        self._holder = SliceHolder(self.context, loader)
+        self._repairer = Repairer(self.context, self.workers)
+        self.service = SyncService(self.context, self.workers)
         self.admin = AdminService(self.context)
         self.handle_reset()
 
@@ -81,6 +87,7 @@ class Node:
         context = self.context
         try:
             async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self.workers.run(self._holder))
                 tasks.create_task(self._publish_status())
                 await context.peers.start()
                 log = await self._membership.join()
@@ -130,7 +137,7 @@ class Node:
         return ClusterStatus(nodes, self.is_ready, max(spare_count, 0) if self.is_ready else 0)
 
     async def verify_uploads(self, after_upload_id: int, limit: int) -> list[FragmentReport]:
-        return await verify_uploads(self.context, self._reader, after_upload_id, limit)
+        return await verify_uploads(self.context, self.workers, after_upload_id, limit)
 
     async def _catch_up(self, incarnation: int) -> None:
         """Apply the whole log and register this node's disk. Only then may the node answer."""
@@ -146,7 +153,7 @@ class Node:
 
     async def _publish_status(self) -> None:
         while True:
-            self.context.peers.local_status = self._get_peer_status()
+            self.context.peers.set_local_status(self._get_peer_status())
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
     def _get_peer_status(self) -> PeerStatus:

@@ -3,17 +3,21 @@
 import asyncio
 import gc
 import logging
+import os
 import signal
 import sys
+from contextlib import ExitStack
 
 import structlog
 import uvloop
 
-from fedkin.cluster.config import NodeConfig
+from fedkin.cluster.config import NodeConfig, choose_worker_count
 from fedkin.protocol.errors import FedkinError
 from fedkin.server.http import serve_http
 from fedkin.server.kernels import compile_kernels
 from fedkin.server.node import Node
+from fedkin.server.workers.heap import Heap, SharedHeap
+from fedkin.server.workers.process import WorkerProcess, fork_workers
 
 _logger = structlog.get_logger()
 
@@ -22,8 +26,10 @@ def run_node(config: NodeConfig) -> None:
     """Serve until SIGTERM or SIGINT. Raises the error that stopped the node, if any."""
     _configure_logging(config)
     compile_kernels()
+    gc.freeze()  # A collection in a worker would otherwise copy every inherited page.
     try:
-        uvloop.run(_serve(config))
+        with ExitStack() as stack:
+            uvloop.run(_serve(config, *_start_workers(config, stack)))
     except* FedkinError as errors:
         error: BaseException = errors
         while isinstance(error, BaseExceptionGroup):
@@ -31,11 +37,21 @@ def run_node(config: NodeConfig) -> None:
         raise error from None
 
 
-async def _serve(config: NodeConfig) -> None:
+def _start_workers(config: NodeConfig, stack: ExitStack) -> tuple[Heap, list[WorkerProcess]]:
+    count = config.worker_count
+    if count is None:
+        count = choose_worker_count(len(os.sched_getaffinity(0)))
+    if not count:
+        return Heap(), []
+    heap = SharedHeap(1 + count)
+    return heap, fork_workers(config, heap, count, stack)
+
+
+async def _serve(config: NodeConfig, heap: Heap, processes: list[WorkerProcess]) -> None:
     stop_event = asyncio.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signal_number, stop_event.set)
-    node = Node(config)
+    node = Node(config, heap, processes)
     gc.freeze()
     async with asyncio.TaskGroup() as tasks:
         node_task = tasks.create_task(node.run())

@@ -1,10 +1,8 @@
 """The operations of a client. `SyncService._ingest` is the sync path."""
 
 import time
-from typing import NamedTuple
 
 from fedkin.attention import Sketch
-from fedkin.cluster.stragglers import StragglerDetector
 from fedkin.ledger.records import UploadRecord
 from fedkin.ledger.sequences import contains_sequence
 from fedkin.ledger.state import Upload
@@ -20,39 +18,32 @@ from fedkin.protocol.errors import (
 )
 from fedkin.protocol.messages import ClientStatus, ModelEnvelope, ModelInfo, Receipt
 from fedkin.protocol.names import validate_sequence
-from fedkin.protocol.schema import MAX_PAYLOAD_BYTES, Buffer, Bytes, compute_digest
+from fedkin.protocol.schema import MAX_PAYLOAD_BYTES, Buffer, Bytes
 from fedkin.server.authentication import Caller, authenticate, get_client
 from fedkin.server.context import NodeContext
-from fedkin.server.federations import FederationRuntime
 from fedkin.server.models import CloudModel, ModelReader, ModelReply, describe_model
 from fedkin.server.offload import run_kernel
+from fedkin.server.sync.assembler import ModelBytes
 from fedkin.server.sync.batch_gate import BatchGate
 from fedkin.server.sync.blend_plan import BlendPlan
-from fedkin.server.sync.blender import Blender, BlendResult
-from fedkin.server.sync.distributor import Distributor, StoredUpload
-from fedkin.server.upload_reader import UploadReader
+from fedkin.server.sync.coordinator import BlendResult, Coordinator, UncommittedUpload
+from fedkin.server.workers.pool import WorkerPool
+from fedkin.server.workers.worker import Worker
 
 # Requests past this number wait in order, so the timeouts between nodes measure failures and not queues.
-MAX_CONCURRENT_UPLOADS = 12
-# A large upload takes several slots, so that its fragments fit the write queues of connections and disks.
-_BYTES_PER_SLOT = MAX_PAYLOAD_BYTES // MAX_CONCURRENT_UPLOADS
-
-
-class _ParsedUpload(NamedTuple):
-    payload: Bytes
-    digest: str
-    sketch: Sketch
+CONCURRENT_UPLOADS_PER_PROCESS = 12
 
 
 class SyncService:
-    def __init__(self, context: NodeContext, reader: UploadReader) -> None:
-        stragglers = StragglerDetector()
+    def __init__(self, context: NodeContext, workers: WorkerPool) -> None:
         self._context = context
-        self._reader = reader
-        self._distributor = Distributor(context, stragglers)
-        self._blender = Blender(context, stragglers)
-        self._models = ModelReader(context, self._blender)
-        self._upload_slots = BatchGate(MAX_CONCURRENT_UPLOADS)
+        self._workers = workers
+        self._coordinator = Coordinator(context, workers)
+        self._models = ModelReader(context, self._coordinator)
+        slot_count = CONCURRENT_UPLOADS_PER_PROCESS * max(1, len(workers.processes) // 2)
+        self._upload_slots = BatchGate(slot_count)
+        # A large upload takes several slots, so that its fragments fit the write queues of sockets and disks.
+        self._bytes_per_slot = MAX_PAYLOAD_BYTES // slot_count
 
     async def authenticate(
         self, federation: str, client_id: str, token: str, allow_admin: bool = False
@@ -93,7 +84,7 @@ class SyncService:
             raise NotFoundError(f"client {caller.client_id!r} has no upload with sequence {sequence}")
         if not self._context.is_retained(upload):
             raise ExpiredError(f"the parameters of sequence {sequence} are older than upload_retention_s")
-        return await self._reader.read_payload(upload)
+        return await self._workers.call(Worker.read_payload, upload)
 
     async def _ingest(
         self, caller: Caller, sequence: int, body: Buffer, *, should_blend: bool
@@ -102,25 +93,30 @@ class SyncService:
         validate_sequence(sequence)
         arrived_at = time.monotonic()
         with self._context.ledger.appender.expect_record():
-            runtime, _ = get_client(self._context, caller)
-            parsed = await run_kernel(len(body), _parse_upload, runtime, body)
-            if receipt := self._find_receipt(caller, sequence, parsed.digest):
+            payload = await self._parse_body(caller, body)
+            digest, sketch = await self._workers.call(Worker.summarize_payload, caller.federation, payload)
+            if receipt := self._find_receipt(caller, sequence, digest):
                 return receipt, None
 
-            await self._distributor.wait_for_quorum()
-            slot_count = 1 + len(parsed.payload) // _BYTES_PER_SLOT
-            async with self._upload_slots.acquire(slot_count):
+            await self._coordinator.wait_for_quorum()
+            async with self._upload_slots.acquire(1 + len(payload) // self._bytes_per_slot):
                 # A retry on another node may have committed while this attempt waited.
-                if receipt := self._find_receipt(caller, sequence, parsed.digest):
+                if receipt := self._find_receipt(caller, sequence, digest):
                     return receipt, None
-                plan, profile = self._plan_blend(caller, parsed.sketch, should_blend)
-                stored = await self._distributor.store_upload(runtime, parsed.payload, plan, arrived_at)
+                plan, profile = self._plan_blend(caller, sketch, should_blend)
+                stored, model = await self._coordinator.store_upload(
+                    caller.federation, payload, plan, arrived_at
+                )
 
             # Waiting for uncached inputs uses no CPU on this node, so it holds no upload slot.
-            blended = await self._finish_blend(runtime, parsed, stored, plan) if plan else None
-            outcome = await self._commit_upload(caller, sequence, parsed.digest, stored, profile, blended)
-        receipt = self._get_committed_receipt(caller, sequence, parsed.digest, outcome)
+            upload = UncommittedUpload(caller.federation, payload, digest, stored)
+            blended = await self._finish_blend(upload, plan, model) if plan else None
+            outcome = await self._commit_upload(caller, sequence, upload, profile, blended)
+        receipt = self._get_committed_receipt(caller, sequence, digest, outcome)
         return receipt, _get_committed_model(outcome, blended)
+
+    async def _parse_body(self, caller: Caller, body: Buffer) -> Bytes:
+        return self._context.heap.adopt(await run_kernel(len(body), caller.schema.parse_body, body))
 
     def _plan_blend(
         self, caller: Caller, sketch: Sketch, should_blend: bool
@@ -133,13 +129,15 @@ class SyncService:
         return BlendPlan.from_selection(runtime.federation, selection), selection.profile
 
     async def _finish_blend(
-        self, runtime: FederationRuntime, parsed: _ParsedUpload, stored: StoredUpload, plan: BlendPlan
+        self, upload: UncommittedUpload, plan: BlendPlan, model: ModelBytes | None
     ) -> BlendResult | None:
         """Return None if the blend fails. The upload is then committed without a model."""
+        if model:
+            return BlendResult(plan, *model)
         if not plan.neighbors:
-            return BlendResult(plan, parsed.payload, parsed.digest)
+            return BlendResult(plan, upload.payload, upload.digest)
         try:
-            return await self._blender.build_model(runtime, stored, plan)
+            return await self._coordinator.build_model(upload, plan)
         except UnavailableError:
             return None
 
@@ -147,8 +145,7 @@ class SyncService:
         self,
         caller: Caller,
         sequence: int,
-        digest: str,
-        stored: StoredUpload,
+        upload: UncommittedUpload,
         profile: bytes,
         blended: BlendResult | None,
     ) -> Outcome:
@@ -157,10 +154,10 @@ class SyncService:
             client_id=caller.client_id,
             credential_generation=caller.credential_generation or 0,
             sequence=sequence,
-            digest=digest,
-            attempt_id=stored.attempt_id,
-            data_fragment_count=stored.data_fragment_count,
-            holder_incarnations=stored.holder_incarnations,
+            digest=upload.digest,
+            attempt_id=upload.stored.attempt_id,
+            data_fragment_count=upload.stored.data_fragment_count,
+            holder_incarnations=upload.stored.holder_incarnations,
             received_at_s=time.time(),
             profile=profile,
             blend=blended.plan.create_blend(blended.digest) if blended else None,
@@ -198,12 +195,6 @@ class SyncService:
                 "and is never applied again"
             )
         return upload
-
-
-def _parse_upload(runtime: FederationRuntime, body: Buffer) -> _ParsedUpload:
-    payload = runtime.schema.parse_body(body)
-    runtime.schema.check_finite(payload)
-    return _ParsedUpload(payload, compute_digest(payload), runtime.sketcher.compute_sketch(payload))
 
 
 def _get_committed_model(outcome: Outcome, blended: BlendResult | None) -> CloudModel | None:

@@ -18,7 +18,7 @@ import psutil
 from fedkin.client.admin import AdminClient
 from fedkin.client.client import Client
 from fedkin.client.credentials import Credentials
-from fedkin.cluster.config import Member, NodeConfig
+from fedkin.cluster.config import Member, NodeConfig, choose_worker_count
 from fedkin.cluster.etcd_process import find_etcd
 from fedkin.cluster.membership_state import write_bootstrap_marker
 from fedkin.cluster.provision import ClusterDirectory, create_member
@@ -239,9 +239,13 @@ class LocalCluster:
             for index in range(self.node_count)
         ]
         check_ports(members)
-        # The nodes share this machine's memory.
-        cache_bytes = psutil.virtual_memory().total // (2 * max(1, self.node_count))
-        self._files.create(members, tls=tls, node_settings={"cache_bytes": cache_bytes, **node_settings})
+        # The nodes share this machine's memory and cores.
+        divisor = max(1, self.node_count)
+        defaults = {
+            "cache_bytes": psutil.virtual_memory().total // (2 * divisor),
+            "worker_count": choose_worker_count(len(os.sched_getaffinity(0)) // divisor),
+        }
+        self._files.create(members, tls=tls, node_settings={**defaults, **node_settings})
         configs = self._files.load_configs()
         for config in configs:
             write_bootstrap_marker(config)

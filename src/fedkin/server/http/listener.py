@@ -19,12 +19,12 @@ from granian.net import SocketHolder  # type: ignore[attr-defined]
 from granian.server.embed.asyncio import Server
 
 from fedkin.cluster.config import NodeConfig
+from fedkin.cluster.sockets import LISTEN_BACKLOG, create_listener
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.server.http.application import Application
 from fedkin.server.http.exchange import CONNECTION_BUFFER_BYTES
 from fedkin.server.node import Node
 
-LISTEN_BACKLOG = 4096
 MAX_OPEN_FILE_COUNT = 2**20
 MAX_TLS_THREAD_COUNT = 4
 DRAIN_BODY_TIMEOUT_S = 15.0
@@ -104,17 +104,11 @@ def _create_server(config: NodeConfig, listener: socket.socket, application: App
 
 
 def _create_listener(config: NodeConfig) -> socket.socket:
-    """Return a listening socket. Accepted connections inherit its options."""
     host, port = config.bind_host, config.member.http_port
     try:
-        family, _, _, _, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
-        listener = socket.create_server(
-            address, family=family, backlog=LISTEN_BACKLOG, dualstack_ipv6=host == "::"
-        )
+        listener = create_listener(host, port)
     except OSError as error:
         raise ConfigurationError(f"cannot listen for HTTP on {host}:{port}: {error}") from error
-    listener.setblocking(False)
-    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, round(config.client_timeout_s * 1000))
     return listener
 

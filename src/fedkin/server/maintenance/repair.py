@@ -8,8 +8,8 @@ from prometheus_client import Counter
 from fedkin.ledger.state import Upload
 from fedkin.protocol.errors import UnavailableError
 from fedkin.server.context import NodeContext
-from fedkin.server.offload import encode_fragments
-from fedkin.server.upload_reader import UploadReader
+from fedkin.server.workers.pool import WorkerPool
+from fedkin.server.workers.worker import Worker
 from fedkin.storage.fragments import DiskFullError, WriteQueueFullError
 
 # A few repairs in flight keep the repair traffic below that of live syncs.
@@ -22,9 +22,9 @@ _logger = structlog.get_logger()
 
 
 class Repairer:
-    def __init__(self, context: NodeContext, reader: UploadReader) -> None:
+    def __init__(self, context: NodeContext, workers: WorkerPool) -> None:
         self._context = context
-        self._reader = reader
+        self._workers = workers
         self._backlog: set[int] = set()
         self._recent_uploads: list[Upload] = []
         # The corrupt fragment count at the last scan of all uploads. None requests a scan.
@@ -96,9 +96,8 @@ class Repairer:
         if upload.attempt_id in context.fragments or not context.is_retained(upload):
             await asyncio.sleep(0)
             return
-        payload = await self._reader.read_payload_now(upload)
-        fragments = await encode_fragments(context.get_code(upload), payload)
-        await context.fragments.write(upload.attempt_id, fragments[context.config.node_index], is_repair=True)
+        fragment = await self._workers.call(Worker.rebuild_fragment, upload)
+        await context.fragments.write(upload.attempt_id, [fragment], is_repair=True)
         _REPAIRS.inc()
 
     async def _scrub_fragments(self) -> None:

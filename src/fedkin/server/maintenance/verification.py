@@ -2,21 +2,19 @@
 
 import asyncio
 
-import numpy as np
-
 from fedkin.ledger.durability import is_durable
 from fedkin.ledger.state import Upload
 from fedkin.protocol.errors import UnavailableError
 from fedkin.protocol.messages import FragmentReport
-from fedkin.protocol.schema import view_bytes
 from fedkin.server.context import NodeContext
-from fedkin.server.upload_reader import UploadReader
+from fedkin.server.workers.pool import WorkerPool
+from fedkin.server.workers.worker import Worker
 
 _CONCURRENT_UPLOAD_COUNT = 8
 
 
 async def verify_uploads(
-    context: NodeContext, reader: UploadReader, after_upload_id: int, limit: int
+    context: NodeContext, workers: WorkerPool, after_upload_id: int, limit: int
 ) -> list[FragmentReport]:
     """Report on the next `limit` retained uploads. A shorter list means that there are no more."""
     context.check_serving()
@@ -27,7 +25,7 @@ async def verify_uploads(
     async for page in context.replica.iterate_retained_uploads(after_upload_id):
         for start in range(0, len(page), _CONCURRENT_UPLOAD_COUNT):
             uploads = page[start : start + _CONCURRENT_UPLOAD_COUNT]
-            results = await asyncio.gather(*(_verify_upload(context, reader, upload) for upload in uploads))
+            results = await asyncio.gather(*(_verify_upload(context, workers, upload) for upload in uploads))
             if not all(report.is_durable for report in results):
                 # Another node may have expired the upload before this one.
                 await context.ledger.wait_until_current()
@@ -39,20 +37,8 @@ async def verify_uploads(
     return reports
 
 
-async def _verify_upload(context: NodeContext, reader: UploadReader, upload: Upload) -> FragmentReport:
-    node_count = context.config.node_count
-    reachable_nodes = [index for index in range(node_count) if context.peers.is_alive(index)]
-    fragments = await reader.fetch_fragments(upload, reachable_nodes, node_count)
-    try:
-        expected = context.get_code(upload).encode(await reader.decode_payload(upload, fragments))
-    except UnavailableError:
-        holders = []
-    else:
-        holders = [
-            index
-            for index, fragment in sorted(fragments.items())
-            if np.array_equal(fragment, np.concatenate([view_bytes(part) for part in expected[index]]))
-        ]
+async def _verify_upload(context: NodeContext, workers: WorkerPool, upload: Upload) -> FragmentReport:
+    holders = await workers.call(Worker.find_holders, upload)
     return FragmentReport(
         upload.upload_id,
         upload.federation,
@@ -60,5 +46,5 @@ async def _verify_upload(context: NodeContext, reader: UploadReader, upload: Upl
         upload.data_fragment_count,
         holders,
         is_readable=len(holders) >= upload.data_fragment_count,
-        is_durable=is_durable(node_count, len(holders), upload.data_fragment_count),
+        is_durable=is_durable(context.config.node_count, len(holders), upload.data_fragment_count),
     )

@@ -19,8 +19,7 @@ class SliceCache:
     displaced upload stay for the blends in progress, and those of a new attempt until its commit is applied.
     """
 
-    def __init__(self, max_bytes: int, node_count: int) -> None:
-        self._node_count = node_count
+    def __init__(self, max_bytes: int) -> None:
         self.size_bytes = 0
         self.max_bytes = max_bytes
         self._entries: OrderedDict[bytes, dict[int, Bytes]] = OrderedDict()
@@ -39,11 +38,11 @@ class SliceCache:
         return slice_index in self._entries.get(attempt_id, ())
 
     def put_slice(self, attempt_id: bytes, slice_index: int, data: Bytes, *, is_committed: bool) -> None:
+        """`data` must be a result of `Heap.adopt`."""
         entry = self._entries.setdefault(attempt_id, {})
         if slice_index in entry:
             return
-        # A view would keep its whole payload or fragment in memory.
-        entry[slice_index] = data if data.base is None or self._node_count == 1 else data.copy()
+        entry[slice_index] = data
         self.size_bytes += len(data)
         if attempt_id not in self._latest_ids:
             self._schedule_eviction(

@@ -2,12 +2,13 @@
 
 import asyncio
 import time
+from collections.abc import Awaitable, Callable
+from typing import TypeAlias
 
 from fedkin.ledger.state import Upload
 from fedkin.protocol.errors import UnavailableError
 from fedkin.protocol.schema import Bytes
 from fedkin.server.context import NodeContext
-from fedkin.server.upload_reader import UploadReader
 
 # The estimated cost of one decode, from measurements between machines with TLS.
 _DECODE_OVERHEAD_S = 0.002
@@ -17,9 +18,11 @@ _DECODE_BYTES_PER_S = 100e6
 _DISPLACED_TIME_FRACTION = 0.1
 _DISPLACED_BURST_S = 1.0
 
+PayloadReader: TypeAlias = Callable[[Upload], Awaitable[Bytes]]
+
 
 class SliceDecoder:
-    def __init__(self, context: NodeContext, reader: UploadReader) -> None:
+    def __init__(self, context: NodeContext, reader: PayloadReader) -> None:
         self.backlog_s = 0.0
         """The estimated time that the decodes in progress need."""
         self._context = context
@@ -40,15 +43,11 @@ class SliceDecoder:
             self._decodes[upload.attempt_id] = asyncio.create_task(self._read_payload(upload, cost_s))
         if (payload := await asyncio.shield(self._decodes[upload.attempt_id])) is None:
             return {}
-        size = runtime.slice_size
-        slices = {index: payload[index * size : (index + 1) * size].copy() for index in slice_indexes}
-        for data in slices.values():
-            data.resize(size, refcheck=False)
-        return slices
+        return {index: runtime.layout.get_slice(payload, index) for index in slice_indexes}
 
     async def _read_payload(self, upload: Upload, cost_s: float) -> Bytes | None:
         try:
-            return await self._reader.read_payload(upload)
+            return await self._reader(upload)
         except UnavailableError:
             return None
         finally:

@@ -12,9 +12,8 @@ from fedkin.ledger.state import Upload
 from fedkin.protocol.errors import UnavailableError
 from fedkin.protocol.schema import Bytes
 from fedkin.server.context import NodeContext
-from fedkin.server.slices.decoder import SliceDecoder
+from fedkin.server.slices.decoder import PayloadReader, SliceDecoder
 from fedkin.server.slices.messages import ReadSlice
-from fedkin.server.upload_reader import UploadReader
 
 MAX_CONCURRENT_LOADS = 4096
 # Loads queue here and not on the link, so only a failed peer times out. Decoding costs N times the bytes.
@@ -29,7 +28,7 @@ _SliceKey = tuple[bytes, int]
 
 
 class SliceLoader:
-    def __init__(self, context: NodeContext, reader: UploadReader) -> None:
+    def __init__(self, context: NodeContext, reader: PayloadReader) -> None:
         self._context = context
         self._decoder = SliceDecoder(context, reader)
         self._loads: dict[_SliceKey, asyncio.Task[Bytes | None]] = {}
@@ -67,6 +66,7 @@ class SliceLoader:
 
     async def _load_slice(self, upload: Upload, slice_index: int) -> Bytes | None:
         slices, source = await self._read_cheapest_source(upload, slice_index)
+        slices = {index: self._context.heap.adopt(data) for index, data in slices.items()}
         for index, data in slices.items():
             _LOADS.labels(source).inc()
             self._context.cache.put_slice(upload.attempt_id, index, data, is_committed=True)
@@ -91,7 +91,7 @@ class SliceLoader:
         if data is None and request.slice_index == context.config.node_index:
             fragment = await context.fragments.read(request.attempt_id)
             if fragment is not None:
-                return fragment[: context.registry.get_runtime(request.federation).slice_size]
+                return fragment[: context.registry.get_runtime(request.federation).layout.slice_size]
         return data
 
     async def _fetch_slice(self, request: ReadSlice) -> Bytes | None:

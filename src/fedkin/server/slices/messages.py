@@ -9,13 +9,12 @@ UNCOMMITTED_UPLOAD_ID = 0
 class BlendInputs(msgspec.Struct, frozen=True, array_like=True):
     """The inputs of a blend, the client's own upload first."""
 
-    attempt_ids: list[bytes]
+    neighbor_attempt_ids: list[bytes]
     upload_ids: list[int]
     """`UNCOMMITTED_UPLOAD_ID` for the upload of the sync in progress."""
     weights: list[float]
     position: int
     """A log position at which the other inputs are committed."""
-    load_timeout_s: float
 
 
 class SliceRequest(msgspec.Struct, frozen=True, array_like=True):
@@ -23,12 +22,14 @@ class SliceRequest(msgspec.Struct, frozen=True, array_like=True):
 
     federation: str
     attempt_id: bytes
+    """That of the client's own upload."""
     attached_slices: list[int]
     stored_slice_count: int
     """How many of the first attachments begin this node's fragment. 0 if there is nothing to sync."""
     blend_slices: list[int]
-    inputs: msgspec.Raw
+    inputs: bytes
     """`BlendInputs`, encoded once for all nodes."""
+    load_timeout_s: float
 
 
 class SliceReply(msgspec.Struct, frozen=True, array_like=True):

@@ -38,17 +38,14 @@ class BlendPlan:
             1 - (1 - self.omitted_weight) * kept_weight / sum(self.weights[1:]),
         )
 
-    def encode_inputs(
-        self, own_attempt_id: bytes, own_upload_id: int, position: int, load_timeout_s: float
-    ) -> msgspec.Raw:
+    def encode_inputs(self, own_upload_id: int, position: int) -> bytes:
         inputs = BlendInputs(
-            [own_attempt_id, *(upload.attempt_id for upload in self.neighbors)],
+            [upload.attempt_id for upload in self.neighbors],
             [own_upload_id, *(upload.upload_id for upload in self.neighbors)],
             self.weights,
             position,
-            load_timeout_s,
         )
-        return msgspec.Raw(msgspec.msgpack.encode(inputs))
+        return msgspec.msgpack.encode(inputs)
 
     def create_blend(self, digest: str) -> Blend:
         upload_ids = array("q", [upload.upload_id for upload in self.neighbors])

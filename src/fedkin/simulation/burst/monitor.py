@@ -13,7 +13,7 @@ from fedkin.simulation.burst.results import NodeUsage
 SCRAPE_TIMEOUT_S = 2.0
 _COUNTER_FIELDS = {
     "fedkin_node_cpu_seconds_total": "cpu_s",
-    "process_cpu_seconds_total": "process_cpu_s",
+    "fedkin_etcd_cpu_seconds_total": "etcd_cpu_s",
     "fedkin_peer_sent_bytes_total": "peer_sent_bytes",
     "fedkin_sync_duration_seconds_sum": "sync_duration_s",
     "fedkin_sync_duration_seconds_count": "sync_count",
@@ -53,6 +53,6 @@ class ClusterMonitor:
             previous = {}
         for name, field in _COUNTER_FIELDS.items():
             setattr(node, field, getattr(node, field) + values[name] - previous.get(name, 0.0))
-        node.resident_bytes = max(node.resident_bytes, values["process_resident_memory_bytes"])
+        node.resident_bytes = max(node.resident_bytes, values["fedkin_node_memory_bytes"])
         node.is_reachable = True
         self._previous[node.endpoint] = values

@@ -92,9 +92,7 @@ def create_report(result: RunResult) -> Report:
         mean_input_count=sum(sample.input_count for sample in syncs) / sync_count,
         hub_share=sum(sample.has_hub_input for sample in syncs) / sync_count,
         server_cpu_ms_per_sync=1000 * sum(node.cpu_s for node in nodes) / sync_count,
-        etcd_cpu_ms_per_sync=1000
-        * max(0, sum(node.cpu_s - node.process_cpu_s for node in nodes))
-        / sync_count,
+        etcd_cpu_ms_per_sync=1000 * sum(node.etcd_cpu_s for node in nodes) / sync_count,
         mean_server_duration_ms=1000 * server_duration_s / max(1, sum(node.sync_count for node in nodes)),
         client_bytes_per_sync=sum(sample.body_bytes for sample in samples) / sync_count,
         peer_bytes_per_sync=sum(node.peer_sent_bytes for node in nodes) / sync_count,

@@ -46,8 +46,8 @@ class NodeUsage(msgspec.Struct):
 
     endpoint: str
     cpu_s: float = 0.0
-    """CPU time of the node and its etcd."""
-    process_cpu_s: float = 0.0
+    """CPU time of the node, its workers and its etcd."""
+    etcd_cpu_s: float = 0.0
     peer_sent_bytes: float = 0.0
     sync_duration_s: float = 0.0
     sync_count: float = 0.0

@@ -1,0 +1,125 @@
+"""The memory of payloads, slices and fragments."""
+
+import mmap
+import os
+import weakref
+from collections import defaultdict
+from collections.abc import Callable, Hashable
+from typing import Generic, TypeVar
+
+import numpy as np
+import psutil
+
+from fedkin.attention.blend import get_address
+from fedkin.cluster.frames import allocate_private
+from fedkin.protocol.schema import Bytes
+
+_ALIGNMENT_BYTES = 64
+# Free blocks of one size above this total return their pages to the kernel.
+_MAX_FREE_BYTES = 128 * 2**20
+_MAX_OWNER_SIZE_RATIO = 1.25
+
+KeyT = TypeVar("KeyT", bound=Hashable)
+
+
+class ReleaseTracker(Generic[KeyT]):
+    """Calls `on_release`, on any thread, once an array and all its views are unreferenced."""
+
+    def __init__(self, on_release: Callable[[KeyT], None]) -> None:
+        references: dict[KeyT, weakref.KeyedRef[KeyT, Bytes]] = {}
+
+        def release(reference: "weakref.KeyedRef[KeyT, Bytes]") -> None:
+            del references[reference.key]
+            on_release(reference.key)
+
+        self._references = references
+        self._release = release
+
+    def track_array(self, array: Bytes, key: KeyT) -> Bytes:
+        self._references[key] = weakref.KeyedRef(array, self._release, key)
+        return array
+
+
+class Heap:
+    """The private memory of a node without worker processes."""
+
+    def allocate(self, size_bytes: int) -> Bytes:
+        return allocate_private(size_bytes)
+
+    def contains(self, data: Bytes) -> bool:
+        return True
+
+    def get_shared_bytes(self) -> int:
+        return 0
+
+    def adopt(self, data: Bytes) -> Bytes:
+        """Return `data`, or a copy if it is outside the heap or would keep a larger array in memory."""
+        owner = data.base if isinstance(data.base, np.ndarray) else data
+        if owner.nbytes <= _MAX_OWNER_SIZE_RATIO * len(data) and self.contains(data):
+            return data
+        copy = self.allocate(len(data))
+        copy[:] = data
+        return copy
+
+
+class SharedHeap(Heap):
+    """One sparse mapping that all processes of a node inherit. Each allocates from its own region.
+
+    Blocks have only a few sizes for each federation, so a free list for each size is sufficient.
+    """
+
+    def __init__(self, region_count: int) -> None:
+        self._region_bytes = 4 * psutil.virtual_memory().total // mmap.PAGESIZE * mmap.PAGESIZE
+        self._descriptor = os.memfd_create("fedkin-heap")
+        os.ftruncate(self._descriptor, region_count * self._region_bytes)
+        self._mapping = mmap.mmap(self._descriptor, 0)
+        self._mapping.madvise(mmap.MADV_DONTDUMP)
+        self._address = get_address(self.view_range(0, 1))
+        self._free_offsets: defaultdict[int, list[int]] = defaultdict(list)
+        self._tracker = ReleaseTracker(self._free_block)
+        self.select_region(0)
+
+    def select_region(self, region_index: int) -> None:
+        """Call this in a forked process before any process allocates."""
+        self._next_offset = region_index * self._region_bytes
+        self._end_offset = self._next_offset + self._region_bytes
+
+    def allocate(self, size_bytes: int) -> Bytes:
+        if not size_bytes:
+            return super().allocate(0)
+        if free_offsets := self._free_offsets[size_bytes]:
+            offset = free_offsets.pop()
+        else:
+            offset = self._next_offset
+            if offset + size_bytes > self._end_offset:
+                raise MemoryError(f"the shared heap has no address range for {size_bytes} bytes")
+            self._next_offset += size_bytes + -size_bytes % _ALIGNMENT_BYTES
+        return self._tracker.track_array(self.view_range(offset, size_bytes), (offset, size_bytes))
+
+    def contains(self, data: Bytes) -> bool:
+        return 0 <= self.get_offset(data) < len(self._mapping)
+
+    def get_shared_bytes(self) -> int:
+        return 512 * os.fstat(self._descriptor).st_blocks
+
+    def get_offset(self, data: Bytes) -> int:
+        return get_address(data) - self._address
+
+    def get_offsets(self, arrays: list[Bytes]) -> list[int]:
+        return [address - self._address for address in map(get_address, arrays)]
+
+    def view_range(self, offset: int, size_bytes: int = -1) -> Bytes:
+        """Return a new array that becomes the `base` of its views. By default it ends with the heap."""
+        return np.frombuffer(self._mapping, np.uint8, size_bytes, offset)
+
+    def _free_block(self, block: tuple[int, int]) -> None:
+        offset, size_bytes = block
+        free_offsets = self._free_offsets[size_bytes]
+        if len(free_offsets) * size_bytes > _MAX_FREE_BYTES:
+            start = offset + -offset % mmap.PAGESIZE
+            length = (offset + size_bytes - start) // mmap.PAGESIZE * mmap.PAGESIZE
+            if length > 0:
+                self._mapping.madvise(mmap.MADV_REMOVE, start, length)
+            free_offsets.insert(0, offset)
+        else:
+            free_offsets.append(offset)

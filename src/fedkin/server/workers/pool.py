@@ -1,0 +1,92 @@
+"""The main process's side of its workers: it distributes calls and stops the node if a worker fails."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Sequence
+from operator import attrgetter
+from typing import Concatenate, cast
+
+from fedkin.cluster.peers import PeerView
+from fedkin.protocol.errors import FedkinError
+from fedkin.server.context import NodeContext
+from fedkin.server.slices.holder import SliceHolder
+from fedkin.server.workers.channel import ArgumentsT, LocalChannel, ProcessChannel, ResultT
+from fedkin.server.workers.heap import SharedHeap
+from fedkin.server.workers.process import WORKER_COUNTERS, ForkedWorker, WorkerProcess
+from fedkin.server.workers.worker import Worker
+
+_PROBE_INTERVAL_S = 1.0
+# Counted in local ticks, not in time, so a pause of the whole node is no failure.
+_MAX_PROBE_TICK_COUNT = 30
+
+
+class WorkerFailedError(FedkinError):
+    """A worker process exited or stopped responding."""
+
+
+class WorkerPool:
+    def __init__(self, context: NodeContext, processes: Sequence[WorkerProcess]) -> None:
+        self.processes = processes
+        self._context = context
+        heap = cast(SharedHeap, context.heap)
+        self._channels = [ProcessChannel(process.call_socket, heap) for process in processes]
+        self._published_view: PeerView | None = None
+        context.peers.on_update = self._publish_view
+
+    def call(
+        self,
+        method: Callable[Concatenate[Worker, ArgumentsT], Awaitable[ResultT]],
+        *arguments: ArgumentsT.args,
+        **options: ArgumentsT.kwargs,
+    ) -> Awaitable[ResultT]:
+        """Run `method` on the least busy worker."""
+        if not self._channels:
+            return method(self._local_worker, *arguments, **options)
+        return min(self._channels, key=attrgetter("pending_count")).call(method, *arguments, **options)
+
+    async def run(self, holder: SliceHolder) -> None:
+        """Serve the workers' calls on `holder`. Raises `WorkerFailedError`."""
+        context = self._context
+        # With worker processes it only answers nodes that have none.
+        self._local_worker = Worker(context.config, context.peers, context.heap, LocalChannel(holder))
+        async with asyncio.TaskGroup() as tasks:
+            for process, channel in zip(self.processes, self._channels, strict=True):
+                tasks.create_task(_serve_worker(process, channel, holder))
+                tasks.create_task(_probe_worker(process, channel))
+
+    async def collect_metrics(self) -> None:
+        """The counters of a worker that answers late are exported by a later call."""
+        if tasks := [asyncio.create_task(_collect_counters(channel)) for channel in self._channels]:
+            await asyncio.wait(tasks, timeout=_PROBE_INTERVAL_S)
+
+    def _publish_view(self) -> None:
+        if self._channels and (view := self._context.peers.get_view()) != self._published_view:
+            self._published_view = view
+            for channel in self._channels:
+                channel.call(ForkedWorker.set_view, view)
+
+
+async def _serve_worker(process: WorkerProcess, channel: ProcessChannel, holder: SliceHolder) -> None:
+    await channel.serve(holder)
+    raise WorkerFailedError(f"worker process {process.pid} has exited")
+
+
+async def _probe_worker(process: WorkerProcess, channel: ProcessChannel) -> None:
+    """A probe also carries the loans that an idle channel has not released yet, in both directions."""
+    while True:
+        probe = asyncio.create_task(_collect_counters(channel))
+        for _ in range(_MAX_PROBE_TICK_COUNT):
+            await asyncio.sleep(_PROBE_INTERVAL_S)
+            if probe.done():
+                break
+        else:
+            raise WorkerFailedError(
+                f"worker process {process.pid} has not responded for "
+                f"{_MAX_PROBE_TICK_COUNT * _PROBE_INTERVAL_S:g} s"
+            )
+
+
+async def _collect_counters(channel: ProcessChannel) -> None:
+    for counter, increase in zip(
+        WORKER_COUNTERS, await channel.call(ForkedWorker.drain_counters), strict=True
+    ):
+        counter.inc(increase)
