@@ -13,6 +13,7 @@ from fedkin.cluster.peers import PeerStatus
 from fedkin.cluster.placement import rank_blenders
 from fedkin.ledger.state import Upload
 from fedkin.protocol.schema import Bytes
+from fedkin.server.federations import PayloadLayout
 from fedkin.server.slices.decoder import SliceDecoder
 from fedkin.storage.fragments import DiskFullError, FragmentStore
 from fedkin.testing import LocalCluster
@@ -46,7 +47,7 @@ async def test_decodes_are_shared_and_only_those_of_displaced_uploads_are_limite
     *displaced, latest = uploads
     runtime = SimpleNamespace(
         schema=SimpleNamespace(size_bytes=8_000_000),
-        slice_size=64,
+        layout=PayloadLayout("f", SimpleNamespace(size_bytes=100), None, node_count=3),
         federation=SimpleNamespace(clients={"store": SimpleNamespace(upload=latest)}),
     )
     reads = []
@@ -56,7 +57,7 @@ async def test_decodes_are_shared_and_only_those_of_displaced_uploads_are_limite
         return payload
 
     context = SimpleNamespace(registry=SimpleNamespace(get_runtime=lambda name: runtime))
-    decoder = SliceDecoder(context, SimpleNamespace(read_payload=read_payload))
+    decoder = SliceDecoder(context, read_payload)
     results = await asyncio.gather(*(decoder.decode_slices(upload, {0}) for upload in displaced))
     assert 0 < len(reads) == sum(map(bool, results)) < len(displaced) / 2
 

@@ -35,7 +35,7 @@ PARAMETERS = {"w": np.ones((2, 3), np.float32), "h": np.ones(2, np.float16), "n"
 SCHEMA = Schema.from_parameters(PARAMETERS)
 PAYLOAD = SCHEMA.pack(PARAMETERS).tobytes()
 REQUESTS = [
-    SliceRequest("f", bytes(16), [0, 1], 1, [0], msgspec.Raw(b"\xc0")),
+    SliceRequest("f", bytes(16), [0, 1], 1, [0], b"inputs", 1.5),
     ExchangeDiskVersions([(1, 2), (3, 4)], False),
     ReadSnapshot(1, "id", 0),
 ]

@@ -27,7 +27,7 @@ async def test_node_behind_the_log_finds_a_slice_that_arrives_while_it_waits():
     inputs = BlendInputs([b"neighbor"], [UNCOMMITTED_UPLOAD_ID, 7], [0.5, 0.5], 9)
     request = SliceRequest("demand", b"own", [0], 0, [0], msgspec.msgpack.encode(inputs), load_timeout_s=1)
 
-    found = await holder.find_inputs(request, {0: own})
+    prepared = await holder.prepare_slices(request, [own])
 
-    assert found.missing_inputs == []
-    assert [data.tolist() for data in found.slices[0]] == [own.tolist(), neighbor.tolist()]
+    assert prepared.reply.missing_inputs == []
+    assert [data.tolist() for data in prepared.inputs[0]] == [own.tolist(), neighbor.tolist()]

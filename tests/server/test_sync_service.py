@@ -56,9 +56,9 @@ class Fleet:
         return [client.get_model().digest for client in self.clients.values()]
 
 
-@pytest.fixture(scope="module")
-def cluster():
-    with LocalCluster(3) as cluster:
+@pytest.fixture(scope="module", params=[0, 2], ids="{}-workers".format)
+def cluster(request):
+    with LocalCluster(3, node_settings={"worker_count": request.param}) as cluster:
         yield cluster
 
 

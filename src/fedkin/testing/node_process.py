@@ -56,7 +56,7 @@ def check_ports(members: Iterable[Member]) -> None:
 
 
 class NodeProcess:
-    """A node and its etcd child, in their own process group. Both die with the process that started them."""
+    """A node, its workers and its etcd, in their own process group. All die with the process that started them."""
 
     def __init__(self, command: list[str], log_path: Path) -> None:
         with log_path.open("ab") as log_file:
@@ -77,8 +77,13 @@ class NodeProcess:
     def get_etcd_pid(self) -> int | None:
         return next((child.pid for child in self._get_children() if _is_running(child, "etcd")), None)
 
+    def get_worker_pids(self) -> list[int]:
+        """Workers are forks, so they have the node's process name."""
+        name = psutil.Process(self.pid).name()
+        return [child.pid for child in self._get_children() if _is_running(child, name)]
+
     def send_signal(self, signal_number: int) -> None:
-        """Signal the node and its etcd."""
+        """Signal all processes of the node."""
         if self.return_code is None:
             os.killpg(self.pid, signal_number)
 
@@ -92,7 +97,7 @@ class NodeProcess:
             self._process.wait(timeout_s)
 
     def kill(self) -> None:
-        """Return once both processes have released their files and ports."""
+        """Return once all processes have released their files and ports."""
         self.send_signal(signal.SIGSTOP)
         children = self._get_children()
         self.send_signal(signal.SIGKILL)

@@ -5,11 +5,11 @@ from contextlib import suppress
 
 from fedkin.attention.blend import blend_range
 from fedkin.cluster.peer_calls import PeerCalls
-from fedkin.protocol.errors import NotFoundError, UnavailableError
+from fedkin.protocol.errors import NotFoundError
 from fedkin.protocol.schema import Bytes
 from fedkin.server.federations import PayloadLayout
 from fedkin.server.offload import MIN_BLEND_OFFLOAD_BYTES, run_kernel
-from fedkin.server.slices.holder import FoundInputs, SliceHolder
+from fedkin.server.slices.holder import PreparedSlices, SliceHolder
 from fedkin.server.slices.messages import SliceReply, SliceRequest
 from fedkin.server.workers.channel import Channel
 from fedkin.server.workers.heap import Heap
@@ -32,31 +32,23 @@ class SliceHandler:
         self, request: SliceRequest, buffers: list[Bytes]
     ) -> tuple[SliceReply, list[Bytes]]:
         buffers = list(map(self._heap.adopt, buffers))
-        attached = dict(zip(request.attached_slices, buffers, strict=False))
-        store = None
-        if attached:
-            count = request.stored_slice_count
-            fragment = [*buffers[:count], buffers[-1]] if count else []
-            store = self._holder.call(SliceHolder.store_slices, request.attempt_id, attached, fragment)
+        prepared = await self._holder.call(SliceHolder.prepare_slices, request, buffers)
+        if prepared.inputs:
+            # A node that is behind the log can store the fragment of a federation that it does not know.
+            with suppress(NotFoundError):
+                layout = await self._get_layout(request.federation)
+                return prepared.reply, await self._blend_slices(layout, prepared)
+        return prepared.reply, []
 
-        blended: list[Bytes] = []
-        missing_inputs: list[int] = []
-        if request.blend_slices:
-            with suppress(NotFoundError, UnavailableError):
-                inputs = await self._holder.call(SliceHolder.find_inputs, request, attached)
-                missing_inputs = inputs.missing_inputs
-                blended = await self._blend_slices(await self._get_layout(request.federation), inputs)
-        return SliceReply(await store if store else 0, missing_inputs), blended
-
-    async def _blend_slices(self, layout: PayloadLayout, inputs: FoundInputs) -> list[Bytes]:
-        outputs = [self._heap.allocate(layout.slice_size) for _ in inputs.slices]
-        size_bytes = len(outputs) * len(inputs.weights) * layout.slice_size
+    async def _blend_slices(self, layout: PayloadLayout, prepared: PreparedSlices) -> list[Bytes]:
+        outputs = [self._heap.allocate(layout.slice_size) for _ in prepared.inputs]
+        size_bytes = len(outputs) * len(prepared.weights) * layout.slice_size
         await run_kernel(
-            size_bytes, _blend_inputs, layout, inputs, outputs, min_offload_bytes=MIN_BLEND_OFFLOAD_BYTES
+            size_bytes, _blend_inputs, layout, prepared, outputs, min_offload_bytes=MIN_BLEND_OFFLOAD_BYTES
         )
         return outputs
 
 
-def _blend_inputs(layout: PayloadLayout, inputs: FoundInputs, outputs: list[Bytes]) -> None:
-    for (slice_index, slices), output in zip(inputs.slices.items(), outputs, strict=True):
-        blend_range(layout.schema, slice_index * layout.slice_size, slices, inputs.weights, output)
+def _blend_inputs(layout: PayloadLayout, prepared: PreparedSlices, outputs: list[Bytes]) -> None:
+    for (slice_index, slices), output in zip(prepared.inputs.items(), outputs, strict=True):
+        blend_range(layout.schema, slice_index * layout.slice_size, slices, prepared.weights, output)

@@ -1,17 +1,17 @@
 """The main process's part of a slice request: it stores the fragment and provides the inputs of a blend."""
 
 import asyncio
-from collections.abc import Awaitable
 from contextlib import suppress
 from typing import NamedTuple, cast
 
 import msgspec
 
+from fedkin.protocol.errors import UnavailableError
 from fedkin.protocol.schema import Bytes
 from fedkin.server.context import NodeContext
 from fedkin.server.federations import PayloadLayout
 from fedkin.server.slices.loader import SliceLoader
-from fedkin.server.slices.messages import OWN_INPUT_INDEX, BlendInputs, SliceRequest
+from fedkin.server.slices.messages import OWN_INPUT_INDEX, BlendInputs, SliceReply, SliceRequest
 from fedkin.server.workers.channel import SliceList
 from fedkin.storage.fragments import DiskFullError, WriteQueueFullError
 
@@ -26,11 +26,11 @@ class _InputSliceKey(NamedTuple):
     input_index: int
 
 
-class FoundInputs(NamedTuple):
+class PreparedSlices(NamedTuple):
+    reply: SliceReply
     weights: list[float]
-    slices: dict[int, SliceList]
-    """By slice index, that slice of each input. Empty if any is missing."""
-    missing_inputs: list[int]
+    inputs: dict[int, SliceList]
+    """By slice index, that slice of each input. Empty if the node cannot blend."""
 
 
 class SliceHolder:
@@ -45,20 +45,37 @@ class SliceHolder:
         fragment = await self._context.fragments.read(attempt_id)
         return None if fragment is None else self._context.heap.adopt(fragment)
 
-    def store_slices(
-        self, attempt_id: bytes, slices: dict[int, Bytes], fragment: list[Bytes]
-    ) -> Awaitable[int]:
-        """Cache `slices` and start to sync `fragment`. The result is the incarnation of its disk, or 0."""
+    async def prepare_slices(self, request: SliceRequest, buffers: list[Bytes]) -> PreparedSlices:
+        """Cache the attached slices, sync the fragment, and find the inputs of the blend."""
         context = self._context
         context.check_serving()
-        write = context.fragments.write(attempt_id, fragment) if fragment else None
-        for slice_index, data in slices.items():
-            context.cache.put_slice(attempt_id, slice_index, data, is_committed=False)
-        return self._wait_for_write(write)
+        write = None
+        if request.stored_slice_count:
+            fragment = [*buffers[: request.stored_slice_count], buffers[-1]]
+            write = context.fragments.write(request.attempt_id, fragment)
+        attached = dict(zip(request.attached_slices, buffers, strict=False))
+        for slice_index, data in attached.items():
+            context.cache.put_slice(request.attempt_id, slice_index, data, is_committed=False)
 
-    async def find_inputs(self, request: SliceRequest, attached: dict[int, Bytes]) -> FoundInputs:
+        weights: list[float] = []
+        input_slices: _InputSlices = {}
+        if request.blend_slices:
+            with suppress(UnavailableError):
+                weights, input_slices = await self._find_inputs(request, attached)
+        incarnation = 0
+        if write:
+            with suppress(DiskFullError, WriteQueueFullError):
+                await write
+                incarnation = context.incarnation
+        if missing_inputs := {input_index for _, input_index in _find_missing(input_slices)}:
+            return PreparedSlices(SliceReply(incarnation, sorted(missing_inputs)), [], {})
+        inputs = {index: SliceList(cast(list[Bytes], slices)) for index, slices in input_slices.items()}
+        return PreparedSlices(SliceReply(incarnation, []), weights, inputs)
+
+    async def _find_inputs(
+        self, request: SliceRequest, attached: dict[int, Bytes]
+    ) -> tuple[list[float], _InputSlices]:
         context = self._context
-        context.check_serving()
         inputs = _INPUTS_DECODER.decode(request.inputs)
         attempt_ids = [request.attempt_id, *inputs.neighbor_attempt_ids]
         input_slices = {index: context.cache.get_slices(attempt_ids, index) for index in request.blend_slices}
@@ -66,17 +83,7 @@ class SliceHolder:
             input_slices[slice_index][OWN_INPUT_INDEX] = attached[slice_index]
         if request.federation not in context.registry.runtimes or _find_missing(input_slices):
             await self._load_missing(inputs, attempt_ids, input_slices, request.load_timeout_s)
-            if missing := _find_missing(input_slices):
-                return FoundInputs([], {}, sorted({input_index for _, input_index in missing}))
-        found = {index: SliceList(cast(list[Bytes], slices)) for index, slices in input_slices.items()}
-        return FoundInputs(inputs.weights, found, [])
-
-    async def _wait_for_write(self, write: asyncio.Future[None] | None) -> int:
-        if write:
-            with suppress(DiskFullError, WriteQueueFullError):
-                await write
-                return self._context.incarnation
-        return 0
+        return inputs.weights, input_slices
 
     async def _load_missing(
         self, inputs: BlendInputs, attempt_ids: list[bytes], input_slices: _InputSlices, timeout_s: float

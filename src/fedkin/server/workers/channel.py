@@ -54,17 +54,19 @@ class LocalChannel(Generic[ServiceT]):
         return method(self._service, *arguments, **options)
 
 
-class ProcessChannel:
+class ProcessChannel(asyncio.Protocol):
     """Calls start in the order in which they are made. Cancellation does not reach the other process."""
 
     def __init__(self, connection: socket.socket, heap: SharedHeap) -> None:
         self._connection = connection
         self._heap = heap
         self._loop = asyncio.get_running_loop()
-        self._writer: asyncio.StreamWriter | None = None
+        self._transport: asyncio.Transport | None = None
+        self._closed = asyncio.Event()
+        self._received = bytearray()
         self._ids = itertools.count()
         self._calls: dict[int, asyncio.Future[Any]] = {}
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._tasks: dict[int, asyncio.Task[None]] = {}
         self._unsent_requests: list[tuple[int, Callable[..., Awaitable[Any]], Any, Any]] = []
         self._unsent_replies: list[tuple[int, Any]] = []
         self._is_flush_scheduled = False
@@ -90,27 +92,31 @@ class ProcessChannel:
 
     async def serve(self, service: object) -> None:
         """Run the other end's calls on `service`. Return when that process has exited."""
-        reader, self._writer = await asyncio.open_unix_connection(sock=self._connection)
+        self._service = service
+        self._transport, _ = await self._loop.create_unix_connection(lambda: self, sock=self._connection)
         self._flush_messages()
         try:
-            while True:
-                size_bytes = int.from_bytes(await reader.readexactly(_PREFIX_BYTES))
-                self._receive_messages(service, await reader.readexactly(size_bytes))
-        except (asyncio.IncompleteReadError, ConnectionError):
-            return
+            await self._closed.wait()
         finally:
-            self._writer.close()
+            self._transport.abort()
 
-    def _receive_messages(self, service: object, data: bytes) -> None:
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._closed.set()
+
+    def data_received(self, data: bytes) -> None:
+        received = self._received
+        received += data
+        while len(received) >= (end := _PREFIX_BYTES + int.from_bytes(received[:_PREFIX_BYTES])):
+            self._receive_messages(bytes(received[_PREFIX_BYTES:end]))
+            del received[:end]
+
+    def _receive_messages(self, data: bytes) -> None:
         requests, replies, released_ids = _Unpickler(data, self).load()
         for loan_id in released_ids:
             del self._lent[loan_id]
         for call_id, method, arguments, options in requests:
-            task = self._loop.create_task(
-                self._send_result(call_id, partial(method, service, *arguments, **options))
-            )
-            self._tasks.add(task)
-            task.add_done_callback(self._tasks.discard)
+            call = partial(method, self._service, *arguments, **options)
+            self._tasks[call_id] = self._loop.create_task(self._send_result(call_id, call))
         for call_id, result in replies:
             future = self._calls.pop(call_id)
             if future.done():
@@ -128,6 +134,7 @@ class ProcessChannel:
         except Exception as error:
             _logger.exception("worker_call_failed")
             result = RuntimeError(repr(error))
+        del self._tasks[call_id]
         self._unsent_replies.append((call_id, result))
         self._schedule_flush()
 
@@ -138,7 +145,7 @@ class ProcessChannel:
 
     def _flush_messages(self) -> None:
         """Write all messages of one event loop iteration with one system call."""
-        if self._writer is None or self._writer.is_closing():
+        if self._transport is None or self._transport.is_closing():
             return
         released_ids = [self._released_ids.popleft() for _ in range(len(self._released_ids))]
         messages = self._unsent_requests, self._unsent_replies, released_ids
@@ -147,7 +154,7 @@ class ProcessChannel:
         pickler = pickle.Pickler(file, pickle.HIGHEST_PROTOCOL)
         pickler.dispatch_table = self._reducers
         pickler.dump(messages)
-        self._writer.write(file.tell().to_bytes(_PREFIX_BYTES) + file.getvalue())
+        self._transport.write(file.tell().to_bytes(_PREFIX_BYTES) + file.getvalue())
 
     def _lend_array(self, array: Bytes) -> Any:
         if array.dtype != np.uint8 or array.strides != (1,) or not self._heap.contains(array):

@@ -22,7 +22,7 @@ from fedkin.testing.local_cluster import LocalCluster
 HISTORY_NAME = "history.jsonl"
 RECOVERY_TIMEOUT_S = 120.0
 SAMPLE_INTERVAL_S = 5.0
-NODE_SETTINGS = {"disk_reserve_bytes": 256 * 2**20, "cache_bytes": 32 * 2**20}
+NODE_SETTINGS = {"disk_reserve_bytes": 256 * 2**20, "cache_bytes": 32 * 2**20, "worker_count": 2}
 LAUNCHER = [sys.executable, "-m", "fedkin.testing.faults.launcher"]
 # Like a reboot, each start gives the node's monotonic clock another origin.
 _TIME_NAMESPACE = ["sh", "-c", 'exec unshare --time --monotonic=$(($$ % 97 * 86400)) "$@"', "sh"]
@@ -188,8 +188,9 @@ def _measure_node(cluster: LocalCluster, index: int) -> dict[str, int]:
     }
     if (etcd_pid := cluster.get_etcd_pid(index)) is None:
         raise ProcessLookupError(f"node {index} runs no etcd")
+    node_pids = cluster.get_node_pid(index), *cluster.get_worker_pids(index)
     return {
-        "node_memory": psutil.Process(cluster.get_node_pid(index)).memory_info().rss,
+        "node_memory": sum(psutil.Process(pid).memory_full_info().pss for pid in node_pids),
         "etcd_memory": psutil.Process(etcd_pid).memory_info().rss,
         **{
             name: sum(path.stat().st_size for path in directory.glob(pattern))
