@@ -138,7 +138,7 @@ def check_initial_parameters(data):
     (record,) = decode_entry(encode_entry(b"", [encode_record(record)])).records
     definition = FederationDefinition("f", record.tensors, digest, payload.tobytes())
     runtime = FederationRuntime(Federation(definition, record.settings), 3)
-    assert np.isfinite(runtime.sketcher.compute_sketch(runtime.schema.parse_body(data))).all()
+    assert np.isfinite(runtime.layout.sketcher.compute_sketch(runtime.schema.parse_body(data))).all()
     assert _parse_initial_parameters(schema.create_header(b"{}") + payload.tobytes())[2] == digest
 
 

@@ -56,7 +56,7 @@ def check_ports(members: Iterable[Member]) -> None:
 
 
 class NodeProcess:
-    """A node, its workers and its etcd, in their own process group. All die with the process that started them."""
+    """A node, its workers and its etcd, in one process group. All die with their starting process."""
 
     def __init__(self, command: list[str], log_path: Path) -> None:
         with log_path.open("ab") as log_file:
