@@ -1,6 +1,8 @@
 """Reads of cloud models. A model is not stored: it is recomputed from its lineage."""
 
 import asyncio
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -13,6 +15,7 @@ from fedkin.protocol.errors import (
     ExpiredError,
     NotFoundError,
     OutcomeUnknownError,
+    OverloadedError,
     UnavailableError,
 )
 from fedkin.protocol.messages import LineageEntry, ModelEnvelope, ModelInfo
@@ -24,7 +27,10 @@ from fedkin.server.sync.assembler import MissingInputsError
 from fedkin.server.sync.blend_plan import BlendPlan
 from fedkin.server.sync.coordinator import Coordinator
 
-MAX_CONCURRENT_BLENDS = 4
+_BASE_BLEND_SLOT_COUNT = 4
+# A read can wait seconds for its inputs. Without a bound of their own, reads would fill the node's admission
+# limit and starve the syncs. See journal/scale.md.
+MAX_PENDING_READS = 96
 # A version whose inputs stay unreadable this long is replaced by a higher one, built without them.
 RECOMPUTE_TIMEOUT_S = 8.0
 _MAX_BUILD_ATTEMPTS = 5
@@ -54,10 +60,11 @@ def describe_model(model: Model, inputs: list[Upload]) -> ModelInfo:
 
 
 class ModelReader:
-    def __init__(self, context: NodeContext, coordinator: Coordinator) -> None:
+    def __init__(self, context: NodeContext, coordinator: Coordinator, parallelism: int) -> None:
         self._context = context
         self._coordinator = coordinator
-        self._blend_slots = asyncio.Semaphore(MAX_CONCURRENT_BLENDS)
+        self._blend_slots = asyncio.Semaphore(_BASE_BLEND_SLOT_COUNT * parallelism)
+        self._pending_count = 0
 
     async def get_model(self, caller: Caller, min_version: int | None) -> ModelReply:
         """Read linearizably. If that fails and `min_version` is stated, read this node's version."""
@@ -117,7 +124,7 @@ class ModelReader:
             return CloudModel(_describe_initial_model(runtime, client), runtime.initial_payload)
         inputs = self._find_inputs(model)
         plan = BlendPlan(inputs[1:], model.get_weights())
-        async with self._blend_slots:
+        async with self._acquire_blend_slot():
             result = await self._coordinator.compute_blend(inputs[0], plan, RECOMPUTE_TIMEOUT_S)
         if result.digest != model.blend.digest:
             _logger.error("model_digest_mismatch", client_id=client.client_id, version=model.version)
@@ -129,7 +136,7 @@ class ModelReader:
     ) -> CloudModel | None:
         """Commit the next version. Return None if the client changed in the meantime."""
         version = client.version
-        async with self._blend_slots:
+        async with self._acquire_blend_slot():
             selection = runtime.attention.attend(client.index, None)
             plan = BlendPlan.from_selection(runtime.federation, selection)
             result = await self._coordinator.build_model(upload, plan)
@@ -144,6 +151,17 @@ class ModelReader:
         if not model:
             return None
         return CloudModel(describe_model(model, [upload, *result.plan.neighbors]), result.payload)
+
+    @asynccontextmanager
+    async def _acquire_blend_slot(self) -> AsyncIterator[None]:
+        if self._pending_count >= MAX_PENDING_READS:
+            raise OverloadedError(f"node is recomputing its limit of {MAX_PENDING_READS} models")
+        self._pending_count += 1
+        try:
+            async with self._blend_slots:
+                yield
+        finally:
+            self._pending_count -= 1
 
     def _find_inputs(self, model: Model) -> list[Upload]:
         upload_ids = model.get_upload_ids()

@@ -31,7 +31,7 @@ from fedkin.server.workers.pool import WorkerPool
 from fedkin.server.workers.worker import Worker
 
 # Requests past this number wait in order, so the timeouts between nodes measure failures and not queues.
-CONCURRENT_UPLOADS_PER_PROCESS = 12
+_BASE_UPLOAD_SLOT_COUNT = 12
 
 
 class SyncService:
@@ -39,8 +39,8 @@ class SyncService:
         self._context = context
         self._workers = workers
         self._coordinator = Coordinator(context, workers)
-        self._models = ModelReader(context, self._coordinator)
-        slot_count = CONCURRENT_UPLOADS_PER_PROCESS * max(1, len(workers.processes) // 2)
+        self._models = ModelReader(context, self._coordinator, workers.parallelism)
+        slot_count = _BASE_UPLOAD_SLOT_COUNT * workers.parallelism
         self._upload_slots = BatchGate(slot_count)
         # A large upload takes several slots, so that its fragments fit the write queues of sockets and disks.
         self._bytes_per_slot = MAX_PAYLOAD_BYTES // slot_count

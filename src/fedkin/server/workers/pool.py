@@ -26,6 +26,8 @@ class WorkerFailedError(FedkinError):
 class WorkerPool:
     def __init__(self, context: NodeContext, processes: Sequence[WorkerProcess]) -> None:
         self.processes = processes
+        self.parallelism = max(1, len(processes) // 2)
+        """Scales limits on concurrent requests. About half of the workers' time serves other nodes."""
         self._context = context
         heap = cast(SharedHeap, context.heap)
         self._channels = [ProcessChannel(process.call_socket, heap) for process in processes]
