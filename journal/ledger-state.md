@@ -77,11 +77,31 @@ can list it.
 
 ## Snapshots
 
-Keeping history out of the snapshot and copying it afterwards makes a wiped node serve sooner, but it needs a
-state "history has a gap" in every lookup. The snapshot is instead the whole current state plus the history
-*after the receiver's position*. A node that was down for ten minutes copies ten minutes. A wiped node copies
-everything before it serves, which at 90 days of Fenlow is an estimated 60 GB; it counts as failed anyway until
-it has repaired 320 GB of fragments. That size has not been tested.
+The first snapshot was the whole state plus the history after the receiver's position, because serving earlier needs a
+state "history has a gap" in the lookups. A wiped node then answered nothing until it had everything.
+
+The snapshot is now the state and the retained uploads, which is all that syncs, model reads, repair and collection need.
+The rest is a *gap*: one range of upload ids and one of positions, stored in the same transaction as each page that
+shrinks it. A restart continues the copy, and a second snapshot widens the gap.
+
+| Question | Decision |
+|---|---|
+| Is a missing row expired or not copied yet? | With any gap, a miss is `unavailable`. Forwarding the lookup to a peer would add a peer call to do what the client's failover does |
+| Can a stored lineage lack its inputs? | No: receipts are copied before lineages, so only two lookups check the gap |
+| Can the log be trimmed while only f nodes have some history? | No: a node reports the start of its gap as its synced position. It also counts as repairing |
+| Rows in peer messages, or files? | Each page of 65,536 rows is a small SQLite file, so the snapshot's transfer and checksums are reused, and SQLite does the work without the GIL |
+
+`python -m experiments.ledger_state.measure_rejoin 4000000`: three nodes, 12,000 clients, 3.7 GB of history and no retained
+upload. One run each on four cores of an AMD EPYC machine. Tests ran on the same cores during parts of both.
+
+| A wiped node | History first | History afterwards |
+|---|---|---|
+| Serves after | 132 s | 2.4 s |
+| Is repaired after | 133 s | 387 s |
+
+The copy is slower because it pauses half of the time for live syncs, and because each page is its own transaction. At
+90 days of Fenlow that extrapolates to 3 hours, less than the repair of the fragments. Sync latency during the copy was
+not measured.
 
 ## Retention without wall clocks
 

@@ -106,10 +106,6 @@ BLAKE3 digest within seconds. A check must allow for inputs with a valid checksu
 
 ## Left as it is
 
-- **A snapshot holds the whole history.** 360,000 syncs were 337 MiB, exported in 1.3 s and imported in 6.2 s.
-  By extrapolation 70 million are 68 GB and 25 minutes, during which the node does not answer. Copying the
-  history after the state would fix that, but the node would then have to tell a missing row from an expired
-  one. [recovery.md](../docs/recovery.md) states the limit.
 - **A 64 MiB sync still copies the model several times on the event loop.** With eight at once on 5 nodes, each
   of the other nodes lost a peer's heartbeat 3 to 6 times (11 to 14 before the smaller pyeclib calls). No sync failed.
 - **A refusal of a 64 MiB upload can take 15 s** if a majority's disks freeze while their heartbeats continue,

@@ -18,7 +18,7 @@ from fedkin.testing.local_cluster import NodeStartError
 from fedkin.testing.node_process import wait_until
 from tests.http.raw_client import RawClient, create_body, create_parameters
 from tests.ledger.records import LedgerDriver
-from tests.ledger.test_replica import add_syncs, open_replica, read_history
+from tests.ledger.test_replica import add_syncs, copy_history_page, open_replica, read_history
 
 
 def flip_last_bit(path, table, condition="TRUE"):
@@ -60,15 +60,33 @@ async def test_flipped_bit_is_detected_or_changes_no_state_and_no_row(tmp_path):
         shutil.rmtree(directory)
 
 
-@pytest.mark.parametrize("table", ["cluster", "clients", "uploads", "models"])
+@pytest.mark.parametrize("table", ["cluster", "definitions", "federations", "clients", "uploads"])
 async def test_snapshot_with_a_damaged_row_is_refused(tmp_path, table):
     donor, receiver = await create_replica(tmp_path / "donor", 3), open_replica(tmp_path / "receiver")
     flip_last_bit(tmp_path / "donor", table)
-    donor.database.export_snapshot(tmp_path / "snapshot", 0, 0)
+    donor.database.export_snapshot(tmp_path / "snapshot", 0)
     with pytest.raises(sqlite3.DatabaseError, match=f"table {table}"):
         await receiver.install_snapshot(tmp_path / "snapshot")
     assert await receiver.write_checkpoint()
     assert open_replica(tmp_path / "receiver").synced_position == 0
+
+
+@pytest.mark.parametrize("table", ["uploads", "models"])
+async def test_history_page_with_a_damaged_row_is_refused(tmp_path, table):
+    donor, receiver = open_replica(tmp_path / "donor"), open_replica(tmp_path / "receiver")
+    driver = LedgerDriver(3, donor.machine, upload_retention_s=2)
+    add_syncs(driver, [1, 2])
+    driver.advance_time(10)
+    await donor.write_checkpoint()
+    flip_last_bit(tmp_path / "donor", table)
+    donor.database.export_snapshot(tmp_path / "snapshot", 0)
+    await receiver.install_snapshot(tmp_path / "snapshot")
+    if table == "models":
+        await copy_history_page(donor, receiver, tmp_path / "page")
+    expected_gap = receiver.history_gap
+    with pytest.raises(sqlite3.DatabaseError, match=f"table {table}"):
+        await copy_history_page(donor, receiver, tmp_path / "page")
+    assert open_replica(tmp_path / "receiver").history_gap == receiver.history_gap == expected_gap
 
 
 @pytest.mark.parametrize("is_donor_empty", [False, True])
@@ -79,7 +97,7 @@ async def test_snapshot_that_is_not_ahead_is_refused(tmp_path, is_donor_empty):
     )
     receiver = await create_replica(tmp_path / "receiver", 3)
     expected = receiver.state
-    donor.database.export_snapshot(tmp_path / "snapshot", expected.cluster.position, 6)
+    donor.database.export_snapshot(tmp_path / "snapshot", 6)
     with pytest.raises(sqlite3.DatabaseError, match="not ahead"):
         await receiver.install_snapshot(tmp_path / "snapshot")
     assert open_replica(tmp_path / "receiver").state == expected
@@ -148,7 +166,7 @@ async def test_export_that_is_never_read_is_deleted(tmp_path, monkeypatch):
     """Its requester died or chose another donor, and it can be as large as the database."""
     monkeypatch.setattr("fedkin.cluster.snapshots.EXPORT_IDLE_TIMEOUT_S", 0)
     exchange = SnapshotExchange(Mock(), await create_replica(tmp_path / "donor", 1), tmp_path / "snapshots")
-    await exchange._create_snapshot(CreateSnapshot(1, 0, 0), [])
+    await exchange._create_snapshot(CreateSnapshot(1, 0), [])
     assert any((tmp_path / "snapshots").iterdir())
     await asyncio.to_thread(
         wait_until, lambda: not any((tmp_path / "snapshots").iterdir()), "it is deleted", 20

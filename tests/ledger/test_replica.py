@@ -30,6 +30,12 @@ async def list_retained_ids(replica):
     return [upload.upload_id async for page in replica.iterate_retained_uploads() for upload in page]
 
 
+async def copy_history_page(donor, receiver, path):
+    path.unlink(missing_ok=True)
+    donor.database.export_history(path, receiver.history_gap)
+    await receiver.install_history(path)
+
+
 async def test_history_is_the_same_before_and_after_a_checkpoint_and_a_restart(tmp_path):
     replica = open_replica(tmp_path / "ledger")
     driver = LedgerDriver(3, replica.machine)
@@ -59,9 +65,11 @@ async def test_snapshot_brings_an_empty_or_lagging_replica_up_to_date(tmp_path, 
     await donor.write_checkpoint()
 
     cluster = receiver.state.cluster
-    donor.database.export_snapshot(tmp_path / "snapshot", cluster.position, cluster.last_upload_id)
+    donor.database.export_snapshot(tmp_path / "snapshot", cluster.last_upload_id)
     await receiver.install_snapshot(tmp_path / "snapshot")
     assert receiver.state == donor.state
+    while receiver.history_gap:
+        await copy_history_page(donor, receiver, tmp_path / "page")
     assert read_history(receiver) == read_history(donor)
     last_id = donor.state.cluster.last_upload_id
     assert await list_retained_ids(receiver) == await list_retained_ids(donor) == [last_id - 1, last_id]

@@ -42,6 +42,26 @@ def verify_row(table: str, row: object) -> memoryview:
     raise InvalidRowError(f"a row of table {table} differs from its checksum")
 
 
+def verify_table(connection: sqlite3.Connection, schema: str, table: str, rows_per_group: int) -> None:
+    """Check every row of a table without gaps in its row ids. Raises `InvalidRowError`.
+
+    SQLite releases the GIL for each result, which is slow beside a busy event loop, so rows are joined.
+    """
+    query = (
+        "SELECT group_concat(CASE typeof(data) WHEN 'blob' THEN hex(data) ELSE '' END) "
+        f"FROM {schema}.{table} WHERE rowid > ? AND rowid <= ?"
+    )
+    (row_count,) = connection.execute(f"SELECT count(*) FROM {schema}.{table}").fetchone()
+    verified_count = 0
+    for start in range(0, row_count, rows_per_group):
+        (group,) = connection.execute(query, (start, start + rows_per_group)).fetchone()
+        for row in (group or "").split(","):
+            verify_row(table, bytes.fromhex(row))
+            verified_count += 1
+    if verified_count != row_count:
+        raise InvalidRowError(f"table {table} has {row_count} rows, but {verified_count} consecutive row ids")
+
+
 def decode_row(table: str, row: object, row_type: type[RowT]) -> RowT:
     return msgspec.msgpack.decode(verify_row(table, row), type=row_type)
 

@@ -18,7 +18,9 @@ from fedkin.ledger.damage import (
     get_marker_path,
     is_damage,
     verify_row,
+    verify_table,
 )
+from fedkin.ledger.history import HistoryGap, select_page
 from fedkin.ledger.state import (
     Client,
     ClusterState,
@@ -35,7 +37,9 @@ from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.messages import FederationSettings
 
 FORMAT_VERSION = 1
-_SCHEMA = """
+_SCHEMA = f"""
+CREATE TABLE history_gap (data BLOB NOT NULL);
+INSERT INTO history_gap VALUES (x'{encode_row(None).hex()}');
 CREATE TABLE cluster (id INTEGER PRIMARY KEY CHECK (id = 0), data BLOB NOT NULL);
 CREATE TABLE definitions (name TEXT PRIMARY KEY, data BLOB NOT NULL);
 CREATE TABLE federations (name TEXT PRIMARY KEY, data BLOB NOT NULL);
@@ -57,7 +61,6 @@ CREATE TABLE models (
 CREATE INDEX models_by_round ON models (federation, round_id);
 """
 _STATE_TABLES = ("cluster", "definitions", "federations", "clients")
-_HISTORY_TABLES = ("uploads", "models")
 # An upsert without a conflict target needs SQLite 3.35, and RHEL 9 has 3.34.
 _UPDATED_TABLE_KEYS = {"cluster": "id", "federations": "name", "clients": "federation, client_index"}
 # SQLite releases the GIL at each statement. Many rows in one statement avoid a handover for each row.
@@ -186,48 +189,67 @@ class Database:
             for name, retention in checkpoint.retentions.items():
                 self._expire_history(name, retention, checkpoint.position)
 
-    def export_snapshot(self, path: Path, after_position: int, after_upload_id: int) -> None:
-        """Write the whole state, and the history that a node at `after_position` lacks, to `path`."""
-        with self._detect_damage(), closing(self._connect()) as connection:
-            connection.execute("ATTACH ? AS snapshot", (str(path),))
-            connection.executescript("PRAGMA snapshot.journal_mode = OFF; PRAGMA snapshot.synchronous = OFF;")
-            connection.execute(f"PRAGMA snapshot.user_version = {FORMAT_VERSION}")
-            conditions = dict.fromkeys(_STATE_TABLES, "TRUE") | {
-                "uploads": f"upload_id > {after_upload_id:d}",
-                "models": f"federation IN (SELECT name FROM federations) AND round_id > {after_position:d}",
-            }
-            with connection:
-                connection.execute("BEGIN")
-                for table, condition in conditions.items():
-                    connection.execute(
-                        f"CREATE TABLE snapshot.{table} AS SELECT * FROM main.{table} WHERE {condition}"
-                    )
+    def load_history_gap(self) -> HistoryGap | None:
+        with self._detect_damage(), closing(self._connect()) as reader:
+            return _read_gap(reader, "main")
 
-    def import_snapshot(self, path: Path, after_position: int) -> None:
-        """Replace the state with that of a snapshot and add its history, atomically.
+    def export_snapshot(self, path: Path, after_upload_id: int) -> None:
+        """Write the whole state, and the retained uploads after `after_upload_id`, to `path`."""
+        with self._open_export(path) as connection:
+            _export_rows(connection, dict.fromkeys(_STATE_TABLES, "TRUE"))
+            connection.execute(
+                "CREATE TABLE snapshot.uploads AS SELECT * FROM main.uploads INDEXED BY retained_uploads "
+                f"WHERE expired_position IS NULL AND upload_id > {after_upload_id:d}"
+            )
+
+    def import_snapshot(self, path: Path, after_position: int, after_upload_id: int) -> None:
+        """Replace the state, which is at `after_position` and `after_upload_id`, and widen the history gap.
 
         Raises `sqlite3.DatabaseError` if the snapshot is damaged or not ahead of `after_position`.
         """
-        with self._write_lock:
-            self._writer.execute("ATTACH ? AS snapshot", (str(path),))
-            try:
-                (version,) = self._writer.execute("PRAGMA snapshot.user_version").fetchone()
-                if version != FORMAT_VERSION:
-                    raise ConfigurationError(
-                        f"snapshot has format version {version}, expected {FORMAT_VERSION}"
-                    )
-                position = self._verify_snapshot()
-                if position <= after_position:
-                    raise sqlite3.DatabaseError(f"snapshot at {position} is not ahead of {after_position}")
-                with self._detect_damage(), self._writer:
-                    self._writer.execute("BEGIN IMMEDIATE")
-                    for table in (*_STATE_TABLES, *_HISTORY_TABLES):
-                        self._writer.execute(f"REPLACE INTO main.{table} SELECT * FROM snapshot.{table}")
-                    for name, data in self._writer.execute("SELECT * FROM main.federations").fetchall():
-                        retention = decode_row("federations", data, _FederationRow).retention
-                        self._expire_history(name, retention, position)
-            finally:
-                self._writer.execute("DETACH snapshot")
+        tables = (*_STATE_TABLES, "uploads")
+        with self._open_import(path, tables) as writer:
+            row = writer.execute("SELECT data FROM snapshot.cluster").fetchone()
+            cluster = decode_row("cluster", row[0], _ClusterRow).cluster if row else ClusterState([])
+            if cluster.position <= after_position:
+                raise sqlite3.DatabaseError(
+                    f"snapshot at {cluster.position} is not ahead of {after_position}"
+                )
+            with self._detect_damage():
+                if gap := _read_gap(writer, "main"):
+                    after_upload_id, after_position = gap.after_upload_id, gap.after_position
+                _write_gap(
+                    writer,
+                    HistoryGap(after_upload_id, cluster.last_upload_id, after_position, cluster.position),
+                )
+                for table in tables:
+                    writer.execute(f"REPLACE INTO main.{table} SELECT * FROM snapshot.{table}")
+                for name, data in writer.execute("SELECT * FROM main.federations").fetchall():
+                    retention = decode_row("federations", data, _FederationRow).retention
+                    self._expire_history(name, retention, cluster.position)
+
+    def export_history(self, path: Path, gap: HistoryGap) -> None:
+        """Write the first page of `gap` to `path`. Raises `sqlite3.DatabaseError` if it may be incomplete."""
+        with self._open_export(path) as connection:
+            row = connection.execute("SELECT data FROM cluster").fetchone()
+            position = decode_row("cluster", row[0], _ClusterRow).cluster.position if row else 0
+            if position < gap.last_position or _read_gap(connection, "main"):
+                raise sqlite3.DatabaseError(f"this node lacks history up to position {gap.last_position}")
+            conditions, remaining_gap = select_page(connection, gap)
+            _export_rows(connection, conditions)
+            connection.execute(
+                "CREATE TABLE snapshot.history_gap AS SELECT ? AS data", (encode_row(remaining_gap),)
+            )
+
+    def import_history(self, path: Path) -> HistoryGap | None:
+        """Add the first page of the current gap, and return the gap that remains."""
+        with self._open_import(path, ("uploads", "models", "history_gap")) as writer:
+            remaining_gap = _read_gap(writer, "snapshot")
+            with self._detect_damage():
+                for table in ("uploads", "models"):
+                    writer.execute(f"INSERT OR IGNORE INTO main.{table} SELECT * FROM snapshot.{table}")
+                _write_gap(writer, remaining_gap)
+        return remaining_gap
 
     def find_upload(self, federation: str, client_id: str, sequence: int) -> Upload | None:
         condition = "federation = ? AND client_id = ? AND sequence = ?"
@@ -255,14 +277,41 @@ class Database:
             rows = self._get_reader().execute(f"SELECT data FROM uploads WHERE {condition}", parameters)
             return [decode_row("uploads", data, Upload) for (data,) in rows.fetchall()]
 
-    def _verify_snapshot(self) -> int:
-        """Return the attached snapshot's position. Every row is checked, so that damage cannot spread."""
-        for table in (*_STATE_TABLES, *_HISTORY_TABLES):
-            with closing(self._writer.execute(f"SELECT data FROM snapshot.{table}")) as rows:
-                for (data,) in rows:
-                    verify_row(table, data)
-        row = self._writer.execute("SELECT data FROM snapshot.cluster").fetchone()
-        return decode_row("cluster", row[0], _ClusterRow).cluster.position if row else 0
+    @contextmanager
+    def _open_export(self, path: Path) -> Iterator[sqlite3.Connection]:
+        """Yield a connection in a transaction, with the new file `path` attached as `snapshot`."""
+        with self._detect_damage(), closing(self._connect()) as connection:
+            connection.execute("ATTACH ? AS snapshot", (str(path),))
+            connection.executescript("PRAGMA snapshot.journal_mode = OFF; PRAGMA snapshot.synchronous = OFF;")
+            connection.execute(f"PRAGMA snapshot.user_version = {FORMAT_VERSION}")
+            with connection:
+                connection.execute("BEGIN")
+                yield connection
+
+    @contextmanager
+    def _open_import(self, path: Path, tables: Sequence[str]) -> Iterator[sqlite3.Connection]:
+        """Yield the writer in a transaction, with `path` attached as `snapshot`.
+
+        Every row of `tables` is checked first, so that damage cannot spread.
+        """
+        with self._write_lock:
+            self._writer.execute("ATTACH ? AS snapshot", (str(path),))
+            try:
+                (version,) = self._writer.execute("PRAGMA snapshot.user_version").fetchone()
+                if version != FORMAT_VERSION:
+                    raise ConfigurationError(
+                        f"snapshot has format version {version}, expected {FORMAT_VERSION}"
+                    )
+                for table in tables:
+                    has_large_rows = table in ("definitions", "federations")
+                    verify_table(
+                        self._writer, "snapshot", table, 1 if has_large_rows else _ROWS_PER_STATEMENT
+                    )
+                with self._writer:
+                    self._writer.execute("BEGIN IMMEDIATE")
+                    yield self._writer
+            finally:
+                self._writer.execute("DETACH snapshot")
 
     @contextmanager
     def _detect_damage(self) -> Iterator[None]:
@@ -321,6 +370,21 @@ class Database:
             self._thread_state.reader = self._connect()
         reader: sqlite3.Connection = self._thread_state.reader
         return reader
+
+
+def _export_rows(connection: sqlite3.Connection, conditions: dict[str, str]) -> None:
+    for table, condition in conditions.items():
+        connection.execute(f"CREATE TABLE snapshot.{table} AS SELECT * FROM main.{table} WHERE {condition}")
+
+
+def _read_gap(connection: sqlite3.Connection, schema: str) -> HistoryGap | None:
+    """The table always has one row, so that damage cannot hide a gap."""
+    (data,) = connection.execute(f"SELECT data FROM {schema}.history_gap").fetchone() or (None,)
+    return msgspec.msgpack.decode(verify_row("history_gap", data), type=HistoryGap | None)
+
+
+def _write_gap(connection: sqlite3.Connection, gap: HistoryGap | None) -> None:
+    connection.execute("UPDATE main.history_gap SET data = ?", (encode_row(gap),))
 
 
 def _count_clients(state: LedgerState) -> dict[str, int]:

@@ -9,8 +9,10 @@ import structlog
 
 from fedkin.ledger.damage import DamagedDatabaseError, quarantine_database
 from fedkin.ledger.database import Database, create_checkpoint
+from fedkin.ledger.history import HistoryGap
 from fedkin.ledger.state import Client, LedgerState, Model, Upload
 from fedkin.ledger.state_machine import Changes, StateMachine
+from fedkin.protocol.errors import UnavailableError
 
 MAX_UNSYNCED_UPLOADS = 200_000
 _PAGE_SIZE = 1024
@@ -19,17 +21,22 @@ _DISK_FULL_CODES = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_SHMSIZE)
 _logger = structlog.get_logger()
 
 
+class HistoryIncompleteError(UnavailableError):
+    """The answer may be in history that this node has not copied yet. Other nodes can answer."""
+
+
 class Replica:
     """The log is the write-ahead log of the state, so applying a record touches no disk."""
 
-    synced_position: int
+    history_gap: HistoryGap | None
+    _checkpoint_position: int
     _unsynced: Changes
 
     def __init__(self, database: Database) -> None:
         self.database = database
         self._checkpoint_lock = asyncio.Lock()
         try:
-            self._reset(database.load_state())
+            self._reset(database.load_state(), database.load_history_gap())
         except BaseException:
             database.close()
             raise
@@ -37,6 +44,11 @@ class Replica:
     @property
     def state(self) -> LedgerState:
         return self.machine.state
+
+    @property
+    def synced_position(self) -> int:
+        """The position up to which the disk has the state and all history. The log is trimmed by it."""
+        return self.history_gap.after_position if self.history_gap else self._checkpoint_position
 
     async def write_checkpoint(self) -> bool:
         """Sync the state to disk. Return False if the disk is full; the changes then stay in memory."""
@@ -48,7 +60,7 @@ class Replica:
             self._unsynced.clients |= changes.clients
             self._unsynced.uploads |= changes.uploads
             self._unsynced.models += changes.models
-            if self.state.cluster.position == self.synced_position:
+            if self.state.cluster.position == self._checkpoint_position:
                 return True
             checkpoint = create_checkpoint(self.state, self._unsynced)
             attempt_horizon = self.state.cluster.attempt_horizon
@@ -61,16 +73,22 @@ class Replica:
                 _logger.warning("checkpoint_failed", cause=str(error))
                 return False
             self._unsynced = Changes()
-            self.synced_position, self.synced_attempt_horizon = checkpoint.position, attempt_horizon
+            self._checkpoint_position, self.synced_attempt_horizon = checkpoint.position, attempt_horizon
             return True
 
     async def install_snapshot(self, path: Path) -> None:
-        """Adopt a snapshot that holds all history after `synced_position`."""
+        """Adopt a snapshot with the retained uploads that this state lacks. The state must be synced."""
         async with self._checkpoint_lock:
-            await asyncio.to_thread(self.database.import_snapshot, path, self.synced_position)
-            self._reset(await asyncio.to_thread(self.database.load_state))
+            database, cluster = self.database, self.state.cluster
+            await asyncio.to_thread(database.import_snapshot, path, cluster.position, cluster.last_upload_id)
+            self._reset(await asyncio.to_thread(database.load_state), database.load_history_gap())
+
+    async def install_history(self, path: Path) -> None:
+        """Add the first page of `history_gap`. No snapshot may be installed after its export."""
+        self.history_gap = await asyncio.to_thread(self.database.import_history, path)
 
     def find_upload(self, federation: str, client: Client, sequence: int) -> Upload | None:
+        """Return None if the receipt of this used sequence is deleted. Raises `HistoryIncompleteError`."""
         if client.upload and client.upload.sequence == sequence:
             return client.upload
         key = (sequence, client.client_id, federation)
@@ -78,10 +96,15 @@ class Replica:
             for upload in changes.uploads.values():
                 if (upload.sequence, upload.client_id, upload.federation) == key:
                     return upload
-        return self.database.find_upload(federation, client.client_id, sequence)
+        if not (stored_upload := self.database.find_upload(federation, client.client_id, sequence)):
+            self._check_history_complete()
+        return stored_upload
 
     def find_uploads(self, upload_ids: Sequence[int]) -> list[Upload]:
-        """Return the uploads in the order of `upload_ids`, without those whose history is deleted."""
+        """Return the uploads in the order of `upload_ids`, without those whose history is deleted.
+
+        A retained upload, or an input of a model from `list_models`, is never in the history gap.
+        """
         recent, unsynced = self.machine.changes.uploads, self._unsynced.uploads
         uploads = {
             upload_id: upload
@@ -100,7 +123,7 @@ class Replica:
             after_upload_id = page[-1].upload_id
 
     def list_models(self, federation: str, client: Client, max_version: int, limit: int) -> list[Model]:
-        """Return a client's newest models up to `max_version`, newest first."""
+        """Return a client's models up to `max_version`, newest first. Raises `HistoryIncompleteError`."""
         if limit == 1 and client.model and client.version <= max_version:
             return [client.model]
         models = {
@@ -113,12 +136,22 @@ class Replica:
             )
             if model and (model.client_id, model.federation) == (client.client_id, federation)
         }
-        return [models[version] for version in sorted(models, reverse=True) if version <= max_version][:limit]
+        versions = [version for version in sorted(models, reverse=True) if version <= max_version][:limit]
+        if versions != list(range(min(max_version, client.version), 0, -1)[:limit]):
+            self._check_history_complete()
+        return [models[version] for version in versions]
 
-    def _reset(self, state: LedgerState) -> None:
+    def _check_history_complete(self) -> None:
+        if self.history_gap:
+            raise HistoryIncompleteError(
+                "this node is still copying old receipts and lineages from its peers"
+            )
+
+    def _reset(self, state: LedgerState, history_gap: HistoryGap | None) -> None:
+        self.history_gap = history_gap
         self.machine = StateMachine(state)
         self._unsynced = Changes()
-        self.synced_position = state.cluster.position
+        self._checkpoint_position = state.cluster.position
         self.synced_attempt_horizon = state.cluster.attempt_horizon
 
 

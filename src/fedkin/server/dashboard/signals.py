@@ -9,6 +9,7 @@ from msgspec import Struct
 from prometheus_client import Gauge
 
 from fedkin.attention.signals import Signals, compute_signals, summarize_signals
+from fedkin.ledger.replica import HistoryIncompleteError
 from fedkin.ledger.state import Client
 from fedkin.protocol.errors import NotFoundError
 from fedkin.protocol.messages import LineageEntry, ModelInfo
@@ -64,6 +65,8 @@ class SignalView:
             for federation in list(self._context.registry.runtimes):
                 try:
                     await self.get_fleet_signals(federation)
+                except HistoryIncompleteError:
+                    continue
                 except Exception:
                     # Every node has the same models, so raising would stop all nodes over a metric.
                     _logger.exception("signals_failed", federation=federation)

@@ -32,8 +32,9 @@ class Repairer:
         self._is_scanning = False
 
     def get_backlog_size(self) -> int:
-        """Return the number of missing fragments, which is at least 1 until a scan has counted them."""
-        return max(len(self._backlog), int(self._needs_scan() or self._is_scanning))
+        """Return the number of missing fragments, but at least 1 before a scan or with a history gap."""
+        is_incomplete = self._needs_scan() or self._is_scanning or bool(self._context.replica.history_gap)
+        return max(len(self._backlog), int(is_incomplete))
 
     def handle_upload(self, upload: Upload) -> None:
         if self._context.is_serving and upload.attempt_id not in self._context.fragments:

@@ -1,0 +1,167 @@
+"""A node that serves before it has copied the history gives the right answer or a retryable error."""
+
+import asyncio
+import contextlib
+import itertools
+import sqlite3
+import tempfile
+from pathlib import Path
+from unittest.mock import patch
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from fedkin.ledger.replica import HistoryIncompleteError
+from fedkin.testing import LocalCluster
+from fedkin.testing.node_process import wait_until
+from tests.http.raw_client import RawClient, create_body, create_parameters
+from tests.ledger.records import LedgerDriver
+from tests.ledger.test_database_damage import count_models, create_replica, flip_last_bit
+from tests.ledger.test_replica import add_syncs, copy_history_page, list_retained_ids, open_replica
+
+OPERATIONS = st.lists(
+    st.sampled_from(["sync", "sync", "advance_time", "follow_log", "snapshot", "page", "page", "restart"]),
+    min_size=15,
+    max_size=50,
+)
+
+
+def read_lineage(replica, client, version):
+    models = replica.list_models("f", client, version, limit=1)
+    return [
+        (model, replica.find_uploads(model.get_upload_ids())) for model in models if model.version == version
+    ]
+
+
+def check_receipt(donor, receiver, client, sequence):
+    """A replica that noticed an expiry later than the donor keeps the receipt for longer."""
+    upload, expected = receiver.find_upload("f", client, sequence), donor.find_upload("f", client, sequence)
+    assert upload == expected or (expected is None and upload.digest == f"{client.client_id}/{sequence}")
+
+
+def check_lineage(donor, receiver, client, version):
+    assert read_lineage(receiver, client, version) == read_lineage(donor, client, version)
+
+
+def compare_answers(donor, receiver):
+    """Return the number of lookups that the receiver refused. The others must be right."""
+    refused_count = 0
+    for client in donor.state.federations["f"].clients_by_index:
+        for number, check in itertools.product(range(1, client.version + 1), (check_receipt, check_lineage)):
+            try:
+                check(donor, receiver, client, number)
+            except HistoryIncompleteError:
+                assert number < client.version
+                refused_count += 1
+    return refused_count
+
+
+async def install_snapshot(donor, receiver, path):
+    path.unlink(missing_ok=True)
+    donor.database.export_snapshot(path, receiver.state.cluster.last_upload_id)
+    await receiver.install_snapshot(path)
+
+
+async def check_operations(directory, operations):
+    donor, receiver = open_replica(directory / "donor"), open_replica(directory / "receiver")
+    driver = LedgerDriver(3, donor.machine, upload_retention_s=2, history_retention_s=1000)
+    for index, name in enumerate([*operations, "follow_log"]):
+        position = receiver.state.cluster.position
+        if name == "sync":
+            add_syncs(driver, [driver.federation.clients["a"].version + 1])
+        elif name == "advance_time":
+            driver.advance_time(*((600, 200) if index % 4 == 0 else (4,)))
+        elif name == "follow_log":
+            for offset, record in enumerate(driver.log[position:], 1):
+                receiver.machine.apply(position + offset, record)
+            await receiver.write_checkpoint()
+        elif name == "snapshot" and donor.synced_position > position:
+            await install_snapshot(donor, receiver, directory / "export")
+            assert receiver.synced_position <= position
+        elif name == "page" and receiver.history_gap:
+            await copy_history_page(donor, receiver, directory / "export")
+        elif name == "restart":
+            receiver.database.close()
+            receiver = open_replica(directory / "receiver")
+        await donor.write_checkpoint()
+        if receiver.state == donor.state:
+            assert await list_retained_ids(receiver) == await list_retained_ids(donor)
+            compare_answers(donor, receiver)
+    while receiver.history_gap:
+        await copy_history_page(donor, receiver, directory / "export")
+    assert compare_answers(donor, receiver) == 0
+    assert receiver.synced_position == donor.synced_position
+    donor.database.close()
+    receiver.database.close()
+
+
+@settings(derandomize=True, deadline=None, max_examples=60)
+@given(OPERATIONS, st.integers(1, 4))
+def test_answers_are_right_across_snapshots_pages_and_restarts(operations, rows_per_page):
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        patch("fedkin.ledger.history.ROWS_PER_PAGE", rows_per_page),
+    ):
+        asyncio.run(check_operations(Path(directory), operations))
+
+
+async def test_donor_that_is_behind_or_has_a_gap_exports_no_history(tmp_path):
+    donor, lagging = (
+        await create_replica(tmp_path / "donor", 3),
+        await create_replica(tmp_path / "lagging", 1),
+    )
+    receiver = open_replica(tmp_path / "receiver")
+    await install_snapshot(donor, receiver, tmp_path / "export")
+    with pytest.raises(sqlite3.DatabaseError, match="lacks history"):
+        await copy_history_page(lagging, receiver, tmp_path / "export")
+    await install_snapshot(donor, lagging, tmp_path / "export")
+    with pytest.raises(sqlite3.DatabaseError, match="lacks history"):
+        await copy_history_page(lagging, receiver, tmp_path / "export")
+
+
+def is_first_upload_expired(path):
+    with contextlib.closing(sqlite3.connect(path, timeout=60)) as connection:
+        return connection.execute("SELECT expired_position FROM uploads WHERE upload_id = 1").fetchone()[0]
+
+
+def test_wiped_node_serves_first_and_counts_as_failed_until_it_has_the_history():
+    with LocalCluster(3) as cluster:
+        cluster.create_federation("f", create_parameters(size=10), upload_retention_s=2)
+        client = RawClient.enroll(cluster, "f")
+
+        def send_sync(sequence):
+            return client.send("PUT", f"/uploads/{sequence}?return=model", create_body(sequence, 10))
+
+        def wipe_until_snapshot():
+            cluster.wipe_node(0)
+            cluster.start_node(0)
+            return "snapshot_installed" in cluster.get_log_path(0).read_text()
+
+        def get_state():
+            return cluster.admin.get_cluster_status().nodes[0].state
+
+        for sequence in (1, 2):
+            wait_until(lambda sequence=sequence: send_sync(sequence).status == 200, "the client syncs")
+        expected = wait_until(lambda: send_sync(1).headers["fedkin-round-id"], "the retry gets its receipt")
+        # A damaged row on both donors makes the receiver reject their first page, until it is restored.
+        paths = [cluster.get_data_directory(index) / "ledger.sqlite" for index in (1, 2)]
+        for path in paths:
+            wait_until(lambda path=path: count_models(path) == 2, "the donor has a checkpoint")
+            wait_until(lambda path=path: is_first_upload_expired(path), "the first upload expires")
+            flip_last_bit(path, "uploads", "upload_id = 1")
+        wait_until(wipe_until_snapshot, "the log is trimmed", 180)
+
+        wait_until(lambda: send_sync(3).status == 200, "the wiped node serves a sync")
+        for _ in range(2):
+            send_sync(1).assert_error(503, "unavailable", "still copying")
+            for path in ("/uploads/1", "/models/1/lineage"):
+                wait_until(lambda path=path: b"still copying" in client.send("GET", path).body, "it refuses")
+            wait_until(lambda: get_state() == "repairing", "it counts as failed")
+            cluster.kill_node(0)
+            cluster.start_node(0)
+
+        flip_last_bit(paths[0], "uploads", "upload_id = 1")
+        wait_until(lambda: get_state() == "ready", "it has copied the history")
+        assert wait_until(lambda: send_sync(1).headers["fedkin-round-id"], "it has the receipt") == expected
+        wait_until(lambda: client.send("GET", "/models/1/lineage").status == 200, "it has the lineage")
