@@ -99,6 +99,7 @@ class Node:
                 _logger.info("node_serving", position=context.state.cluster.position)
                 tasks.create_task(report_progress(context))
                 tasks.create_task(trim_log(context))
+                tasks.create_task(self._snapshots.copy_history())
                 tasks.create_task(collect_fragments(context))
                 tasks.create_task(self._warmer.run())
                 tasks.create_task(self._repairer.run())
