@@ -224,6 +224,15 @@ def test_revoked_store_still_gets_a_forecast_and_a_failure_status(store):
     assert store.read_forecast().height == 14 * len(PRODUCTS)
 
 
+def test_credentials_of_another_store_are_refused_with_an_existing_state_directory(store):
+    store.run_command()
+    forecast = store.read_forecast()
+    save_credentials(store.federation.get_credentials("b"), store.directory / "b.toml")
+    (store.directory / "b.toml").replace(store.directory / "a.toml")
+    assert "belongs to client 'a'" in store.run_command(exit_code=1)
+    assert store.read_forecast().equals(forecast)
+
+
 def test_mistakes_leave_the_last_forecast_and_the_inputs_unchanged(store):
     store.run_command()
     forecast = store.read_forecast()
