@@ -11,6 +11,9 @@ from msgspec.structs import replace
 
 from fedkin.cli import main
 from fedkin.client.admin import AdminClient
+from fedkin.client.audit import iterate_fragment_reports
+from fedkin.protocol.admin import Shard
+from fedkin.protocol.errors import InvalidRequestError
 from fedkin.protocol.messages import LineageEntry, ModelInfo
 from fedkin.protocol.schema import Parameters
 from fedkin.testing import LocalCluster
@@ -91,6 +94,20 @@ def test_unknown_version_is_an_error(cluster: LocalCluster) -> None:
     result = run_audit(cluster, "model", "demand", "store-4", "--version=3")
     assert result.exit_code == 1
     assert "version 3" in result.output
+
+
+@pytest.mark.parametrize("page_size", [1, 2, 100])
+def test_concurrent_shards_report_each_upload_once(
+    cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch, page_size: int
+) -> None:
+    monkeypatch.setattr("fedkin.client.audit.PAGE_SIZE", page_size)
+    upload_ids = [report.upload_id for report in iterate_fragment_reports(cluster.admin)]
+    assert sorted(upload_ids) == list(range(1, 2 * CLIENT_COUNT + 1))
+
+
+def test_shard_index_must_be_below_the_shard_count(cluster: LocalCluster) -> None:
+    with pytest.raises(InvalidRequestError, match="shard_index"):
+        cluster.admin.verify_uploads(shard=Shard(2, 2))
 
 
 def test_uploads_are_verified_until_their_fragments_are_destroyed() -> None:

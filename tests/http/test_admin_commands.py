@@ -2,6 +2,8 @@
 
 import json
 import stat
+import subprocess
+import sys
 
 import pytest
 import xlsxwriter
@@ -13,6 +15,7 @@ from fedkin.cli.client_list import read_client_ids
 from fedkin.client.credentials import load_credentials, save_credentials
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.names import hash_token
+from fedkin.testing import LocalCluster
 from tests.http.raw_client import create_body, create_name, create_parameters
 
 IDS = ["0007", "ski-12", "B_3"]
@@ -184,3 +187,26 @@ def test_enroll_refuses_a_list_that_is_given_as_a_client_id(run_command, federat
 def test_admin_file_of_another_kind_names_the_expected_file(run_command, federation):
     run_command(f"client enroll {federation} a")
     assert "expected the admin.toml" in run_command("federation list --admin-file credentials/a.toml", 1)
+
+
+@pytest.mark.parametrize(
+    ("fail_node", "restore_node", "cause"),
+    [
+        (LocalCluster.kill_node, LocalCluster.start_node, "cannot connect"),
+        (LocalCluster.pause_node, LocalCluster.resume_node, "no response"),
+    ],
+)
+def test_outage_is_reported_once_while_the_command_retries(fail_node, restore_node, cause):
+    with LocalCluster(1) as cluster:
+        fail_node(cluster, 0)
+        arguments = ["federation", "list", "--json", "--admin-file", cluster.admin_path]
+        with subprocess.Popen(
+            [sys.executable, "-m", "fedkin", *arguments],
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            text=True,
+        ) as process:
+            warning = process.stderr.readline()
+            restore_node(cluster, 0)
+            assert (process.communicate(), process.returncode) == (("[]\n", ""), 0)
+    assert all(part in warning for part in ("no node serves", cluster.endpoints[0], cause))

@@ -31,7 +31,14 @@ def pass_admin_client(callback: Callable[..., None]) -> Callable[..., None]:
     )
     @functools.wraps(callback)
     def call_with_client(admin_file: Path, **arguments: Any) -> None:
-        with AdminClient.from_file(admin_file) as admin:
+        descriptions: list[str] = []
+
+        def print_first_outage(description: str) -> None:
+            if not descriptions:
+                descriptions.append(description)
+                click.echo(f"Warning: {description}", err=True)
+
+        with AdminClient.from_file(admin_file, on_outage=print_first_outage) as admin:
             callback(admin, **arguments)
 
     return call_with_client

@@ -1,7 +1,7 @@
 """The administrator's client: federations, credentials, cluster status and audits."""
 
 import os
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Annotated, Any, Literal, Self, TypeVar
 from urllib.parse import urlencode
@@ -12,7 +12,14 @@ from numpy.typing import ArrayLike
 from fedkin.client.credentials import Credentials
 from fedkin.client.event_loop import run_blocking
 from fedkin.client.transport import Request, Response, Transport, decode_json
-from fedkin.protocol.admin import MAX_CLIENT_PAGE_SIZE, MAX_CREDENTIAL_COUNT, ClientSummary, CredentialsUpdate
+from fedkin.protocol.admin import (
+    ALL_UPLOADS,
+    MAX_CLIENT_PAGE_SIZE,
+    MAX_CREDENTIAL_COUNT,
+    ClientSummary,
+    CredentialsUpdate,
+    Shard,
+)
 from fedkin.protocol.errors import ConfigurationError, InvalidRequestError
 from fedkin.protocol.messages import (
     ClientStatus,
@@ -49,7 +56,10 @@ def load_admin_file(path: str | os.PathLike[str]) -> AdminFile:
 
 
 class AdminClient:
-    """Blocking calls that retry and fail over until `timeout_s`. Every call is safe to repeat."""
+    """Blocking calls that retry and fail over until `timeout_s`. Every call is safe to repeat.
+
+    `on_outage` gets a description when a call finds that no endpoint serves it, and goes on retrying.
+    """
 
     def __init__(
         self,
@@ -58,15 +68,26 @@ class AdminClient:
         ca_certificate: str | None = None,
         *,
         timeout_s: float = DEFAULT_TIMEOUT_S,
+        on_outage: Callable[[str], None] | None = None,
     ) -> None:
         self.endpoints = list(endpoints)
         self.ca_certificate = ca_certificate
-        self._transport = Transport(endpoints, admin_token, ca_certificate, timeout_s=timeout_s)
+        self._transport = Transport(
+            endpoints, admin_token, ca_certificate, timeout_s=timeout_s, on_outage=on_outage
+        )
 
     @classmethod
-    def from_file(cls, path: str | os.PathLike[str], *, timeout_s: float = DEFAULT_TIMEOUT_S) -> Self:
+    def from_file(
+        cls,
+        path: str | os.PathLike[str],
+        *,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+        on_outage: Callable[[str], None] | None = None,
+    ) -> Self:
         file = load_admin_file(path)
-        return cls(file.endpoints, file.admin_token, file.ca_certificate, timeout_s=timeout_s)
+        return cls(
+            file.endpoints, file.admin_token, file.ca_certificate, timeout_s=timeout_s, on_outage=on_outage
+        )
 
     def create_federation(
         self, name: str, parameters: Mapping[str, ArrayLike], settings: FederationSettings | None = None
@@ -146,10 +167,18 @@ class AdminClient:
         response = self._fetch(Request("GET", f"{_get_path(federation, client_id)}/uploads/{sequence:d}"))
         return load_parameters(bytes(response.body))
 
-    def verify_uploads(self, after_upload_id: int = 0, limit: int = 100) -> list[FragmentReport]:
-        """Report on the fragments of the next `limit` retained uploads. An empty list marks the end."""
-        path = f"/v1/cluster/uploads?after_upload_id={after_upload_id:d}&limit={limit:d}"
-        return self._send(Request("GET", path), list[FragmentReport])
+    def verify_uploads(
+        self, after_upload_id: int = 0, limit: int = 100, shard: Shard = ALL_UPLOADS
+    ) -> list[FragmentReport]:
+        """Report on the fragments of the next `limit` retained uploads. An empty list marks the end.
+
+        Consecutive shards are sent to different nodes.
+        """
+        path = (
+            f"/v1/cluster/uploads?after_upload_id={after_upload_id:d}&limit={limit:d}"
+            f"&shard_index={shard.index:d}&shard_count={shard.count:d}"
+        )
+        return self._send(Request("GET", path, endpoint_offset=shard.index), list[FragmentReport])
 
     def close(self) -> None:
         run_blocking(self._transport.close())

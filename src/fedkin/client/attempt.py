@@ -37,6 +37,8 @@ class Request:
     body: Sequence[Buffer] = ()
     """Buffers whose concatenation is the body."""
     content_type: str = "application/octet-stream"
+    endpoint_offset: int = 0
+    """Rotates the order in which endpoints are preferred, to spread concurrent requests over the nodes."""
     may_be_applied: bool = False
     """Set by the transport once an attempt may have changed the cluster. Never cleared."""
 

@@ -4,18 +4,22 @@ The blend here is a plain reference on purpose. It shares no code with the kerne
 """
 
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor, as_completed
 
 import ml_dtypes
 import msgspec
 import numpy as np
 
 from fedkin.client.admin import AdminClient
+from fedkin.protocol.admin import Shard
 from fedkin.protocol.errors import ExpiredError, NotFoundError
 from fedkin.protocol.messages import FragmentReport, ModelInfo
 from fedkin.protocol.schema import DTYPES, FLOAT_DTYPES, Parameters, Schema, compute_digest
 
 WEIGHT_SUM_TOLERANCE = 1e-6
 MAX_LISTED_FAILURES = 100
+PAGE_SIZE = 100
+SHARDS_PER_NODE = 2
 
 
 class ModelAudit(msgspec.Struct, frozen=True):
@@ -63,14 +67,22 @@ def audit_uploads(admin: AdminClient) -> UploadAudit:
 
 
 def iterate_fragment_reports(admin: AdminClient) -> Iterator[FragmentReport]:
-    """Report on the uploads that were committed before the call. Under load new ones would never end."""
-    last_round_id = max(node.applied_position for node in admin.get_cluster_status().nodes)
-    after_upload_id = 0
-    while reports := admin.verify_uploads(after_upload_id):
-        yield from reports
-        if reports[-1].receipt.round_id > last_round_id:
-            return
-        after_upload_id = reports[-1].upload_id
+    """Report on the uploads that were committed before the call. Under load new ones would never end.
+
+    Shards are verified concurrently on all nodes, so the reports are in no order.
+    """
+    nodes = admin.get_cluster_status().nodes
+    last_round_id = max(node.applied_position for node in nodes)
+    shard_count = SHARDS_PER_NODE * len(nodes)
+    with ThreadPoolExecutor(shard_count) as executor:
+        shards = [Shard(index, shard_count) for index in range(shard_count)]
+        pages = {executor.submit(admin.verify_uploads, 0, PAGE_SIZE, shard): shard for shard in shards}
+        while pages:
+            page = next(as_completed(pages))
+            shard, reports = pages.pop(page), page.result()
+            if len(reports) == PAGE_SIZE and reports[-1].receipt.round_id <= last_round_id:
+                pages[executor.submit(admin.verify_uploads, reports[-1].upload_id, PAGE_SIZE, shard)] = shard
+            yield from reports
 
 
 def _recompute_digest(

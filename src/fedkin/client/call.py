@@ -32,6 +32,8 @@ MAX_RECONNECT_COUNT = 2
 MIN_QUEUE_WAIT_S = 1.5
 """A shorter wait on a ready node may be an election and is not taken as a sign of overload."""
 STALL_TIMEOUT_S = 10.0
+OUTAGE_SILENCE_S = 1.5
+"""A search for a ready endpoint that takes this long is reported as an outage."""
 MIN_LINK_BYTES_PER_S = 32_000
 
 _jitter = random.SystemRandom()  # Independent of `random.seed` and of forks, so that clients spread out.
@@ -52,6 +54,7 @@ class Call(Generic[T]):
         request: Request,
         parse: Callable[[Response], T],
         timeout_s: float,
+        on_outage: Callable[[str], None] | None = None,
     ) -> None:
         self._session = session
         self._endpoints = endpoints
@@ -59,6 +62,7 @@ class Call(Generic[T]):
         self._request = request
         self._parse = parse
         self._timeout_s = timeout_s
+        self._on_outage = on_outage
         self._started_at = time.monotonic()
         self._deadline = self._started_at + timeout_s
         self._final_deadline = self._started_at + MAX_TIMEOUT_FACTOR * timeout_s
@@ -146,6 +150,14 @@ class Call(Generic[T]):
         self._retry_times[attempt.endpoint] = now + attempt.retry_after_s
         if not isinstance(error, OverloadedError | RateLimitedError):
             attempt.endpoint.avoid_until = now + AVOID_DURATION_S
+        if self._on_outage and len(self._errors) == len(self._endpoints):
+            self._report_outage(self._describe_errors())
+
+    def _report_outage(self, cause: str) -> None:
+        """Call `on_outage` at most once."""
+        on_outage, self._on_outage = self._on_outage, None
+        if on_outage:
+            on_outage(f"no node serves the request ({cause}); retrying for {self._timeout_s:g} s")
 
     def _extend_deadline(self, delay_s: float = 0.0) -> None:
         self._deadline = min(self._final_deadline, time.monotonic() + delay_s + self._timeout_s)
@@ -206,11 +218,18 @@ class Call(Generic[T]):
 
     async def _probe_endpoints(self, attempt: Attempt) -> tuple[bool | None, Endpoint | None]:
         alternatives = [endpoint for endpoint in self._rank_endpoints() if endpoint is not attempt.endpoint]
+        timer = asyncio.get_running_loop().call_later(
+            OUTAGE_SILENCE_S,
+            self._report_outage,
+            f"no response from {attempt.endpoint.url}, and no other is ready",
+        )
         try:
             async with asyncio.timeout(max(2 * MAX_PROBE_INTERVAL_S, self._deadline - time.monotonic())):
                 return await compare_endpoints(self._session, attempt, alternatives)
         except TimeoutError:
             return None, None
+        finally:
+            timer.cancel()
 
     def _is_connection_stalled(self, attempt: Attempt) -> bool:
         """Whether an endpoint that answers probes has left the request itself unaccepted.
@@ -225,14 +244,17 @@ class Call(Generic[T]):
             and time.monotonic() - attempt.started_at > ACCEPT_TIMEOUT_S + 4 * attempt.response_time_s
         )
 
-    def _create_timeout_error(self) -> FedkinError:
+    def _describe_errors(self) -> str:
         urls_by_cause: dict[str, list[str]] = {}
         for endpoint, error in self._errors.items():
             urls_by_cause.setdefault(str(error), []).append(endpoint.url)
-        causes = "; ".join(
+        return "; ".join(
             f"{urls[0]}{f' and {len(urls) - 1} more' if urls[1:] else ''}: {cause}"
             for cause, urls in list(urls_by_cause.items())[:5]
         )
+
+    def _create_timeout_error(self) -> FedkinError:
+        causes = self._describe_errors()
         summary = (
             f"{self._request.method} {self._request.path} failed {self.attempt_count} times in "
             f"{time.monotonic() - self._started_at:.1f} s (timeout_s={self._timeout_s:g})"

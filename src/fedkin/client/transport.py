@@ -49,6 +49,7 @@ class Transport:
         seed: str | None = None,
         timeout_s: float = DEFAULT_TIMEOUT_S,
         keep_alive: bool = True,
+        on_outage: Callable[[str], None] | None = None,
     ) -> None:
         if not endpoints:
             raise ConfigurationError("endpoints is empty")
@@ -60,6 +61,7 @@ class Transport:
         random.Random(seed).shuffle(self._endpoints)
         self._token = token
         self._keep_alive = keep_alive
+        self._on_outage = on_outage
         self._shared_session: SharedSession | None = None
         self.timeout_s = timeout_s
         self._calls: list[Call[Any]] = []
@@ -103,9 +105,10 @@ class Transport:
             self._avoid_unhealthy_endpoints(response)
             return parse(response)
 
-        call = Call(
-            session, self._endpoints, self._token, request, parse_response, timeout_s or self.timeout_s
-        )
+        offset = request.endpoint_offset % len(self._endpoints)
+        endpoints = self._endpoints[offset:] + self._endpoints[:offset]
+        timeout_s = timeout_s or self.timeout_s
+        call = Call(session, endpoints, self._token, request, parse_response, timeout_s, self._on_outage)
         self._calls.append(call)
         try:
             return await call.run()

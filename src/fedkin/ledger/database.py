@@ -33,6 +33,7 @@ from fedkin.ledger.state import (
     create_state,
 )
 from fedkin.ledger.state_machine import Changes
+from fedkin.protocol.admin import Shard
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.messages import FederationSettings
 
@@ -258,9 +259,11 @@ class Database:
     def find_uploads(self, upload_ids: Sequence[int]) -> list[Upload]:
         return self._select_uploads("upload_id IN (SELECT value FROM json_each(?))", (_to_json(upload_ids),))
 
-    def list_retained_uploads(self, after_upload_id: int, limit: int) -> list[Upload]:
-        condition = "expired_position IS NULL AND upload_id > ? ORDER BY upload_id LIMIT ?"
-        return self._select_uploads(condition, (after_upload_id, limit))
+    def list_retained_uploads(self, after_upload_id: int, limit: int, shard: Shard) -> list[Upload]:
+        condition = (
+            "expired_position IS NULL AND upload_id > ? AND upload_id % ? = ? ORDER BY upload_id LIMIT ?"
+        )
+        return self._select_uploads(condition, (after_upload_id, shard.count, shard.index, limit))
 
     def list_models(self, federation: str, client_id: str, max_version: int, limit: int) -> list[Model]:
         """Return a client's newest models up to `max_version`, newest first."""

@@ -12,6 +12,7 @@ from fedkin.ledger.database import Database, create_checkpoint
 from fedkin.ledger.history import HistoryGap
 from fedkin.ledger.state import Client, LedgerState, Model, Upload
 from fedkin.ledger.state_machine import Changes, StateMachine
+from fedkin.protocol.admin import ALL_UPLOADS, Shard
 from fedkin.protocol.errors import UnavailableError
 
 MAX_UNSYNCED_UPLOADS = 200_000
@@ -115,10 +116,12 @@ class Replica:
             uploads |= {upload.upload_id: upload for upload in self.database.find_uploads(other_ids)}
         return [uploads[upload_id] for upload_id in upload_ids if upload_id in uploads]
 
-    async def iterate_retained_uploads(self, after_upload_id: int = 0) -> AsyncIterator[list[Upload]]:
+    async def iterate_retained_uploads(
+        self, after_upload_id: int = 0, shard: Shard = ALL_UPLOADS
+    ) -> AsyncIterator[list[Upload]]:
         """Yield pages of the uploads that are retained according to the synced state."""
         list_page = self.database.list_retained_uploads
-        while page := await asyncio.to_thread(list_page, after_upload_id, _PAGE_SIZE):
+        while page := await asyncio.to_thread(list_page, after_upload_id, _PAGE_SIZE, shard):
             yield page
             after_upload_id = page[-1].upload_id
 

@@ -26,3 +26,13 @@ class ClientSummary(Struct, frozen=True):
     version: int
     last_upload_time_s: float | None
     """Unix time of the latest upload, by the clock of the node that received it."""
+
+
+class Shard(Struct, frozen=True):
+    """The uploads whose id modulo `count` is `index`. Unlike ranges, shards are equal for sparse ids."""
+
+    index: int = 0
+    count: int = 1
+
+
+ALL_UPLOADS = Shard()

@@ -17,6 +17,7 @@ from fedkin.ledger.ledger import Ledger
 from fedkin.ledger.records import IncarnationRecord, Record
 from fedkin.ledger.replica import open_replica
 from fedkin.ledger.state_machine import Outcome
+from fedkin.protocol.admin import Shard
 from fedkin.protocol.errors import OutcomeUnknownError, UnavailableError
 from fedkin.protocol.messages import ClusterStatus, FragmentReport, NodeStatus
 from fedkin.server.admin import AdminService
@@ -137,8 +138,8 @@ class Node:
         spare_count = sum(node.state == "ready" for node in nodes) - get_quorum_size(len(nodes))
         return ClusterStatus(nodes, self.is_ready, max(spare_count, 0) if self.is_ready else 0)
 
-    async def verify_uploads(self, after_upload_id: int, limit: int) -> list[FragmentReport]:
-        return await verify_uploads(self.context, self.workers, after_upload_id, limit)
+    async def verify_uploads(self, after_upload_id: int, limit: int, shard: Shard) -> list[FragmentReport]:
+        return await verify_uploads(self.context, self.workers, after_upload_id, limit, shard)
 
     async def _catch_up(self, incarnation: int) -> None:
         """Apply the whole log and register this node's disk. Only then may the node answer."""

@@ -6,7 +6,13 @@ import msgspec
 import structlog
 
 from fedkin.ledger.state import Client
-from fedkin.protocol.admin import MAX_CLIENT_PAGE_SIZE, MAX_CREDENTIAL_COUNT, ClientSummary, CredentialsUpdate
+from fedkin.protocol.admin import (
+    MAX_CLIENT_PAGE_SIZE,
+    MAX_CREDENTIAL_COUNT,
+    ClientSummary,
+    CredentialsUpdate,
+    Shard,
+)
 from fedkin.protocol.messages import ClusterStatus, FederationInfo, FederationSettings, FragmentReport
 from fedkin.protocol.names import validate_name
 from fedkin.protocol.schema import MAX_PAYLOAD_BYTES
@@ -20,6 +26,7 @@ MAX_FEDERATION_BODY_BYTES = MAX_PAYLOAD_BYTES + 4 * 2**20
 MAX_SETTINGS_BYTES = 16 * 2**10
 MAX_CREDENTIALS_BYTES = 256 * MAX_CREDENTIAL_COUNT
 MAX_REPORT_COUNT = 1000
+MAX_SHARD_COUNT = 256
 
 _logger = structlog.get_logger()
 
@@ -109,12 +116,20 @@ class AdminRoutes:
         """Get each node's state and the number of further nodes that can be lost."""
         return create_json_response(await self._node.get_cluster_status())
 
-    @route("GET", "/v1/cluster/uploads", "admin", list[FragmentReport], query=("after_upload_id", "limit"))
+    @route(
+        "GET",
+        "/v1/cluster/uploads",
+        "admin",
+        list[FragmentReport],
+        query=("after_upload_id", "limit", "shard_index", "shard_count"),
+    )
     async def verify_uploads(self, request: Request) -> Response:
         """Read every fragment of the next `limit` retained uploads (default 100) and report on each."""
         after_upload_id = request.get_integer("after_upload_id")
         limit = request.get_integer("limit", minimum=1, maximum=MAX_REPORT_COUNT, default=100)
-        return create_json_response(await self._node.verify_uploads(after_upload_id, limit))
+        shard_count = request.get_integer("shard_count", minimum=1, maximum=MAX_SHARD_COUNT, default=1)
+        shard = Shard(request.get_integer("shard_index", maximum=shard_count - 1), shard_count)
+        return create_json_response(await self._node.verify_uploads(after_upload_id, limit, shard))
 
 
 def summarize_client(client: Client) -> ClientSummary:

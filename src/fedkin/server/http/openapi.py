@@ -24,6 +24,8 @@ _PARAMETERS: dict[str, tuple[str, dict[str, Any]]] = {
     "return": ("What the response holds.", {"enum": ["receipt", "model"], "default": "receipt"}),
     "settings": ("FederationSettings as JSON.", {"type": "string", "contentMediaType": JSON_TYPE}),
     "after_upload_id": ("Last upload_id of the previous page.", _COUNTER),
+    "shard_index": ("Select the uploads whose upload_id modulo shard_count is this.", _COUNTER),
+    "shard_count": ("Number of shards, which can be read concurrently.", {"type": "integer", "minimum": 1}),
     "offset": ("Number of items to skip.", _COUNTER),
     "file_name": ("Name of the file.", {"type": "string"}),
     "limit": ("Largest number of items to return.", {"type": "integer", "minimum": 1}),

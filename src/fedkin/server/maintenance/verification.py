@@ -4,6 +4,7 @@ import asyncio
 
 from fedkin.ledger.durability import is_durable
 from fedkin.ledger.state import Upload
+from fedkin.protocol.admin import Shard
 from fedkin.protocol.errors import UnavailableError
 from fedkin.protocol.messages import FragmentReport
 from fedkin.server.context import NodeContext
@@ -14,15 +15,15 @@ _CONCURRENT_UPLOAD_COUNT = 8
 
 
 async def verify_uploads(
-    context: NodeContext, workers: WorkerPool, after_upload_id: int, limit: int
+    context: NodeContext, workers: WorkerPool, after_upload_id: int, limit: int, shard: Shard
 ) -> list[FragmentReport]:
-    """Report on the next `limit` retained uploads. A shorter list means that there are no more."""
+    """Report on the next `limit` retained uploads of `shard`. A shorter list means that there are no more."""
     context.check_serving()
     await context.ledger.wait_until_current()
     if not await context.replica.write_checkpoint():
         raise UnavailableError("this node's disk is full, so it cannot list the uploads")
     reports: list[FragmentReport] = []
-    async for page in context.replica.iterate_retained_uploads(after_upload_id):
+    async for page in context.replica.iterate_retained_uploads(after_upload_id, shard):
         for start in range(0, len(page), _CONCURRENT_UPLOAD_COUNT):
             uploads = page[start : start + _CONCURRENT_UPLOAD_COUNT]
             results = await asyncio.gather(*(_verify_upload(context, workers, upload) for upload in uploads))
