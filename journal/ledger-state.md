@@ -115,3 +115,11 @@ time that it last saw, and the (f + 1)-th largest wins. Downtime does not count,
 data. Uploads carry no time that matters: a report pairs a clock with the last upload id *sampled at the same
 instant*, so a delayed report is still true. Those marks are thinned in proportion to their age; the test
 holds fewer than 400 marks for 100,000 s with expiry at most 7% late.
+
+## Deleting a federation
+
+| Question | Decision | Rejected |
+|---|---|---|
+| Can the name be used again? | Never: the state keeps the deleted names | A generation in each record. URLs and clients' state directories name only the federation, so a client would see its versions start again |
+| How are 100 million rows deleted? | 8,192 in each checkpoint, retained uploads first, so that the ordinary collection frees their fragments early | One transaction, which would block checkpoints and need a write-ahead log as large as the rows |
+| What about blends, loads and repairs in progress? | The runtime stays for 120 s for them, and requests no longer find it | A check after every wait in the data path, where one missed check would stop all nodes at once |

@@ -16,7 +16,7 @@ from fedkin.client.credentials import load_credentials, save_credentials
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.names import hash_token
 from fedkin.testing import LocalCluster
-from tests.http.raw_client import create_body, create_name, create_parameters
+from tests.http.raw_client import RawClient, create_body, create_name, create_parameters
 
 IDS = ["0007", "ski-12", "B_3"]
 
@@ -25,9 +25,9 @@ IDS = ["0007", "ski-12", "B_3"]
 def run_command(cluster, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
 
-    def run_command(line, exit_code=0):
+    def run_command(line, exit_code=0, input_text=None):
         result = CliRunner().invoke(
-            main, line, env={"FEDKIN_ADMIN_FILE": str(cluster.admin_path)}, catch_exceptions=False
+            main, line, input_text, env={"FEDKIN_ADMIN_FILE": str(cluster.admin_path)}, catch_exceptions=False
         )
         assert result.exit_code == exit_code, result.output
         assert "fk1_" not in result.output
@@ -210,3 +210,17 @@ def test_outage_is_reported_once_while_the_command_retries(fail_node, restore_no
             restore_node(cluster, 0)
             assert (process.communicate(), process.returncode) == (("[]\n", ""), 0)
     assert all(part in warning for part in ("no node serves", cluster.endpoints[0], cause))
+
+
+def test_deletion_needs_the_name_again_and_can_be_repeated(cluster, run_command, federation):
+    assert "Aborted" in run_command(f"federation delete {federation}", 1)
+    assert "confirm must be" in run_command(f"federation delete {federation} --confirm other", 1)
+    admin = RawClient(cluster, cluster.admin_token)
+    admin.send("DELETE", f"/v1/federations/{federation}").assert_error(400, "invalid_request", "confirm")
+    assert federation in run_command("federation list")
+
+    assert "Deleted" in run_command(f"federation delete {federation}", input_text=f"{federation}\n")
+    assert "Deleted" in run_command(f"federation delete {federation} --confirm {federation}")
+    assert federation not in run_command("federation list")
+    assert "was deleted" in run_command(f"federation show {federation}", 1)
+    assert "does not exist" in run_command("federation delete absent --confirm absent", 1)

@@ -11,7 +11,7 @@ _COMMANDS = {
     "demo": ("all", "Train a synthetic fleet on a local cluster and compare with baselines."),
     "cluster": ("server", "Configure, start and inspect a cluster."),
     "serve": ("server", "Run one node."),
-    "federation": ("server", "Create, list and configure federations."),
+    "federation": ("server", "Create, list, configure and delete federations."),
     "client": ("server", "Enroll clients, and rotate or revoke their credentials."),
     "store": ("forecast", "Read a store's sales, train, sync and forecast."),
     "simulate": ("all", "Run many synthetic stores against a cluster."),

@@ -1,4 +1,4 @@
-"""`fedkin federation`: create, list, show and configure federations."""
+"""`fedkin federation`: create, list, show, configure and delete federations."""
 
 import functools
 import math
@@ -23,7 +23,7 @@ _UNITS_S = {"d": 86_400, "h": 3600, "m": 60, "s": 1}
 
 @click.group()
 def command() -> None:
-    """Create, list and configure federations."""
+    """Create, list, configure and delete federations."""
 
 
 def _parse_duration(context: click.Context, option: click.Parameter, text: str | None) -> float | None:
@@ -136,6 +136,19 @@ def configure_federation(admin: AdminClient, settings: dict[str, Any], name: str
     if not settings:
         raise click.UsageError("give at least one setting")
     _print_federation(admin.update_settings(name, settings))
+
+
+@command.command("delete")
+@click.argument("name")
+@click.option("--confirm", metavar="NAME", help="The name again, instead of the prompt.")
+@pass_admin_client
+def delete_federation(admin: AdminClient, name: str, confirm: str | None) -> None:
+    """Delete a federation with its clients, uploads and history. Its name can never be used again."""
+    if confirm is None:
+        _print_federation(admin.get_federation(name))
+        confirm = click.prompt("The deletion is irreversible. Type the federation's name to confirm")
+    admin.delete_federation(name, confirm=confirm)
+    click.echo(f"Deleted federation {name}")
 
 
 @command.command("list")

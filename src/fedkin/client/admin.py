@@ -105,6 +105,10 @@ class AdminClient:
         )
         return self._send(request, FederationInfo)
 
+    def delete_federation(self, name: str, *, confirm: str) -> None:
+        """Delete a federation and all of its data irreversibly. `confirm` must be `name` again."""
+        self._fetch(Request("DELETE", f"{_get_path(name)}?{urlencode({'confirm': confirm})}"))
+
     def get_federation(self, name: str) -> FederationInfo:
         return self._send(Request("GET", _get_path(name)), FederationInfo)
 

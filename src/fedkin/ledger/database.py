@@ -68,6 +68,8 @@ _UPDATED_TABLE_KEYS = {"cluster": "id", "federations": "name", "clients": "feder
 _ROWS_PER_STATEMENT = 128
 # Encoding the ids holds the GIL, and so blocks the event loop.
 _PINNED_IDS_PER_STATEMENT = 8192
+# A deleted federation can have 100 million rows, which one transaction would take minutes to delete.
+_DELETED_ROWS_PER_CHECKPOINT = 8192
 
 
 class _ClusterRow(NamedTuple):
@@ -90,10 +92,11 @@ class Checkpoint(NamedTuple):
     retentions: dict[str, Retention]
     definitions: list[FederationDefinition]
     """Not encoded, because they are large and nearly always stored already."""
+    deleted_federations: list[str]
 
 
 def create_checkpoint(state: LedgerState, changes: Changes) -> Checkpoint:
-    federations = [state.federations[name] for name in changes.federation_names]
+    federations = [state.federations[name] for name in changes.federation_names & state.federations.keys()]
     rows: dict[str, list[tuple[Any, ...]]] = {
         "cluster": [(0, encode_row(_ClusterRow(state.cluster, _count_clients(state))))],
         "federations": [
@@ -111,7 +114,10 @@ def create_checkpoint(state: LedgerState, changes: Changes) -> Checkpoint:
         ],
     }
     retentions = {each.name: each.retention for each in federations}
-    return Checkpoint(state.cluster.position, rows, retentions, [each.definition for each in federations])
+    definitions = [each.definition for each in federations]
+    return Checkpoint(
+        state.cluster.position, rows, retentions, definitions, state.cluster.deleted_federations.copy()
+    )
 
 
 class Database:
@@ -122,6 +128,7 @@ class Database:
         self._node_count = node_count
         self._thread_state = threading.local()
         self._write_lock = threading.Lock()
+        self._purged_federations: set[str] = set()
         self.damage: DamagedDatabaseError | None = None
         """Set once damage is found, if the node has peers to recover from."""
         with self._detect_damage():
@@ -166,29 +173,8 @@ class Database:
             return state
 
     def write_checkpoint(self, checkpoint: Checkpoint) -> None:
-        with self._detect_damage(), self._write_lock, self._writer:
-            self._writer.execute("BEGIN IMMEDIATE")
-            stored_names = {name for (name,) in self._writer.execute("SELECT name FROM definitions")}
-            self._writer.executemany(
-                "INSERT INTO definitions VALUES (?, ?)",
-                (
-                    (each.name, encode_row(each))
-                    for each in checkpoint.definitions
-                    if each.name not in stored_names
-                ),
-            )
-            for table, rows in checkpoint.rows.items():
-                key = _UPDATED_TABLE_KEYS.get(table)
-                conflict_clause = f"({key}) DO UPDATE SET data = excluded.data" if key else "DO NOTHING"
-                for start in range(0, len(rows), _ROWS_PER_STATEMENT):
-                    group = rows[start : start + _ROWS_PER_STATEMENT]
-                    values = ",".join([f"({','.join('?' * len(group[0]))})"] * len(group))
-                    self._writer.execute(
-                        f"INSERT INTO {table} VALUES {values} ON CONFLICT {conflict_clause}",
-                        list(itertools.chain.from_iterable(group)),
-                    )
-            for name, retention in checkpoint.retentions.items():
-                self._expire_history(name, retention, checkpoint.position)
+        with self._detect_damage(), self._write_lock:
+            self._purged_federations |= self._commit_checkpoint(checkpoint)
 
     def load_history_gap(self) -> HistoryGap | None:
         with self._detect_damage(), closing(self._connect()) as reader:
@@ -225,6 +211,7 @@ class Database:
                 )
                 for table in tables:
                     writer.execute(f"REPLACE INTO main.{table} SELECT * FROM snapshot.{table}")
+                self._purge_federations(cluster.deleted_federations)
                 for name, data in writer.execute("SELECT * FROM main.federations").fetchall():
                     retention = decode_row("federations", data, _FederationRow).retention
                     self._expire_history(name, retention, cluster.position)
@@ -275,6 +262,33 @@ class Database:
             )
             return [decode_row("models", data, Model) for (data,) in rows.fetchall()]
 
+    def _commit_checkpoint(self, checkpoint: Checkpoint) -> set[str]:
+        """Return the deleted federations whose last rows it removed."""
+        with self._writer:
+            self._writer.execute("BEGIN IMMEDIATE")
+            stored_names = {name for (name,) in self._writer.execute("SELECT name FROM definitions")}
+            self._writer.executemany(
+                "INSERT INTO definitions VALUES (?, ?)",
+                (
+                    (each.name, encode_row(each))
+                    for each in checkpoint.definitions
+                    if each.name not in stored_names
+                ),
+            )
+            for table, rows in checkpoint.rows.items():
+                key = _UPDATED_TABLE_KEYS.get(table)
+                conflict_clause = f"({key}) DO UPDATE SET data = excluded.data" if key else "DO NOTHING"
+                for start in range(0, len(rows), _ROWS_PER_STATEMENT):
+                    group = rows[start : start + _ROWS_PER_STATEMENT]
+                    values = ",".join([f"({','.join('?' * len(group[0]))})"] * len(group))
+                    self._writer.execute(
+                        f"INSERT INTO {table} VALUES {values} ON CONFLICT {conflict_clause}",
+                        list(itertools.chain.from_iterable(group)),
+                    )
+            for name, retention in checkpoint.retentions.items():
+                self._expire_history(name, retention, checkpoint.position)
+            return self._purge_federations(checkpoint.deleted_federations)
+
     def _select_uploads(self, condition: str, parameters: Sequence[Any]) -> list[Upload]:
         with self._detect_damage():
             rows = self._get_reader().execute(f"SELECT data FROM uploads WHERE {condition}", parameters)
@@ -298,6 +312,7 @@ class Database:
         Every row of `tables` is checked first, so that damage cannot spread.
         """
         with self._write_lock:
+            self._purged_federations.clear()  # The donor may still have rows of them.
             self._writer.execute("ATTACH ? AS snapshot", (str(path),))
             try:
                 (version,) = self._writer.execute("PRAGMA snapshot.user_version").fetchone()
@@ -356,6 +371,28 @@ class Database:
                 f"DELETE FROM main.{table} WHERE {column} <= ? AND federation = ?",
                 (retention.history_horizon, federation),
             )
+
+    def _purge_federations(self, deleted_names: list[str]) -> set[str]:
+        """Delete their state and a part of their history. Return the names that have no rows left."""
+        purged_names = set()
+        remaining_count = _DELETED_ROWS_PER_CHECKPOINT
+        for name in set(deleted_names) - self._purged_federations:
+            for table, column in (
+                ("definitions", "name"),
+                ("federations", "name"),
+                ("clients", "federation"),
+            ):
+                self._writer.execute(f"DELETE FROM main.{table} WHERE {column} = ?", (name,))
+            # NULL sorts first, so the retained uploads, whose rows keep their fragments, are deleted first.
+            for table, column in (("uploads", "expired_position"), ("models", "round_id")):
+                remaining_count -= self._writer.execute(
+                    f"DELETE FROM main.{table} WHERE rowid IN "
+                    f"(SELECT rowid FROM main.{table} WHERE federation = ? ORDER BY {column} LIMIT ?)",
+                    (name, remaining_count),
+                ).rowcount
+            if remaining_count:
+                purged_names.add(name)
+        return purged_names
 
     def _connect(self) -> sqlite3.Connection:
         connection = sqlite3.connect(self._path, timeout=30, isolation_level=None, check_same_thread=False)

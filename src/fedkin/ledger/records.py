@@ -75,6 +75,12 @@ class FederationRecord(_Record, frozen=True):
     settings: FederationSettings
 
 
+class DeletionRecord(_Record, frozen=True):
+    """Deletes a federation with its clients, uploads and history. Its name can never be used again."""
+
+    federation: str
+
+
 class SettingsRecord(_Record, frozen=True):
     federation: str
     expected_generation: int
@@ -120,6 +126,7 @@ Record: TypeAlias = (
     | ModelRecord
     | InitialChunkRecord
     | FederationRecord
+    | DeletionRecord
     | SettingsRecord
     | CredentialRecord
     | IncarnationRecord

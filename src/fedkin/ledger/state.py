@@ -157,12 +157,18 @@ class ClusterState(msgspec.Struct):
     initial_chunks: dict[bytes, InitialChunks] = {}
     expiry_scans: dict[str, ExpiryScan] = {}
     """By federation, in the order of their starts."""
+    deleted_federations: list[str] = []
+    """A new federation of the same name would accept old sequences again and assign old versions again."""
 
 
 @dataclass
 class LedgerState:
     cluster: ClusterState
     federations: dict[str, Federation] = field(default_factory=dict)
+
+    def is_retained(self, upload: Upload) -> bool:
+        federation = self.federations.get(upload.federation)
+        return federation is not None and federation.retention.is_retained(upload.upload_id)
 
 
 def create_state(node_count: int) -> LedgerState:

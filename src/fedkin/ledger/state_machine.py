@@ -9,6 +9,7 @@ from fedkin.ledger.durability import get_quorum_value, is_durable
 from fedkin.ledger.records import (
     Blend,
     CredentialRecord,
+    DeletionRecord,
     FederationRecord,
     IncarnationRecord,
     InitialChunkRecord,
@@ -86,6 +87,8 @@ class StateMachine:
                 return Outcome(self._apply_initial_chunk(record))
             case FederationRecord():
                 return Outcome(self._apply_federation(record))
+            case DeletionRecord():
+                return Outcome(self._apply_deletion(record))
             case SettingsRecord():
                 return Outcome(self._apply_settings(record))
             case IncarnationRecord():
@@ -208,7 +211,7 @@ class StateMachine:
 
     def _apply_federation(self, record: FederationRecord) -> Verdict:
         chunks = self.state.cluster.initial_chunks.pop(record.attempt_id, InitialChunks(0)).by_offset
-        if record.name in self.state.federations:
+        if record.name in self.state.federations or record.name in self.state.cluster.deleted_federations:
             return Verdict.DUPLICATE
         payload = b"".join(chunks[offset] for offset in sorted(chunks))
         if compute_digest(payload) != record.initial_digest:
@@ -216,6 +219,15 @@ class StateMachine:
         definition = FederationDefinition(record.name, record.tensors, record.initial_digest, payload)
         self.state.federations[record.name] = Federation(definition, record.settings)
         self.changes.federation_names.add(record.name)
+        return Verdict.APPLIED
+
+    def _apply_deletion(self, record: DeletionRecord) -> Verdict:
+        if not self.state.federations.pop(record.federation, None):
+            return Verdict.UNKNOWN_TARGET
+        cluster = self.state.cluster
+        cluster.deleted_federations.append(record.federation)
+        cluster.upload_counts.pop(record.federation, None)
+        cluster.expiry_scans.pop(record.federation, None)
         return Verdict.APPLIED
 
     def _apply_settings(self, record: SettingsRecord) -> Verdict:

@@ -8,6 +8,7 @@ from fedkin.attention import validate_settings
 from fedkin.ledger.records import (
     CredentialChange,
     CredentialRecord,
+    DeletionRecord,
     FederationRecord,
     InitialChunkRecord,
     Record,
@@ -42,6 +43,8 @@ class AdminService:
         schema, payload, digest = await asyncio.to_thread(_parse_initial_parameters, body)
         await self._wait_until_current()
         context = self._context
+        if name in context.state.cluster.deleted_federations:
+            raise ConflictError(f"federation {name!r} was deleted, and its name cannot be used again")
         if name not in context.state.federations:
             if len(context.state.federations) >= MAX_FEDERATION_COUNT:
                 raise InvalidRequestError(
@@ -62,6 +65,13 @@ class AdminService:
                 f"federation {name!r} already exists with other initial parameters or settings"
             )
         return info
+
+    async def delete_federation(self, name: str) -> None:
+        """Delete a federation with all of its data, unless it is deleted already."""
+        await self._wait_until_current()
+        if name not in self._context.state.cluster.deleted_federations:
+            self._context.registry.get_active_runtime(name)  # Raises for a name that was never used.
+            await self._context.ledger.commit(DeletionRecord(name))
 
     async def list_federations(self) -> list[FederationInfo]:
         await self._wait_until_current()
@@ -123,7 +133,7 @@ class AdminService:
 
     async def _read_federation(self, name: str) -> Federation:
         await self._wait_until_current()
-        return self._context.registry.get_runtime(name).federation
+        return self._context.registry.get_active_runtime(name).federation
 
     async def _commit(self, record: Record) -> None:
         verdict = (await self._context.ledger.commit(record)).verdict

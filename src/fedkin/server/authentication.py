@@ -44,7 +44,7 @@ async def authenticate(
 
 def get_client(context: NodeContext, caller: Caller) -> tuple[FederationRuntime, Client]:
     """Return the caller's current state, unless its credential has changed since authentication."""
-    runtime = context.registry.get_runtime(caller.federation)
+    runtime = context.registry.get_active_runtime(caller.federation)
     client = runtime.federation.clients[caller.client_id]
     if caller.credential_generation not in (None, client.credential_generation):
         raise AuthenticationError(f"the token of client {caller.client_id!r} was rotated or revoked")
@@ -53,7 +53,7 @@ def get_client(context: NodeContext, caller: Caller) -> tuple[FederationRuntime,
 
 def _find_caller(context: NodeContext, federation: str, client_id: str, token: str, is_admin: bool) -> Caller:
     if is_admin:
-        admin_runtime = context.registry.get_runtime(federation)
+        admin_runtime = context.registry.get_active_runtime(federation)
         if client_id not in admin_runtime.federation.clients:
             raise NotFoundError(f"client {client_id!r} is not enrolled in federation {federation!r}")
         return Caller(federation, client_id, admin_runtime.schema, None)
@@ -62,6 +62,6 @@ def _find_caller(context: NodeContext, federation: str, client_id: str, token: s
     if not runtime or not client or not hmac.compare_digest(hash_token(token), client.token_hash or ""):
         raise AuthenticationError(
             f"the token is not valid for client {client_id!r} of federation {federation!r}: "
-            "it is wrong or revoked, or the client is not enrolled"
+            "it is wrong or revoked, the client is not enrolled, or the federation was deleted"
         )
     return Caller(federation, client_id, runtime.schema, client.credential_generation)

@@ -1,5 +1,6 @@
 """What a node derives from each federation in the ledger: its schema and its attention index."""
 
+import asyncio
 from dataclasses import dataclass
 
 import numpy as np
@@ -7,6 +8,7 @@ import numpy as np
 from fedkin.attention import Attention, Sketcher
 from fedkin.ledger.records import (
     CredentialRecord,
+    DeletionRecord,
     FederationRecord,
     ModelRecord,
     Record,
@@ -18,6 +20,9 @@ from fedkin.ledger.state import Client, Federation
 from fedkin.protocol.errors import NotFoundError
 from fedkin.protocol.schema import Bytes, Schema, view_bytes
 from fedkin.storage.erasure import ErasureCode, get_code, get_slice_size
+
+# Longer than every timeout of a blend, a slice load and a repair.
+DELETED_RUNTIME_LIFETIME_S = 120.0
 
 
 @dataclass(frozen=True)
@@ -64,14 +69,23 @@ class FederationRuntime:
 class FederationRegistry:
     def __init__(self, replica: Replica) -> None:
         self.runtimes: dict[str, FederationRuntime] = {}
+        self._deleted_runtimes: dict[str, FederationRuntime] = {}
         self._replica = replica
 
-    def get_runtime(self, name: str) -> FederationRuntime:
+    def get_active_runtime(self, name: str) -> FederationRuntime:
+        """Return the runtime for a request. Raises `NotFoundError` as soon as the federation is deleted."""
         if name not in self.runtimes:
-            raise NotFoundError(f"federation {name!r} does not exist")
+            is_deleted = name in self._replica.state.cluster.deleted_federations
+            raise NotFoundError(f"federation {name!r} {'was deleted' if is_deleted else 'does not exist'}")
         return self.runtimes[name]
 
+    def get_runtime(self, name: str) -> FederationRuntime:
+        """Return the runtime for work in progress, which may outlast the deletion of its federation."""
+        return self._deleted_runtimes.get(name) or self.get_active_runtime(name)
+
     def rebuild_runtimes(self) -> None:
+        for name in self.runtimes.keys() - self._replica.state.federations.keys():
+            self._remove_runtime(name)
         self.runtimes = {name: self._create_runtime(name) for name in self._replica.state.federations}
 
     def handle_applied(self, record: Record) -> None:
@@ -87,6 +101,12 @@ class FederationRegistry:
                 self.runtimes[record.federation].attention.settings = record.settings
             case FederationRecord():
                 self.runtimes[record.name] = self._create_runtime(record.name)
+            case DeletionRecord():
+                self._remove_runtime(record.federation)
+
+    def _remove_runtime(self, name: str) -> None:
+        self._deleted_runtimes[name] = self.runtimes.pop(name)
+        asyncio.get_running_loop().call_later(DELETED_RUNTIME_LIFETIME_S, self._deleted_runtimes.pop, name)
 
     def _create_runtime(self, name: str) -> FederationRuntime:
         state = self._replica.state

@@ -1,7 +1,6 @@
 """A cache that bounds the share of time spent on recomputing its values."""
 
 import asyncio
-import math
 import time
 from collections.abc import Awaitable, Callable
 from typing import Generic, TypeVar
@@ -24,7 +23,8 @@ class AdaptiveCache(Generic[T]):
     async def get_value(self, federation: str) -> T:
         async with self._lock:
             start_time = time.monotonic()
-            if start_time >= self._entries.get(federation, (-math.inf,))[0]:
+            self._entries = {name: entry for name, entry in self._entries.items() if entry[0] > start_time}
+            if federation not in self._entries:
                 value = await self._compute_value(federation)
                 now = time.monotonic()
                 self._entries[federation] = (

@@ -58,7 +58,7 @@ class FleetView:
 
     async def _encode_fleet(self, federation: str) -> bytes:
         positions = await self._positions.get_value(federation)
-        clients = self._context.registry.get_runtime(federation).federation.clients_by_index.copy()
+        clients = self._context.registry.get_active_runtime(federation).federation.clients_by_index.copy()
         stride = _get_stride(len(clients))
         counts = dict.fromkeys(typing.get_args(ClientState), 0)
         encoded_groups = []
@@ -74,7 +74,7 @@ class FleetView:
         )
 
     async def _compute_positions(self, federation: str) -> dict[int, Position]:
-        runtime = self._context.registry.get_runtime(federation)
+        runtime = self._context.registry.get_active_runtime(federation)
         clients = runtime.federation.clients_by_index
         clients = clients[:: _get_stride(len(clients))]
         indexes: list[int] = []

@@ -1,7 +1,9 @@
 """The bland-model signals of one client's recent versions, and their quantiles over a fleet."""
 
 import asyncio
+import itertools
 import random
+from contextlib import suppress
 
 import msgspec
 import structlog
@@ -62,10 +64,12 @@ class SignalView:
         """Keep the metrics current while no dashboard is open."""
         while True:
             await asyncio.sleep(METRICS_INTERVAL_S)
+            for federation in self._context.state.cluster.deleted_federations:
+                _remove_metrics(federation)
             for federation in list(self._context.registry.runtimes):
                 try:
                     await self.get_fleet_signals(federation)
-                except HistoryIncompleteError:
+                except (HistoryIncompleteError, NotFoundError):
                     continue
                 except Exception:
                     # Every node has the same models, so raising would stop all nodes over a metric.
@@ -75,14 +79,16 @@ class SignalView:
         return await self._fleet_signals.get_value(federation)
 
     async def get_client_history(self, federation: str, client_id: str) -> ClientHistory:
-        if not (client := self._context.registry.get_runtime(federation).federation.clients.get(client_id)):
+        if not (
+            client := self._context.registry.get_active_runtime(federation).federation.clients.get(client_id)
+        ):
             raise NotFoundError(f"client {client_id!r} is not enrolled in federation {federation!r}")
         return ClientHistory(
             describe_client(client), await self._summarize_models(federation, client, HISTORY_VERSION_COUNT)
         )
 
     async def _compute_fleet_signals(self, federation: str) -> FleetSignals:
-        clients = self._context.registry.get_runtime(federation).federation.clients_by_index
+        clients = self._context.registry.get_active_runtime(federation).federation.clients_by_index
         candidates = random.sample(clients, min(len(clients), 16 * SAMPLED_CLIENT_COUNT))
         eligible_clients = [client for client in candidates if client.model and client.token_hash]
         signals = []
@@ -112,3 +118,9 @@ class SignalView:
             summaries.append(ModelSummary(info, signals, get_age_s(inputs[0].received_at_s)))
             previous_lineage = info.lineage
         return summaries[::-1][:count]
+
+
+def _remove_metrics(federation: str) -> None:
+    for name, quantile in itertools.product(Signals.__struct_fields__, _QUANTILES):
+        with suppress(KeyError):
+            _SIGNAL.remove(federation, name, quantile)

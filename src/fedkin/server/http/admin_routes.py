@@ -13,6 +13,7 @@ from fedkin.protocol.admin import (
     CredentialsUpdate,
     Shard,
 )
+from fedkin.protocol.errors import InvalidRequestError
 from fedkin.protocol.messages import ClusterStatus, FederationInfo, FederationSettings, FragmentReport
 from fedkin.protocol.names import validate_name
 from fedkin.protocol.schema import MAX_PAYLOAD_BYTES
@@ -54,6 +55,16 @@ class AdminRoutes:
     async def get_federation(self, request: Request) -> Response:
         """Get a federation's schema, settings and client count."""
         return create_json_response(await self._node.admin.get_federation(request.get_name("federation")))
+
+    @route("DELETE", FEDERATION_PATH, "admin", None, query=("confirm",))
+    async def delete_federation(self, request: Request) -> Response:
+        """Delete a federation with its clients, uploads and history. Its name can never be used again."""
+        name = request.get_name("federation")
+        if request.parameters.get("confirm") != name:
+            raise InvalidRequestError(f"confirm must be the federation's name, {name!r}")
+        await self._node.admin.delete_federation(name)
+        _logger.info("federation_deleted", federation=name)
+        return Response(b"", status=204)
 
     @route("PATCH", FEDERATION_PATH + "/settings", "admin", FederationInfo, FederationSettings)
     async def update_settings(self, request: Request) -> Response:

@@ -11,18 +11,19 @@ from fedkin.ledger.retention import get_expiry_interval_s
 from fedkin.server.context import NodeContext
 from fedkin.server.maintenance.ledger_tasks import CHECKPOINT_INTERVAL_S
 
-_FULL_DISK_COLLECTION_INTERVAL_S = 10.0
+_SHORT_COLLECTION_INTERVAL_S = 10.0
 
 
 async def collect_fragments(context: NodeContext) -> None:
-    """Delete the fragments of expired uploads and of attempts that can no longer commit."""
+    """Delete the fragments of expired or deleted uploads, and of attempts that can no longer commit."""
     collected_at_s = time.monotonic()
     while True:
         await asyncio.sleep(CHECKPOINT_INTERVAL_S)
         intervals_s = [get_expiry_interval_s(each.settings) for each in context.state.federations.values()]
-        if context.fragments.is_full:
-            intervals_s.append(_FULL_DISK_COLLECTION_INTERVAL_S)
-        if intervals_s and time.monotonic() - collected_at_s >= min(intervals_s):
+        # Without a federation, fragments of deleted ones may remain.
+        if context.fragments.is_full or not intervals_s:
+            intervals_s.append(_SHORT_COLLECTION_INTERVAL_S)
+        if time.monotonic() - collected_at_s >= min(intervals_s):
             await context.fragments.delete(await find_garbage(context))
             await context.fragments.compact()
             collected_at_s = time.monotonic()

@@ -25,7 +25,7 @@ async def verify_uploads(
     reports: list[FragmentReport] = []
     async for page in context.replica.iterate_retained_uploads(after_upload_id, shard):
         for start in range(0, len(page), _CONCURRENT_UPLOAD_COUNT):
-            uploads = page[start : start + _CONCURRENT_UPLOAD_COUNT]
+            uploads = list(filter(context.is_retained, page[start : start + _CONCURRENT_UPLOAD_COUNT]))
             results = await asyncio.gather(*(_verify_upload(context, workers, upload) for upload in uploads))
             if not all(report.is_durable for report in results):
                 # Another node may have expired the upload before this one.

@@ -1,0 +1,58 @@
+"""A deleted federation stays deleted across replays, restarts and snapshots, and its rows are removed."""
+
+import pytest
+
+from fedkin.ledger.records import DeletionRecord
+from fedkin.ledger.state_machine import Verdict
+from tests.ledger.records import LedgerDriver
+from tests.ledger.test_history_gap import install_snapshot
+from tests.ledger.test_replica import add_syncs, copy_history_page, list_retained_ids, open_replica
+
+
+@pytest.fixture(autouse=True)
+def delete_two_rows_per_checkpoint(monkeypatch):
+    monkeypatch.setattr("fedkin.ledger.database._DELETED_ROWS_PER_CHECKPOINT", 2)
+
+
+def count_rows(replica):
+    tables = ("definitions", "federations", "clients", "uploads", "models")
+    writer = replica.database._writer
+    return sum(writer.execute(f"SELECT count(*) FROM {table}").fetchone()[0] for table in tables)
+
+
+async def test_no_replay_restores_a_federation_that_was_deleted_before_its_first_checkpoint(tmp_path):
+    replica = open_replica(tmp_path / "ledger")
+    driver = LedgerDriver(3, replica.machine)
+    add_syncs(driver, [1, 2])
+    assert driver.apply(DeletionRecord("f")).verdict is Verdict.APPLIED
+    await replica.write_checkpoint()
+    reopened = open_replica(tmp_path / "ledger")
+    assert reopened.state == replica.state
+    driver.machine = reopened.machine
+    assert not any(driver.apply(record).upload for record in driver.log.copy())
+    assert (reopened.state.federations, driver.cluster.deleted_federations) == ({}, ["f"])
+
+
+async def test_rows_are_removed_in_steps_also_on_a_node_that_missed_the_deletion(tmp_path):
+    donor, receiver = open_replica(tmp_path / "donor"), open_replica(tmp_path / "receiver")
+    driver = LedgerDriver(3, donor.machine, upload_retention_s=2)
+    add_syncs(driver, [1, 2])
+    for position, record in enumerate(driver.log, 1):
+        receiver.machine.apply(position, record)
+    await receiver.write_checkpoint()
+    add_syncs(driver, [3, 4])
+    driver.advance_time(10)
+    await donor.write_checkpoint()
+    driver.apply(DeletionRecord("f"))
+    await donor.write_checkpoint()
+    assert (await list_retained_ids(donor), count_rows(donor)) == ([], 14)
+
+    await install_snapshot(donor, receiver, tmp_path / "export")
+    assert receiver.state == donor.state
+    for _ in range(10):
+        driver.report_clock(0, driver.clock_s)
+        receiver.machine.apply(len(driver.log), driver.log[-1])
+        await receiver.write_checkpoint()
+        if receiver.history_gap and not count_rows(receiver):
+            await copy_history_page(donor, receiver, tmp_path / "export")
+    assert (receiver.history_gap, count_rows(receiver)) == (None, 0)

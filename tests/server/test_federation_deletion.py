@@ -1,0 +1,67 @@
+"""Deleting a federation under load, on real nodes."""
+
+import itertools
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from fedkin.client.audit import audit_model, audit_uploads
+from fedkin.protocol.errors import AuthenticationError, ConflictError, NotFoundError
+from fedkin.testing import LocalCluster
+from fedkin.testing.node_process import wait_until
+from tests.http.raw_client import create_parameters
+
+SIZE = 100_000
+MODEL_BYTES = 4 * SIZE
+CLIENT_COUNT = 4
+
+
+def sync_until_deletion(client):
+    with pytest.raises((AuthenticationError, NotFoundError), match="deleted"):
+        for value in itertools.count():
+            client.sync(create_parameters(value, SIZE))
+            client.get_model()
+
+
+@pytest.mark.parametrize("has_other_federation", [True, False])
+def test_deletion_under_load_frees_disks_and_caches_and_reserves_the_name(has_other_federation):
+    with LocalCluster(3 if has_other_federation else 1) as cluster, ThreadPoolExecutor() as executor:
+        admin = cluster.admin
+        cluster.create_federation("old", create_parameters(size=SIZE))
+        if has_other_federation:
+            cluster.create_federation("new", create_parameters(size=4), upload_retention_s=1)
+            other_client = cluster.create_client("new", "store")
+            other_client.sync(create_parameters(1, 4))
+        clients = [cluster.create_client("old", f"store-{index}") for index in range(CLIENT_COUNT)]
+        loads = [executor.submit(sync_until_deletion, client) for client in clients]
+        try:
+            wait_until(lambda: min(each.version for each in admin.list_clients("old")) > 2, "all have synced")
+            if has_other_federation:
+                cluster.kill_node(2)
+        finally:
+            admin.delete_federation("old", confirm="old")
+        for load in loads:
+            load.result()
+        if has_other_federation:
+            cluster.start_node(2)
+
+        def is_space_freed():
+            nodes = admin.get_cluster_status().nodes
+            sizes_bytes = [max(node.fragment_bytes, 4 * node.cache_bytes) for node in nodes]
+            return {node.state for node in nodes} == {"ready"} and max(sizes_bytes) < MODEL_BYTES
+
+        wait_until(is_space_freed, "the fragments and slices are deleted", 180)
+        for index in range(cluster.node_count):
+            assert cluster.is_node_running(index)
+            assert '"level": "error"' not in cluster.get_log_path(index).read_text()
+            cluster.kill_node(index)
+        for index in range(cluster.node_count):
+            cluster.start_node(index, wait=False)
+        cluster.wait_until_ready()
+        with pytest.raises(ConflictError, match="cannot be used again"):
+            cluster.create_federation("old", create_parameters(size=SIZE))
+        audit = audit_uploads(admin)
+        assert (audit.upload_count, audit.unreadable_count) == (has_other_federation, 0)
+        if has_other_federation:
+            assert other_client.sync(create_parameters(2, 4)).version > 1
+            assert audit_model(admin, "new", "store").problems == []
