@@ -52,4 +52,4 @@ class NodeContext:
             )
 
     def is_retained(self, upload: Upload) -> bool:
-        return self.state.federations[upload.federation].retention.is_retained(upload.upload_id)
+        return self.state.is_retained(upload)

@@ -14,7 +14,7 @@ from fedkin.cluster.peers import HEARTBEAT_INTERVAL_S, Peers, PeerStatus
 from fedkin.cluster.snapshots import SnapshotExchange
 from fedkin.ledger.durability import get_quorum_size
 from fedkin.ledger.ledger import Ledger
-from fedkin.ledger.records import IncarnationRecord, Record
+from fedkin.ledger.records import DeletionRecord, IncarnationRecord, Record
 from fedkin.ledger.replica import open_replica
 from fedkin.ledger.state_machine import Outcome
 from fedkin.protocol.admin import Shard
@@ -119,6 +119,8 @@ class Node:
             client = self.context.state.federations[upload.federation].clients[upload.client_id]
             if client.upload is upload:
                 self._warmer.handle_latest_upload(upload, outcome.displaced_upload)
+        elif isinstance(record, DeletionRecord):
+            self._warmer.handle_reset()
 
     def handle_reset(self) -> None:
         self.context.registry.rebuild_runtimes()
