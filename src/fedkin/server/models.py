@@ -75,6 +75,8 @@ class ModelReader:
             else:
                 await context.ledger.wait_until_current(_ISOLATED_READ_TIMEOUT_S)
             info, payload = await self.read_current_model(caller)
+        except OverloadedError:
+            raise
         except UnavailableError:
             runtime, client = get_client(context, caller)
             if min_version is None or client.version < min_version:
