@@ -115,7 +115,7 @@ def renew_certificates(directory: Path, extra_names: tuple[str, ...]) -> None:
 
 
 @command.command("move")
-@click.argument("node_index", type=int)
+@click.argument("node_index", type=int, metavar="INDEX")
 @click.argument("address", metavar="HOST[:PORT]")
 @_directory_option
 def move_node(node_index: int, address: str, directory: Path) -> None:

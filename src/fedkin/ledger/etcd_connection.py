@@ -20,7 +20,9 @@ from fedkin.ledger.etcd_messages import METHOD_TYPES
 _ABSENT_KEY = b"absent"
 _REQUIRE_LEADER = {"hasleader": "true"}
 _MAX_SILENCE_S = 5.0
-_MAX_QUEUED_RESPONSES = 4
+# A bound on the count would also bound the entries per event loop iteration, and a busy node would fall behind
+# the log. See journal/scale.md.
+_MAX_QUEUED_BYTES = 8 * 2**20
 
 # etcd returns these before it proposes the request to Raft. "database space exceeded" is not among them:
 # the apply path stores the value and then reports that error.
@@ -117,12 +119,17 @@ class EtcdWatch:
 
     def __init__(self, channel: Channel, create_request: dict[str, Any]) -> None:
         self.is_cancelled = False
-        self._responses: asyncio.Queue[Any] = asyncio.Queue(_MAX_QUEUED_RESPONSES)
+        self._responses: asyncio.Queue[Any] = asyncio.Queue()
+        self._queued_bytes = 0
+        self._is_drained = asyncio.Event()
         self._task = asyncio.create_task(self._receive_responses(channel, create_request))
-        self._task.add_done_callback(self._end_stream)
+        self._task.add_done_callback(lambda _: self._responses.put_nowait(None))
 
     async def read_response(self) -> Any:
         """Return the next response, or None once the stream has failed or was cancelled."""
+        if self._responses.empty():
+            self._queued_bytes = 0
+            self._is_drained.set()
         return await self._responses.get()
 
     def cancel(self) -> None:
@@ -138,11 +145,8 @@ class EtcdWatch:
             ) as stream:
                 await stream.send_message(request_type(create_request=create_request))
                 async for response in stream:
-                    await self._responses.put(response)
-
-    def _end_stream(self, task: asyncio.Task[None]) -> None:
-        """Free a queue slot for the end marker. A new watch delivers the discarded responses again."""
-        if self._responses.full():
-            while not self._responses.empty():
-                self._responses.get_nowait()
-        self._responses.put_nowait(None)
+                    self._responses.put_nowait(response)
+                    self._queued_bytes += response.ByteSize()
+                    if self._queued_bytes > _MAX_QUEUED_BYTES:
+                        self._is_drained.clear()
+                        await self._is_drained.wait()

@@ -18,7 +18,7 @@ from fedkin.protocol.errors import UnavailableError
 READ_TIMEOUT_S = 2.0
 _BARRIER_ATTEMPT_TIMEOUT_S = 0.4
 _MAX_PENDING_BARRIER_COUNT = 256
-_ENTRIES_PER_YIELD = 32
+_ENTRIES_PER_YIELD = 256
 
 _logger = structlog.get_logger()
 
