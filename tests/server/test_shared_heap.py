@@ -88,7 +88,10 @@ def test_free_blocks_are_reused_and_their_excess_returns_to_the_kernel():
     offsets = set(heap.get_offsets(blocks))
     kept = blocks[::8]
     del blocks
-    assert heap.get_shared_bytes() < 200 * 2**20
+    for _ in range(3):
+        with heap.take_excess_blocks() as excess_blocks:
+            heap.discard_pages(excess_blocks)
+    assert heap.get_shared_bytes() < 120 * 2**20
     assert all((block == 8 * index % 256).all() for index, block in enumerate(kept))
     assert set(heap.get_offsets([*kept, *(heap.allocate(size_bytes) for _ in range(350))])) == offsets
 

@@ -43,6 +43,19 @@ def test_new_slice_survives_a_commit_that_is_applied_ten_seconds_late(monkeypatc
     assert [cache.has_slice(key, 0) for key in (b"new", b"displaced")] == [True, False]
 
 
+def test_displaced_slices_stay_for_retries_up_to_a_quarter_of_the_latest(monkeypatch):
+    cache = SliceCache(1000)
+    for index in range(8):
+        put_latest(cache, bytes([index]))
+    for index in range(5):
+        put_latest(cache, bytes([index, 2]), bytes([index]))
+    assert cache.size_bytes == 130
+    later_s = slice_cache.time.monotonic() + 10
+    monkeypatch.setattr(slice_cache.time, "monotonic", lambda: later_s)
+    cache.evict_slices()
+    assert [cache.has_slice(bytes([index]), 0) for index in range(5)] == [False, False, False, True, True]
+
+
 def test_omitted_weight_accumulates_as_a_fraction_of_the_intended_neighbor_weight():
     plan = BlendPlan(["a", "b", "c"], [0.5, 0.25, 0.15, 0.1]).omit_inputs({1}).omit_inputs({2})
     assert plan.neighbors == ["b"]

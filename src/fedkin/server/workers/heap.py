@@ -4,8 +4,9 @@ import mmap
 import os
 import weakref
 from collections import defaultdict
-from collections.abc import Callable, Hashable
-from typing import Generic, TypeVar
+from collections.abc import Callable, Hashable, Iterator
+from contextlib import contextmanager
+from typing import Generic, TypeAlias, TypeVar
 
 import numpy as np
 import psutil
@@ -16,9 +17,12 @@ from fedkin.protocol.schema import Bytes
 
 _ALIGNMENT_BYTES = 64
 # Free blocks of one size above this total return their pages to the kernel.
-_MAX_FREE_BYTES = 128 * 2**20
+_MAX_FREE_BYTES = 64 * 2**20
+_MAX_DISCARDED_BLOCK_COUNT = 128
 _MAX_OWNER_SIZE_RATIO = 1.25
 
+Block: TypeAlias = tuple[int, int]
+"""An offset and a size in bytes."""
 KeyT = TypeVar("KeyT", bound=Hashable)
 
 
@@ -76,7 +80,8 @@ class SharedHeap(Heap):
         self._mapping.madvise(mmap.MADV_DONTDUMP)
         self._address = get_address(self.view_range(0, 1))
         self._free_offsets: defaultdict[int, list[int]] = defaultdict(list)
-        self._tracker = ReleaseTracker(self._free_block)
+        self._unbacked_offsets: defaultdict[int, list[int]] = defaultdict(list)
+        self._tracker = ReleaseTracker[Block](lambda block: self._free_offsets[block[1]].append(block[0]))
         self.select_region(0)
 
     def select_region(self, region_index: int) -> None:
@@ -87,7 +92,7 @@ class SharedHeap(Heap):
     def allocate(self, size_bytes: int) -> Bytes:
         if not size_bytes:
             return super().allocate(0)
-        if free_offsets := self._free_offsets[size_bytes]:
+        if free_offsets := self._free_offsets[size_bytes] or self._unbacked_offsets[size_bytes]:
             offset = free_offsets.pop()
         else:
             offset = self._next_offset
@@ -112,14 +117,21 @@ class SharedHeap(Heap):
         """Return a new array that becomes the `base` of its views. By default it ends with the heap."""
         return np.frombuffer(self._mapping, np.uint8, size_bytes, offset)
 
-    def _free_block(self, block: tuple[int, int]) -> None:
-        offset, size_bytes = block
-        free_offsets = self._free_offsets[size_bytes]
-        if len(free_offsets) * size_bytes > _MAX_FREE_BYTES:
+    @contextmanager
+    def take_excess_blocks(self) -> Iterator[list[Block]]:
+        """Provide blocks for `discard_pages`, which are not allocated in the meantime."""
+        blocks = [
+            (offsets.pop(), size_bytes)
+            for size_bytes, offsets in self._free_offsets.items()
+            for _ in range(min(len(offsets) - _MAX_FREE_BYTES // size_bytes, _MAX_DISCARDED_BLOCK_COUNT))
+        ]
+        yield blocks
+        for offset, size_bytes in blocks:
+            self._unbacked_offsets[size_bytes].append(offset)
+
+    def discard_pages(self, blocks: list[Block]) -> None:
+        """Return the pages to the kernel. That is slow, since it unmaps them in every process."""
+        for offset, size_bytes in blocks:
             start = offset + -offset % mmap.PAGESIZE
-            length = (offset + size_bytes - start) // mmap.PAGESIZE * mmap.PAGESIZE
-            if length > 0:
+            if (length := (offset + size_bytes - start) // mmap.PAGESIZE * mmap.PAGESIZE) > 0:
                 self._mapping.madvise(mmap.MADV_REMOVE, start, length)
-            free_offsets.insert(0, offset)
-        else:
-            free_offsets.append(offset)

@@ -29,8 +29,8 @@ class WorkerPool:
         self.parallelism = max(1, len(processes) // 2)
         """Scales limits on concurrent requests. About half of the workers' time serves other nodes."""
         self._context = context
-        heap = cast(SharedHeap, context.heap)
-        self._channels = [ProcessChannel(process.call_socket, heap) for process in processes]
+        self._heap = cast(SharedHeap, context.heap)
+        self._channels = [ProcessChannel(process.call_socket, self._heap) for process in processes]
         self._published_view: PeerView | None = None
         context.peers.on_update = self._publish_view
 
@@ -53,7 +53,7 @@ class WorkerPool:
         async with asyncio.TaskGroup() as tasks:
             for process, channel in zip(self.processes, self._channels, strict=True):
                 tasks.create_task(_serve_worker(process, channel, holder))
-                tasks.create_task(_probe_worker(process, channel))
+                tasks.create_task(_probe_worker(process, channel, self._heap))
 
     async def collect_metrics(self) -> None:
         """The counters of a worker that answers late are exported by a later call."""
@@ -72,10 +72,10 @@ async def _serve_worker(process: WorkerProcess, channel: ProcessChannel, holder:
     raise WorkerFailedError(f"worker process {process.pid} has exited")
 
 
-async def _probe_worker(process: WorkerProcess, channel: ProcessChannel) -> None:
+async def _probe_worker(process: WorkerProcess, channel: ProcessChannel, heap: SharedHeap) -> None:
     """A probe also carries the loans that an idle channel has not released yet, in both directions."""
     while True:
-        probe = asyncio.create_task(_collect_counters(channel))
+        probe = asyncio.create_task(_trim_heap(channel, heap))
         for _ in range(_MAX_PROBE_TICK_COUNT):
             await asyncio.sleep(_PROBE_INTERVAL_S)
             if probe.done():
@@ -85,6 +85,11 @@ async def _probe_worker(process: WorkerProcess, channel: ProcessChannel) -> None
                 f"worker process {process.pid} has not responded for "
                 f"{_MAX_PROBE_TICK_COUNT * _PROBE_INTERVAL_S:g} s"
             )
+
+
+async def _trim_heap(channel: ProcessChannel, heap: SharedHeap) -> None:
+    with heap.take_excess_blocks() as blocks:
+        await channel.call(ForkedWorker.trim_heap, blocks)
 
 
 async def _collect_counters(channel: ProcessChannel) -> None:

@@ -16,7 +16,7 @@ from fedkin.cluster.worker_peers import WorkerPeers
 from fedkin.server.sync.assembler import SLICE_REQUESTS
 from fedkin.server.sync.distributor import REENCODINGS
 from fedkin.server.workers.channel import ProcessChannel
-from fedkin.server.workers.heap import Heap, SharedHeap
+from fedkin.server.workers.heap import Block, SharedHeap
 from fedkin.server.workers.worker import Worker
 
 WORKER_COUNTERS = (SENT_BYTES, REENCODINGS, SLICE_REQUESTS)
@@ -34,12 +34,20 @@ class WorkerProcess:
 
 
 class ForkedWorker(Worker):
-    def __init__(self, config: NodeConfig, peers: WorkerPeers, heap: Heap, main: ProcessChannel) -> None:
+    def __init__(
+        self, config: NodeConfig, peers: WorkerPeers, heap: SharedHeap, main: ProcessChannel
+    ) -> None:
         super().__init__(config, peers, heap, main)
         self._peers = peers
+        self._shared_heap = heap
 
     async def set_view(self, view: PeerView) -> None:
         self._peers.set_view(view)
+
+    async def trim_heap(self, main_blocks: list[Block]) -> None:
+        """Discard this process's excess free blocks, and those of the main process."""
+        with self._shared_heap.take_excess_blocks() as blocks:
+            self._shared_heap.discard_pages(main_blocks + blocks)
 
     async def drain_counters(self) -> list[float]:
         """Return the increase of each of `WORKER_COUNTERS` since the last call."""
