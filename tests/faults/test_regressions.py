@@ -47,26 +47,30 @@ async def test_decodes_are_shared_and_only_those_of_displaced_uploads_are_limite
     *displaced, latest = uploads
     runtime = SimpleNamespace(
         schema=SimpleNamespace(size_bytes=8_000_000),
-        layout=PayloadLayout("f", SimpleNamespace(size_bytes=100), None, node_count=3),
         federation=SimpleNamespace(clients={"store": SimpleNamespace(upload=latest)}),
     )
     reads = []
 
-    async def read_payload(upload: Upload) -> Bytes:
+    layout = PayloadLayout("f", SimpleNamespace(size_bytes=100), None, node_count=3)
+
+    async def decode(upload: Upload, slice_indexes: set[int]) -> dict[int, Bytes]:
         reads.append(upload)
-        return payload
+        return {index: layout.get_slice(payload, index) for index in slice_indexes}
 
     context = SimpleNamespace(registry=SimpleNamespace(get_runtime=lambda name: runtime))
-    decoder = SliceDecoder(context, read_payload)
+    decoder = SliceDecoder(context, decode)
     results = await asyncio.gather(*(decoder.decode_slices(upload, {0}) for upload in displaced))
     assert 0 < len(reads) == sum(map(bool, results)) < len(displaced) / 2
 
     reads.clear()
     first, second = await asyncio.gather(
-        decoder.decode_slices(latest, {0}), decoder.decode_slices(latest, {1})
+        decoder.decode_slices(latest, {0, 1}), decoder.decode_slices(latest, {1})
     )
     assert reads == [latest]
     assert first[0].tobytes() + second[1].tobytes() == payload.tobytes() + bytes(28)
+
+    _, third = await asyncio.gather(decoder.decode_slices(latest, {0}), decoder.decode_slices(latest, {1}))
+    assert third[1].tobytes() == second[1].tobytes()
     assert abs(decoder.backlog_s) < 1e-9
 
 

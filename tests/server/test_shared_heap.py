@@ -82,16 +82,19 @@ def test_block_keeps_its_content_while_any_view_exists(operations):
         assert all(view == bytes([value]) * len(view) for value, view in views)
 
 
-def test_free_blocks_are_reused_and_their_excess_returns_to_the_kernel():
+def test_free_blocks_are_reused_and_idle_ones_return_to_the_kernel(monkeypatch):
     heap, size_bytes = SharedHeap(1), 2**20 + 64
     blocks = [allocate_filled(heap, size_bytes, index % 256) for index in range(400)]
     offsets = set(heap.get_offsets(blocks))
     kept = blocks[::8]
     del blocks
+    with heap.take_idle_blocks() as idle_blocks:
+        assert idle_blocks == []
+    monkeypatch.setattr("fedkin.server.workers.heap.IDLE_TIMEOUT_S", 0)
     for _ in range(3):
-        with heap.take_excess_blocks() as excess_blocks:
-            heap.discard_pages(excess_blocks)
-    assert heap.get_shared_bytes() < 120 * 2**20
+        with heap.take_idle_blocks() as idle_blocks:
+            heap.discard_pages(idle_blocks)
+    assert heap.get_shared_bytes() < 60 * 2**20
     assert all((block == 8 * index % 256).all() for index, block in enumerate(kept))
     assert set(heap.get_offsets([*kept, *(heap.allocate(size_bytes) for _ in range(350))])) == offsets
 

@@ -20,8 +20,8 @@ from fedkin.ledger.etcd_messages import METHOD_TYPES
 _ABSENT_KEY = b"absent"
 _REQUIRE_LEADER = {"hasleader": "true"}
 _MAX_SILENCE_S = 5.0
-# A bound on the count would also bound the entries per event loop iteration, and a busy node would fall behind
-# the log. See journal/scale.md.
+# A bound on the count would also bound the entries per event loop iteration, and a busy node would fall
+# behind the log. See journal/scale.md.
 _MAX_QUEUED_BYTES = 8 * 2**20
 
 # etcd returns these before it proposes the request to Raft. "database space exceeded" is not among them:

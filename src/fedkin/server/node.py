@@ -65,7 +65,9 @@ class Node:
         )
         self._snapshots = SnapshotExchange(peers, replica, config.data_path / "snapshots")
         self.workers = WorkerPool(self.context, processes)
-        loader = SliceLoader(self.context, lambda upload: self.workers.call(Worker.read_payload, upload))
+        loader = SliceLoader(
+            self.context, lambda upload, indexes: self.workers.call(Worker.decode_slices, upload, indexes)
+        )
         self._warmer = SliceWarmer(self.context, loader)
         self._holder = SliceHolder(self.context, loader)
         self._repairer = Repairer(self.context, self.workers)

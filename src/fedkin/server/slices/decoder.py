@@ -18,38 +18,41 @@ _DECODE_BYTES_PER_S = 100e6
 _DISPLACED_TIME_FRACTION = 0.1
 _DISPLACED_BURST_S = 1.0
 
-PayloadReader: TypeAlias = Callable[[Upload], Awaitable[Bytes]]
+DecodeFunction: TypeAlias = Callable[[Upload, set[int]], Awaitable[dict[int, Bytes]]]
 
 
 class SliceDecoder:
-    def __init__(self, context: NodeContext, reader: PayloadReader) -> None:
+    def __init__(self, context: NodeContext, decode: DecodeFunction) -> None:
         self.backlog_s = 0.0
         """The estimated time that the decodes in progress need."""
         self._context = context
-        self._reader = reader
-        self._decodes: dict[bytes, asyncio.Task[Bytes | None]] = {}
+        self._decode = decode
+        self._decodes: dict[bytes, tuple[set[int], asyncio.Task[dict[int, Bytes]]]] = {}
         self._budget_s = _DISPLACED_BURST_S
         self._refilled_at = time.monotonic()
 
     async def decode_slices(self, upload: Upload, slice_indexes: set[int]) -> dict[int, Bytes]:
-        """Return no slices if the upload is unreadable now. Concurrent calls share one decode."""
+        """Return no slices if the upload is unreadable now. A call shares a decode that has its slices."""
+        while upload.attempt_id in self._decodes:
+            decoded_indexes, task = self._decodes[upload.attempt_id]
+            slices = await asyncio.shield(task)
+            if slice_indexes <= decoded_indexes:
+                return slices
         runtime = self._context.registry.get_runtime(upload.federation)
-        if upload.attempt_id not in self._decodes:
-            cost_s = _DECODE_OVERHEAD_S + runtime.schema.size_bytes / _DECODE_BYTES_PER_S
-            is_displaced = runtime.federation.clients[upload.client_id].upload != upload
-            if is_displaced and not self._spend_budget(cost_s):
-                return {}
-            self.backlog_s += cost_s
-            self._decodes[upload.attempt_id] = asyncio.create_task(self._read_payload(upload, cost_s))
-        if (payload := await asyncio.shield(self._decodes[upload.attempt_id])) is None:
+        cost_s = _DECODE_OVERHEAD_S + runtime.schema.size_bytes / _DECODE_BYTES_PER_S
+        is_displaced = runtime.federation.clients[upload.client_id].upload != upload
+        if is_displaced and not self._spend_budget(cost_s):
             return {}
-        return {index: runtime.layout.get_slice(payload, index) for index in slice_indexes}
+        self.backlog_s += cost_s
+        task = asyncio.create_task(self._run_decode(upload, slice_indexes, cost_s))
+        self._decodes[upload.attempt_id] = slice_indexes, task
+        return await asyncio.shield(task)
 
-    async def _read_payload(self, upload: Upload, cost_s: float) -> Bytes | None:
+    async def _run_decode(self, upload: Upload, slice_indexes: set[int], cost_s: float) -> dict[int, Bytes]:
         try:
-            return await self._reader(upload)
+            return await self._decode(upload, slice_indexes)
         except UnavailableError:
-            return None
+            return {}
         finally:
             self.backlog_s -= cost_s
             del self._decodes[upload.attempt_id]

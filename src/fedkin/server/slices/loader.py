@@ -12,7 +12,7 @@ from fedkin.ledger.state import Upload
 from fedkin.protocol.errors import UnavailableError
 from fedkin.protocol.schema import Bytes
 from fedkin.server.context import NodeContext
-from fedkin.server.slices.decoder import PayloadReader, SliceDecoder
+from fedkin.server.slices.decoder import DecodeFunction, SliceDecoder
 from fedkin.server.slices.messages import ReadSlice
 
 MAX_CONCURRENT_LOADS = 4096
@@ -28,9 +28,9 @@ _SliceKey = tuple[bytes, int]
 
 
 class SliceLoader:
-    def __init__(self, context: NodeContext, reader: PayloadReader) -> None:
+    def __init__(self, context: NodeContext, decode: DecodeFunction) -> None:
         self._context = context
-        self._decoder = SliceDecoder(context, reader)
+        self._decoder = SliceDecoder(context, decode)
         self._loads: dict[_SliceKey, asyncio.Task[Bytes | None]] = {}
         self._start_times: OrderedDict[_SliceKey, float] = OrderedDict()
         self._peer_read_slots = asyncio.Semaphore(_MAX_CONCURRENT_PEER_READS)

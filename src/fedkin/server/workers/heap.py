@@ -2,8 +2,9 @@
 
 import mmap
 import os
+import time
 import weakref
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable, Hashable, Iterator
 from contextlib import contextmanager
 from typing import Generic, TypeAlias, TypeVar
@@ -16,8 +17,8 @@ from fedkin.cluster.frames import allocate_private
 from fedkin.protocol.schema import Bytes
 
 _ALIGNMENT_BYTES = 64
-# Free blocks of one size above this total return their pages to the kernel.
-_MAX_FREE_BYTES = 64 * 2**20
+# A block that stays free this long returns its pages to the kernel.
+IDLE_TIMEOUT_S = 10.0
 _MAX_DISCARDED_BLOCK_COUNT = 128
 _MAX_OWNER_SIZE_RATIO = 1.25
 
@@ -79,9 +80,10 @@ class SharedHeap(Heap):
         self._mapping = mmap.mmap(self._descriptor, 0)
         self._mapping.madvise(mmap.MADV_DONTDUMP)
         self._address = get_address(self.view_range(0, 1))
-        self._free_offsets: defaultdict[int, list[int]] = defaultdict(list)
+        # By size, the offsets of free blocks with the times at which they were freed, oldest first.
+        self._free_blocks: defaultdict[int, deque[tuple[int, float]]] = defaultdict(deque)
         self._unbacked_offsets: defaultdict[int, list[int]] = defaultdict(list)
-        self._tracker = ReleaseTracker[Block](lambda block: self._free_offsets[block[1]].append(block[0]))
+        self._tracker = ReleaseTracker(self._free_block)
         self.select_region(0)
 
     def select_region(self, region_index: int) -> None:
@@ -92,8 +94,10 @@ class SharedHeap(Heap):
     def allocate(self, size_bytes: int) -> Bytes:
         if not size_bytes:
             return super().allocate(0)
-        if free_offsets := self._free_offsets[size_bytes] or self._unbacked_offsets[size_bytes]:
-            offset = free_offsets.pop()
+        if free_blocks := self._free_blocks[size_bytes]:
+            offset, _ = free_blocks.pop()
+        elif unbacked_offsets := self._unbacked_offsets[size_bytes]:
+            offset = unbacked_offsets.pop()
         else:
             offset = self._next_offset
             if offset + size_bytes > self._end_offset:
@@ -118,13 +122,15 @@ class SharedHeap(Heap):
         return np.frombuffer(self._mapping, np.uint8, size_bytes, offset)
 
     @contextmanager
-    def take_excess_blocks(self) -> Iterator[list[Block]]:
+    def take_idle_blocks(self) -> Iterator[list[Block]]:
         """Provide blocks for `discard_pages`, which are not allocated in the meantime."""
-        blocks = [
-            (offsets.pop(), size_bytes)
-            for size_bytes, offsets in self._free_offsets.items()
-            for _ in range(min(len(offsets) - _MAX_FREE_BYTES // size_bytes, _MAX_DISCARDED_BLOCK_COUNT))
-        ]
+        blocks: list[Block] = []
+        cutoff_time = time.monotonic() - IDLE_TIMEOUT_S
+        for size_bytes, free_blocks in self._free_blocks.items():
+            while (
+                free_blocks and free_blocks[0][1] <= cutoff_time and len(blocks) < _MAX_DISCARDED_BLOCK_COUNT
+            ):
+                blocks.append((free_blocks.popleft()[0], size_bytes))
         yield blocks
         for offset, size_bytes in blocks:
             self._unbacked_offsets[size_bytes].append(offset)
@@ -135,3 +141,7 @@ class SharedHeap(Heap):
             start = offset + -offset % mmap.PAGESIZE
             if (length := (offset + size_bytes - start) // mmap.PAGESIZE * mmap.PAGESIZE) > 0:
                 self._mapping.madvise(mmap.MADV_REMOVE, start, length)
+
+    def _free_block(self, block: Block) -> None:
+        offset, size_bytes = block
+        self._free_blocks[size_bytes].append((offset, time.monotonic()))

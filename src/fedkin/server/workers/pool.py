@@ -88,7 +88,7 @@ async def _probe_worker(process: WorkerProcess, channel: ProcessChannel, heap: S
 
 
 async def _trim_heap(channel: ProcessChannel, heap: SharedHeap) -> None:
-    with heap.take_excess_blocks() as blocks:
+    with heap.take_idle_blocks() as blocks:
         await channel.call(ForkedWorker.trim_heap, blocks)
 
 

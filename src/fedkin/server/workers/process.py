@@ -45,8 +45,8 @@ class ForkedWorker(Worker):
         self._peers.set_view(view)
 
     async def trim_heap(self, main_blocks: list[Block]) -> None:
-        """Discard this process's excess free blocks, and those of the main process."""
-        with self._shared_heap.take_excess_blocks() as blocks:
+        """Discard this process's idle blocks, and those of the main process."""
+        with self._shared_heap.take_idle_blocks() as blocks:
             self._shared_heap.discard_pages(main_blocks + blocks)
 
     async def drain_counters(self) -> list[float]:

@@ -64,6 +64,11 @@ class Worker:
             await self._reader.read_payload(await self._get_layout(upload.federation), upload)
         )
 
+    async def decode_slices(self, upload: Upload, slice_indexes: set[int]) -> dict[int, Bytes]:
+        layout = await self._get_layout(upload.federation)
+        payload = await self._reader.read_payload(layout, upload)
+        return {index: self._heap.adopt(layout.get_slice(payload, index)) for index in slice_indexes}
+
     async def rebuild_fragment(self, upload: Upload) -> Bytes:
         """Return this node's fragment, ahead of all waiting reads. The caller bounds its concurrency."""
         layout = await self._get_layout(upload.federation)
