@@ -3,7 +3,7 @@ import itertools
 import pytest
 
 from fedkin.cluster.peers import PeerStatus
-from fedkin.cluster.placement import get_cached_slices, list_assigned_slices, rank_blenders
+from fedkin.cluster.placement import get_cached_slices, is_replaceable, list_assigned_slices, rank_blenders
 
 
 def create_statuses(node_count, lost_nodes):
@@ -32,3 +32,14 @@ def test_every_slice_is_assigned_after_the_loss_of_any_minority():
         assert {index for node in statuses for index in list_assigned_slices(node, 9, statuses)} == set(
             range(9)
         )
+
+
+def test_only_nodes_with_the_last_copy_of_a_slice_are_irreplaceable():
+    for node_count, lost_nodes, expected in [
+        (15, [], []),
+        (15, [4], [3, 5]),
+        (5, [1], []),
+        (5, [0, 1], [2, 4]),
+    ]:
+        statuses = create_statuses(node_count, lost_nodes)
+        assert [index for index in statuses if not is_replaceable(index, node_count, statuses)] == expected

@@ -35,6 +35,11 @@ def test_chosen_code_is_durable_with_any_majority_and_has_a_spare_when_all_are_h
         assert is_durable(node_count, node_count - 1, choose_data_fragment_count(node_count, node_count))
 
 
+def test_large_cluster_keeps_its_spare_fragment_after_failures():
+    assert [choose_data_fragment_count(15, count) for count in range(15, 7, -1)] == [7, 6, 5, 4, 3, 3, 2, 1]
+    assert [choose_data_fragment_count(5, count) for count in (5, 4, 3)] == [2, 2, 1]
+
+
 @pytest.mark.parametrize("node_count", NODE_COUNTS)
 @settings(derandomize=True, deadline=None, max_examples=30)
 @given(data=st.data())

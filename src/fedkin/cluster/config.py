@@ -9,7 +9,7 @@ import msgspec
 from fedkin.protocol.errors import ConfigurationError
 
 MAX_NODE_COUNT = 31
-_MAX_DEFAULT_WORKER_COUNT = 6
+_MAX_DEFAULT_WORKER_COUNT = 4
 
 Host = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9:][A-Za-z0-9.:_-]*\Z", max_length=253)]
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
@@ -53,7 +53,7 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     """The URL of a load balancer. Clients are then told this endpoint instead of the nodes' own."""
     tls: TlsFiles | None = None
     worker_count: Annotated[int, msgspec.Meta(ge=0, le=32)] | None = None
-    """Processes that transfer and blend parameters. The default is cores - 1, up to 6, or 0 below 3 cores."""
+    """Processes that transfer and blend parameters. The default is half of the cores, up to 4, or 0 below 4."""
     cache_bytes: int | None = None
     """Limit of the slice cache. The default is half of the machine's memory."""
     disk_reserve_bytes: int = 2**30
@@ -122,7 +122,7 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
 
 def choose_worker_count(core_count: int) -> int:
     """Return the default `worker_count`. Past the maximum, the main process limits throughput."""
-    return min(core_count - 1, _MAX_DEFAULT_WORKER_COUNT) if core_count > 2 else 0
+    return min(core_count // 2, _MAX_DEFAULT_WORKER_COUNT) if core_count >= 4 else 0
 
 
 def format_address(host: str, port: int) -> str:

@@ -72,6 +72,11 @@ def choose_blender(
     return config.node_index if is_local else candidates[0]
 
 
+def is_replaceable(node_index: int, node_count: int, statuses: Mapping[int, PeerStatus]) -> bool:
+    """Whether the node is not the only one to ask for any slice."""
+    return all(rank_blenders(index, node_count, statuses, ()) != [node_index] for index in range(node_count))
+
+
 def list_assigned_slices(node_index: int, node_count: int, statuses: Mapping[int, PeerStatus]) -> list[int]:
     """Return the slices that a node caches, and those that it has taken over."""
     own_slices = get_cached_slices(node_index, node_count)

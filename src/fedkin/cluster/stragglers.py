@@ -12,8 +12,9 @@ from collections.abc import Iterable
 MIN_HEDGE_DELAY_S = 0.04
 MAX_HEDGE_DELAY_S = 0.5
 HOLDER_TIMEOUT_S = 0.5
-"""How long a node whose fragment is needed may take after the hedge delay."""
-MAX_PENDING_REPLY_COUNT = 64
+"""How long a node whose fragment or slice is needed may take after the hedge delay."""
+_MAX_PENDING_REPLY_COUNT = 64
+_MIN_PENDING_REPLY_LIMIT = 16
 _STALL_DURATION_S = 3.0
 _SLOWEST_BYTES_PER_S = 100e6
 _LATENCY_SMOOTHING = 0.1
@@ -21,7 +22,9 @@ _LATE_REPLY_LIMIT = 3
 
 
 class StragglerDetector:
-    def __init__(self) -> None:
+    def __init__(self, process_count: int) -> None:
+        """The `process_count` detectors of a node share its limit of pending replies."""
+        self._pending_limit = max(_MIN_PENDING_REPLY_LIMIT, _MAX_PENDING_REPLY_COUNT // process_count)
         self._quorum_latency_s = 0.0
         self._late_counts: Counter[int] = Counter()
         self._pending_counts: Counter[int] = Counter()
@@ -38,7 +41,7 @@ class StragglerDetector:
 
     def get_backlogged_nodes(self) -> set[int]:
         """Return the nodes that are too far behind to be sent more. They repair what they miss."""
-        return {index for index, count in self._pending_counts.items() if count >= MAX_PENDING_REPLY_COUNT}
+        return {index for index, count in self._pending_counts.items() if count >= self._pending_limit}
 
     def get_hedge_delay_s(self, payload_size: int) -> float:
         """Return how long to wait for a node's slice after a quorum has answered."""

@@ -3,6 +3,8 @@
 from collections.abc import Iterable
 from typing import TypeVar
 
+_MIN_CHEAP_SPARE_COUNT = 3
+
 ValueT = TypeVar("ValueT", int, float)
 
 
@@ -28,7 +30,11 @@ def is_durable(node_count: int, holder_count: int, data_fragment_count: int) -> 
 def choose_data_fragment_count(node_count: int, healthy_count: int) -> int:
     """Return the code's data fragment count, given the number of nodes expected to sync a fragment.
 
-    When all nodes are healthy one fragment is spare, so the slowest disk does not set the latency. The
-    first failure uses up the spare instead of enlarging every fragment.
+    One fragment is spare, so the slowest node does not set the latency. After a failure the spare is used
+    up only if keeping it would enlarge every fragment by half or more.
     """
-    return max(1, min(healthy_count, node_count - 1) - get_fault_tolerance(node_count))
+    tolerance = get_fault_tolerance(node_count)
+    count_with_spare = healthy_count - 1 - tolerance
+    if count_with_spare >= _MIN_CHEAP_SPARE_COUNT:
+        return count_with_spare
+    return max(1, min(healthy_count, node_count - 1) - tolerance)

@@ -27,7 +27,7 @@ from fedkin.server.sync.assembler import MissingInputsError
 from fedkin.server.sync.blend_plan import BlendPlan
 from fedkin.server.sync.coordinator import Coordinator
 
-_BASE_BLEND_SLOT_COUNT = 4
+_SLOT_COUNT_PER_PROCESS = 4
 # A read can wait seconds for its inputs. Without a bound of their own, reads would fill the node's admission
 # limit and starve the syncs. See journal/scale.md.
 MAX_PENDING_READS = 96
@@ -60,10 +60,10 @@ def describe_model(model: Model, inputs: list[Upload]) -> ModelInfo:
 
 
 class ModelReader:
-    def __init__(self, context: NodeContext, coordinator: Coordinator, parallelism: int) -> None:
+    def __init__(self, context: NodeContext, coordinator: Coordinator, process_count: int) -> None:
         self._context = context
         self._coordinator = coordinator
-        self._blend_slots = asyncio.Semaphore(_BASE_BLEND_SLOT_COUNT * parallelism)
+        self._blend_slots = asyncio.Semaphore(_SLOT_COUNT_PER_PROCESS * process_count)
         self._pending_count = 0
 
     async def get_model(self, caller: Caller, min_version: int | None) -> ModelReply:

@@ -10,6 +10,7 @@ from contextlib import ExitStack
 
 import structlog
 import uvloop
+from msgspec.structs import replace
 
 from fedkin.cluster.config import NodeConfig, choose_worker_count
 from fedkin.protocol.errors import FedkinError
@@ -25,6 +26,8 @@ _logger = structlog.get_logger()
 def run_node(config: NodeConfig) -> None:
     """Serve until SIGTERM or SIGINT. Raises the error that stopped the node, if any."""
     _configure_logging(config)
+    if config.worker_count is None:
+        config = replace(config, worker_count=choose_worker_count(len(os.sched_getaffinity(0))))
     compile_kernels()
     gc.freeze()  # A collection in a worker would otherwise copy every inherited page.
     try:
@@ -39,8 +42,6 @@ def run_node(config: NodeConfig) -> None:
 
 def _start_workers(config: NodeConfig, stack: ExitStack) -> tuple[Heap, list[WorkerProcess]]:
     count = config.worker_count
-    if count is None:
-        count = choose_worker_count(len(os.sched_getaffinity(0)))
     if not count:
         return Heap(), []
     heap = SharedHeap(1 + count)

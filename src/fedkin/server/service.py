@@ -1,5 +1,6 @@
 """The operations of a client. `SyncService._ingest` is the sync path."""
 
+import math
 import time
 
 from fedkin.attention import Sketch
@@ -30,8 +31,10 @@ from fedkin.server.sync.coordinator import BlendResult, Coordinator, Uncommitted
 from fedkin.server.workers.pool import WorkerPool
 from fedkin.server.workers.worker import Worker
 
-# Requests past this number wait in order, so the timeouts between nodes measure failures and not queues.
-_BASE_UPLOAD_SLOT_COUNT = 12
+# Requests past these numbers wait in order, so the timeouts between nodes measure failures and not queues.
+# Every node takes part in every upload, so the limit is mainly one for the cluster.
+_CLUSTER_SLOT_COUNT = 120
+_SLOT_COUNT_PER_PROCESS = 12
 
 
 class SyncService:
@@ -39,8 +42,11 @@ class SyncService:
         self._context = context
         self._workers = workers
         self._coordinator = Coordinator(context, workers)
-        self._models = ModelReader(context, self._coordinator, workers.parallelism)
-        slot_count = _BASE_UPLOAD_SLOT_COUNT * workers.parallelism
+        self._models = ModelReader(context, self._coordinator, workers.process_count)
+        slot_count = min(
+            _SLOT_COUNT_PER_PROCESS * workers.process_count,
+            math.ceil(_CLUSTER_SLOT_COUNT / context.config.node_count),
+        )
         self._upload_slots = BatchGate(slot_count)
         # A large upload takes several slots, so that its fragments fit the write queues of sockets and disks.
         self._bytes_per_slot = MAX_PAYLOAD_BYTES // slot_count

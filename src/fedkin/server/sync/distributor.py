@@ -1,6 +1,7 @@
 """Makes an upload durable on the cluster, and starts its blend in the same round trip."""
 
 import asyncio
+from functools import partial
 from typing import NamedTuple
 
 from prometheus_client import Counter
@@ -9,7 +10,7 @@ from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.frames import Attachment
 from fedkin.cluster.peer_calls import PeerCalls, PeerStatus
 from fedkin.cluster.peers import HEARTBEAT_INTERVAL_S
-from fedkin.cluster.placement import choose_blender, get_cached_slices
+from fedkin.cluster.placement import choose_blender, get_cached_slices, is_replaceable
 from fedkin.cluster.stragglers import StragglerDetector
 from fedkin.ledger.durability import choose_data_fragment_count, get_fault_tolerance, get_quorum_size
 from fedkin.ledger.records import create_attempt_id
@@ -72,7 +73,10 @@ class Distributor:
             attempt_id = create_attempt_id(position)
             fragments = await encode_fragments(layout.get_code(targets.data_fragment_count), payload)
             required_holder_count = targets.data_fragment_count + get_fault_tolerance(self._node_count)
-            scatter = Scatter(self._stragglers, len(payload), self._quorum_size, required_holder_count)
+            has_standby = partial(is_replaceable, node_count=self._node_count, statuses=targets.statuses)
+            scatter = Scatter(
+                self._stragglers, len(payload), self._quorum_size, required_holder_count, has_standby
+            )
             self._send_fragments(scatter, layout.federation, attempt_id, fragments, inputs, targets)
             await scatter.wait(deadline)
 
@@ -113,10 +117,13 @@ class Distributor:
         return _Targets(statuses, storing_nodes, late_nodes, data_fragment_count)
 
     def _exclude_backlogged_nodes(self, statuses: dict[int, PeerStatus]) -> dict[int, PeerStatus]:
-        """Return `statuses` unchanged if the other nodes are not a quorum."""
-        backlogged_nodes = self._stragglers.get_backlogged_nodes()
-        others = {index: status for index, status in statuses.items() if index not in backlogged_nodes}
-        return others if len(_get_storing_nodes(others)) >= self._quorum_size else statuses
+        """A node stays if the quorum needs it, or if its slices would then be cached nowhere."""
+        for node_index in self._stragglers.get_backlogged_nodes() & statuses.keys():
+            others = {index: status for index, status in statuses.items() if index != node_index}
+            has_quorum = len(_get_storing_nodes(others)) >= self._quorum_size
+            if has_quorum and is_replaceable(node_index, self._node_count, statuses):
+                statuses = others
+        return statuses
 
     def _send_fragments(
         self,

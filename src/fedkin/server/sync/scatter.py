@@ -1,7 +1,7 @@
 """Collects the nodes' replies to one upload attempt, and decides how long to wait for them."""
 
 import asyncio
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from functools import partial
 
 from fedkin.cluster.peers import Call
@@ -14,7 +14,12 @@ class Scatter:
     """The replies to one attempt. The wait for stragglers starts when a quorum has synced its fragments."""
 
     def __init__(
-        self, stragglers: StragglerDetector, payload_size: int, quorum_size: int, required_holder_count: int
+        self,
+        stragglers: StragglerDetector,
+        payload_size: int,
+        quorum_size: int,
+        required_holder_count: int,
+        has_standby: Callable[[int], bool],
     ) -> None:
         self.holder_incarnations: dict[int, int] = {}
         self.blended_slices: dict[int, Bytes] = {}
@@ -22,6 +27,7 @@ class Scatter:
         self._payload_size = payload_size
         self._quorum_size = quorum_size
         self._required_holder_count = required_holder_count
+        self._has_standby = has_standby
         self._loop = asyncio.get_running_loop()
         self._started_at = self._loop.time()
         self._pending_slices: dict[int, list[int]] = {}
@@ -56,13 +62,20 @@ class Scatter:
             self._record_result(node_index, blend_slices, *call.result())
         if self._hedge_timer is None and len(self.holder_incarnations) >= self._quorum_size:
             self._schedule_hedging()
-        are_blends_awaited = not self._is_hedging and any(self._pending_slices.values())
         if not self._pending_slices:
             if self._hedge_timer:
                 self._hedge_timer.cancel()
             self._finish()
-        elif self.is_durable and not are_blends_awaited:
+        elif self._is_complete():
             self._finish()
+
+    def _is_complete(self) -> bool:
+        """A late blend without a standby is awaited: a second request would only add to its node's queue."""
+        return self.is_durable and all(
+            self._is_hedging and self._has_standby(node_index)
+            for node_index, blend_slices in self._pending_slices.items()
+            if blend_slices
+        )
 
     def _record_result(
         self, node_index: int, blend_slices: list[int], reply: SliceReply, buffers: list[Bytes]
@@ -80,7 +93,7 @@ class Scatter:
     def _start_hedging(self) -> None:
         self._is_hedging = True
         self._stragglers.record_late(self.pending_nodes)
-        if self.is_durable:
+        if self._is_complete():
             self._finish()
         else:
             self._hedge_timer = self._loop.call_later(HOLDER_TIMEOUT_S, self._finish)

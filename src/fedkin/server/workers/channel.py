@@ -172,7 +172,7 @@ class ProcessChannel(asyncio.Protocol):
         return self._borrowed.track_array(self._heap.view_range(offset, size_bytes), loan_id)
 
     def borrow_slices(self, loan_id: int, offsets: list[int], size_bytes: int) -> list[Bytes]:
-        heap = self.borrow_array(loan_id, 0, -1)
+        heap = self.borrow_array(loan_id, 0, self._heap.size_bytes)
         return [heap[offset : offset + size_bytes] for offset in offsets]
 
 

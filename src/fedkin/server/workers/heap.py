@@ -79,6 +79,7 @@ class SharedHeap(Heap):
         os.ftruncate(self._descriptor, region_count * self._region_bytes)
         self._mapping = mmap.mmap(self._descriptor, 0)
         self._mapping.madvise(mmap.MADV_DONTDUMP)
+        self.size_bytes = len(self._mapping)
         self._address = get_address(self.view_range(0, 1))
         # By size, the offsets of free blocks with the times at which they were freed, oldest first.
         self._free_blocks: defaultdict[int, deque[tuple[int, float]]] = defaultdict(deque)
@@ -106,7 +107,7 @@ class SharedHeap(Heap):
         return self._tracker.track_array(self.view_range(offset, size_bytes), (offset, size_bytes))
 
     def contains(self, data: Bytes) -> bool:
-        return 0 <= self.get_offset(data) < len(self._mapping)
+        return 0 <= self.get_offset(data) < self.size_bytes
 
     def get_shared_bytes(self) -> int:
         return 512 * os.fstat(self._descriptor).st_blocks
@@ -117,9 +118,12 @@ class SharedHeap(Heap):
     def get_offsets(self, arrays: list[Bytes]) -> list[int]:
         return [address - self._address for address in map(get_address, arrays)]
 
-    def view_range(self, offset: int, size_bytes: int = -1) -> Bytes:
-        """Return a new array that becomes the `base` of its views. By default it ends with the heap."""
-        return np.frombuffer(self._mapping, np.uint8, size_bytes, offset)
+    def view_range(self, offset: int, size_bytes: int) -> Bytes:
+        """Return a new array that becomes the `base` of its views.
+
+        `np.frombuffer` would add two objects that every full garbage collection has to visit.
+        """
+        return np.ndarray(size_bytes, np.uint8, self._mapping, offset)
 
     @contextmanager
     def take_idle_blocks(self) -> Iterator[list[Block]]:

@@ -26,8 +26,8 @@ class WorkerFailedError(FedkinError):
 class WorkerPool:
     def __init__(self, context: NodeContext, processes: Sequence[WorkerProcess]) -> None:
         self.processes = processes
-        self.parallelism = max(1, len(processes) // 2)
-        """Scales limits on concurrent requests. About half of the workers' time serves other nodes."""
+        self.process_count = max(1, len(processes))
+        """How many processes run the calls."""
         self._context = context
         self._heap = cast(SharedHeap, context.heap)
         self._channels = [ProcessChannel(process.call_socket, self._heap) for process in processes]

@@ -31,7 +31,7 @@ class Worker:
     def __init__(
         self, config: NodeConfig, peers: PeerCalls, heap: Heap, holder: Channel[SliceHolder]
     ) -> None:
-        stragglers = StragglerDetector()
+        stragglers = StragglerDetector(config.worker_count or 1)
         self._node_index = config.node_index
         self._heap = heap
         self._holder = holder
