@@ -53,7 +53,8 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     """The URL of a load balancer. Clients are then told this endpoint instead of the nodes' own."""
     tls: TlsFiles | None = None
     worker_count: Annotated[int, msgspec.Meta(ge=0, le=32)] | None = None
-    """Processes that transfer and blend parameters. The default is half of the cores, up to 4, or 0 below 4."""
+    """Processes that transfer and blend parameters. They raise throughput, and also the CPU time of a sync.
+    The default is half of the cores, up to 4. It is 0 below 4 cores and in a one-node cluster."""
     cache_bytes: int | None = None
     """Limit of the slice cache. The default is half of the machine's memory."""
     disk_reserve_bytes: int = 2**30
@@ -120,9 +121,9 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         return f"{self.url_scheme}://{member.get_address(member.etcd_peer_port)}"
 
 
-def choose_worker_count(core_count: int) -> int:
-    """Return the default `worker_count`. Past the maximum, the main process limits throughput."""
-    return min(core_count // 2, _MAX_DEFAULT_WORKER_COUNT) if core_count >= 4 else 0
+def choose_worker_count(node_count: int, core_count: int) -> int:
+    """Return the default `worker_count`. journal/worker-processes.md has the gain of each count."""
+    return min(core_count // 2, _MAX_DEFAULT_WORKER_COUNT) if node_count > 1 and core_count >= 4 else 0
 
 
 def format_address(host: str, port: int) -> str:

@@ -27,7 +27,8 @@ def run_node(config: NodeConfig) -> None:
     """Serve until SIGTERM or SIGINT. Raises the error that stopped the node, if any."""
     _configure_logging(config)
     if config.worker_count is None:
-        config = replace(config, worker_count=choose_worker_count(len(os.sched_getaffinity(0))))
+        core_count = len(os.sched_getaffinity(0))
+        config = replace(config, worker_count=choose_worker_count(config.node_count, core_count))
     compile_kernels()
     gc.freeze()  # A collection in a worker would otherwise copy every inherited page.
     try:

@@ -246,7 +246,7 @@ class LocalCluster:
         divisor = max(1, self.node_count)
         defaults = {
             "cache_bytes": psutil.virtual_memory().total // (2 * divisor),
-            "worker_count": choose_worker_count(len(os.sched_getaffinity(0)) // divisor),
+            "worker_count": choose_worker_count(self.node_count, len(os.sched_getaffinity(0)) // divisor),
         }
         self._files.create(members, tls=tls, node_settings={**defaults, **node_settings})
         configs = self._files.load_configs()

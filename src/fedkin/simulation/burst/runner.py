@@ -26,7 +26,7 @@ from fedkin.simulation.burst.workload import Operation, Partition, Workload, cre
 
 GeneratorFactory: TypeAlias = Callable[[AdminFile, Workload, SyntheticFleet, list[Operation]], LoadGenerator]
 
-PRELOAD_CONCURRENCY = 48
+PRELOAD_CONCURRENCY = 120
 SCRAPE_INTERVAL_S = 10.0
 START_DELAY_S = 0.5
 """The first scrape happens this long before the start, and one more this long before a fault."""
