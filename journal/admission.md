@@ -43,6 +43,33 @@ the progress and cost 0.6 ms per sync ([http-server.md](http-server.md)).
 A response cannot be aborted in the same way. A client that reads nothing holds its bytes until the kernel resets
 the connection after 30 s, and can hold at most 8 responses.
 
+## Retry-After follows the backlog
+
+With a fixed 1 to 3 s, a crowd that needs a minute returns every few seconds ([scale.md](scale.md)). Each node now keeps
+a virtual queue: a refused request gets the next free time, and the times are spaced by the measured service interval.
+
+| Choice | Reason |
+|---|---|
+| Reserved times, not queue length / rate | The real queue is always 256 long at a refusal, so it says nothing about the crowd outside |
+| The interval is measured only while 16 requests are in processing, and one sample is at most 0.5 s | Otherwise an idle time or an election would look like a slow node |
+| Retries arrive at 1.25 times the rate | An error in the rate then costs attempts and not throughput |
+| At most 30 s, and 15 to 30 s at random beyond that | A client gives up after 150 s, and should try again shortly before |
+
+One node on one core and three generator processes on three, without TLS, one run each on a busy AMD EPYC machine:
+`fedkin bench burst --admin-file admin.toml --clients 6000 --syncs 6000 --duration 15 --front-share 0`
+
+| | 1 to 3 s | By backlog |
+|---|---|---|
+| Attempts per operation | 9.4 | 2.4 |
+| Syncs completed | all | all |
+| Syncs/s | 87 | 83 |
+| Server CPU time / duration | 0.95 | 0.98 |
+| Latency p50, p99 | 35 s, 63 s | 29 s, 66 s |
+
+The node never idles, and throughput did not rise: without TLS a refusal is cheap. The gain with TLS is not measured.
+On four cores the generators saturated on their own handshakes, and a third or more of the syncs timed out under both rules.
+Their readiness probes open connections too, which the attempts do not count.
+
 ## The rate limit needs two buckets
 
 Simulations sync one client tens of times a second, so the request rate defaults to 50 per second. That protects the

@@ -75,7 +75,7 @@ loops held thousands of TLS connections. With 31 generator machines, three runs 
 were not separated. Real stores have a machine each.
 
 Those runs make 8 attempts per operation, each with a handshake, and throughput is a quarter below the plateau while the crowd is largest.
-A `Retry-After` that grows with the refusal rate should help and was not tried.
+`Retry-After` now follows the backlog ([admission.md](admission.md)), which has not been run on these machines.
 
 ## Open: a failure in a large, busy cluster
 

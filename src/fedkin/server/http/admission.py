@@ -12,9 +12,12 @@ from collections.abc import AsyncIterator, Hashable, Iterator
 from dataclasses import dataclass
 
 from fedkin.protocol.errors import OverloadedError, RateLimitedError
+from fedkin.server.http.retry_schedule import RetrySchedule
 
 MAX_CLIENT_REQUEST_COUNT = 8
 MAX_PROCESSING_COUNT = 256
+MIN_QUEUED_COUNT = 16
+"""With this many requests in processing, the node completes them at its service rate."""
 MIN_REQUEST_BYTES = 128 * 2**10
 """The least that a request is charged, which bounds the number of admitted requests."""
 BURST_DURATION_S = 4.0
@@ -66,6 +69,7 @@ class Admission:
         self._client_request_counts: dict[Hashable, int] = {}
         self._receiving: dict[Ticket, tuple[float, asyncio.Timeout]] = {}
         self._sending_count = 0
+        self._retry_schedule = RetrySchedule()
 
     @property
     def processing_count(self) -> int:
@@ -91,6 +95,11 @@ class Admission:
             self._client_request_counts[ticket.client_key] -= 1
         self.admitted_bytes -= ticket.size_bytes
         self.request_count -= 1
+        self._retry_schedule.record_completion(time.monotonic(), self.processing_count >= MIN_QUEUED_COUNT)
+
+    def reserve_retry_delay_s(self) -> int:
+        """Return the `Retry-After` of a request that was refused with `OverloadedError`."""
+        return self._retry_schedule.reserve_delay_s(time.monotonic())
 
     @contextlib.asynccontextmanager
     async def track_receive(self, ticket: Ticket, timeout_s: float) -> AsyncIterator[None]:

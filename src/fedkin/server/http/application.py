@@ -104,14 +104,18 @@ class Application:
                 client_id=request.parameters.get("client_id", "")[:40],
                 message=str(error) if error.is_retryable else None,
             )
-        return _create_error_response(error)
+        return _create_error_response(error, self.admission)
 
 
-def _create_error_response(error: FedkinError) -> Response:
+def _create_error_response(error: FedkinError, admission: Admission) -> Response:
     response = create_json_response(ErrorBody(error.code, str(error)), error.http_status)
     if error.is_retryable:
-        is_load_error = isinstance(error, OverloadedError | RateLimitedError)
-        retry_after_s = random.randint(1, 3) if is_load_error else random.randint(0, 1)
+        if isinstance(error, OverloadedError):
+            retry_after_s = admission.reserve_retry_delay_s()
+        else:
+            retry_after_s = (
+                random.randint(1, 3) if isinstance(error, RateLimitedError) else random.randint(0, 1)
+            )
         response.headers.append(("retry-after", str(retry_after_s)))
     elif isinstance(error, AuthenticationError):
         response.headers.append(("www-authenticate", "Bearer"))
