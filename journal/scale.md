@@ -103,8 +103,10 @@ The metrics show this sequence:
 A rehearsal with 2,400 stores on 20 machines completed 11,807 syncs with a server killed. The run on 795 machines found no fault either. Its slowest
 syncs came in the first 50 s, not at the failure. Their cause was not investigated.
 
-`fedkin audit uploads` asks for one page at a time, and verified about 190 small uploads per second in the rehearsal. For the large run, ten callers
-of `AdminClient.verify_uploads` took one range of upload ids each and finished in 35 s.
+`fedkin audit uploads` asked for one page at a time, and verified about 190 small uploads per second in the rehearsal. For the large run, ten callers
+of `AdminClient.verify_uploads` took one range of upload ids each and finished in 35 s. The command now sends two concurrent requests to each node.
+They select ids modulo a count and not ranges, which are uneven once most old ids have expired. With three nodes sharing two cores and 3,000 uploads
+of 1,243 parameters, two runs each, it went from 882 to 984 uploads per second to 1,389 to 1,482. It has not been run between machines.
 
 ## Bytes between 15 nodes
 
