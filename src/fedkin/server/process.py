@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from fedkin.cluster.config import NodeConfig, choose_worker_count
 from fedkin.protocol.errors import FedkinError
+from fedkin.server.gc_pauses import limit_gc_pauses
 from fedkin.server.http import serve_http
 from fedkin.server.kernels import compile_kernels
 from fedkin.server.node import Node
@@ -56,9 +57,10 @@ async def _serve(config: NodeConfig, heap: Heap, processes: list[WorkerProcess])
     node = Node(config, heap, processes)
     gc.freeze()
     async with asyncio.TaskGroup() as tasks:
-        node_task = tasks.create_task(node.run())
+        background_tasks = [tasks.create_task(node.run()), tasks.create_task(limit_gc_pauses())]
         await serve_http(node, stop_event)
-        node_task.cancel()
+        for task in background_tasks:
+            task.cancel()
     _logger.info("node_stopped")
 
 
