@@ -23,6 +23,7 @@ from fedkin.protocol.schema import Bytes
 from fedkin.server.authentication import Caller, get_client
 from fedkin.server.context import NodeContext
 from fedkin.server.federations import FederationRuntime
+from fedkin.server.recent_models import RecentModels
 from fedkin.server.sync.assembler import MissingInputsError
 from fedkin.server.sync.blend_plan import BlendPlan
 from fedkin.server.sync.coordinator import Coordinator
@@ -34,6 +35,8 @@ MAX_PENDING_READS = 96
 # A version whose inputs stay unreadable this long is replaced by a higher one, built without them.
 RECOMPUTE_TIMEOUT_S = 8.0
 _MAX_BUILD_ATTEMPTS = 5
+_MAX_RECENT_BYTES = 32 * 2**20
+_LINEAGE_ENTRY_BYTES = 300
 # Without a quorum of peers a read barrier almost certainly fails, so a stale read does not wait long.
 _ISOLATED_READ_TIMEOUT_S = 0.2
 
@@ -65,6 +68,7 @@ class ModelReader:
         self._coordinator = coordinator
         self._blend_slots = asyncio.Semaphore(_SLOT_COUNT_PER_PROCESS * process_count)
         self._pending_count = 0
+        self._recent_models = RecentModels[CloudModel](_MAX_RECENT_BYTES)
 
     async def get_model(self, caller: Caller, min_version: int | None) -> ModelReply:
         """Read linearizably. If that fails and `min_version` is stated, read this node's version."""
@@ -124,12 +128,17 @@ class ModelReader:
     async def _recompute_model(self, runtime: FederationRuntime, client: Client) -> CloudModel:
         if not (model := client.model):
             return CloudModel(_describe_initial_model(runtime, client), runtime.initial_payload)
+        key = runtime.federation.name, client.client_id, model.version
+        size_bytes = runtime.schema.size_bytes + _LINEAGE_ENTRY_BYTES * len(model.get_weights())
+        return await self._recent_models.get_model(key, size_bytes, lambda: self._blend_lineage(model))
+
+    async def _blend_lineage(self, model: Model) -> CloudModel:
         inputs = self._find_inputs(model)
         plan = BlendPlan(inputs[1:], model.get_weights())
         async with self._acquire_blend_slot():
             result = await self._coordinator.compute_blend(inputs[0], plan, RECOMPUTE_TIMEOUT_S)
         if result.digest != model.blend.digest:
-            _logger.error("model_digest_mismatch", client_id=client.client_id, version=model.version)
+            _logger.error("model_digest_mismatch", client_id=model.client_id, version=model.version)
             raise UnavailableError(f"version {model.version} was recomputed with another digest")
         return CloudModel(describe_model(model, inputs), result.payload)
 
