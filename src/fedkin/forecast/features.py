@@ -19,6 +19,8 @@ from fedkin.protocol.errors import ConfigurationError
 FEATURE_COUNT = 48
 PRIMARY_FEATURE_COUNT = 11
 """The first features are those to which products respond most differently: weekday, price and promotion."""
+SEASON_FEATURES = slice(38, 44)
+MONTH_FEATURES = slice(44, 48)
 PRIOR_COEFFICIENTS = (0.5, -0.375, 0.2)
 """Of the first three features: half the past weekday effect, a price elasticity of -1.5, a lift of 22%."""
 MAX_HORIZON = {1: 28, 7: 8}
@@ -81,13 +83,19 @@ class FeatureTable:
         table.observed_cells = self.observed_cells[:cell_count]
         return table
 
+    @property
+    def is_trainable(self) -> bool:
+        """Whether at least 2 periods have sales, which `sample_examples` requires."""
+        cells, column_count = self.observed_cells, self._units.shape[1]
+        return bool(len(cells) and cells[0] // column_count < cells[-1] // column_count)
+
     def sample_examples(self, example_count: int, generator: np.random.Generator) -> Examples:
         """Draw observed targets, each with a random horizon, from the periods after the first open one."""
-        column_count = self._units.shape[1]
-        first_period = self.observed_cells[0] // column_count if len(self.observed_cells) else 0
-        cells = self.observed_cells[np.searchsorted(self.observed_cells, (first_period + 1) * column_count) :]
-        if not len(cells):
+        if not self.is_trainable:
             raise ConfigurationError("training needs sales in at least 2 periods; the history has fewer")
+        column_count = self._units.shape[1]
+        first_period = self.observed_cells[0] // column_count
+        cells = self.observed_cells[np.searchsorted(self.observed_cells, (first_period + 1) * column_count) :]
         targets, columns = np.divmod(cells[generator.integers(len(cells), size=example_count)], column_count)
         # A level from very few periods is noisier than any that a forecast will use.
         max_horizons = ((targets - first_period) // 2).clip(1, self.max_horizon)

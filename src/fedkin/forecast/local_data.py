@@ -68,8 +68,7 @@ class LocalData:
 
     @property
     def is_trainable(self) -> bool:
-        open_periods = ~np.isnan(self._training_table.history.units).all(axis=1)
-        return len(self._holdout_units) > 0 and int(open_periods.sum()) >= 2
+        return len(self._holdout_units) > 0 and self._training_table.is_trainable
 
     def train(self, parameters: Parameters, seed: int) -> Parameters:
         trained = train_model(self._add_local_rows(parameters), self._training_table, seed=seed)

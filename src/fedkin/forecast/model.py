@@ -10,12 +10,15 @@ import numpy as np
 from fedkin.forecast.calendar_features import CALENDAR_SIZE
 from fedkin.forecast.features import (
     FEATURE_COUNT,
+    MONTH_FEATURES,
     PRIMARY_FEATURE_COUNT,
     PRIOR_COEFFICIENTS,
+    SEASON_FEATURES,
     Examples,
     FeatureTable,
 )
 from fedkin.forecast.history import Floats, SalesHistory
+from fedkin.forecast.objective import fit_local_correction
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.schema import Parameters
 
@@ -26,10 +29,14 @@ _PREFIX = "demand1."
 EMBEDDING_NAME = _PREFIX + "embedding"
 INTERACTION_NAME = _PREFIX + "interaction"
 CALENDAR_NAME = _PREFIX + "calendar"
+LINEAR_NAME = _PREFIX + "linear"
+FIRST_HIDDEN_NAME = _PREFIX + "hidden1"
 _WIDTHS: dict[ModelSize, tuple[int, int]] = {"tiny": (4, 8), "small": (8, 32), "large": (48, 128)}
 _LARGE_MIN_PRODUCT_COUNT = 500
 _PREDICTION_BATCH_SIZE = 1024
+_CORRECTION_EXAMPLE_COUNT = 2048
 _MAX_LOG_RATIO = 6.0
+_INITIAL_COEFFICIENTS = np.pad(PRIOR_COEFFICIENTS, (0, FEATURE_COUNT - len(PRIOR_COEFFICIENTS)))
 # A product's own response to a secondary feature is easily fitted to chance, so it is learned slowly.
 _INTERACTION_SCALES = np.where(np.arange(FEATURE_COUNT) < PRIMARY_FEATURE_COUNT, 1, 0.2).astype(np.float32)
 
@@ -69,12 +76,15 @@ def _create_tensors(product_capacity: int, embedding_size: int, hidden_size: int
         # A product that no store has trained keeps a zero embedding and behaves as an average product.
         "embedding": np.zeros((product_capacity, embedding_size)),
         "calendar": np.zeros(CALENDAR_SIZE),
-        "linear": np.pad(PRIOR_COEFFICIENTS, (0, FEATURE_COUNT - len(PRIOR_COEFFICIENTS))),
+        "linear": _INITIAL_COEFFICIENTS,
         "interaction": draw_weights(embedding_size, FEATURE_COUNT) / 2,
         "hidden1": draw_weights(FEATURE_COUNT + embedding_size, hidden_size),
         "hidden2": draw_weights(hidden_size, hidden_size),
         "output": np.zeros(hidden_size),
     }
+    # These features have no effect until a store with a long enough history trains them.
+    for features in (SEASON_FEATURES, MONTH_FEATURES):
+        tensors["interaction"][:, features] = tensors["hidden1"][features] = 0
     return {_PREFIX + name: tensor.astype(np.float32) for name, tensor in tensors.items()}
 
 
@@ -133,10 +143,21 @@ def predict_units(parameters: Parameters, examples: Examples) -> Floats:
     return examples.levels * np.exp(log_ratios)
 
 
+def add_local_correction(parameters: Parameters, table: FeatureTable) -> Parameters:
+    """Return `parameters` with the linear coefficients moved toward this store's own. Never uploaded."""
+    if not table.is_trainable:
+        return parameters
+    examples = table.sample_examples(_CORRECTION_EXAMPLE_COUNT, np.random.default_rng(0))
+    means, coefficients = predict_units(parameters, examples), parameters[LINEAR_NAME]
+    correction = fit_local_correction(table, examples, means, coefficients - _INITIAL_COEFFICIENTS)
+    return parameters | {LINEAR_NAME: coefficients + correction}
+
+
 def forecast_demand(parameters: Parameters, table: FeatureTable, horizon: int) -> Floats:
     """Return expected sales in the `horizon` periods after the history, as (period, product).
 
-    The forecast is 0 for discontinued products, and for weekdays on which the store is regularly closed.
+    The model gets the store's local correction first. The forecast is 0 for discontinued products, and
+    for weekdays on which the store is regularly closed.
     """
     history = table.history
     check_product_capacity(parameters, history)
@@ -147,8 +168,8 @@ def forecast_demand(parameters: Parameters, table: FeatureTable, horizon: int) -
         )
     steps, columns = np.indices((horizon, len(history.product_indexes))).reshape(2, -1)
     origins = np.full(len(steps), history.period_count)
-    forecast = predict_units(parameters, table.create_examples(columns, origins, origins + steps))
-    forecast = forecast.reshape(horizon, -1)
+    examples = table.create_examples(columns, origins, origins + steps)
+    forecast = predict_units(add_local_correction(parameters, table), examples).reshape(horizon, -1)
     is_observed = ~np.isnan(history.units)
     is_open = history.is_open
     if is_open.any():

@@ -1,6 +1,6 @@
 """Local training of the demand model, with FedAMP's proximal term.
 
-journal/forecaster.md has the measurements behind the loss, the optimizer and the defaults.
+journal/forecaster.md and journal/fixed-point.md have the measurements behind the defaults.
 """
 
 import math
@@ -13,15 +13,28 @@ import numpy as np
 import optax
 
 from fedkin.forecast.features import UNITS_OFFSET, Examples, FeatureTable
+from fedkin.forecast.history import Floats
 from fedkin.forecast.model import (
     CALENDAR_NAME,
     EMBEDDING_NAME,
+    FIRST_HIDDEN_NAME,
     INTERACTION_NAME,
+    LINEAR_NAME,
     check_product_capacity,
     compute_log_ratios,
     get_product_capacity,
     is_untrained,
+    predict_units,
     recreate_initial_parameters,
+)
+from fedkin.forecast.objective import (
+    MAX_RESIDUAL,
+    PRODUCT_DEVIATION,
+    SHARED_DEVIATION,
+    count_independent_cells,
+    create_feature_mask,
+    estimate_excess_variance,
+    has_full_year,
 )
 from fedkin.protocol.schema import Parameters
 
@@ -30,9 +43,13 @@ _CHUNK_STEP_COUNT = 16
 _MAX_STEP_COUNT = 2048
 # The first training is longer, so that a store's first forecast and first upload already reflect its sales.
 _MIN_FIRST_STEP_COUNT = 128
-_MAX_RESIDUAL = 0.35
+_VARIANCE_EXAMPLE_COUNT = 1024
+# A larger weight, multiplied by a gain, would make the steps diverge.
+_MAX_PRIOR_WEIGHT = 1.0
 # The interaction multiplies embeddings that start at zero, so its gradient is small.
 _INTERACTION_GAIN = 8.0
+_HIDDEN_GAIN = 4.0
+_DAILY_CALENDAR_GAIN = 6.0
 _OPTIMIZER = optax.trace(decay=0.9)
 _CLIPPER = optax.clip_by_global_norm(1.0)
 
@@ -44,18 +61,15 @@ class TrainingSettings:
     learning_rate: float = 0.04
     proximal_weight: float = 0.01
     """FedAMP's lambda / alpha: the loss gains this / 2 times the squared distance from the cloud model."""
-    prior_weight: float = 0.2
-    """Divided by the number of open periods, the same for the distance from the initial parameters.
-
-    Stores share the chance events of a short history, so blending alone does not prevent overfitting.
-    """
 
 
 class _Coefficients(NamedTuple):
     proximal_weight: float
-    weight_decay: float
-    embedding_gain: float
-    trains_calendar: bool
+    gains: dict[str, float]
+    """By tensor, the factor of its gradient. It changes the speed of training but not the minimum."""
+    prior_weights: dict[str, float]
+    """By tensor, the loss gains this / 2 times the squared distance from the initial parameters."""
+    feature_mask: Floats
 
 
 def train_model(
@@ -74,18 +88,46 @@ def train_model(
     chunk_count = math.ceil((settings.step_count or max(min_step_count, pass_step_count)) / _CHUNK_STEP_COUNT)
     # The rate decays linearly, so that the upload holds little noise from the last batches.
     rates = np.linspace(settings.learning_rate, 0, chunk_count * _CHUNK_STEP_COUNT, False, dtype=np.float32)
-    # An embedding's gradient shrinks with the number of products. The gain undoes that, up to the size at
-    # which a single example would move the embedding too far.
-    embedding_gain = min(len(table.history.product_indexes), batch_size / 2) / 2
-    weight_decay = settings.prior_weight / max(1, int(table.history.is_open.sum()))
-    # With under a year of sales, a date's effect cannot be separated from the other effects.
-    trains_calendar = table.history.period_count * table.history.period_days >= 364
-    coefficients = _Coefficients(settings.proximal_weight, weight_decay, embedding_gain, trains_calendar)
-    trained, state = parameters, _initialize_optimizer(parameters)
+    trained, state, coefficients = parameters, _initialize_optimizer(parameters), None
     for chunk_rates in rates.reshape(chunk_count, -1):
         examples = table.sample_examples(_CHUNK_STEP_COUNT * batch_size, generator)
+        coefficients = coefficients or _Coefficients(
+            settings.proximal_weight,
+            _compute_gains(parameters, table, batch_size),
+            _compute_prior_weights(parameters, table, examples),
+            create_feature_mask(table.history),
+        )
         trained, state = _run_steps(trained, state, parameters, examples, chunk_rates, coefficients)
     return {name: np.array(trained[name]) for name in parameters}
+
+
+def _compute_gains(parameters: Parameters, table: FeatureTable, batch_size: int) -> dict[str, float]:
+    history = table.history
+    return dict.fromkeys(parameters, _HIDDEN_GAIN) | {
+        LINEAR_NAME: 1.0,
+        INTERACTION_NAME: _INTERACTION_GAIN,
+        # An embedding's gradient shrinks with the number of products. The gain undoes that, up to the size
+        # at which a single example would move the embedding too far.
+        EMBEDDING_NAME: min(len(history.product_indexes), batch_size / 2) / 2,
+        # With under a year of sales, a date's effect cannot be separated from the other effects.
+        CALENDAR_NAME: _DAILY_CALENDAR_GAIN / history.period_days * has_full_year(history),
+    }
+
+
+def _compute_prior_weights(
+    parameters: Parameters, table: FeatureTable, examples: Examples
+) -> dict[str, float]:
+    """Return noise variance / (observation count * prior variance) for each tensor."""
+    sample = Examples(*(values[:_VARIANCE_EXAMPLE_COUNT] for values in examples))
+    variance = estimate_excess_variance(sample, predict_units(parameters, sample))
+    cell_count = count_independent_cells(table)
+    weights = dict.fromkeys(parameters, variance / (cell_count * SHARED_DEVIATION**2)) | {
+        INTERACTION_NAME: variance / (cell_count * PRODUCT_DEVIATION**2),
+        EMBEDDING_NAME: variance / (len(table.observed_cells) * PRODUCT_DEVIATION**2),
+        # The prior of a date weighs as much as one period: after one year, half of its effect is learned.
+        CALENDAR_NAME: 1 / int(table.history.is_open.sum()),
+    }
+    return {name: min(weight, _MAX_PRIOR_WEIGHT) for name, weight in weights.items()}
 
 
 def _compute_gradients(parameters: Parameters, examples: Examples) -> Any:
@@ -96,7 +138,7 @@ def _compute_gradients(parameters: Parameters, examples: Examples) -> Any:
     """
     log_ratios, backpropagate = jax.vjp(lambda values: compute_log_ratios(values, examples), parameters)
     means = examples.levels * jnp.exp(log_ratios)
-    residuals = jnp.clip((means - examples.units) / (means + UNITS_OFFSET), -_MAX_RESIDUAL, _MAX_RESIDUAL)
+    residuals = jnp.clip((means - examples.units) / (means + UNITS_OFFSET), -MAX_RESIDUAL, MAX_RESIDUAL)
     return _CLIPPER.update(backpropagate(residuals / len(residuals))[0], optax.EmptyState())[0]
 
 
@@ -117,12 +159,14 @@ def _run_steps(
     def run_step(carry: tuple[Parameters, Any], inputs: tuple[Examples, jax.Array]) -> tuple[Any, None]:
         (current, state), (batch, rate) = carry, inputs
         gradients = _compute_gradients(current, batch)
-        gradients[EMBEDDING_NAME] *= coefficients.embedding_gain
-        gradients[INTERACTION_NAME] *= _INTERACTION_GAIN
         for name, value in current.items():
+            gradients[name] += coefficients.prior_weights[name] * (value - initial_parameters[name])
+            gradients[name] *= coefficients.gains[name]
             gradients[name] += coefficients.proximal_weight * (value - cloud_parameters[name])
-            gradients[name] += coefficients.weight_decay * (value - initial_parameters[name])
-        gradients[CALENDAR_NAME] *= coefficients.trains_calendar
+        mask = coefficients.feature_mask
+        gradients[LINEAR_NAME] *= mask
+        gradients[INTERACTION_NAME] *= mask
+        gradients[FIRST_HIDDEN_NAME] = gradients[FIRST_HIDDEN_NAME].at[: len(mask)].multiply(mask[:, None])
         directions, state = _OPTIMIZER.update(gradients, state)
         return ({name: value - rate * directions[name] for name, value in current.items()}, state), None
 
