@@ -72,7 +72,9 @@ def test_search_finds_a_type_of_five_in_a_fleet_larger_than_the_scanned_window()
     groups = generator.permutation(np.concatenate([np.arange(1500) % 3, np.arange(50) // 5 + 3]))
     draw_uploads = draw_groups(generator, groups, 128, noise=0.2)
     driver = AttentionDriver(np.zeros(128))
-    driver.attention.search_limits = driver.attention.search_limits._replace(window_size=500)
+    driver.attention.search_limits = driver.attention.search_limits._replace(
+        window_size=125, isolated_window_size=500
+    )
     for _ in range(4):
         weights = driver.sync_all(draw_uploads())
     own_type_weights = (weights * (groups[:, None] == groups)).sum(axis=1)

@@ -39,6 +39,8 @@ _MIN_SHARE_RATIO = 0.002
 _MAX_LOG_SPREAD = 2.0
 _DEVIATION_DECAY = 0.03
 _MAX_MOVE_RATIO = 9.0
+_MAX_LOW_NOISE_LOG_RATIO = 2.0
+_FUSION_EXPONENT = 0.75
 
 
 class _Scales(NamedTuple):
@@ -63,6 +65,7 @@ def compute_adaptive_weights(
     projections = _compute_projections(query, evidence, quadratic, scales, constants)
     linear = _build_objective(query, evidence, quadratic, projections, scales, constants)
     shares = minimize_on_simplex(quadratic, linear)
+    shares = _add_fusion_shares(shares, evidence, neighbor_count, scales, constants)
     neighbors, shares = _order_shares(shares, evidence, projections, neighbor_count, scales, constants)
     offset = compute_mean_offset(rows, neighbors, shares, query.sketch)
     neighbor_weight = _compute_neighbor_weight(query, evidence, shares, offset, scales, constants)
@@ -137,22 +140,55 @@ def _build_objective(
     extrapolation = constants.extrapolation * scales.update_relevance
     chance_cosine = min(scales.chance_cosine, _MAX_CHANCE_COSINE)
     overfit_penalty = constants.overfit_penalty + constants.low_dimension_penalty * chance_cosine**2
-    variance_penalty = constants.variance_penalty + overfit_penalty * min(1, count / _FULL_SHORTLIST_COUNT)
+    # Among few candidates there is little noise to fit, and every share is large in both directions.
+    fullness = min(1, count / _FULL_SHORTLIST_COUNT)
+    variance_penalty = constants.variance_penalty + overfit_penalty * fullness
     # The clients of a rare type share a large residual. Only noise above the client's own is penalized.
     reference_noise = max(scales.noise, min(query.previous["noise"], evidence.distances[0]))
     linear = np.empty(count)
     for index in range(count):
         projection = projections[index] + extrapolation * evidence.offset_products[index]
         reciprocal_share = min(evidence.reciprocal_shares[index], constants.max_reciprocal_share)
+        log_noise_ratio = math.log((evidence.sampled_noise + _TINY) / (evidence.noises[index] + _TINY))
         linear[index] = (
             (constants.distance_penalty * gram[index, index] - 2 * projection) / scales.noise
             + constants.age_penalty * evidence.ages[index]
-            + constants.reciprocity_penalty * reciprocal_share
+            + constants.reciprocity_penalty * fullness * reciprocal_share
+            + constants.low_noise_penalty * min(max(log_noise_ratio, 0), _MAX_LOW_NOISE_LOG_RATIO)
         )
         for column in range(count):
             gram[index, column] /= scales.noise
         gram[index, index] += variance_penalty * max(evidence.noises[index] / reference_noise, 1) ** 0.75
     return linear
+
+
+@compile_kernel
+def _add_fusion_shares(
+    shares: Vector, evidence: Evidence, neighbor_count: int, scales: _Scales, constants: AdaptiveConstants
+) -> Vector:
+    """Return the largest `shares`, with small ones added for the freshest candidates that had none.
+
+    A closed group accumulates its own noise until that looks like a difference from all other clients.
+    As in a fused lasso, each step toward them has a fixed length, about the noise of the group's mean.
+    """
+    keys, fused_shares = np.empty(len(shares)), np.zeros(len(shares))
+    squared_share_sum = 0.0
+    for index in range(len(shares)):
+        keys[index] = -shares[index]
+        squared_share_sum += shares[index] ** 2
+    fusion_count = int(constants.fusion_ratio * neighbor_count)
+    largest = find_smallest(keys, neighbor_count - fusion_count)
+    for index in largest:
+        fused_shares[index] = shares[index]
+    for index in range(len(shares)):
+        is_in_range = evidence.distances[index] < constants.max_fusion_distance * scales.noise
+        keys[index] = evidence.ages[index] if is_in_range and fused_shares[index] == 0 else math.inf
+    step = constants.fusion_strength * (squared_share_sum / (1 + squared_share_sum)) ** _FUSION_EXPONENT
+    for index in find_smallest(keys, fusion_count):
+        if keys[index] < math.inf:
+            distance = max(evidence.distances[index] / scales.noise, 2)
+            fused_shares[index] = step / math.sqrt(distance) / fusion_count
+    return fused_shares
 
 
 @compile_kernel
@@ -255,5 +291,7 @@ def _compute_neighbor_weight(
     if query.profile["gain"] > constants.initial_gain and is_offset_bounded:
         step = query.profile["gain"] * scales.update_relevance * compute_dot(query.update, offset)
         limit = max(limit, step / offset_energy)
+    if 0 < offset_energy < constants.max_fusion_distance * scales.noise:
+        limit = max(limit, constants.fusion_strength * math.sqrt(scales.noise / offset_energy))
     own_share = largest_share * (1 + nearest_distance / scales.noise) ** _TIE_BREAKING_EXPONENT
     return float(min(1 / (1 + own_share), limit))

@@ -51,7 +51,7 @@ class Attention:
         if weights is None:
             return Selection([], [1.0], query.profile.tobytes())
         profile = query.profile
-        set_links(profile, weights.neighbors, weights.shares)
+        set_links(profile, weights.neighbors, weights.shares, 1 - float(weights.neighbor_weight))
         if weights.neighbor_weight < MIN_NEIGHBOR_WEIGHT:
             return Selection([], [1.0], profile.tobytes() + weights.suffix)
         set_residual(profile, weights.mean_offset, -float(weights.neighbor_weight))
@@ -67,7 +67,7 @@ class Attention:
         weights = self._compute_weights(query)  # Other clients' weights need this upload's noise estimate.
         profile = query.profile
         set_residual(profile, query.update, 1.0)
-        for name in ("link_count", "links", "link_shares", "gain"):
+        for name in ("link_count", "self_weight", "links", "link_shares", "gain"):
             profile[name] = query.previous[name]
         return profile.tobytes() + (weights.suffix if weights else b"")
 

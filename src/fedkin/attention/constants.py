@@ -15,28 +15,37 @@ class AdaptiveConstants(NamedTuple):
     denoising: float = 1.0
     """Fraction of a candidate's residual that is removed from its sketch."""
 
-    variance_penalty: float = 1.4
-    overfit_penalty: float = 1.0
+    variance_penalty: float = 1.0
+    overfit_penalty: float = 1.9
     """Added to `variance_penalty` with a full shortlist, which can fit the client's own noise."""
     low_dimension_penalty: float = 70.0
     """Added to `overfit_penalty`, after division by the effective dimension of the updates."""
-    distance_penalty: float = 0.13
-    age_penalty: float = 0.2
+    low_noise_penalty: float = 1.0
+    """Per factor of e by which a candidate's noise is below the fleet's: its training adds little."""
+    distance_penalty: float = 0.1
+    age_penalty: float = 0.16
     """Per fleet pass since the candidate received the model that it trained from."""
-    reciprocity_penalty: float = 3.0
-    """Per unit of the candidate's neighbor weight that is on the client itself."""
+    reciprocity_penalty: float = 2.4
+    """Per unit of the candidate's neighbor weight that is on the client itself, with a full shortlist."""
     max_reciprocal_share: float = 0.5
     """The penalty stops growing here, since the members of a small group must depend on each other."""
 
-    extrapolation: float = 0.7
+    extrapolation: float = 1.2
     """Fraction of the update by which the blend aims beyond the upload."""
-    significance: float = 1.0
+    significance: float = 0.8
     """Standard deviations by which a cosine with the update must exceed 0 to count as evidence."""
     low_dimension_significance: float = 3.0
     """Added to `significance`, after division by the square root of the effective dimension."""
     initial_gain: float = 5.0
     gain_growth: float = 3.0
     max_gain: float = 30.0
+
+    fusion_strength: float = 0.5
+    """Length of the step toward other clients, in standard deviations of the noise, for a lone client."""
+    fusion_ratio: float = 0.1
+    """Number of candidates that this step goes to, as a multiple of `neighbor_count`."""
+    max_fusion_distance: float = 100.0
+    """Multiple of the noise level beyond which a squared distance is certainly not accumulated noise."""
 
     order_tolerance: float = 1.5
     """A neighbor weighs at least as much as any whose squared distance is this many times larger."""

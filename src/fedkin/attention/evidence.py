@@ -6,13 +6,22 @@ from typing import NamedTuple
 import numpy as np
 
 from fedkin.attention.constants import AdaptiveConstants
-from fedkin.attention.kernels import Floats, Positions, Vector, compile_kernel, compute_dot, find_smallest
+from fedkin.attention.kernels import (
+    Floats,
+    Positions,
+    Vector,
+    compile_kernel,
+    compute_dot,
+    find_lower_median,
+    find_smallest,
+)
 from fedkin.attention.profiles import Clients, Profiles
 from fedkin.attention.query import Query
 from fedkin.attention.sketch import SKETCH_SIZE
 
 MAX_AGE_PASSES = 3.0
 _MIN_NEAR_COUNT = 16
+_NOISE_SAMPLE_COUNT = 32
 
 
 class Evidence(NamedTuple):
@@ -31,6 +40,8 @@ class Evidence(NamedTuple):
     """The candidates' denoised sketches less the query's sketch."""
     offset_products: Vector
     """The products of `offsets` with the update."""
+    sampled_noise: float
+    """The median noise of a sample of all compared clients, also those that are not shortlisted."""
 
 
 @compile_kernel
@@ -67,7 +78,12 @@ def gather_evidence(
         for column in range(SKETCH_SIZE):
             offset[column] = other[column] - sketch[column] - factor * np.float32(residual[column])
         products[index] = compute_dot(offset, update)
-    return Evidence(clients, distances, ages, noises, reciprocal_shares, cosines, offsets, products)
+    compared = query.candidates.clients
+    sample = np.empty(min(len(compared), _NOISE_SAMPLE_COUNT))
+    for index in range(len(sample)):
+        sample[index] = rows[compared[index * len(compared) // len(sample)]].noise
+    noise = find_lower_median(sample)
+    return Evidence(clients, distances, ages, noises, reciprocal_shares, cosines, offsets, products, noise)
 
 
 @compile_kernel

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from fedkin.attention.kernels import compile_kernel, compute_dot, quantize_vector
 from fedkin.attention.sketch import SKETCH_SIZE, Sketch, is_saturated
 
-PROFILE_VERSION = 2
+PROFILE_VERSION = 1
 LINK_COUNT = 32
 CODE_SIZE = 32
 RECENT_UPLOAD_COUNT = 512
@@ -17,7 +17,9 @@ _GROWTH_ROW_COUNT = 512
 PROFILE_DTYPE = np.dtype(
     [
         ("version", "<u2"),
-        ("link_count", "<u2"),
+        ("link_count", "u1"),
+        # The self weight of the last blend, times 255.
+        ("self_weight", "u1"),
         # The factor by which the last update's direction was amplified, or 0 if it pointed to no client.
         ("gain", "<f4"),
         # The squared distance between the upload and the mean of its neighbors; 0 for a copy.
@@ -59,8 +61,9 @@ def set_residual(profile: Profile, vector: Sketch, factor: float) -> None:
 
 
 @compile_kernel
-def set_links(profile: Profile, neighbors: Clients, shares: NDArray[np.float64]) -> None:
+def set_links(profile: Profile, neighbors: Clients, shares: NDArray[np.float64], self_weight: float) -> None:
     """Record the first `LINK_COUNT` neighbors."""
+    profile["self_weight"] = int(255 * self_weight + 0.5)
     profile["link_count"] = min(len(neighbors), LINK_COUNT)
     for link in range(profile["link_count"]):
         profile["links"][link] = neighbors[link]
@@ -116,7 +119,7 @@ class ProfileTable:
                 f"profile of client {client} has version {version} and {len(data)} bytes; expected version "
                 f"{PROFILE_VERSION} and at least {PROFILE_DTYPE.itemsize} bytes"
             )
-        if (link_count := int.from_bytes(data[2:4], "little")) > LINK_COUNT:  # The kernels check no bounds.
+        if (link_count := data[2]) > LINK_COUNT:  # The kernels check no bounds.
             raise ValueError(f"profile of client {client} has {link_count} links; the limit is {LINK_COUNT}")
         self._grow(client + 1)
         self.rows[client : client + 1].view(np.uint8).data[:] = data[: PROFILE_DTYPE.itemsize]

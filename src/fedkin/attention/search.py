@@ -24,10 +24,14 @@ from fedkin.attention.profiles import (
 )
 from fedkin.attention.sketch import SKETCH_SIZE, Sketch
 
+_ISOLATED_SELF_WEIGHT = 0.6
+
 
 class SearchLimits(NamedTuple):
     full_comparison_count: int = 256
     window_size: int = 4096
+    isolated_window_size: int = 16384
+    """Replaces `window_size` for a client whose last blend was mostly its own upload."""
     code_match_count: int = 24
     recent_count: int = 80
     expanded_count: int = 3
@@ -62,9 +66,9 @@ def find_candidates(
     fold_sketch(sketch, code)
     # A hash that is linear in the ordinal would give a client the same window in every fleet pass.
     window_start = (table.latest_ordinal**2 * 2654435761 % 2**32 * table.row_count) >> 32
-    matches = _scan_codes(
-        table.codes, is_unseen, code, window_start, limits.window_size, limits.code_match_count
-    )
+    is_isolated = previous["self_weight"] > _ISOLATED_SELF_WEIGHT * 255
+    window_size = limits.isolated_window_size if is_isolated else limits.window_size
+    matches = _scan_codes(table.codes, is_unseen, code, window_start, window_size, limits.code_match_count)
     recent_clients = table.recent_clients[ordinals % len(table.recent_clients)]
     seeds = np.concatenate([matches, recent_clients, previous["links"][: previous["link_count"]]])
     return Candidates(*_compare(table.rows, seeds, limits.expanded_count, is_unseen, sketch, update))
