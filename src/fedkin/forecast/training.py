@@ -40,9 +40,10 @@ from fedkin.protocol.schema import Parameters
 
 # One compiled call runs this many steps, so stores with any amount of data share one compilation.
 _CHUNK_STEP_COUNT = 16
+_MIN_STEP_COUNT = 32
 _MAX_STEP_COUNT = 2048
 # The first training is longer, so that a store's first forecast and first upload already reflect its sales.
-_MIN_FIRST_STEP_COUNT = 128
+_MIN_FIRST_STEP_COUNT = 256
 _VARIANCE_EXAMPLE_COUNT = 1024
 # A larger weight, multiplied by a gain, would make the steps diverge.
 _MAX_PRIOR_WEIGHT = 1.0
@@ -57,7 +58,7 @@ _CLIPPER = optax.clip_by_global_norm(1.0)
 @dataclass(frozen=True)
 class TrainingSettings:
     step_count: int | None = None
-    """Rounded up to a multiple of 16. The default is about one pass over the data, at most 2,048 steps."""
+    """Rounded up to a multiple of 16. The default is about one pass over the data: 32 to 2,048 steps."""
     learning_rate: float = 0.04
     proximal_weight: float = 0.01
     """FedAMP's lambda / alpha: the loss gains this / 2 times the squared distance from the cloud model."""
@@ -83,7 +84,7 @@ def train_model(
     check_product_capacity(parameters, table.history)
     generator = np.random.default_rng(seed)
     batch_size = 128 if get_product_capacity(parameters) < 500 else 512
-    min_step_count = _MIN_FIRST_STEP_COUNT if is_untrained(parameters) else _CHUNK_STEP_COUNT
+    min_step_count = _MIN_FIRST_STEP_COUNT if is_untrained(parameters) else _MIN_STEP_COUNT
     pass_step_count = min(len(table.observed_cells) // batch_size, _MAX_STEP_COUNT)
     chunk_count = math.ceil((settings.step_count or max(min_step_count, pass_step_count)) / _CHUNK_STEP_COUNT)
     # The rate decays linearly, so that the upload holds little noise from the last batches.
