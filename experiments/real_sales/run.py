@@ -18,7 +18,7 @@ from fedkin.simulation.evaluation.task import Fleet, Matrix
 from fedkin.simulation.evaluation.workers import start_workers
 from fedkin.simulation.sales_file import create_sales_task
 
-TESTED_ROUNDS = (1, 3, 6, 12, 30, 57, 100, 150, 200, 250, 300)
+TESTED_ROUNDS = (1, 3, 6, 12, 30, 57, 100, 150, 300)
 FINE_TUNED_ROUNDS = (57, 300)
 FINE_TUNING_PASS_COUNTS = (1, 2, 4, 8, 16, 32)
 AGGREGATORS = {

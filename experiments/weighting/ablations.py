@@ -24,6 +24,8 @@ FLEETS = {
     "changes": "changed",
     "newcomers": "new",
     "histories": "short history",
+    "histories-many-steps": "short history",
+    "small-fleet": None,
     "departments": None,
     "tiny-types": "unique",
     "tiny-ring": None,
@@ -44,7 +46,8 @@ def vary(**arguments):
 VARIANTS = {
     "default": vary(),
     "no denoising": vary(denoising=0),
-    "no reciprocity penalty": vary(reciprocity_penalty=0),
+    "no fusion": vary(fusion_strength=0),
+    "no low noise penalty": vary(low_noise_penalty=0),
     "no distance penalty": vary(distance_penalty=0),
     "no overfit penalty": vary(overfit_penalty=0, low_dimension_penalty=0),
     "no staleness discount": vary(age_penalty=0, shortlist_age_factor=0),

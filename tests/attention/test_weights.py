@@ -120,3 +120,30 @@ def test_slowly_training_client_follows_its_change_of_type_within_five_syncs(cli
             models[client] = driver.sync_model(client, models[client] + step)
     distances = np.square(centers - models[0]).sum(axis=1)
     assert distances[1] < 0.2 * distances[0]
+
+
+def test_groups_that_differ_only_by_accumulated_noise_merge():
+    generator = np.random.default_rng(0)
+    groups = np.arange(24) % 4
+    data_errors = generator.standard_normal((24, 300))
+    group_errors = np.array([data_errors[groups == group].mean(axis=0) for group in range(4)])
+    driver = AttentionDriver(np.zeros(300))
+    # Each group starts at its own optimum, as after a long time without exchange. The truth is 3.
+    models = 3 + group_errors[groups]
+    initial_error = np.square(models - 3).mean()
+    for _ in range(60):
+        for client in generator.permutation(24).tolist():
+            step = 0.05 * (3 + data_errors[client] - models[client])
+            models[client] = driver.sync_model(client, models[client] + step)
+    assert np.square(models - 3).mean() < 0.6 * initial_error
+
+
+def test_uploads_with_little_training_get_less_weight():
+    generator = np.random.default_rng(0)
+    deviations = np.where(np.arange(40) < 10, 0.01, 0.1)[:, None]
+    driver = AttentionDriver(np.zeros(300))
+    for _ in range(4):
+        weights = driver.sync_all(1 + deviations * generator.standard_normal((40, 300)))
+    driver.attention.constants = driver.attention.constants._replace(low_noise_penalty=0.0)
+    unpenalized = driver.sync_all(1 + deviations * generator.standard_normal((40, 300)))
+    assert weights[10:, :10].sum() < 0.5 * unpenalized[10:, :10].sum()

@@ -7,9 +7,16 @@ import numpy as np
 import pytest
 
 from fedkin.forecast.accuracy import compute_wape, forecast_seasonal_naive
-from fedkin.forecast.features import FeatureTable
+from fedkin.forecast.features import MONTH_FEATURES, SEASON_FEATURES, FeatureTable
 from fedkin.forecast.history import SalesHistory
-from fedkin.forecast.model import EMBEDDING_NAME, create_initial_parameters, forecast_demand
+from fedkin.forecast.model import (
+    CALENDAR_NAME,
+    EMBEDDING_NAME,
+    LINEAR_NAME,
+    add_local_correction,
+    create_initial_parameters,
+    forecast_demand,
+)
 from fedkin.forecast.training import TrainingSettings, train_model
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.schema import Schema
@@ -92,6 +99,40 @@ def test_the_proximal_term_keeps_the_upload_near_the_cloud_model():
         for weight in (0.0, 5.0)
     )
     assert compute_distance(constrained, cloud_model) < 0.3 * compute_distance(free, cloud_model)
+
+
+def test_repeated_training_on_a_short_noisy_history_does_not_overfit():
+    history, means = generate_history(period_count=12 + HORIZON, period_days=7)
+    history.units[:] *= np.random.default_rng(0).lognormal(0, 0.5, history.units.shape)
+    table = FeatureTable(history.slice_periods(0, 12))
+    parameters, errors = INITIAL_PARAMETERS, []
+    for seed in range(200):
+        parameters = train_model(parameters, table, seed=seed)
+        if seed in (2, 199):
+            errors.append(compute_wape(forecast_demand(parameters, table, HORIZON), means[-HORIZON:]))
+    assert errors[1] < 1.1 * errors[0]
+
+
+@pytest.mark.parametrize(
+    ("period_count", "expected"), [(60, (False, False)), (120, (True, False)), (370, (True, True))]
+)
+def test_date_effects_are_trained_only_with_a_long_enough_history(period_count, expected):
+    cloud_model = {name: tensor + np.float32(0.01) for name, tensor in INITIAL_PARAMETERS.items()}
+    trained = train_model(cloud_model, FeatureTable(generate_history(period_count)[0]), seed=0)
+    changes = trained[LINEAR_NAME] - cloud_model[LINEAR_NAME]
+    assert (changes[MONTH_FEATURES].any(), changes[SEASON_FEATURES].any()) == expected
+    assert (trained[CALENDAR_NAME] != cloud_model[CALENDAR_NAME]).any() == expected[1]
+
+
+def test_the_local_correction_grows_with_the_evidence():
+    history, _ = generate_history()
+    short, long = (
+        add_local_correction(INITIAL_PARAMETERS, FeatureTable(history.slice_periods(0, period_count)))
+        for period_count in (4, 120)
+    )
+    # The initial promotion coefficient is 0.2 and the true one log(1.6) = 0.47.
+    assert 0.2 < short[LINEAR_NAME][2] < long[LINEAR_NAME][2] < 0.5
+    assert INITIAL_PARAMETERS[LINEAR_NAME][2] == np.float32(0.2)
 
 
 def test_closed_weekdays_and_discontinued_products_get_zero_and_new_products_a_forecast():

@@ -140,20 +140,16 @@ def _build_objective(
     extrapolation = constants.extrapolation * scales.update_relevance
     chance_cosine = min(scales.chance_cosine, _MAX_CHANCE_COSINE)
     overfit_penalty = constants.overfit_penalty + constants.low_dimension_penalty * chance_cosine**2
-    # Among few candidates there is little noise to fit, and every share is large in both directions.
-    fullness = min(1, count / _FULL_SHORTLIST_COUNT)
-    variance_penalty = constants.variance_penalty + overfit_penalty * fullness
+    variance_penalty = constants.variance_penalty + overfit_penalty * min(1, count / _FULL_SHORTLIST_COUNT)
     # The clients of a rare type share a large residual. Only noise above the client's own is penalized.
     reference_noise = max(scales.noise, min(query.previous["noise"], evidence.distances[0]))
     linear = np.empty(count)
     for index in range(count):
         projection = projections[index] + extrapolation * evidence.offset_products[index]
-        reciprocal_share = min(evidence.reciprocal_shares[index], constants.max_reciprocal_share)
         log_noise_ratio = math.log((evidence.sampled_noise + _TINY) / (evidence.noises[index] + _TINY))
         linear[index] = (
             (constants.distance_penalty * gram[index, index] - 2 * projection) / scales.noise
             + constants.age_penalty * evidence.ages[index]
-            + constants.reciprocity_penalty * fullness * reciprocal_share
             + constants.low_noise_penalty * min(max(log_noise_ratio, 0), _MAX_LOW_NOISE_LOG_RATIO)
         )
         for column in range(count):

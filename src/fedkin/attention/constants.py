@@ -1,4 +1,4 @@
-"""The constants of the default rule. journal/weighting-rule.md has the effect of each by itself."""
+"""The constants of the default rule. journal/weighting-rule.md and cliques.md have the effect of each."""
 
 from typing import NamedTuple
 
@@ -12,11 +12,14 @@ class AdaptiveConstants(NamedTuple):
     """Number of candidates chosen by their alignment with the update, likewise."""
     shortlist_age_factor: float = 0.2
     """Relative increase of a candidate's distance per fleet pass of age, when choosing by distance."""
-    denoising: float = 1.0
-    """Fraction of a candidate's residual that is removed from its sketch."""
+    denoising: float = 1.1
+    """Multiple of a candidate's residual that is removed from its sketch.
+
+    Above 1, since the candidate's cloud model also holds some of its noise. At 1.3, types merge.
+    """
 
     variance_penalty: float = 1.0
-    overfit_penalty: float = 1.9
+    overfit_penalty: float = 2.5
     """Added to `variance_penalty` with a full shortlist, which can fit the client's own noise."""
     low_dimension_penalty: float = 70.0
     """Added to `overfit_penalty`, after division by the effective dimension of the updates."""
@@ -25,10 +28,6 @@ class AdaptiveConstants(NamedTuple):
     distance_penalty: float = 0.1
     age_penalty: float = 0.16
     """Per fleet pass since the candidate received the model that it trained from."""
-    reciprocity_penalty: float = 2.4
-    """Per unit of the candidate's neighbor weight that is on the client itself, with a full shortlist."""
-    max_reciprocal_share: float = 0.5
-    """The penalty stops growing here, since the members of a small group must depend on each other."""
 
     extrapolation: float = 1.2
     """Fraction of the update by which the blend aims beyond the upload."""

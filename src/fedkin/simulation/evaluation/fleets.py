@@ -156,6 +156,8 @@ FLEETS = {
     "histories": FleetDefinition(_create_unequal_histories, _LINEAR_SGD),
     "outages": FleetDefinition(_create_outages, _MLP_SGD),
     "departments": FleetDefinition(_create_departments, _LINEAR_ADAM),
+    "small-fleet": FleetDefinition(partial(_create_types, sizes=(8, 6, 4, 2)), _FACTORIZED_ADAM),
+    "histories-many-steps": FleetDefinition(_create_unequal_histories, replace(_MLP_ADAM, step_count=48)),
 }
 FAULT_FLEETS = {
     f"faults-{fault}": FleetDefinition(partial(_create_faults, fault=fault), _FACTORIZED_ADAM)
@@ -164,11 +166,13 @@ FAULT_FLEETS = {
 _HELD_OUT_FLEETS = {
     "types-deep": FleetDefinition(_create_types, _DEEP_ADAM, row_count=200),
     "types-few-steps": FleetDefinition(_create_types, replace(_LINEAR_SGD, step_count=5)),
-    "small-fleet": FleetDefinition(partial(_create_types, sizes=(8, 6, 4, 2)), _FACTORIZED_ADAM),
+    "small-fleet-sgd": FleetDefinition(partial(_create_types, sizes=(10, 7, 5, 3)), _MLP_SGD),
     "plane": FleetDefinition(partial(_create_continuum, is_ring=False), _LINEAR_ADAM),
     "changes-sgd": FleetDefinition(_create_changes, _FACTORIZED_SGD),
     "newcomers-deep": FleetDefinition(_create_newcomers, _DEEP_SGD),
-    "histories-many-steps": FleetDefinition(_create_unequal_histories, replace(_MLP_ADAM, step_count=48)),
+    "histories-factorized": FleetDefinition(
+        _create_unequal_histories, replace(_FACTORIZED_ADAM, step_count=40)
+    ),
 }
 FLEETS |= FAULT_FLEETS | {name: replace(fleet, is_held_out=True) for name, fleet in _HELD_OUT_FLEETS.items()}
 
