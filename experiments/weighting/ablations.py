@@ -46,6 +46,7 @@ def vary(**arguments):
 VARIANTS = {
     "default": vary(),
     "no denoising": vary(denoising=0),
+    "no reciprocity penalty": vary(reciprocity_penalty=0),
     "no fusion": vary(fusion_strength=0),
     "no low noise penalty": vary(low_noise_penalty=0),
     "no distance penalty": vary(distance_penalty=0),

@@ -50,3 +50,21 @@ def draw_groups(generator, groups, dimension, noise=0.05):
     """Return a function that draws one upload per element of `groups`: its group's center plus noise."""
     centers = generator.standard_normal((max(groups) + 1, dimension))[groups]
     return lambda: centers + noise * generator.standard_normal(centers.shape)
+
+
+def train_alike_clients(client_count, group_count, rate, pass_count, **constants):
+    """Return the mean squared error of clients whose optima differ only by fixed noise of variance 1.
+
+    Each group starts at its own optimum, as after a long time without exchange between the groups.
+    """
+    generator, truth = np.random.default_rng(0), 3
+    groups = np.arange(client_count) % group_count
+    optima = truth + generator.standard_normal((client_count, 300))
+    models = np.array([optima[groups == group].mean(axis=0) for group in groups])
+    driver = AttentionDriver(np.zeros(300))
+    driver.attention.constants = driver.attention.constants._replace(**constants)
+    for _ in range(pass_count):
+        for client in generator.permutation(client_count).tolist():
+            step = rate * (optima[client] - models[client])
+            models[client] = driver.sync_model(client, models[client] + step)
+    return float(np.square(models - truth).mean())

@@ -5,7 +5,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from tests.attention.fleet import AttentionDriver, draw_groups
+from tests.attention.fleet import AttentionDriver, draw_groups, train_alike_clients
 
 property_settings = settings(derandomize=True, deadline=None, max_examples=25)
 seeds = st.integers(0, 10_000)
@@ -122,20 +122,14 @@ def test_slowly_training_client_follows_its_change_of_type_within_five_syncs(cli
     assert distances[1] < 0.2 * distances[0]
 
 
-def test_groups_that_differ_only_by_accumulated_noise_merge():
-    generator = np.random.default_rng(0)
-    groups = np.arange(24) % 4
-    data_errors = generator.standard_normal((24, 300))
-    group_errors = np.array([data_errors[groups == group].mean(axis=0) for group in range(4)])
-    driver = AttentionDriver(np.zeros(300))
-    # Each group starts at its own optimum, as after a long time without exchange. The truth is 3.
-    models = 3 + group_errors[groups]
-    initial_error = np.square(models - 3).mean()
-    for _ in range(60):
-        for client in generator.permutation(24).tolist():
-            step = 0.05 * (3 + data_errors[client] - models[client])
-            models[client] = driver.sync_model(client, models[client] + step)
-    assert np.square(models - 3).mean() < 0.6 * initial_error
+@pytest.mark.parametrize(("client_count", "group_count", "rate"), [(8, 1, 0.05), (8, 1, 0.3), (24, 4, 0.3)])
+def test_alike_clients_end_up_pooled_on_unchanged_data(client_count, group_count, rate):
+    assert train_alike_clients(client_count, group_count, rate, 200) < 1.5 / client_count
+
+
+def test_fusion_reduces_the_noise_that_closed_groups_accumulate():
+    fleet = (80, 10, 0.05, 100)
+    assert train_alike_clients(*fleet) < 0.8 * train_alike_clients(*fleet, fusion_strength=0.0)
 
 
 def test_uploads_with_little_training_get_less_weight():

@@ -105,12 +105,11 @@ def test_repeated_training_on_a_short_noisy_history_does_not_overfit():
     history, means = generate_history(period_count=12 + HORIZON, period_days=7)
     history.units[:] *= np.random.default_rng(0).lognormal(0, 0.5, history.units.shape)
     table = FeatureTable(history.slice_periods(0, 12))
-    parameters, errors = INITIAL_PARAMETERS, []
+    parameters = INITIAL_PARAMETERS
     for seed in range(200):
         parameters = train_model(parameters, table, seed=seed)
-        if seed in (2, 199):
-            errors.append(compute_wape(forecast_demand(parameters, table, HORIZON), means[-HORIZON:]))
-    assert errors[1] < 1.1 * errors[0]
+    # With a prior that ignores the noise, the error is 0.35.
+    assert compute_wape(forecast_demand(parameters, table, HORIZON), means[-HORIZON:]) < 0.27
 
 
 @pytest.mark.parametrize(

@@ -146,10 +146,12 @@ def _build_objective(
     linear = np.empty(count)
     for index in range(count):
         projection = projections[index] + extrapolation * evidence.offset_products[index]
+        reciprocal_share = min(evidence.reciprocal_shares[index], constants.max_reciprocal_share)
         log_noise_ratio = math.log((evidence.sampled_noise + _TINY) / (evidence.noises[index] + _TINY))
         linear[index] = (
             (constants.distance_penalty * gram[index, index] - 2 * projection) / scales.noise
             + constants.age_penalty * evidence.ages[index]
+            + constants.reciprocity_penalty * reciprocal_share
             + constants.low_noise_penalty * min(max(log_noise_ratio, 0), _MAX_LOW_NOISE_LOG_RATIO)
         )
         for column in range(count):

@@ -19,7 +19,7 @@ class AdaptiveConstants(NamedTuple):
     """
 
     variance_penalty: float = 1.0
-    overfit_penalty: float = 2.5
+    overfit_penalty: float = 1.9
     """Added to `variance_penalty` with a full shortlist, which can fit the client's own noise."""
     low_dimension_penalty: float = 70.0
     """Added to `overfit_penalty`, after division by the effective dimension of the updates."""
@@ -28,6 +28,10 @@ class AdaptiveConstants(NamedTuple):
     distance_penalty: float = 0.1
     age_penalty: float = 0.16
     """Per fleet pass since the candidate received the model that it trained from."""
+    reciprocity_penalty: float = 3.0
+    """Per unit of the candidate's neighbor weight that is on the client itself."""
+    max_reciprocal_share: float = 0.5
+    """The penalty stops growing here, since the members of a small group must depend on each other."""
 
     extrapolation: float = 1.2
     """Fraction of the update by which the blend aims beyond the upload."""
@@ -43,7 +47,7 @@ class AdaptiveConstants(NamedTuple):
     """Length of the step toward other clients, in standard deviations of the noise, for a lone client."""
     fusion_ratio: float = 0.1
     """Number of candidates that this step goes to, as a multiple of `neighbor_count`."""
-    max_fusion_distance: float = 100.0
+    max_fusion_distance: float = 400.0
     """Multiple of the noise level beyond which a squared distance is certainly not accumulated noise."""
 
     order_tolerance: float = 1.5

@@ -119,7 +119,7 @@ def _compute_prior_weights(
     parameters: Parameters, table: FeatureTable, examples: Examples
 ) -> dict[str, float]:
     """Return noise variance / (observation count * prior variance) for each tensor."""
-    sample = Examples(*(values[:_VARIANCE_EXAMPLE_COUNT] for values in examples))
+    sample = Examples._make(values[:_VARIANCE_EXAMPLE_COUNT] for values in examples)
     variance = estimate_excess_variance(sample, predict_units(parameters, sample))
     cell_count = count_independent_cells(table)
     weights = dict.fromkeys(parameters, variance / (cell_count * SHARED_DEVIATION**2)) | {
