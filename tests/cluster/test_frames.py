@@ -1,11 +1,15 @@
 import contextlib
 import itertools
+import weakref
+from unittest.mock import Mock
 
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedkin.cluster.frames import FrameError, FrameKind, FrameParser, encode_frame
+from fedkin.cluster.frames import FrameError, FrameKind, FrameParser, allocate_private, encode_frame
+from fedkin.cluster.peers import Heartbeat
+from fedkin.cluster.transport import OutboundConnection
 
 MAX_FRAME_BYTES = 200_000
 _contents = st.builds(lambda pattern, count: pattern * count, st.binary(max_size=9), st.integers(0, 3000))
@@ -57,3 +61,27 @@ def test_oversized_frame_is_rejected_from_its_header():
     header = encode_frame(FrameKind.REQUEST, 1, b"", [bytes(MAX_FRAME_BYTES + 1)])[0]
     with pytest.raises(FrameError, match=f"the limit is {MAX_FRAME_BYTES}"):
         parse_stream(header, [100], [])
+
+
+async def test_connection_keeps_no_attachment_of_a_delivered_or_incomplete_frame():
+    references = []
+
+    def allocate(size_bytes):
+        array = allocate_private(size_bytes)
+        references.append(weakref.ref(array))
+        return array
+
+    def receive_reply(call_id, missing_byte_count):
+        connection.start_call(Heartbeat(), bool, ()).cancel()
+        stream = encode_stream([(FrameKind.REPLY, call_id, b"", [bytes(100), bytes(100)])])
+        size_bytes = len(stream) - missing_byte_count
+        connection.get_buffer(-1)[:size_bytes] = stream[:size_bytes]
+        connection.buffer_updated(size_bytes)
+
+    connection = OutboundConnection(b"secret", allocate)
+    connection.connection_made(Mock())
+    receive_reply(1, missing_byte_count=0)
+    assert [reference() is None for reference in references] == [True, True]
+    receive_reply(2, missing_byte_count=1)
+    connection.connection_lost(None)
+    assert [reference() is None for reference in references] == [True] * 4

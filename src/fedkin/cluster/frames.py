@@ -7,6 +7,7 @@ Each attachment is received directly into its own array, so a node caches a slic
 import struct
 from collections.abc import Callable, Generator, Sequence
 from enum import IntEnum
+from operator import attrgetter
 from typing import NamedTuple, TypeAlias
 
 import numpy as np
@@ -17,6 +18,7 @@ PROTOCOL_VERSION = 1
 MAX_FRAME_BYTES = 3 * MAX_PAYLOAD_BYTES
 _PREFIX = struct.Struct("<BBHIQ")  # version, kind, attachment count, message size, call id
 _READ_AHEAD_BYTES = 8192
+_get_memoryview = attrgetter("data")
 
 # A list of buffers is sent as one attachment, their concatenation.
 Attachment: TypeAlias = Buffer | list[Buffer]
@@ -91,6 +93,11 @@ class FrameParser:
             offset += size
             self._advance(size)
 
+    def close(self) -> None:
+        """Release the attachments of an incomplete frame. Only the cycle collector frees the parser."""
+        self._targets.close()
+        self._target = memoryview(b"")
+
     def _advance(self, byte_count: int) -> None:
         self._target = self._target[byte_count:]
         while not self._target:
@@ -110,9 +117,9 @@ class FrameParser:
             sizes = struct.unpack_from(f"<{attachment_count}I", header)
             self._check_size(len(header) + sum(sizes))
             attachments = list(map(self._allocate, sizes))
-            for attachment in attachments:
-                yield attachment.data
+            yield from map(_get_memoryview, attachments)
             self._on_frame(Frame(FrameKind(kind), call_id, header[4 * attachment_count :], attachments))
+            del attachments  # An idle connection would keep them in memory.
 
     def _check_size(self, size_bytes: int) -> None:
         if size_bytes > self.max_frame_bytes:

@@ -68,6 +68,7 @@ class _Connection(asyncio.BufferedProtocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.is_open = False
+        self._parser.close()
         self.closed.set()
 
     def get_buffer(self, sizehint: int) -> memoryview:
