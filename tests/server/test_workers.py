@@ -1,7 +1,9 @@
 """Nodes with worker processes, on real clusters."""
 
 import os
+import resource
 import signal
+import sys
 
 import psutil
 import pytest
@@ -63,3 +65,11 @@ def test_metrics_include_the_workers():
         for item in metrics:
             other_cpu_s = item["process_cpu_seconds_total"] + item["fedkin_etcd_cpu_seconds_total"]
             assert item["fedkin_node_cpu_seconds_total"] > other_cpu_s - 0.05 > 0
+
+
+def test_workers_have_the_open_file_limit_of_their_node():
+    command = ["sh", "-c", 'ulimit -Sn 256 && exec "$@"', "sh", sys.executable, "-m", "fedkin"]
+    with LocalCluster(1, node_settings={"worker_count": 1}, node_command=command) as cluster:
+        pids = [cluster.get_node_pid(0), *cluster.get_worker_pids(0)]
+        main_limit, worker_limit = (resource.prlimit(pid, resource.RLIMIT_NOFILE)[0] for pid in pids)
+        assert worker_limit == main_limit > 256

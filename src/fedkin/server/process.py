@@ -4,6 +4,7 @@ import asyncio
 import gc
 import logging
 import os
+import resource
 import signal
 import sys
 from contextlib import ExitStack
@@ -21,12 +22,15 @@ from fedkin.server.node import Node
 from fedkin.server.workers.heap import Heap, SharedHeap
 from fedkin.server.workers.process import WorkerProcess, fork_workers
 
+MAX_OPEN_FILE_COUNT = 2**20
+
 _logger = structlog.get_logger()
 
 
 def run_node(config: NodeConfig) -> None:
     """Serve until SIGTERM or SIGINT. Raises the error that stopped the node, if any."""
     _configure_logging(config)
+    _raise_open_file_limit()
     if config.worker_count is None:
         core_count = len(os.sched_getaffinity(0))
         config = replace(config, worker_count=choose_worker_count(config.node_count, core_count))
@@ -79,3 +83,10 @@ def _configure_logging(config: NodeConfig) -> None:
         logger_factory=structlog.WriteLoggerFactory(sys.stderr),
         cache_logger_on_first_use=True,
     )
+
+
+def _raise_open_file_limit() -> None:
+    """Raise the soft limit, usually 1,024, so that idle connections cannot use up the descriptors."""
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    limit = max(soft_limit, min(hard_limit, MAX_OPEN_FILE_COUNT))
+    resource.setrlimit(resource.RLIMIT_NOFILE, (limit, hard_limit))

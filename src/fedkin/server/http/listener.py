@@ -6,7 +6,6 @@ journal/http-server.md has the measurements behind the choices here.
 import asyncio
 import contextlib
 import os
-import resource
 import socket
 from pathlib import Path
 from typing import Any
@@ -25,7 +24,6 @@ from fedkin.server.http.application import Application
 from fedkin.server.http.exchange import CONNECTION_BUFFER_BYTES
 from fedkin.server.node import Node
 
-MAX_OPEN_FILE_COUNT = 2**20
 MAX_TLS_THREAD_COUNT = 4
 DRAIN_BODY_TIMEOUT_S = 15.0
 DRAIN_TIMEOUT_S = 20.0
@@ -52,7 +50,6 @@ class _Server(Server):
 async def serve_http(node: Node, stop_event: asyncio.Event) -> None:
     """Serve until `stop_event` is set, then finish the requests in progress and return."""
     config = node.config
-    _raise_open_file_limit()
     application = Application(node)
     # TLS with a new connection per sync saturates a thread at a few hundred syncs per second.
     thread_count = min(MAX_TLS_THREAD_COUNT, (len(os.sched_getaffinity(0)) + 1) // 2) if config.tls else 1
@@ -111,10 +108,3 @@ def _create_listener(config: NodeConfig) -> socket.socket:
         raise ConfigurationError(f"cannot listen for HTTP on {host}:{port}: {error}") from error
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, round(config.client_timeout_s * 1000))
     return listener
-
-
-def _raise_open_file_limit() -> None:
-    """Raise the soft limit, usually 1,024, so that idle connections cannot use up the descriptors."""
-    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    limit = max(soft_limit, min(hard_limit, MAX_OPEN_FILE_COUNT))
-    resource.setrlimit(resource.RLIMIT_NOFILE, (limit, hard_limit))
