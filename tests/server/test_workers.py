@@ -4,13 +4,14 @@ import os
 import resource
 import signal
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import psutil
 import pytest
 
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
-from tests.http.raw_client import read_metrics
+from tests.http.raw_client import RawClient, create_body, create_parameters, read_metrics
 from tests.server.test_sync_service import Fleet
 
 
@@ -73,3 +74,13 @@ def test_workers_have_the_open_file_limit_of_their_node():
         pids = [cluster.get_node_pid(0), *cluster.get_worker_pids(0)]
         main_limit, worker_limit = (resource.prlimit(pid, resource.RLIMIT_NOFILE)[0] for pid in pids)
         assert worker_limit == main_limit > 256
+
+
+def test_paused_worker_gets_no_new_requests():
+    with ThreadPoolExecutor(8) as executor, LocalCluster(1, node_settings={"worker_count": 2}) as cluster:
+        cluster.create_federation("demand", create_parameters())
+        clients = [RawClient.enroll(cluster, "demand") for _ in range(32)]
+        os.kill(cluster.get_worker_pids(0)[0], signal.SIGSTOP)
+        wait_until(lambda: "worker_unresponsive" in cluster.get_log_tail(0), "a probe is overdue")
+        responses = executor.map(lambda client: client.send("PUT", "/uploads/1", create_body()), clients)
+        assert {response.status for response in responses} == {200}
