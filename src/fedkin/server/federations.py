@@ -1,6 +1,7 @@
 """What a node derives from each federation in the ledger: its schema and its attention index."""
 
 import asyncio
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
@@ -69,6 +70,8 @@ class FederationRuntime:
 class FederationRegistry:
     def __init__(self, replica: Replica) -> None:
         self.runtimes: dict[str, FederationRuntime] = {}
+        self.on_release: Callable[[str], None] = lambda name: None
+        """Called with the name of a deleted federation once `get_runtime` no longer returns it."""
         self._deleted_runtimes: dict[str, FederationRuntime] = {}
         self._replica = replica
 
@@ -106,7 +109,11 @@ class FederationRegistry:
 
     def _remove_runtime(self, name: str) -> None:
         self._deleted_runtimes[name] = self.runtimes.pop(name)
-        asyncio.get_running_loop().call_later(DELETED_RUNTIME_LIFETIME_S, self._deleted_runtimes.pop, name)
+        asyncio.get_running_loop().call_later(DELETED_RUNTIME_LIFETIME_S, self._release_runtime, name)
+
+    def _release_runtime(self, name: str) -> None:
+        del self._deleted_runtimes[name]
+        self.on_release(name)
 
     def _create_runtime(self, name: str) -> FederationRuntime:
         state = self._replica.state

@@ -39,6 +39,7 @@ class WorkerPool:
         self._responsive_channels = self._channels.copy()
         self._published_view: PeerView | None = None
         context.peers.on_update = self._publish_view
+        context.registry.on_release = self._release_federation
 
     def call(
         self,
@@ -85,6 +86,11 @@ class WorkerPool:
                 )
             if channel not in self._responsive_channels:
                 self._responsive_channels.append(channel)
+
+    def _release_federation(self, federation: str) -> None:
+        self._local_worker.discard_layout(federation)
+        for channel in self._channels:
+            channel.call(ForkedWorker.release_federation, federation)
 
     def _publish_view(self) -> None:
         if self._channels and (view := self._context.peers.get_view()) != self._published_view:

@@ -44,6 +44,9 @@ class ForkedWorker(Worker):
     async def set_view(self, view: PeerView) -> None:
         self._peers.set_view(view)
 
+    async def release_federation(self, federation: str) -> None:
+        self.discard_layout(federation)
+
     async def trim_heap(self, main_blocks: list[Block]) -> None:
         """Discard this process's idle blocks, and those of the main process."""
         with self._shared_heap.take_idle_blocks() as blocks:

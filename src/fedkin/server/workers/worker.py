@@ -79,6 +79,10 @@ class Worker:
     async def find_holders(self, upload: Upload) -> list[int]:
         return await self._reader.find_holders(await self._get_layout(upload.federation), upload)
 
+    def discard_layout(self, federation: str) -> None:
+        """A layout takes one byte for each parameter."""
+        self._layouts.pop(federation, None)
+
     async def _get_layout(self, federation: str) -> PayloadLayout:
         if federation not in self._layouts:
             self._layouts[federation] = await self._holder.call(SliceHolder.get_layout, federation)
