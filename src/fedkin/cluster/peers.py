@@ -12,7 +12,7 @@ import structlog
 from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.frames import allocate_private
 from fedkin.cluster.peer_calls import Call, PeerCalls, PeerStatus, retrieve_exception
-from fedkin.cluster.sockets import create_listener
+from fedkin.cluster.sockets import create_peer_listener
 from fedkin.cluster.transport import HANDSHAKE_TIMEOUT_S, OutboundConnection, PeerError
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.schema import Bytes
@@ -55,7 +55,7 @@ class Peers(PeerCalls):
     async def start(self) -> None:
         host, port = self._config.bind_host, self._config.member.peer_port
         try:
-            listener = create_listener(host, port)
+            listener = create_peer_listener(host, port)
         except OSError as error:
             raise ConfigurationError(f"cannot listen on peer_port {host}:{port}: {error}") from error
         self._start_task(self._accept_connections(listener)).add_done_callback(lambda _: listener.close())

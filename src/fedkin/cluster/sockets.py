@@ -6,6 +6,7 @@ import socket
 LISTEN_BACKLOG = 4096
 # A connection whose sent data stays unacknowledged this long is closed, and then replaced.
 _PEER_TIMEOUT_MS = 20_000
+_KEEPALIVE_INTERVAL_S = 10
 
 
 def create_listener(host: str, port: int) -> socket.socket:
@@ -16,6 +17,15 @@ def create_listener(host: str, port: int) -> socket.socket:
     )
     listener.setblocking(False)
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    return listener
+
+
+def create_peer_listener(host: str, port: int) -> socket.socket:
+    """Accepted connections send keepalives, because a peer's reset is lost in a partition or a power loss."""
+    listener = create_listener(host, port)
+    listener.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
+        listener.setsockopt(socket.IPPROTO_TCP, option, _KEEPALIVE_INTERVAL_S)
     return listener
 
 
