@@ -37,10 +37,12 @@ class SliceWarmer:
                 backlog[upload.attempt_id] = upload
 
     def handle_reset(self) -> None:
-        uploads = self._list_latest_uploads()
-        self._context.cache.reset_latest(set(uploads))
+        cache, uploads = self._context.cache, self._list_latest_uploads()
+        cache.reset_latest(set(uploads))
         for slice_index in self._backlogs:
-            self._backlogs[slice_index] = uploads.copy()
+            self._backlogs[slice_index] = OrderedDict(
+                item for item in uploads.items() if not cache.has_slice(item[0], slice_index)
+            )
 
     async def run(self) -> None:
         """Load the slices of the latest uploads, newest first, until the cache is nearly full."""
