@@ -6,7 +6,7 @@ All earlier figures came from one machine, where the network is a memory copy an
 used separate virtual machines whose speed differs by up to a factor of two. [docs/performance.md](../docs/performance.md) has the results.
 Each server also logged its metrics and the CPU time of its event loop every 10 s, which explained more than the reports did.
 
-## The limit is one thread
+## The limit was one thread
 
 | Cluster at saturation | Busiest event loops | Typical machine | Syncs/s |
 |---|---|---|---|
@@ -17,6 +17,8 @@ Each server also logged its metrics and the CPU time of its event loop every 10 
 Five times the nodes give 1.3 times the throughput, because every node handles every sync. A tenth of the bytes gives only twice
 the throughput, so about half of the cost is per message. On one saturated node of 15, the loop's samples were 18% in the blend,
 18% in TLS between nodes, 10% in uvloop, and flat otherwise. Disks were not the limit: 22 MB/s used of more than 200.
+
+This led to [worker processes](worker-processes.md).
 
 The first guess for the p99 of 375 ms was queueing in the server. A bare TLS exchange with no server logic has a p99 of 84 to 312 ms on these
 machines, so they cannot show a p99 under 100 ms for any server.
@@ -77,26 +79,61 @@ were not separated. Real stores have a machine each.
 Those runs make 8 attempts per operation, each with a handshake, and throughput is a quarter below the plateau while the crowd is largest.
 `Retry-After` now follows the backlog ([admission.md](admission.md)), which has not been run on these machines.
 
-## Open: a failure in a large, busy cluster
+## Collapse after a failure in a large, busy cluster
 
-Four runs killed one of 15 nodes at about 70% of saturation. One completed everything, one began to return incomplete models
-65 s after the failure, and two collapsed. One of those two had the 30 s lifetime. No answer was wrong in the runs that reported;
-the last collapse was stopped before it wrote a report. Five nodes passed all eight runs with failures.
+Before the workers, four runs killed one of 15 nodes at about 70% of saturation. One completed everything, one began to return incomplete models
+65 s after the failure, and two collapsed: syncs queued for a minute, failed, or lost their neighbors. No answer was wrong.
 
-The metrics show this sequence:
+The diagnosis then was that the failed node's standby blends two slices on a loop that was already at 90%. **That was only the trigger.** With
+workers the standby had cores to spare, and the cluster collapsed all the same. There were three more causes, found one at a time
+from each node's metrics every 5 s. All runs are on 15 machines with 8 cores, at 400 syncs per second with 10% reads, one run each.
 
-1. The failed node's standby blends two slices, and decodes displaced inputs for reads. Its loop was at 80 to 90% before the failure.
-2. It falls behind the log. Its own commits time out, and it reports inputs as missing. Other nodes load or decode in its place.
-3. A retry of a sync with an unknown outcome is a read, which needs displaced inputs and can wait 8 s in one of four slots.
-4. Requests pile up to the admission limit, and new syncs are refused although many loops are half idle. That the waiting requests are
-   those reads is an inference, not a measurement.
+| State of the code | Clients | Failure | Complete syncs | p99 | Attempts | Model sizes between nodes |
+|---|---|---|---|---|---|---|
+| Workers, and a bound on waiting reads | 12,000 | None | 11,812 of 12,000 | 3.3 s | 1.11 | 4.4 |
+| 1. The watch queue bounded in bytes | 12,000 | None | All | 0.97 s | 1.00 | 4.0 |
+| Displaced slices kept for up to 30 s | 12,000 | A node killed | All | 0.75 s | 1.05 | 3.8 |
+| The same | 120,000 | A node killed | 35,279 of 48,000 | 107 s | 3.92 | 11.4 |
+| 2. No extra work under overload | 120,000 | A node killed | 47,862 of 48,000 | 8.9 s | 1.07 | 4.1 |
+| 3. Short garbage collections | 120,000 | A node killed | All | 2.1 s | 1.06 | 4.0 |
 
-| Option | Why it is not built yet |
+### 1. A node applied two entries per event loop iteration
+
+Nodes reported "the ledger did not confirm the record within 2.5 s" while their loops were only 25 ms late and etcd was healthy. The task
+that read etcd's watch put responses into a queue of four, and another task emptied it. That is four entries every two iterations: at 25 ms
+an iteration, 80 entries a second, while the cluster wrote 170 to 230. A busy node fell behind without limit, although applying the log was 4% of its work.
+Everything that the earlier analysis blamed on "a node behind the log" followed from this. No test on one machine had iterations that long.
+
+### 2. Every reaction to lateness added work
+
+The bytes per sync nearly tripled in the collapse, and the disks filled. Four mechanisms did that. They were changed together, so their gains are not separate.
+
+| Mechanism | Change |
 |---|---|
-| Spread a node's standby duty over all others, in sub-slices | It removes the doubling, but multiplies the cache lookups and changes the peer protocol |
-| Give reads their own, smaller admission limit | Retried syncs are reads too, so it needs a run at this scale to tune |
-| A node that is behind the log answers "unavailable", not "missing" | With adjacent nodes down it could start decodes on one successor after another |
-| Move a node's share of a sync into native threads | It is the root cause of all the limits here, and the largest change |
+| The limit on uploads in progress was per node, and had grown with the workers: 540 in the cluster, or 1.35 s of queue inside timeouts of 0.5 s | 120 for the whole cluster |
+| With one node down there was no spare fragment, so any late node caused a new encoding with a smaller k, down to full copies | The spare stays while k is at least 3. It costs 17% more fragment bytes with one of 15 down |
+| A late blend was requested again, from the same node if its standby was dead, and outside the limit on uploads | The first request is awaited, inside the limit, which slows the cluster to that node's speed |
+| A backlogged node was skipped even if it had the last copy of a slice, which its successor then decoded | It is not skipped |
+
+### 3. Garbage collections looked like failures
+
+A full collection took 0.3 to 0.7 s with 120,000 clients, and peers take a node for dead after 0.5 s. All nodes allocate alike, so their collections
+coincide. The ledger's objects are not tracked by the collector, but the containers that hold them are, and so is one weak reference for each cached slice.
+
+| Option | Verdict |
+|---|---|
+| Make full collections rare | Not tried. The pause stays, and garbage that holds uploads waits longer |
+| Freeze the survivors after every collection | Not tried. Each freeze would leak the cycles of the requests in progress |
+| **Freeze them after a collection of over 50 ms, and unfreeze hourly at a random time** | The longest pause on any node was 0.17 s. A small cluster never freezes. The hourly pause remains, on one node at a time |
+
+In the last run the p99 was 0.73 s before the failure and 1.05 s in the 55 s after it. The rest of the tail came with the load generator's most
+popular clients, which read their models up to 80 times a second. Each read cost all 15 nodes a request. Repeated reads now share one blend.
+
+### Seven adjacent nodes
+
+Killing 7 adjacent nodes of 15 at 67 syncs per second, with 12,000 clients, had made syncs take over 60 s. With the workers, which also decode, the longest took
+5.1 s, and all were saved. The one successor needed 35 s to decode the six slices that had lost both copies. In that time 1,489 models lacked neighbors.
+That is inherent in two copies: a sync needs 26 MB of decoded inputs at first, and the node receives a few hundred MB a second.
 
 ## Many machines
 
