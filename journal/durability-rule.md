@@ -18,6 +18,8 @@ slice and the blended slices that come back (see blend-placement.md).
 | One spare | 15 | 7 | 2.14 | 3.9 | 14 of 15 |
 | No spare | 15 | 8 | 1.88 | 3.6 | all 15 |
 
+Five nodes have since added a third copy of each slice, which makes their 3.6 a 4.0 ([overload.md](overload.md)).
+
 Three replicas are not in the table because they break the rule for N > 5.
 
 No spare is the cheapest, and a sync waits for a slice from every node anyway, so it looked free. It is not:
@@ -35,7 +37,10 @@ So the default keeps one spare, at the price of 0.7 model sizes of traffic on fi
 The starting formula was k = healthy - f - 1. On five nodes that gives k = 1 after one failure: full copies,
 twice the bytes for each peer, exactly when the cluster has lost a fifth of its capacity. The formula is now
 k = min(healthy, N - 1) - f. The first failure changes nothing but the spare. A second failure during an upload
-costs one more encoding after four hedge delays, about 200 ms.
+costs one more encoding.
+
+That was right for five nodes and wrong for fifteen. Without a spare, each of 14 nodes had to answer in time, and under load the
+new encodings helped to collapse the cluster ([scale.md](scale.md)). The spare now stays while k is at least 3, where it costs at most a third.
 
 ## Who checks it
 

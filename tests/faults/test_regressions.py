@@ -55,6 +55,7 @@ async def test_decodes_are_shared_and_only_those_of_displaced_uploads_are_limite
 
     async def decode(upload: Upload, slice_indexes: set[int]) -> dict[int, Bytes]:
         reads.append(upload)
+        await asyncio.sleep(0)
         return {index: layout.get_slice(payload, index) for index in slice_indexes}
 
     context = SimpleNamespace(registry=SimpleNamespace(get_runtime=lambda name: runtime))
@@ -64,12 +65,16 @@ async def test_decodes_are_shared_and_only_those_of_displaced_uploads_are_limite
 
     reads.clear()
     first, second = await asyncio.gather(
-        decoder.decode_slices(latest, {0, 1}), decoder.decode_slices(latest, {1})
+        decoder.decode_slices(latest, {0}), decoder.decode_slices(latest, {1})
     )
     assert reads == [latest]
     assert first[0].tobytes() + second[1].tobytes() == payload.tobytes() + bytes(28)
 
-    _, third = await asyncio.gather(decoder.decode_slices(latest, {0}), decoder.decode_slices(latest, {1}))
+    running = asyncio.create_task(decoder.decode_slices(latest, {0}))
+    while len(reads) < 2:
+        await asyncio.sleep(0)
+    third = await decoder.decode_slices(latest, {1})
+    assert (await running).keys() == {0}
     assert third[1].tobytes() == second[1].tobytes()
     assert abs(decoder.backlog_s) < 1e-9
 

@@ -32,11 +32,12 @@ class SliceDecoder:
         self._refilled_at = time.monotonic()
 
     async def decode_slices(self, upload: Upload, slice_indexes: set[int]) -> dict[int, Bytes]:
-        """Return no slices if the upload is unreadable now. A call shares a decode that has its slices."""
+        """Return no slices if the upload is unreadable now. Concurrent calls share one decode."""
         while upload.attempt_id in self._decodes:
-            decoded_indexes, task = self._decodes[upload.attempt_id]
+            requested_indexes, task = self._decodes[upload.attempt_id]
+            requested_indexes.update(slice_indexes)  # This has no effect once the task has started.
             slices = await asyncio.shield(task)
-            if slice_indexes <= decoded_indexes:
+            if not slices or slice_indexes <= slices.keys():
                 return slices
         runtime = self._context.registry.get_runtime(upload.federation)
         cost_s = _DECODE_OVERHEAD_S + runtime.schema.size_bytes / _DECODE_BYTES_PER_S
@@ -50,7 +51,7 @@ class SliceDecoder:
 
     async def _run_decode(self, upload: Upload, slice_indexes: set[int], cost_s: float) -> dict[int, Bytes]:
         try:
-            return await self._decode(upload, slice_indexes)
+            return await self._decode(upload, slice_indexes.copy())
         except UnavailableError:
             return {}
         finally:
