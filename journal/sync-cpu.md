@@ -72,5 +72,8 @@ call and stays on a thread.
 ## What is left
 
 Every node handles every sync, as the any-minority rule requires, and its interpreter work for that does not shrink with
-its slice. One event loop for each node therefore limits the whole cluster, whatever its size. The next step is not
-a faster kernel but moving a node's share of a sync (receive, checksum, write, blend, reply) into native threads.
+its slice. One event loop for each node therefore limited the whole cluster, whatever its size. With models of 1,000 parameters
+a sync on five nodes still costs 6.7 ms, which is as much as Flower needs for a full-size one.
+
+[Worker processes](worker-processes.md) raised the throughput, and the CPU time with it. The byte counts above predate the third
+copy of each slice on five nodes, which raised 3.41 model sizes to 4.01.

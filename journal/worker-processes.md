@@ -77,6 +77,20 @@ setting with the least CPU per sync.
 
 With six workers on 8 cores each was 25% busy while the main process was at 75%, so the default stops at four.
 
+## What an independent review found
+
+It tried models from 1 parameter to 64 MiB, signals, garbage on the peer port and deletion under load, and found no lost or corrupt byte.
+
+| Fault | Fix |
+|---|---|
+| An idle connection kept its last frame, up to 170 MiB on a node | The parser drops a frame when it delivers it |
+| Workers were forked before the limit on open files was raised | The order is reversed |
+| A paused worker kept getting calls, and a sync took 17 s | It gets none once a probe is 2 s overdue |
+| A partition left every accepted connection open, with or without workers | TCP keepalives |
+
+Two limits remain. Calls that are already with a paused worker wait until the node exits after 30 s. And an address range is never reused
+for another block size, so a process that outlives many large federations could exhaust its four times the machine's memory.
+
 ## What limits a node now
 
 The main process. Its profile is flat: per sync in the cluster it makes about 570 Python calls, for the call from the worker, the cache, the

@@ -13,6 +13,7 @@ from typing import Any
 import msgspec
 import numpy as np
 import prometheus_client
+import psutil
 from aiohttp import web
 
 from fedkin.attention import Attention, Sketcher
@@ -29,6 +30,9 @@ SUPERSEDED_LIFETIME_S = 5.0
 
 _CPU_SECONDS = prometheus_client.Gauge("fedkin_node_cpu_seconds_total", "CPU time of the node.")
 _CPU_SECONDS.set_function(time.process_time)
+prometheus_client.Gauge("fedkin_etcd_cpu_seconds_total", "The prototypes have no etcd.")
+_MEMORY_BYTES = prometheus_client.Gauge("fedkin_node_memory_bytes", "Resident memory of the node.")
+_MEMORY_BYTES.set_function(lambda: psutil.Process().memory_info().rss)
 _SYNC_DURATION = prometheus_client.Summary("fedkin_sync_duration_seconds", "Time after the last body byte.")
 
 
