@@ -15,8 +15,8 @@ error.
 
 The fleet was changed once after seeing results: noise and store count were lowered (gamma shape 40 to 80, median
 sales 25 to 50, 60 to 50 stores), for a shorter run. fedkin's lead over the best baseline was 1.1 points before and
-1.0 after. The two smallest types, of 3 and 2 stores, merge with each other and lose to local-only. They stay in the
-fleet and in the printed table.
+1.0 after. The two smallest types, of 3 and 2 stores, merged with each other and lost to local-only. With
+[longer training](fixed-point.md) only the smallest does. It stays in the fleet and in the printed table.
 
 ## The baselines
 

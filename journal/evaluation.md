@@ -42,3 +42,6 @@ the real sales without their test periods. Seeds 1 to 3, the set `held-out` and 
 only after its constants were fixed, apart from a six-round smoke test. Three small fixes followed, all prompted by tests and none by
 these results. The learning rates of all architectures were
 chosen before, on one fleet, by the oracle's error.
+
+[A second tuning](cliques.md) used seeds 0, 200 and 300, seeds 100 to 115, and the fleets `small-fleet` and `histories-many-steps`, which moved to the
+set `tuning`. `small-fleet-sgd` and `histories-factorized` replaced them, and were first run after the constants were fixed.

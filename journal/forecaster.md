@@ -7,7 +7,8 @@ parameters may leave a store, so no normalization constant can be kept in a tens
 anything, while an agent retrains on nearly the same data about a hundred times a day.
 
 The model therefore predicts a ratio to a *level* that is recomputed from local sales at every forecast, and all
-inputs are ratios. That part never changed. Nearly everything else did.
+inputs are ratios. That part never changed. Nearly everything else did. The prior and the step counts below were
+replaced [later](fixed-point.md).
 
 ## Method
 

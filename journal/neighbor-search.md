@@ -35,7 +35,8 @@ should avoid. The window and the second hop are kept for fleets in which the lat
 10 has 97% of its neighbor weight on its mates after the first pass.
 
 The price is at 120,000 clients, where the window covers 3.4% of the fleet. Types of 10 reach 30%, 56% and 65% in three passes, against 97% with
-a full comparison. A client that has not found its mates has a high self weight meanwhile.
+a full comparison. A client that has not found its mates has a high self weight, so the profile now records that weight, and above 0.6 the next window is
+16,384. That gives 71%, 90% and 94%, against 95% with a full comparison. Only those clients pay for it, and the p99 of `attend` did not rise measurably.
 
 **A bug:** the window started at ordinal x prime modulo the fleet size. With a fixed sync order, a client's ordinal grows by the fleet size, so it
 scanned the same window forever. A test found three clients of 1,550 that never met their mates. The hash is now quadratic.
@@ -79,5 +80,14 @@ I assumed that 512 elements cost nothing, and for models below 1,000 parameters 
 
 A sketch adds 0.044 of noise to every cosine. In a small model chance alignment is about as large anyway; in a large one the sketch is the limit.
 2,048 elements remove most of the cost, and the top-32 limit is not its cause. They would also make every profile 10 KB, in every
-ledger record and on every node, and quadruple the bytes that `attend` reads. I kept 512. The next thing to try is 2,048 elements of 16 bits.
+ledger record and on every node, and quadruple the bytes that `attend` reads. I kept 512.
 Seed 1 of the first and last rows predates three small fixes to the rule.
+
+I tried sizes again during [the second tuning](cliques.md), with constants between the earlier and the final ones. Mean of three development seeds:
+
+| | 512 | 1,024 | 2,048 | 512, all pairs | Exact, top 32 | Exact, all pairs |
+|---|---|---|---|---|---|---|
+| Error above the last | 1.4% | 1.1% | 0.8% | 1.0% | 0.5% | RMSE 0.4698 |
+
+1,024 elements of 16 bits would fit in a profile a fifth larger. They gain 0.3%, less than the seeds differ, double the arithmetic of `attend`, and could not tell
+apart uploads that differ by less than 1e-4 of their size. The size stays at 512. With the final constants the cost is 2.7% on seeds 1 to 3.

@@ -8,7 +8,9 @@ benchmark were to show whether it holds elsewhere. docs/forecasting.md has the f
 The forecaster and the rule were chosen on periods before the test periods. The test periods were seen in early
 smoke runs, and in the baselines' curves before the rule was final; no default was changed because of them.
 
-## Sales: the goal was missed
+## Sales: the goal was missed at first
+
+This section describes the first forecaster. [A later entry](fixed-point.md) found the cause of the drift, which is not the one guessed here.
 
 The goal was to beat local-only and fine-tuned FedAvg with short and full histories, and not to get worse over 300
 rounds. fedkin beats local-only in three of four settings, never beats fine-tuned FedAvg at 57 or 300 rounds, and

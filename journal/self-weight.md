@@ -44,5 +44,5 @@ within 3 times the client's own distance from the initial parameters, the limit 
 ## What remains
 
 Lone stores beat local-only but not fine-tuned FedAvg, which gives them the chain's common model and then one pass. Stores
-with 15 to 50 rows and many steps per pass interpolate their data, send no usable update, and form cliques. That is the
-worst result on the held-out fleets. Neither can be told from the other by parameters alone, as far as I found.
+with 15 to 50 rows and many steps per pass interpolate their data, send no usable update, and form cliques. That was the
+worst result on the held-out fleets. [A later entry](cliques.md) removes most of it.

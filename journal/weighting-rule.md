@@ -21,7 +21,7 @@ way to another type moves 10% of the weight there, and the move accumulates. Wit
 stores went from 0.234 to 0.003 above the oracle and new stores from 0.143 to 0.008.
 
 The program alone fits each client's own noise and closes cliques. The rest of this entry is about the terms that
-prevent this. The self weight has [its own entry](self-weight.md).
+prevent this. The self weight has [its own entry](self-weight.md), and so have [two later terms and the present constants](cliques.md).
 
 ## How to read the numbers
 
@@ -34,30 +34,32 @@ are chaotic: a rounding difference moves a fleet by 1 or 2 and a subgroup of fou
 
 `python -m experiments.weighting.ablations` turns off one part at a time. A second number is the named subgroup.
 
-| variant | types / unique | subtle-types | ring | changes / changed | newcomers / new | histories / short history | departments | tiny-types / unique | tiny-ring |
-|---|---|---|---|---|---|---|---|---|---|
-| default | 0 / 43 | 7 | -4 | -6 / -7 | -1 / 0 | -1 / 9 | -4 | 27 / -1 | 39 |
-| no denoising | 4 / 42 | 12 | 1 | -1 / 1 | 6 / 7 | 1 / 13 | -1 | 40 / 0 | 39 |
-| no reciprocity penalty | -3 / 38 | 4 | 0 | -6 / -6 | -1 / 1 | 8 / 40 | -2 | 28 / -1 | 39 |
-| no distance penalty | 2 / 56 | 8 | -5 | -3 / -3 | 2 / 3 | -3 / 2 | -3 | 32 / 0 | 42 |
-| no overfit penalty | -4 / 57 | 5 | -2 | -4 / -1 | 1 / 2 | 16 / 63 | -1 | 57 / 1 | 67 |
-| no staleness discount | 6 / 53 | 12 | 3 | -1 / 4 | 2 / 2 | 3 / 13 | -3 | 26 / -1 | 40 |
-| no extrapolation | 3 / 62 | 10 | -3 | -7 / -7 | 0 / 0 | 1 / 15 | -4 | 24 / -1 | 40 |
-| no amplified projections | 0 / 58 | 7 | -4 | 4 / 67 | -1 / 0 | -2 / 4 | -4 | 26 / -1 | 39 |
-| no aligned candidates | 0 / 65 | 6 | -2 | 3 / 60 | -1 / 0 | 1 / 17 | -4 | 27 / -1 | 40 |
-| no deviation test | 3 / 89 | 6 | -4 | -6 / -2 | -1 / 0 | -3 / 2 | -4 | 27 / -1 | 39 |
-| no outlier test | 0 / 43 | 7 | -4 | -5 / 0 | -1 / 0 | -2 / 7 | -4 | 12 / 60 | 25 |
-| strict distance order | 1 / 47 | 8 | -1 | -5 / -5 | -1 / 0 | 0 / 12 | -4 | 27 / -1 | 41 |
-| 8 neighbors | 9 / 55 | 13 | 9 | 6 / 25 | 10 / 11 | 46 / 128 | 9 | 36 / -2 | 49 |
-| per tensor | 10 / 29 | 12 | 11 | 2 / 9 | 8 / 8 | 28 / 99 | 3 | 27 / -1 | 39 |
-| distance kernel | 14 / 121 | 10 | 14 | 29 / 238 | 23 / 144 | 1 / 14 | 5 | 36 / -22 | 54 |
-| fedamp setting | 277 / 133 | 321 | 253 | 262 / 265 | 368 / 399 | 180 / 226 | 382 | 88 / 0 | 77 |
-| fedaghn setting | 33 / 43 | 16 | 27 | 47 / 164 | 44 / 107 | 43 / 65 | 37 | 316 / 577 | 126 |
+| variant | types / unique | subtle-types | ring | changes / changed | newcomers / new | histories / short history | histories-many-steps / short history | small-fleet | departments | tiny-types / unique | tiny-ring |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| default | 0 / 44 | 5 | -3 | -5 / -3 | -0 / 1 | 3 / 16 | 0 / 21 | -7 | -4 | 19 / -21 | 33 |
+| no denoising | 9 / 35 | 13 | 3 | 6 / 7 | 13 / 15 | 3 / 12 | 7 / 37 | 4 | 4 | 48 / -21 | 41 |
+| no reciprocity penalty | -2 / 44 | 3 | -2 | -5 / -4 | -0 / 2 | 9 / 34 | 16 / 82 | -5 | -5 | 19 / -21 | 31 |
+| no fusion | -1 / 37 | 4 | -4 | -5 / -5 | -1 / 1 | 3 / 18 | 5 / 41 | -4 | -5 | 28 / -1 | 39 |
+| no low noise penalty | 0 / 34 | 5 | -3 | -4 / -4 | -0 / 1 | 0 / 12 | 26 / 111 | -7 | -4 | 19 / -22 | 31 |
+| no distance penalty | 3 / 38 | 6 | -4 | -2 / -1 | 2 / 4 | 1 / 6 | -1 / 18 | -7 | -2 | 22 / -21 | 34 |
+| no overfit penalty | -0 / 47 | 6 | 7 | -1 / -1 | 3 / 4 | 41 / 97 | 58 / 145 | -3 | 2 | 60 / -17 | 75 |
+| no staleness discount | 6 / 45 | 7 | 2 | -1 / -1 | 1 / 2 | 4 / 11 | 5 / 35 | -7 | -4 | 18 / -21 | 32 |
+| no extrapolation | 9 / 61 | 10 | -2 | -5 / -4 | 1 / 1 | 1 / 6 | -1 / 20 | 105 | 5 | 15 / -20 | 33 |
+| no amplified projections | 0 / 40 | 5 | -3 | -4 / 7 | -0 / 1 | 2 / 11 | 15 / 80 | -7 | -4 | 18 / -21 | 33 |
+| no aligned candidates | 1 / 59 | 5 | -3 | 1 / 52 | -1 / 1 | 5 / 24 | 33 / 135 | -7 | -5 | 19 / -21 | 34 |
+| no deviation test | 3 / 89 | 5 | -3 | -5 / -4 | -0 / 1 | 3 / 16 | 0 / 22 | -5 | -4 | 19 / -21 | 32 |
+| no outlier test | 0 / 44 | 5 | -4 | -5 / -3 | -0 / 1 | 4 / 17 | 0 / 21 | -7 | -4 | 14 / 100 | 26 |
+| strict distance order | 2 / 33 | 10 | -1 | -3 / -2 | 1 / 2 | 1 / 4 | -2 / 13 | -4 | -4 | 18 / -20 | 34 |
+| 8 neighbors | 11 / 55 | 21 | 12 | 6 / 6 | 14 / 16 | 50 / 129 | 77 / 226 | 5 | 8 | 31 / -21 | 42 |
+| per tensor | 7 / 4 | 12 | 7 | 2 / 5 | 9 / 10 | 21 / 64 | 30 / 96 | -16 | 3 | 19 / -21 | 33 |
+| distance kernel | 14 / 121 | 10 | 14 | 29 / 238 | 23 / 144 | 1 / 14 | 76 / 221 | 6 | 5 | 36 / -22 | 54 |
+| fedamp setting | 277 / 133 | 321 | 253 | 262 / 265 | 368 / 399 | 180 / 226 | 258 / 364 | 301 | 382 | 88 / -0 | 77 |
+| fedaghn setting | 33 / 43 | 16 | 27 | 47 / 164 | 44 / 107 | 43 / 65 | 133 / 218 | 101 | 37 | 316 / 577 | 126 |
 
-- Most parts are worth a few points alone, because they cover for each other. The reciprocity and overfit penalties even cost 2 to 4 on `types` and
-  `subtle-types`; they are there for short histories and small models. The outlier test costs the tiny fleets 15 and keeps their lone stores from
+- Most parts are worth a few points alone, because they cover for each other. The reciprocity penalty even costs 2 on `types` and
+  `subtle-types`; it is there for short histories and long runs. The outlier test costs the tiny fleets 5 to 7 and keeps their lone stores from
   doing worse than local training.
-- Attention per tensor is worse almost everywhere, also on `departments`: each tensor has less evidence than the whole. Stores that are alike in
+- Attention per tensor is worse on all large fleets, also on `departments`: each tensor has less evidence than the whole. Stores that are alike in
   half of their items are served by a blend of several types. So the server keeps one weight per input.
 - The `fedamp` and `fedaghn` rows are the server's selectable rules at their default parameters, untuned.
 
@@ -76,7 +78,7 @@ optimum, a weight of 1% on a wrong type becomes a bias of 10%.
 ## Building the program
 
 **Ridge.** The variance term is a ridge on the weights. At 1, its value in the true risk, short histories were at 120;
-at 3, 18; at 10, changed stores were back at 160 and rare types at 140. It ended at 1.4, plus a part that grows with
+at 3, 18; at 10, changed stores were back at 160 and rare types at 140. It was then set to 1.4, plus a part that grows with
 the number of candidates and with the inverse dimension of the updates. Those two decide how much of its own noise a
 client can fit. The second part took the tiny ring from 48 to 23. Scaling it by the number of *near* candidates
 seemed more exact and was unstable (a 50-parameter fleet went from 24 to 107), since a clique shrinks its own count.
