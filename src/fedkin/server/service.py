@@ -1,5 +1,6 @@
 """The operations of a client. `SyncService._ingest` is the sync path."""
 
+import asyncio
 import math
 import time
 
@@ -35,6 +36,7 @@ from fedkin.server.workers.worker import Worker
 # Every node takes part in every upload, so the limit is mainly one for the cluster.
 _CLUSTER_SLOT_COUNT = 120
 _SLOT_COUNT_PER_PROCESS = 12
+_QUORUM_CHECK_INTERVAL_S = 0.5
 
 
 class SyncService:
@@ -43,6 +45,7 @@ class SyncService:
         self._workers = workers
         self._coordinator = Coordinator(context, workers)
         self._models = ModelReader(context, self._coordinator, workers.process_count)
+        self._reads: set[asyncio.Task[CloudModel]] = set()
         slot_count = min(
             _SLOT_COUNT_PER_PROCESS * workers.process_count,
             math.ceil(_CLUSTER_SLOT_COUNT / context.config.node_count),
@@ -65,7 +68,7 @@ class SyncService:
         if model is None:
             try:
                 await self._context.ledger.wait_until_current()
-                model = await self._models.read_current_model(caller)
+                model = await self._read_model_with_quorum(caller)
             except (UnavailableError, AuthenticationError) as error:
                 raise OutcomeUnknownError(
                     f"the upload is saved in round {receipt.round_id}, but its model is unavailable: {error}"
@@ -102,6 +105,8 @@ class SyncService:
             payload = await self._parse_body(caller, body)
             digest, sketch = await self._workers.call(Worker.summarize_payload, caller.federation, payload)
             if receipt := self._find_receipt(caller, sequence, digest):
+                if not should_blend:  # `sync` does the same before it reads the model.
+                    await self._confirm_credential(caller)
                 return receipt, None
 
             await self._coordinator.wait_for_quorum()
@@ -120,6 +125,31 @@ class SyncService:
             outcome = await self._commit_upload(caller, sequence, upload, profile, blended)
         receipt = self._get_committed_receipt(caller, sequence, digest, outcome)
         return receipt, _get_committed_model(outcome, blended)
+
+    async def _confirm_credential(self, caller: Caller) -> None:
+        """A retry commits nothing, so only a read barrier shows a revocation that this node has missed."""
+        try:
+            await self._context.ledger.wait_until_current()
+        except UnavailableError as error:
+            raise OutcomeUnknownError(f"the retry could not be confirmed: {error}") from error
+        get_client(self._context, caller)
+
+    async def _read_model_with_quorum(self, caller: Caller) -> CloudModel:
+        """Raise `UnavailableError` once the quorum is lost. With cold caches a read can queue for 20 s."""
+        # The read is never cancelled, because it may be committing a model record.
+        read = asyncio.create_task(self._models.read_current_model(caller))
+        self._reads.add(read)
+        read.add_done_callback(self._remove_read)
+        while True:
+            await asyncio.wait([read], timeout=_QUORUM_CHECK_INTERVAL_S)
+            if read.done():
+                return read.result()
+            await self._coordinator.wait_for_quorum()
+
+    def _remove_read(self, read: asyncio.Task[CloudModel]) -> None:
+        self._reads.remove(read)
+        if not read.cancelled():
+            read.exception()  # Otherwise asyncio logs the error of a read whose request has been answered.
 
     async def _parse_body(self, caller: Caller, body: Buffer) -> Bytes:
         return self._context.heap.adopt(await run_kernel(len(body), caller.schema.parse_body, body))
