@@ -111,7 +111,7 @@ def command(
         raise click.UsageError(f"--shard-count {shard_count} exceeds the {task.client_count} stores")
 
     federation = federation or f"simulation-{time.time():.0f}"
-    # Before the federation is created, since it cannot be deleted.
+    # Before the federation is created, since its name can never be used again.
     validate_name("federation", federation)
     output_directory /= federation
     create_output_directory(output_directory)
