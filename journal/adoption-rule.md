@@ -21,20 +21,20 @@ model trained before the first contact is never a start, since it does not desce
 
 ## Measurement
 
-I expected the choice to be mostly noise, and to cost a little accuracy in exchange for the protection. It gained a
-little in all four cases. WAPE in percent on the 14 days *after* each cycle, 40 real stores on a real node, 16 cycles a
+I expected the choice to be mostly noise, and to cost a little accuracy in exchange for the protection. It gained up to
+0.3 points over the better fixed rule on the orange juice sales, and tied on Rossmann. WAPE in percent on the 14 days *after* each cycle, 40 real stores on a real node, 16 cycles a
 week apart of which the last 12 count, one run each
-(`python experiments/adoption/compare_rules.py FILE 40 HISTORY_DAYS`):
+(`python experiments/adoption/compare_rules.py FILE 40 HISTORY_DAYS`, with 112, 56, or 10000 for all; commit `f91e327`):
 
 | Sales, history at the first cycle | Always the trained model | Always the blend | Best on held-out days | Share of cycles that kept the previous model |
 |---|---|---|---|---|
-| Dominick's orange juice, 16 weeks | 56.66 | 56.27 | **55.84** | 48% |
-| Dominick's orange juice, all | 52.93 | 52.77 | **52.57** | 69% |
-| Rossmann, 8 weeks | 11.57 | 11.57 | **11.19** | 40% |
-| Rossmann, all | 9.16 | 9.19 | **9.13** | 46% |
+| Dominick's orange juice, 16 weeks | 53.10 | 52.82 | **52.73** | 38% |
+| Dominick's orange juice, all | 53.72 | 53.57 | **53.28** | 47% |
+| Rossmann, 8 weeks | 11.30 | 11.26 | 11.25 | 33% |
+| Rossmann, all | 8.75 | 8.76 | 8.76 | 38% |
 
-The three rules are scored on the same uploads, so the table isolates the choice. The last row's differences are too
-small to rank. The weighting rule was still being tuned during these runs.
+The three rules are scored on the same uploads, so the table isolates the choice. The Rossmann differences are too
+small to rank. Before the present [prior](fixed-point.md) and weighting rule, the choice gained about 0.4 points on both short histories.
 
 ## The cloud model is kept between cycles
 
