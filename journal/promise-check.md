@@ -27,6 +27,7 @@ those of [docs/promises.md](../docs/promises.md).
 | 9. No global model | | The same checks, written again |
 | A rotated or revoked token stops working at once, and a new one works | Not checked | Every 3 s, then each client route on every node |
 | New models exclude a revoked client | Not checked | Every sync that began after the revocation |
+| A deleted federation's tokens stop working at once, and its name is never used again | Not checked | `check_deletion.py`: one deletion every 5 s, then a client route on every node and a second creation. It does not check that the disks are freed |
 | A client cannot act as another, and the admin token cannot upload | Not checked under faults | Each client route |
 | Errors have the documented statuses, `Retry-After` and headers | Only the error codes | Every response |
 | A restart of all nodes recovers unattended; wall clocks have no effect | Through the checks above | Through the checks above |
@@ -50,3 +51,65 @@ python experiments/promise_check/check.py check.jsonl faults.jsonl
 Five nodes with TLS and 20,000 parameters, on a shared machine: two nodes paused, three paused, three killed, then two
 wiped and left down. None of the checks failed in 7,250 requests. All 1,273 committed uploads were read back, the 80
 refused ones did not exist, and the slowest answer without a quorum took 2.0 s.
+
+## On separate machines
+
+[docs/promises.md](../docs/promises.md#separate-machines) has the hardware, the commands and the latency for each fault.
+Four loads ran together: both recorders, the deletions and a uniform burst of 67 syncs a second.
+
+| Run | Faults, in order, 20 to 65 s apart |
+|---|---|
+| 5 nodes | The leader paused; power loss of two; two cut off; the leader unable to send, then to receive; power loss of three; a three-way partition; power loss of all; three paused; clock skew; two paused; one wiped |
+| 15 nodes | Power loss of two; seven cut off; the leader unable to send; clock skew; seven adjacent nodes killed; eight paused; power loss of all; one wiped |
+
+Leadership was moved to an affected node 4 s before each minority fault except the skew and the wipe. A power loss drops
+unsynced writes, and those of two or three nodes were up to 3 s apart. After the repair, 15 s of load ran again. In its
+last second f adjacent nodes were killed at once and wiped, and every upload of the second recorder was read back.
+
+A fault counts as over when every node answers `/readyz`. That is stricter than the suite, which also waits for repair.
+
+| | 5 nodes, `ebe9907` | 15 nodes, `ebe9907` | 5 nodes, `f91e327` |
+|---|---|---|---|
+| Cases of the second checker | 440,443 | 342,419 | 418,137 |
+| Uploads read back, all that were committed | 5,379 | 4,999 | 5,303 |
+| 1. No answer within 5 s without a quorum | **31** of 3,257 | 0 of 187 | 0 of 3,869 |
+| 2. An old token accepted | **1** of 660 | **2** of 1,575 | 0 of 660 |
+| 3. `not_found` for a deleted federation's token | **4** of 400 | **7** of 960 | 0 of 400 |
+| 4. Not applied after a disconnect | **10** of 62 | 0 | **5** of 60 |
+| 5. A stale model of a deleted federation | 0 | 0 | **1** of 400 |
+| Violations in the suite's checker, and its syncs | 0 in 3,503 | 0 in 3,316 | 0 in 3,474 |
+| Wrong answers in the burst, and its syncs | 0 in 23,115 | 0 in 21,440 | 0 in 26,800 |
+| Of those syncs, failed and incomplete | 1,051 and 1,488 | 5 and 1,414 | 1,111 and 1,512 |
+
+The first burst began after the first fault, because its start time had passed during the preload.
+
+1. **Late answers.** A retry of a committed sync reads its model, and up to 96 reads queue for 4 slots in each process.
+   After three nodes had restarted with empty caches, that queue was 20 s long. When a partition followed, nothing in it
+   looked at the quorum, and requests waited for all 11 s of the partition. A waiting sync now checks the quorum every
+   0.5 s and returns `outcome_unknown`. The longest answer in the repeat was a refusal after 4.9 s, so there is little slack.
+2. **A receipt for an old token.** A retry of a plain upload was answered from the node's own replica, which on a node that is
+   cut off still has the old credential. It now passes a read barrier first, as a sync always did. Without a quorum such a
+   retry therefore gets `outcome_unknown` instead of its receipt.
+3. **The wrong error.** A node that was behind authenticated the request, and found the deletion at its read barrier. It now
+   returns `authentication_failed`, as documented.
+4. **Not fixed: uploads of disconnected clients under overload.** In the repeat, all five came at most 10 s after an outage and
+   while nodes were repairing. Four went to a node that was refusing requests at its limit of 256, and one to a node whose
+   requests were timing out. The recorder does not read the answer, so the refusals are inferred from the other requests.
+5. **Not fixed: a stale read after a deletion.** A node that is cut off cannot know of the deletion. Stale reads allow the
+   same for revoked tokens. The check still reports it, because the operator guide says "at once".
+
+`tests/server/test_isolated_retries.py` has the regression tests of 1 to 3. The 15-node run was not repeated with them.
+
+### Overload after a restart
+
+The largest problem breaks no safety promise. When a majority of five nodes restarts under load, the backlog of 25 s arrives
+while every cache is empty. Clients give up on slow attempts and retry elsewhere, each retry of a committed sync recomputes its
+model, and those reads fill the admission limit. In the first run the requests that timed out were almost all on the two nodes without
+workers. The next outage came 15 to 20 s later each time, so the time to recover from a single one was not measured. After
+the last, the median was below 1 s again in 20 s. Fifteen nodes, all with workers, needed about 5 s after a power loss of all.
+Not tried: a deadline for the queue of reads, and dropping the reads of clients that have disconnected.
+
+### Not checked here
+
+Full, slow and corrupt disks, old disks, expiry in the second recorder, and a power loss of only a majority of fifteen nodes.
+The long suite covers the disks and expiry on one machine.
