@@ -29,8 +29,8 @@ machines, so they cannot show a p99 under 100 ms for any server.
 
 A slice stayed cached for 3 s unless its commit was applied by then. The slowest machines applied the log later than that, so they
 loaded their own slices again from disk, 1,000 per 10 s, and that kept them late. The `source="local"` count of `fedkin_slice_loads`
-gave it away: a fleet's first sync needs no load at all. Uncommitted slices now stay for 30 s. Displaced ones keep 3 s,
-since reads load many of them.
+gave it away: a fleet's first sync needs no load at all. Uncommitted slices now stay for 30 s. Displaced ones kept 3 s,
+since reads load many of them, and later got 30 s too, for up to a quarter of the cache.
 
 | 15 nodes at saturation, one run each | Before | After |
 |---|---|---|
@@ -61,7 +61,7 @@ By arithmetic the duplicates were 0.67 of the difference in bytes. The rest was 
 With 120,000 clients and no overload the loops were at most 0.1 s late, with one exception: 15 minutes after the start, all 15 were up to 1 s late in
 the same interval. The p99 was over 2 s for the next 12 s. That is the period of the expiry record, whose application lists the inputs of every current model.
 
-| `compute_retention` alone, 120,000 clients, median of five | Before | In batches of 256 clients |
+| The expiry's scan alone, 120,000 clients, median of five | Before | In batches of 256 clients |
 |---|---|---|
 | 1% of the uploads are older than the horizon | 404 ms | 302 ms |
 | All are | 633 ms | 482 ms |
@@ -77,7 +77,8 @@ loops held thousands of TLS connections. With 31 generator machines, three runs 
 were not separated. Real stores have a machine each.
 
 Those runs make 8 attempts per operation, each with a handshake, and throughput is a quarter below the plateau while the crowd is largest.
-`Retry-After` now follows the backlog ([admission.md](admission.md)), which has not been run on these machines.
+`Retry-After` now follows the backlog ([admission.md](admission.md)), and
+with that and the workers a sharp front takes 1.9 attempts per operation and 35 to 44 s, instead of 65 to 74 s.
 
 ## Collapse after a failure in a large, busy cluster
 

@@ -71,7 +71,18 @@ Five nodes, 1,000 clients, no TLS, on 14 cores of a machine whose other cores we
 | One node, 4 workers | 5.7 ms, 324/s | 7.6 ms, 391/s |
 | 15 machines with TLS, 6 workers | 205/s | about 580/s |
 
-Workers are a trade: they cost a quarter to a third more CPU, in wake-ups, colder caches and one more copy. The headline is latency in
+Against the baseline commit on an idle machine with 32 cores, three alternating runs each:
+
+| Five nodes | Baseline | With three workers |
+|---|---|---|
+| p99 of the closing burst | 1.6 to 3.1 s | 0.65 to 1.5 s |
+| Saturation with 1,000 clients | 325 to 348/s, 17 to 18 ms | 476 to 541/s, 24 to 25 ms |
+| The first 3,000 syncs after loading 12,000 clients | 235 to 329/s, 18 to 24 ms | 201 to 343/s, 26 to 40 ms |
+
+The last row is a loss. In those syncs the cache grows by the displaced slices that it now keeps, and a repetition reached 416/s in its third burst
+against 264 in its first. The growth and the workers' first mapping of each page were not measured apart.
+
+Workers are a trade: they cost 25 to 40% more CPU, in wake-ups, colder caches and one more copy. The headline is latency in
 the burst, so clusters use them. One node has no traffic with peers to move and gains only a fifth, so it does not. `worker_count = 0` remains the
 setting with the least CPU per sync.
 
