@@ -127,8 +127,10 @@ coincide. The ledger's objects are not tracked by the collector, but the contain
 | Freeze the survivors after every collection | Not tried. Each freeze would leak the cycles of the requests in progress |
 | **Freeze them after a collection of over 50 ms, and unfreeze hourly at a random time** | The longest pause on any node was 0.17 s. A small cluster never freezes. The hourly pause remains, on one node at a time |
 
-In the last run the p99 was 0.73 s before the failure and 1.05 s in the 55 s after it. The rest of the tail came with the load generator's most
-popular clients, which read their models up to 80 times a second. Each read cost all 15 nodes a request. Repeated reads now share one blend.
+In the last run the p99 was 0.73 s before the failure and 1.05 s in the 55 s after it. The rest of the tail began when the load generator's most
+popular client read its model about 80 times a second. Each read cost all 15 nodes a request, so repeated reads now share one blend. **That was the wrong explanation:**
+the next run had the same tail, a p99 of 1.9 s. Splitting the samples by generator showed every slow operation of both runs on the one machine that had
+that client, which started operations 2 s late. The other seven had a p99 of 1.1 to 1.2 s before the change and 0.9 to 1.0 s after it.
 
 ### Seven adjacent nodes
 

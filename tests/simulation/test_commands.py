@@ -31,7 +31,7 @@ def read_records(directory, pattern):
     ]
 
 
-def test_a_cluster_run_agrees_with_the_offline_evaluation(cluster, tmp_path):
+def test_cluster_simulation_agrees_with_the_offline_evaluation(cluster, tmp_path):
     result = run_simulation(cluster, tmp_path, "--federation agree --stores 10 --rounds 5 --concurrency 1")
     assert result.exit_code == 0, result.output
     expected = run_rounds(ServerAggregator(Fleet(create_retail_task(0, 10), 0, 5))).client_errors
