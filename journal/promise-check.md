@@ -68,18 +68,18 @@ last second f adjacent nodes were killed at once and wiped, and every upload of 
 
 A fault counts as over when every node answers `/readyz`. That is stricter than the suite, which also waits for repair.
 
-| | 5 nodes, `ebe9907` | 15 nodes, `ebe9907` | 5 nodes, `f91e327` |
-|---|---|---|---|
-| Cases of the second checker | 440,443 | 342,419 | 418,137 |
-| Uploads read back, all that were committed | 5,379 | 4,999 | 5,303 |
-| 1. No answer within 5 s without a quorum | **31** of 3,257 | 0 of 187 | 0 of 3,869 |
-| 2. An old token accepted | **1** of 660 | **2** of 1,575 | 0 of 660 |
-| 3. `not_found` for a deleted federation's token | **4** of 400 | **7** of 960 | 0 of 400 |
-| 4. Not applied after a disconnect | **10** of 62 | 0 | **5** of 60 |
-| 5. A stale model of a deleted federation | 0 | 0 | **1** of 400 |
-| Violations in the suite's checker, and its syncs | 0 in 3,503 | 0 in 3,316 | 0 in 3,474 |
-| Wrong answers in the burst, and its syncs | 0 in 23,115 | 0 in 21,440 | 0 in 26,800 |
-| Of those syncs, failed and incomplete | 1,051 and 1,488 | 5 and 1,414 | 1,111 and 1,512 |
+| | 5 nodes, `ebe9907` | 15 nodes, `ebe9907` | 5 nodes, `f91e327` | 15 nodes, `81675b5` |
+|---|---|---|---|---|
+| Cases of the second checker | 440,443 | 342,419 | 418,137 | 357,926 |
+| Uploads read back, all that were committed | 5,379 | 4,999 | 5,303 | 4,921 |
+| 1. No answer within 5 s without a quorum | **31** of 3,257 | 0 of 187 | 0 of 3,869 | 0 of 204 |
+| 2. An old token accepted | **1** of 660 | **2** of 1,575 | 0 of 660 | 0 of 1,575 |
+| 3. `not_found` for a deleted federation's token | **4** of 400 | **7** of 960 | 0 of 400 | 0 of 960 |
+| 4. Not applied after a disconnect | **10** of 62 | 0 | **5** of 60 | 0 of 70 |
+| 5. A stale model of a deleted federation | 0 | 0 | **1** of 400 | 0 of 960 |
+| Violations in the suite's checker, and its syncs | 0 in 3,503 | 0 in 3,316 | 0 in 3,474 | 0 in 3,311 |
+| Wrong answers in the burst, and its syncs | 0 in 23,115 | 0 in 21,440 | 0 in 26,800 | 0 in 21,440 |
+| Of those syncs, failed and incomplete | 1,051 and 1,488 | 5 and 1,414 | 1,111 and 1,512 | 5 and 1,140 |
 
 The first burst began after the first fault, because its start time had passed during the preload.
 
@@ -98,7 +98,32 @@ The first burst began after the first fault, because its start time had passed d
 5. **Not fixed: a stale read after a deletion.** A node that is cut off cannot know of the deletion. Stale reads allow the
    same for revoked tokens. The check still reports it, because the operator guide says "at once".
 
-`tests/server/test_isolated_retries.py` has the regression tests of 1 to 3. The 15-node run was not repeated with them.
+`tests/server/test_isolated_retries.py` has the regression tests of 1 to 3. With `f91e327` reverted, three of its four
+cases fail. The fourth checks that the administrator still gets `not_found`.
+
+### The repeat on fifteen nodes
+
+The server at `81675b5` is that of `f91e327`. With the same faults at the same offsets, no check failed. Two requests with an old
+token got `outcome_unknown`, as many as got a receipt before. The count of cases includes both read-backs.
+
+- The restart of seven adjacent nodes misses the target of 3 s in both runs: the longest sync took 6.3 s, then 8.1 s. While they
+  were down it took 3.5 s, then 1.8 s. One run each cannot separate a change from noise.
+- The longest answer without a quorum was 1.9 s while eight nodes were paused, and 3.0 s on the seven that were cut off.
+- At the power loss of all, five of the burst's syncs failed and two took 36 s. All others took under 18 s, and the two were not explained.
+- The last step was started late by mistake. Its burst did not run, and the seven nodes were killed 7 s into the second recorder's
+  15 s. All 4,921 uploads were read back. The step was then run as described on a new cluster, with the burst: 235 of 235 uploads
+  were read back, and none of 18,762 cases failed.
+
+A review of `f91e327` found three paths that still answer from the node's own replica, with no read barrier. None changes state.
+On a node that has missed a revocation, the old token can learn:
+
+| Request | Answer | Evidence |
+|---|---|---|
+| A used sequence with other bytes | `sequence_conflict`, with the saved upload's digest | Reproduced with a valid token on one of three nodes, the others killed |
+| A retry of a committed sync | `outcome_unknown`, with the round id in its message | The same |
+| A retry of a plain upload that the node applies while the retry waits for a slot | The receipt | From reading the second `_find_receipt` in `SyncService._ingest` |
+
+The recorder sends no conflicting bytes with an old token, so its check does not cover the first.
 
 ### Overload after a restart
 
