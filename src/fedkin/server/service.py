@@ -5,6 +5,7 @@ import math
 import time
 
 from fedkin.attention import Sketch
+from fedkin.cluster.peer_calls import retrieve_exception
 from fedkin.ledger.records import UploadRecord
 from fedkin.ledger.sequences import contains_sequence
 from fedkin.ledger.state import Upload
@@ -139,17 +140,13 @@ class SyncService:
         # The read is never cancelled, because it may be committing a model record.
         read = asyncio.create_task(self._models.read_current_model(caller))
         self._reads.add(read)
-        read.add_done_callback(self._remove_read)
+        read.add_done_callback(self._reads.discard)
+        read.add_done_callback(retrieve_exception)
         while True:
             await asyncio.wait([read], timeout=_QUORUM_CHECK_INTERVAL_S)
             if read.done():
                 return read.result()
             await self._coordinator.wait_for_quorum()
-
-    def _remove_read(self, read: asyncio.Task[CloudModel]) -> None:
-        self._reads.remove(read)
-        if not read.cancelled():
-            read.exception()  # Otherwise asyncio logs the error of a read whose request has been answered.
 
     async def _parse_body(self, caller: Caller, body: Buffer) -> Bytes:
         return self._context.heap.adopt(await run_kernel(len(body), caller.schema.parse_body, body))
