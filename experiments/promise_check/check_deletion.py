@@ -9,19 +9,10 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from record import RETRYABLE_STATUSES, Recorder
+from record import REQUESTS, RETRYABLE_STATUSES, Recorder
 
 DELETION_INTERVAL_S = 5
 PARAMETER_COUNT = 200_000
-REQUESTS = [
-    ("sync", 2),
-    ("upload", 1),
-    ("model",),
-    ("model", 0),
-    ("status",),
-    ("lineage", 1),
-    ("download", 1),
-]
 
 
 async def delete_federation(admin_path, history_path, index):

@@ -28,6 +28,15 @@ PROBES_PER_S = 4
 PROBER_COUNT = 100
 REVOCATION_INTERVAL_S = 3
 REQUEST_TIMEOUT_S = 20
+REQUESTS = [
+    ("sync", 2),
+    ("upload", 1),
+    ("model",),
+    ("model", 0),
+    ("status",),
+    ("lineage", 1),
+    ("download", 1),
+]
 FULL_COMPARISON_SHARE = 0.25
 RETRYABLE_STATUSES = (None, 429, 503, 504)
 
@@ -260,16 +269,7 @@ class Recorder:
         await self.set_credentials([client], kind="enroll", client=client)
         await self.send_with_retries("sync", client, 1)
         neighbor = f"writer-{index % WRITER_COUNT}"
-        requests = [
-            ("sync", 2),
-            ("upload", 1),
-            ("model",),
-            ("model", 0),
-            ("status",),
-            ("lineage", 1),
-            ("download", 1),
-        ]
-        kind, *numbers = requests[index % len(requests)]
+        kind, *numbers = REQUESTS[index % len(REQUESTS)]
         start_task(self.send(None, kind, neighbor, *numbers, token=self.get_token(client), tag="foreign"))
         start_task(self.send(None, "upload", client, 3, token=self.admin_token, tag="foreign"))
         await asyncio.sleep(REVOCATION_INTERVAL_S)
@@ -281,7 +281,7 @@ class Recorder:
             )
         assert event["status"] < 300, event
         for node in self.nodes:
-            kind, *numbers = requests[(index + node) % len(requests)]
+            kind, *numbers = REQUESTS[(index + node) % len(REQUESTS)]
             start_task(self.send(node, kind, client, *numbers, tag="old_token"))
             if index % 2:
                 start_task(
