@@ -4,7 +4,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedkin.attention.blend import blend_parameters, blend_range
+from fedkin.attention.blend import blend_parameters, blend_range, blend_rows
 from fedkin.protocol.schema import DTYPES, FLOAT_DTYPES, Schema
 from fedkin.storage.erasure import get_slice_size
 
@@ -84,3 +84,35 @@ def test_inputs_that_do_not_match_the_output_are_rejected():
         blend_range(schema, 0, [np.zeros(64, np.uint8)], [0.5, 0.5], output)
     with pytest.raises(TypeError):
         blend_range(schema, 0, [np.zeros(128, np.uint8)[::2]], [1.0], output)
+
+
+@pytest.mark.parametrize("dtype_name", ["F16", "BF16"])
+def test_every_16_bit_value_is_rounded_like_numpy(dtype_name):
+    values = np.arange(2**16, dtype=np.uint16).view(DTYPES[dtype_name])
+    with np.errstate(invalid="ignore"):
+        values = values[np.isfinite(values)]
+    models = [{dtype_name: values}, {dtype_name: np.roll(values, 1)}]
+    schema = Schema.from_parameters(models[0])
+    for weights in ([0.5, 0.5], [0.3, 0.7], [1e-3, 1e-5]):
+        blended = blend_parameters(schema, [schema.pack(model) for model in models], weights)
+        assert blended.tobytes() == schema.pack(blend_reference(models, weights)).tobytes()
+
+
+def test_rows_with_different_input_counts_are_independent():
+    generator = np.random.default_rng(0)
+    models = [create_parameters(generator, {"I64": 3, "F32": 500, "F16": 9, "U8": 5}) for _ in range(14)]
+    schema = Schema.from_parameters(models[0])
+    payloads = np.stack([schema.pack(model) for model in models])
+    input_counts = np.array([1, 14, 5])
+    indices = np.stack([generator.permutation(14) for _ in input_counts])
+    weights = generator.random((3, 14))
+    outputs = np.empty((3, schema.size_bytes), np.uint8)
+    addresses = (payloads.ctypes.data + indices * schema.size_bytes).astype(np.uintp)
+    addresses[np.arange(14) >= input_counts[:, None]] = 0
+    output_addresses = np.array([output.ctypes.data for output in outputs], np.uintp)
+
+    blend_rows(schema, 0, schema.size_bytes, addresses, weights, input_counts, output_addresses)
+
+    for row, count in enumerate(input_counts):
+        expected = blend_reference([models[index] for index in indices[row, :count]], weights[row, :count])
+        assert outputs[row].tobytes() == schema.pack(expected).tobytes()

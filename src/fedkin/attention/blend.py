@@ -25,14 +25,59 @@ _STREAM_COUNT = 11
 _LIMITS = {name: float(ml_dtypes.finfo(DTYPES[name]).max) for name in FLOAT_DTYPES}  # type: ignore[no-untyped-call]
 
 
+def blend_rows(
+    schema: Schema,
+    start: int,
+    size_bytes: int,
+    input_addresses: NDArray[np.uintp],
+    weights: NDArray[np.float64],
+    input_counts: NDArray[np.int64],
+    output_addresses: NDArray[np.uintp],
+) -> None:
+    """Blend bytes `start` to `start + size_bytes` of the payloads of each row, without the GIL.
+
+    `input_addresses[row, :input_counts[row]]` point to byte `start` of the row's inputs, the client's own
+    first, and may be unaligned. `start` and `size_bytes` are multiples of `schema.slice_alignment_bytes`,
+    unless the range ends with the payload. Integer and boolean tensors and padding are copied from the
+    first input. The caller keeps all buffers alive, and no output overlaps an input.
+    """
+    row_count, max_input_count = input_addresses.shape
+    if weights.shape != input_addresses.shape or not len(input_counts) == len(output_addresses) == row_count:
+        raise ValueError(
+            f"got input_addresses of shape {input_addresses.shape}, weights of shape {weights.shape}, "
+            f"{len(input_counts)} input_counts and {len(output_addresses)} output_addresses"
+        )
+    if not row_count:
+        return
+    if input_counts.min() < 1 or input_counts.max() > max_input_count:
+        raise ValueError(f"input_counts must be between 1 and {max_input_count}, got {input_counts}")
+    # Writable contiguous copies, so that one compiled signature serves every caller.
+    rows = (
+        np.array(input_addresses, np.uintp, order="C"),
+        np.array(weights, np.float64, order="C"),
+        np.array(input_counts, np.int64),
+        np.array(output_addresses, np.uintp),
+    )
+    position = 0
+    for region in schema.float_regions:
+        first, last = max(region.start - start, 0), min(region.stop - start, size_bytes)
+        if first >= last:
+            continue
+        if position < first:
+            _copy_first_inputs(rows[0], rows[3], position, first)
+        position = last
+        dtype, table = DTYPES[region.dtype], None
+        if dtype.itemsize == 2:
+            dtype, table = DTYPES["U16"], _get_table(region.dtype)
+        _blend_floats(*rows, first, (last - first) // dtype.itemsize, dtype, table, _LIMITS[region.dtype])
+    if position < size_bytes:
+        _copy_first_inputs(rows[0], rows[3], position, size_bytes)
+
+
 def blend_range(
     schema: Schema, start: int, inputs: Sequence[Bytes], weights: Sequence[float], output: Bytes
 ) -> None:
-    """Blend bytes `start` to `start + len(output)` of several payloads into `output`.
-
-    Each input holds that range of one payload; `start` and the length are multiples of 8, unless the
-    range ends with the payload. Integer and boolean tensors and padding are copied from `inputs[0]`.
-    """
+    """Blend one row. Each input holds bytes `start` to `start + len(output)` of a payload."""
     if not inputs or len(inputs) != len(weights):
         raise ValueError(
             f"got {len(inputs)} inputs and {len(weights)} weights, expected equal positive counts"
@@ -42,24 +87,15 @@ def blend_range(
         raise ValueError(
             f"inputs have {sorted(set(map(len, inputs)))} bytes, expected {size} like the output"
         )
-    addresses = np.fromiter(map(get_address, inputs), np.uintp, len(inputs))
-    weight_array = np.array(weights, np.float64)
-    position = 0
-    for region in schema.float_regions:
-        first, last = max(region.start - start, 0), min(region.stop - start, size)
-        if first >= last:
-            continue
-        output[position:first] = inputs[0][position:first]
-        position = last
-        target = output[first:last].view(DTYPES[region.dtype])
-        limit = _LIMITS[region.dtype]
-        if target.itemsize == 2:
-            sums = np.empty(len(target), np.float64)
-            _sum_inputs(addresses, first, weight_array, DTYPES["U16"], _get_table(region.dtype), limit, sums)
-            target[:] = sums.astype(np.float32)
-        else:
-            _sum_inputs(addresses, first, weight_array, target.dtype, None, limit, target)
-    output[position:] = inputs[0][position:]
+    blend_rows(
+        schema,
+        start,
+        size,
+        np.array([[get_address(array) for array in inputs]], np.uintp),
+        np.array([weights], np.float64),
+        np.array([len(inputs)]),
+        np.array([get_address(output)], np.uintp),
+    )
 
 
 def blend_parameters(schema: Schema, payloads: Sequence[Buffer], weights: Sequence[float]) -> Bytes:
@@ -103,7 +139,49 @@ def _decode_value(value: Any, table: NDArray[np.float32] | None) -> Any:
     return np.float64(table[value])
 
 
+@numba.njit
+def _encode_value(value: float, table: NDArray[np.float32] | None) -> Any:
+    """Round a finite value to float32 and then to the nearest even 16-bit float, if `table` is given."""
+    if table is None:
+        return value
+    bits = np.int64(np.float32(value).view(np.uint32))
+    if table[0x3F80] == 1.0:  # bfloat16
+        return (bits + 0x7FFF + ((bits >> 16) & 1)) >> 16
+    sign, magnitude = (bits >> 16) & 0x8000, bits & 0x7FFFFFFF
+    if magnitude < 0x38800000:  # A subnormal float16 is a multiple of 2**-24.
+        return sign | np.int64(np.rint(abs(np.float32(value)) * 2.0**24))
+    return sign | ((magnitude - 0x38000000 + 0xFFF + ((magnitude >> 13) & 1)) >> 13)
+
+
 @numba.njit(nogil=True, cache=True)
+def _copy_first_inputs(
+    input_addresses: NDArray[np.uintp], output_addresses: NDArray[np.uintp], start: int, stop: int
+) -> None:
+    for row in range(len(output_addresses)):
+        source = _view_input(input_addresses[row, 0], start, stop - start, np.uint8)
+        target = _view_input(output_addresses[row], start, stop - start, np.uint8)
+        for i in range(len(target)):
+            target[i] = source[i]
+
+
+@numba.njit(nogil=True, cache=True)
+def _blend_floats(
+    input_addresses: NDArray[np.uintp],
+    weights: NDArray[np.float64],
+    input_counts: NDArray[np.int64],
+    output_addresses: NDArray[np.uintp],
+    offset: int,
+    element_count: int,
+    dtype: Any,
+    table: NDArray[np.float32] | None,
+    limit: float,
+) -> None:
+    for row, count in enumerate(input_counts):
+        output = _view_input(output_addresses[row], offset, element_count, dtype)
+        _sum_inputs(input_addresses[row, :count], offset, weights[row, :count], dtype, table, limit, output)
+
+
+@numba.njit
 def _sum_inputs(
     addresses: NDArray[np.uintp],
     offset: int,
@@ -158,4 +236,4 @@ def _sum_inputs(
                 sums[i] = total
         block = output[block_start : block_start + count]
         for i in range(count):
-            block[i] = min(max(sums[i], -limit), limit)
+            block[i] = _encode_value(min(max(sums[i], -limit), limit), table)

@@ -84,6 +84,9 @@ def compute_digest(payload: Buffer) -> str:
 class Schema:
     """Tensor names, dtypes and shapes, with their offsets in the payload."""
 
+    slice_alignment_bytes = 64
+    """A range of the payload that starts and ends at multiples of this can be blended alone."""
+
     def __init__(self, tensors: Iterable[TensorSpec]) -> None:
         dtype_order = list(DTYPES)
         self.tensors = sorted(tensors, key=lambda tensor: (dtype_order.index(tensor.dtype), tensor.name))
