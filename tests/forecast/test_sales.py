@@ -23,9 +23,9 @@ date,product,units,price,promotion
 2024-03-14,007,-2,2.5,0
 """
 EXPECTED_ROWS = [
-    (None, datetime.date(2024, 3, 1), "007", 1200.0, 2.5, 0.0),
-    (None, datetime.date(2024, 3, 1), "Müsli", 3.0, 1099.99, 1.0),
-    (None, datetime.date(2024, 3, 14), "007", -2.0, 2.5, 0.0),
+    (None, datetime.date(2024, 3, 1), "007", 1200.0, 2.5, 0.0, None),
+    (None, datetime.date(2024, 3, 1), "Müsli", 3.0, 1099.99, 1.0, None),
+    (None, datetime.date(2024, 3, 14), "007", -2.0, 2.5, 0.0, None),
 ]
 GERMAN = """\
 Datum;Artikel;Menge;Preis (EUR);Aktion
@@ -97,7 +97,7 @@ def test_inspect_prints_the_totals(write_file):
 
 def test_parquet_with_typed_columns(tmp_path):
     frame = pl.DataFrame(
-        [row[1:] for row in EXPECTED_ROWS], ["Date", "Item", "Qty", "Price", "Promo"], orient="row"
+        [row[1:6] for row in EXPECTED_ROWS], ["Date", "Item", "Qty", "Price", "Promo"], orient="row"
     )
     frame.with_columns(
         pl.col("Date").cast(pl.Datetime).dt.replace_time_zone("Asia/Tokyo"),
@@ -121,7 +121,7 @@ def test_workbook_with_a_cover_sheet_and_mixed_cell_types(tmp_path):
     rows = [
         ["Export"],
         ["date", "product", "units", "price", "promotion"],
-        *(row[1:] for row in EXPECTED_ROWS),
+        *(row[1:6] for row in EXPECTED_ROWS),
     ]
     rows[-1] = ["14 Mar 2024", "007", "-2", 2.5, False]
     path = write_workbook(tmp_path / "export", {"cover": [["Report"]], "empty": [], "sales": rows})
@@ -260,3 +260,10 @@ def test_catalog_matches_stripped_zeros_only_if_unambiguous(write_file):
     assert indexes == [0, 1, 2, None, 3, None]
     with pytest.raises(ConfigurationError, match="'a' is listed more than once"):
         Catalog(["a", "b", "a"])
+
+
+@pytest.mark.parametrize(("header", "values"), [("In stock", "yes no"), ("Stockout", "0 1")])
+def test_stock_column_is_a_nullable_boolean(write_file, header, values):
+    rows = [f"2024-03-0{day},a,1,{value}" for day, value in enumerate([*values.split(), ""], start=1)]
+    table = read_sales(write_file("\n".join([f"date,product,units,{header}", *rows])))
+    assert table.rows["in_stock"].to_list() == [True, False, None]

@@ -14,7 +14,7 @@ from fedkin.forecast.tables import Table, TableLayout, read_table
 from fedkin.protocol.errors import ConfigurationError
 
 REQUIRED_COLUMNS = ("date", "product", "units")
-OPTIONAL_COLUMNS = ("price", "promotion", "store")
+OPTIONAL_COLUMNS = ("price", "promotion", "store", "in_stock", "out_of_stock")
 MAX_UNITS = 1e9
 """A larger value is a barcode that was scanned into the quantity field."""
 MAX_LEFT_OUT_FRACTION = 0.5
@@ -37,9 +37,10 @@ class RowIssue:
 @dataclass(frozen=True)
 class SalesTable:
     rows: pl.DataFrame
-    """`store`, `date`, `product`, `units`, `price` and `promotion`, sorted by the first three.
+    """`store`, `date`, `product`, `units`, `price`, `promotion` and `in_stock`, sorted by the first three.
 
     Negative `units` are returns. A row with null `units` is a planned price or promotion.
+    `in_stock` is null where the file does not state it.
     """
     left_out: list[RowIssue] = field(default_factory=list)
     ignored_values: list[RowIssue] = field(default_factory=list)
@@ -92,6 +93,7 @@ def _convert_cells(
         units=units,
         price=prices,
         promotion=parse_flags(cells["promotion"]),
+        in_stock=(parse_flags(cells["in_stock"]) > 0).fill_null(parse_flags(cells["out_of_stock"]) == 0),
     )
     rows, left_out = _remove_invalid_rows(rows)
     if rows["units"].count() == 0 or rows.height < (1 - MAX_LEFT_OUT_FRACTION) * cells.height:
@@ -101,7 +103,7 @@ def _convert_cells(
         )
     unreadable_prices = rows.filter(pl.col("price_text").is_not_null() & pl.col("price").is_null())
     return SalesTable(
-        rows.select("store", "date", "product", "units", "price", "promotion").sort(pl.all()),
+        rows.select("store", "date", "product", "units", "price", "promotion", "in_stock").sort(pl.all()),
         left_out,
         _describe_rows(unreadable_prices, "an unreadable price", "price_text"),
     )

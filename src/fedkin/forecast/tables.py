@@ -30,6 +30,8 @@ COLUMN_ALIASES = {
     "quantite, cantidad, aantal, sold, sales",
     "price": "price, unit price, selling price, sell price, sale price, preis, prix, precio, prijs",
     "promotion": "promotion, promo, on promotion, on promo, is promo, promo flag, deal, aktion",
+    "in_stock": "in stock, is in stock, available",
+    "out_of_stock": "out of stock, stockout, oos",
     "client_id": "client id, store id, store number, store no, store nbr, store code, shop id, client, "
     "store, shop, filiale, id",
     "store": "store, store id, store number, store nbr, shop, shop id, filiale",
