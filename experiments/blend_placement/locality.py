@@ -27,7 +27,7 @@ def list_readers(workload: Workload) -> list[set[int]]:
     readers = [{client} for client in range(workload.client_count)]
     for sequence in range(PASS_COUNT):
         for count, client in enumerate(generator.permutation(workload.client_count).tolist(), 1):
-            selection = attention.attend(
+            selection = attention.select_neighbors(
                 client, sketcher.compute_sketch(fleet.generate_payload(client, sequence))
             )
             attention.set_profile(client, selection.profile, sequence * workload.client_count + count)

@@ -112,7 +112,7 @@ class PrototypeNode:
 
     async def _run_sync(self, client_index: int, sequence: int, payload: Bytes) -> tuple[bytes, Bytes]:
         upload = Upload(client_index, sequence, compute_digest(payload), self.config.node_index)
-        selection = self._attention.attend(client_index, self._sketcher.compute_sketch(payload))
+        selection = self._attention.select_neighbors(client_index, self._sketcher.compute_sketch(payload))
         inputs = [upload, *(self._latest[neighbor] for neighbor in selection.neighbors)]
         model = await self.store_and_blend(payload, inputs, selection.weights)
         for node_index in range(self.config.node_count):

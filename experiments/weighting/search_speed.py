@@ -41,7 +41,7 @@ def measure_recall(attention, positions, clients, generator):
     norms = np.einsum("cd,cd->c", positions, positions)
     for client in clients.tolist():
         sketch = positions[client] + 0.3 * generator.standard_normal(SKETCH_SIZE, np.float32)
-        neighbors, weights, _ = attention.attend(client, sketch)
+        neighbors, weights, _ = attention.select_neighbors(client, sketch)
         true_distances = norms + norms[client] - 2 * (positions @ positions[client])
         is_typed = np.count_nonzero(true_distances < 0.01) >= RARE_TYPE_SIZE
         limit = 0.01 if is_typed else np.quantile(true_distances, 0.01)
@@ -63,14 +63,14 @@ def measure_layout(layout, count, sketcher):
             sketch = positions[client] + 0.3 * generator.standard_normal(SKETCH_SIZE, np.float32)
             ordinal += 1
             start = time.thread_time()
-            profiles[client] = attention.attend(client, sketch).profile
+            profiles[client] = attention.select_neighbors(client, sketch).profile
             middle = time.thread_time()
             attention.set_profile(client, profiles[client], ordinal)
             times.append((middle - start, time.thread_time() - middle))
         attend_us, set_us = 1e6 * np.array(times).T
         recall = measure_recall(attention, positions, probed_clients, generator)
         print(
-            f"{layout} pass {pass_number}: attend p50 {np.median(attend_us):.0f} us, "
+            f"{layout} pass {pass_number}: select_neighbors p50 {np.median(attend_us):.0f} us, "
             f"p99 {np.quantile(attend_us, 0.99):.0f} us; set_profile p50 {np.median(set_us):.0f} us, "
             f"max {set_us.max():.0f} us; recall {recall}",
             flush=True,

@@ -45,7 +45,7 @@ class PerTensorAttention(SequentialAggregator):
         model = np.empty_like(self.initial)
         for columns, attention in self._attentions:
             sketch = attention.sketcher.compute_sketch(self.uploads[client, columns].view(np.uint8))
-            neighbors, weights, profile = attention.attend(client, sketch)
+            neighbors, weights, profile = attention.select_neighbors(client, sketch)
             attention.set_profile(client, profile, self._upload_count)
             model[columns] = np.float32(weights) @ self.uploads[[client, *neighbors], columns]
         return model

@@ -17,7 +17,7 @@ class AttentionDriver:
         self.upload_count = 0
 
     def sync(self, client, values) -> Selection:
-        selection = self.attention.attend(client, self.compute_sketch(values))
+        selection = self.attention.select_neighbors(client, self.compute_sketch(values))
         self.commit(client, values, selection.profile)
         return selection
 

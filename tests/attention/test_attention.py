@@ -27,8 +27,10 @@ def test_restart_from_profiles_in_any_order_gives_the_same_selections(rule, clie
         sketch = driver.compute_sketch(values)
         # The repetition shows that neither method changes the state.
         for _ in range(2):
-            assert driver.attention.attend(client, sketch) == restarted.attend(client, sketch)
-            assert driver.attention.observe(client, sketch) == restarted.observe(client, sketch)
+            assert driver.attention.select_neighbors(client, sketch) == restarted.select_neighbors(
+                client, sketch
+            )
+            assert driver.attention.update_profile(client, sketch) == restarted.observe(client, sketch)
 
 
 def test_profiles_of_any_rule_serve_any_other_rule_and_neighbor_count():
@@ -53,9 +55,9 @@ def test_model_for_a_stored_upload_uses_the_uploads_that_came_later():
     groups = np.arange(12) % 3
     driver = AttentionDriver(np.zeros(64))
     for client, values in enumerate(draw_groups(np.random.default_rng(0), groups, 64)()):
-        driver.commit(client, values, driver.attention.observe(client, driver.compute_sketch(values)))
+        driver.commit(client, values, driver.attention.update_profile(client, driver.compute_sketch(values)))
     for client in range(12):
-        neighbors, weights, _ = driver.attention.attend(client, None)
+        neighbors, weights, _ = driver.attention.select_neighbors(client, None)
         assert np.array(weights[1:]) @ (groups[neighbors] == groups[client]) > 0.5
 
 

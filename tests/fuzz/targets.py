@@ -177,7 +177,7 @@ def load_client_state(data):
 def create_attention(weighting_rule):
     attention = Attention(FederationSettings(weighting_rule=weighting_rule), Sketcher(SCHEMA, PAYLOAD))
     for client, sketch in enumerate(np.eye(4, SKETCH_SIZE, dtype=np.float32)):
-        attention.set_profile(client, attention.attend(client, sketch).profile, client + 1)
+        attention.set_profile(client, attention.select_neighbors(client, sketch).profile, client + 1)
     return attention
 
 
@@ -187,8 +187,8 @@ def check_profile(data):
         attention = create_attention(weighting_rule)
         with contextlib.suppress(ValueError, ArithmeticError, IndexError), np.errstate(all="ignore"):
             attention.set_profile(3, data, 5)
-            attention.attend(0, None)
-            attention.attend(3, None)
+            attention.select_neighbors(0, None)
+            attention.select_neighbors(3, None)
 
 
 TARGETS = {
@@ -208,6 +208,6 @@ TARGETS = {
     ),
     "profile": (
         check_profile,
-        [create_attention(rule).attend(3, None).profile for rule in ("adaptive", "fedaghn")],
+        [create_attention(rule).select_neighbors(3, None).profile for rule in ("adaptive", "fedaghn")],
     ),
 }

@@ -33,9 +33,9 @@ def test_weights_stay_valid(seed):
         sketch = attention.sketcher.compute_sketch(schema.pack({"w": values.astype(np.float32)}))
         action = generator.random()
         if action < 0.1:
-            profile = attention.observe(client, sketch)
+            profile = attention.update_profile(client, sketch)
         else:
-            neighbors, weights, profile = attention.attend(
+            neighbors, weights, profile = attention.select_neighbors(
                 client, None if action < 0.2 and client in uploaded_clients else sketch
             )
             assert len(weights) == len(set(neighbors) - {client}) + 1 <= attention.settings.neighbor_count + 1

@@ -56,7 +56,7 @@ def test_client_state_with_an_unknown_dtype_is_a_configuration_error():
 
 def test_profile_with_more_links_than_its_row_holds_is_rejected():
     attention = create_attention("adaptive")
-    profile = np.frombuffer(attention.attend(3, None).profile, PROFILE_DTYPE, count=1).copy()
+    profile = np.frombuffer(attention.select_neighbors(3, None).profile, PROFILE_DTYPE, count=1).copy()
     profile["link_count"] = LINK_COUNT + 1
     with pytest.raises(ValueError, match="links"):
         attention.set_profile(3, profile.tobytes(), 5)

@@ -44,7 +44,7 @@ class Attention:
         self.search_limits = SearchLimits()
         self._table = ProfileTable()
 
-    def attend(self, client_index: int, sketch: Sketch | None) -> Selection:
+    def select_neighbors(self, client_index: int, sketch: Sketch | None) -> Selection:
         """Choose the inputs of a model for a new upload, or for the stored one if `sketch` is None."""
         query = self._create_query(client_index, sketch)
         weights = self._compute_weights(query)
@@ -61,7 +61,7 @@ class Attention:
             profile.tobytes() + weights.suffix,
         )
 
-    def observe(self, client_index: int, sketch: Sketch) -> bytes:
+    def update_profile(self, client_index: int, sketch: Sketch) -> bytes:
         """Return the profile for an upload that requests no model, so that the cloud model stays."""
         query = self._create_query(client_index, sketch)
         weights = self._compute_weights(query)  # Other clients' weights need this upload's noise estimate.
@@ -120,4 +120,4 @@ def compile_attention_kernels() -> None:
     attention = Attention(FederationSettings(neighbor_count=1), sketcher)
     attention.search_limits = SearchLimits(full_comparison_count=0)
     for client, sketch in enumerate(np.eye(4, SKETCH_SIZE, dtype=np.float32)):
-        attention.set_profile(client, attention.attend(client, sketch).profile, client + 1)
+        attention.set_profile(client, attention.select_neighbors(client, sketch).profile, client + 1)

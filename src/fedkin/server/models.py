@@ -148,7 +148,7 @@ class ModelReader:
         """Commit the next version. Return None if the client changed in the meantime."""
         version = client.version
         async with self._acquire_blend_slot():
-            selection = runtime.attention.attend(client.index, None)
+            selection = runtime.attention.select_neighbors(client.index, None)
             plan = BlendPlan.from_selection(runtime.federation, selection)
             result = await self._coordinator.build_model(upload, plan)
         blend = result.plan.create_blend(result.digest)

@@ -157,8 +157,8 @@ class SyncService:
         """Return the neighbors and weights, and the client's new attention profile."""
         runtime, client = get_client(self._context, caller)
         if not should_blend:
-            return None, runtime.attention.observe(client.index, sketch)
-        selection = runtime.attention.attend(client.index, sketch)
+            return None, runtime.attention.update_profile(client.index, sketch)
+        selection = runtime.attention.select_neighbors(client.index, sketch)
         return BlendPlan.from_selection(runtime.federation, selection), selection.profile
 
     async def _finish_blend(

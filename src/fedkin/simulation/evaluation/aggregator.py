@@ -82,7 +82,7 @@ class ServerAggregator(SequentialAggregator):
 
     def build_model(self, client: int, round_index: int) -> Matrix:
         sketch = self.sketcher.compute_sketch(self.uploads[client].view(np.uint8))
-        selection = self.attention.attend(client, sketch)
+        selection = self.attention.select_neighbors(client, sketch)
         self.attention.set_profile(client, selection.profile, len(self.history) + 1)
         inputs = np.array([client, *selection.neighbors], np.int32)
         weights = np.array(selection.weights, np.float32)
