@@ -122,6 +122,23 @@ def test_slowly_training_client_follows_its_change_of_type_within_five_syncs(cli
     assert distances[1] < 0.2 * distances[0]
 
 
+@pytest.mark.xfail(strict=True, reason="the error rises to 1.12 times the initial error")
+def test_groups_that_differ_only_by_accumulated_noise_merge():
+    generator = np.random.default_rng(0)
+    groups = np.arange(24) % 4
+    data_errors = generator.standard_normal((24, 300))
+    group_errors = np.array([data_errors[groups == group].mean(axis=0) for group in range(4)])
+    driver = AttentionDriver(np.zeros(300))
+    # Each group starts at its own optimum, as after a long time without exchange. The truth is 3.
+    models = 3 + group_errors[groups]
+    initial_error = np.square(models - 3).mean()
+    for _ in range(60):
+        for client in generator.permutation(24).tolist():
+            step = 0.05 * (3 + data_errors[client] - models[client])
+            models[client] = driver.sync_model(client, models[client] + step)
+    assert np.square(models - 3).mean() < 0.6 * initial_error
+
+
 @pytest.mark.parametrize(("client_count", "group_count", "rate"), [(8, 1, 0.05), (8, 1, 0.3), (24, 4, 0.3)])
 def test_alike_clients_end_up_pooled_on_unchanged_data(client_count, group_count, rate):
     assert train_alike_clients(client_count, group_count, rate, 200) < 1.5 / client_count
