@@ -30,7 +30,7 @@ def test_restart_from_profiles_in_any_order_gives_the_same_selections(rule, clie
             assert driver.attention.select_neighbors(client, sketch) == restarted.select_neighbors(
                 client, sketch
             )
-            assert driver.attention.update_profile(client, sketch) == restarted.observe(client, sketch)
+            assert driver.attention.update_profile(client, sketch) == restarted.update_profile(client, sketch)
 
 
 def test_profiles_of_any_rule_serve_any_other_rule_and_neighbor_count():
