@@ -17,7 +17,8 @@ def list_operations(cluster):
 
 def test_only_these_routes_need_no_token(cluster):
     public_paths = {path for _, path, operation in list_operations(cluster) if not operation["security"]}
-    assert public_paths == {"/", "/dashboard/{file_name}", "/healthz", "/readyz", "/metrics", "/openapi.json"}
+    checks = {"/healthz", "/readyz", "/servingz"}
+    assert public_paths == {"/", "/dashboard/{file_name}", "/metrics", "/openapi.json", *checks}
 
 
 def test_every_route_accepts_only_the_tokens_that_it_documents(cluster, client):

@@ -249,7 +249,7 @@ def test_fuzzed_parameters_and_bodies_never_cause_a_server_error(cluster, admin)
         response = RawClient(cluster, token).send(method, f"{path}?{'&'.join(query)}", body)
         # A loaded machine may cause a refusal, but never an internal error.
         assert response.status < 500 or response.status == 503, response.body
-        if response.status >= 400 and operation["operationId"] != "check_readiness":
+        if response.status >= 400 and operation["operationId"] not in ("check_readiness", "check_serving"):
             assert response.json.keys() == {"code", "message"}
 
     check_request()

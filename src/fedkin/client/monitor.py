@@ -1,7 +1,7 @@
 """Decides when a silent attempt is hedged.
 
 Silence alone does not tell a failed node from a slow link or a long queue, and sending the body again
-makes the last two worse. So a silent attempt triggers `GET /readyz` probes of a few hundred bytes, and
+makes the last two worse. So a silent attempt triggers `GET /servingz` probes of a few hundred bytes, and
 is hedged only when another node is ready while its own node is not, or is much slower to answer.
 journal/failover-and-hedging.md compares this with fixed timers.
 """
@@ -34,7 +34,7 @@ async def probe_endpoint(session: aiohttp.ClientSession, endpoint: Endpoint) -> 
         async with (
             asyncio.timeout(PROBE_TIMEOUT_S),
             session.get(
-                f"{endpoint.url}/readyz", allow_redirects=False, ssl=endpoint.tls, proxy=endpoint.proxy
+                f"{endpoint.url}/servingz", allow_redirects=False, ssl=endpoint.tls, proxy=endpoint.proxy
             ) as response,
         ):
             await response.read()

@@ -47,6 +47,7 @@ class PeerStatus(msgspec.Struct, frozen=True, array_like=True):
     cache_bytes: int = 0
     is_restoring: bool = False
     """Whether the node is copying a snapshot, after which it needs the log from that position."""
+    queue_delay_s: float = 0.0
 
     def omit_counters(self) -> "PeerStatus":
         """Return what a sync depends on, which rarely changes."""

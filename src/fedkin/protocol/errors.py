@@ -1,6 +1,9 @@
 """Errors shared by clients and nodes. `code` and `http_status` are part of the HTTP API."""
 
-from typing import ClassVar
+from typing import TYPE_CHECKING, ClassVar
+
+if TYPE_CHECKING:
+    from fedkin.protocol.messages import Receipt
 
 _ERROR_TYPES: dict[str, type["FedkinError"]] = {}
 
@@ -113,3 +116,13 @@ class OutcomeUnknownError(FedkinError):
     code = "outcome_unknown"
     http_status = 504
     is_retryable = True
+
+
+class ModelPendingError(OutcomeUnknownError):
+    """The upload is saved, as `receipt` confirms, but its model is not ready. Read the model or retry."""
+
+    code = "model_pending"
+
+    def __init__(self, message: str, receipt: "Receipt | None" = None) -> None:
+        super().__init__(message)
+        self.receipt = receipt

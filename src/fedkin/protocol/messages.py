@@ -73,9 +73,11 @@ class ClientStatus(Struct, frozen=True):
     version: int
 
 
-class ErrorBody(Struct, frozen=True):
+class ErrorBody(Struct, frozen=True, omit_defaults=True):
     code: str
     message: str
+    receipt: Receipt | None = None
+    """The acknowledgement of the upload, if `code` is `model_pending`."""
 
 
 class NodeStatus(Struct, frozen=True):

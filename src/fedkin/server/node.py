@@ -73,10 +73,17 @@ class Node:
         self._repairer = Repairer(self.context, self.workers)
         self.service = SyncService(self.context, self.workers)
         self.admin = AdminService(self.context)
+        self.queue_delay_s = 0.0
+        """The time that a sync now spends on this node. The HTTP layer updates it."""
         self.handle_reset()
 
     @property
     def is_ready(self) -> bool:
+        return self.is_serving
+
+    @property
+    def is_serving(self) -> bool:
+        """Whether this node can complete a sync now. Load balancers and clients route by it."""
         context = self.context
         return (
             context.peers.local_status.is_serving
@@ -134,6 +141,11 @@ class Node:
             return [self.config.public_endpoint]
         return [self.config.get_endpoint(index) for index in self.context.peers.get_serving_nodes()]
 
+    def get_queue_delays_s(self) -> dict[int, float]:
+        """Return the `queue_delay_s` of each node that can complete a sync, by node index."""
+        statuses = self.context.peers.get_serving_nodes()
+        return {index: status.queue_delay_s for index, status in statuses.items() if status.is_ready}
+
     def get_local_status(self) -> NodeStatus:
         return self._get_node_status(self.config.node_index)
 
@@ -166,7 +178,7 @@ class Node:
         context = self.context
         return PeerStatus(
             is_serving=context.is_serving,
-            is_ready=self.is_ready,
+            is_ready=self.is_serving,
             is_voting=self._membership.is_voting,
             is_disk_full=context.fragments.is_full,
             warm_slices=self._warmer.get_warm_slices(),
@@ -176,6 +188,7 @@ class Node:
             fragment_bytes=context.fragments.size_bytes,
             cache_bytes=context.cache.size_bytes,
             is_restoring=context.is_restoring,
+            queue_delay_s=self.queue_delay_s,
         )
 
     def _get_node_status(self, node_index: int) -> NodeStatus:

@@ -13,6 +13,7 @@ from fedkin.ledger.state_machine import Outcome
 from fedkin.protocol.errors import (
     AuthenticationError,
     ExpiredError,
+    ModelPendingError,
     NotFoundError,
     OutcomeUnknownError,
     SequenceConflictError,
@@ -71,8 +72,9 @@ class SyncService:
                 await self._context.ledger.wait_until_current()
                 model = await self._read_model_with_quorum(caller)
             except (UnavailableError, AuthenticationError) as error:
-                raise OutcomeUnknownError(
-                    f"the upload is saved in round {receipt.round_id}, but its model is unavailable: {error}"
+                raise ModelPendingError(
+                    f"the upload is saved in round {receipt.round_id}, but its model is unavailable: {error}",
+                    receipt,
                 ) from error
         return ModelReply(ModelEnvelope(model.info, receipt=receipt), model.payload)
 

@@ -11,6 +11,7 @@ from granian.rsgi import Scope
 from fedkin.protocol.errors import (
     AuthenticationError,
     FedkinError,
+    ModelPendingError,
     OutcomeUnknownError,
     OverloadedError,
     RateLimitedError,
@@ -108,7 +109,10 @@ class Application:
 
 
 def _create_error_response(error: FedkinError, admission: Admission) -> Response:
-    response = create_json_response(ErrorBody(error.code, str(error)), error.http_status)
+    receipt = error.receipt if isinstance(error, ModelPendingError) else None
+    response = create_json_response(ErrorBody(error.code, str(error), receipt), error.http_status)
+    if receipt:
+        response.headers.append(("fedkin-round-id", str(receipt.round_id)))
     if error.is_retryable:
         if isinstance(error, OverloadedError):
             retry_after_s = admission.reserve_retry_delay_s()

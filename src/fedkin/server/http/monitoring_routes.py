@@ -28,10 +28,17 @@ class MonitoringRoutes:
 
     @route("GET", "/readyz", "public", TEXT_TYPE)
     async def check_readiness(self, request: Request) -> Response:
-        """Answer 200 if the node has joined, has caught up and sees a quorum; else 503."""
+        """Answer 200 if the node serves and it is safe to take another node down; else 503."""
         if self._node.is_ready:
             return Response(b"ready\n", TEXT_TYPE)
         return Response(b"not ready\n", TEXT_TYPE, 503)
+
+    @route("GET", "/servingz", "public", TEXT_TYPE)
+    async def check_serving(self, request: Request) -> Response:
+        """Answer 200 if the node has joined, has caught up and sees a quorum; else 503."""
+        if self._node.is_serving:
+            return Response(b"serving\n", TEXT_TYPE)
+        return Response(b"not serving\n", TEXT_TYPE, 503)
 
     @route("GET", "/metrics", "public", TEXT_TYPE)
     async def get_metrics(self, request: Request) -> Response:

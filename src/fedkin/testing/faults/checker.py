@@ -23,7 +23,7 @@ from fedkin.testing.faults.history import (
 from fedkin.testing.faults.schedule import NETWORK_FAULTS
 
 REFUSAL_ERRORS = frozenset({NOT_SENT, "upload_refused", "overloaded", "rate_limited", "unavailable"})
-RETRYABLE_ERRORS = REFUSAL_ERRORS | {NO_RESPONSE, "outcome_unknown"}
+RETRYABLE_ERRORS = REFUSAL_ERRORS | {NO_RESPONSE, "outcome_unknown", "model_pending"}
 STALL_TIMEOUT_S = 60.0
 """A sync that takes longer while a quorum exists has failed. The report has the actual latencies."""
 REFUSAL_TIMEOUT_S = 5.0

@@ -54,7 +54,7 @@ async def run_proxy(recorder: Recorder, seed: int) -> AsyncIterator[list[str]]:
     async with contextlib.AsyncExitStack() as stack:
         for node_index, listener in enumerate(listeners):
             application = web.Application(client_max_size=2 * MAX_PAYLOAD_BYTES)
-            application.router.add_get("/readyz", functools.partial(forward_probe, node_index))
+            application.router.add_get("/servingz", functools.partial(forward_probe, node_index))
             application.router.add_route("*", "/{path:.*}", functools.partial(forward_request, node_index))
             runner = web.AppRunner(application, access_log=None, shutdown_timeout=1)
             await runner.setup()

@@ -114,10 +114,11 @@ class Recorder:
         return response
 
     async def probe_readiness(self, node_index: int) -> int:
-        """Return the HTTP status of a node's `/readyz`, or 502 if it does not answer. Nothing is recorded."""
+        """Return the status of a node's `/servingz`, or 502 if it does not answer. Nothing is recorded."""
         timeout = aiohttp.ClientTimeout(total=REQUEST_TIMEOUT_S)
         try:
-            async with self._session.get(f"{self.endpoints[node_index]}/readyz", timeout=timeout) as response:
+            url = f"{self.endpoints[node_index]}/servingz"
+            async with self._session.get(url, timeout=timeout) as response:
                 await response.read()
                 return response.status
         except (aiohttp.ClientError, TimeoutError):
