@@ -101,15 +101,28 @@ def test_the_proximal_term_keeps_the_upload_near_the_cloud_model():
     assert compute_distance(constrained, cloud_model) < 0.3 * compute_distance(free, cloud_model)
 
 
-def test_repeated_training_on_a_short_noisy_history_does_not_overfit():
+def train_repeatedly_on_a_short_noisy_history():
+    """Return the errors after 3 and after 200 trainings."""
     history, means = generate_history(period_count=12 + HORIZON, period_days=7)
     history.units[:] *= np.random.default_rng(0).lognormal(0, 0.5, history.units.shape)
     table = FeatureTable(history.slice_periods(0, 12))
-    parameters = INITIAL_PARAMETERS
+    parameters, errors = INITIAL_PARAMETERS, []
     for seed in range(200):
         parameters = train_model(parameters, table, seed=seed)
+        if seed in (2, 199):
+            errors.append(compute_wape(forecast_demand(parameters, table, HORIZON), means[-HORIZON:]))
+    return errors
+
+
+@pytest.mark.xfail(strict=True, reason="the error grows by a factor of 1.1005")
+def test_repeated_training_on_a_short_noisy_history_does_not_overfit():
+    errors = train_repeatedly_on_a_short_noisy_history()
+    assert errors[1] < 1.1 * errors[0]
+
+
+def test_the_prior_grows_with_the_noise():
     # With a prior that ignores the noise, the error is 0.35.
-    assert compute_wape(forecast_demand(parameters, table, HORIZON), means[-HORIZON:]) < 0.27
+    assert train_repeatedly_on_a_short_noisy_history()[1] < 0.27
 
 
 @pytest.mark.parametrize(
