@@ -13,7 +13,7 @@ from fedkin import (
     OutcomeUnknownError,
     UploadRefusedError,
 )
-from fedkin.client.file_lock import FileLock
+from fedkin.protocol.file_lock import FileLock
 from fedkin.protocol.schema import compute_digest
 from fedkin.testing import LocalCluster
 from tests.client.fixtures import create_parameters

@@ -17,6 +17,7 @@ from numba.extending import intrinsic
 from numba.np.unsafe.ndarray import to_fixed_tuple
 from numpy.typing import NDArray
 
+from fedkin.attention.kernel_cache import IS_CACHE_WRITABLE
 from fedkin.protocol.schema import DTYPES, FLOAT_DTYPES, Buffer, Bytes, Schema, view_bytes
 
 _BLOCK_ELEMENTS = 32768
@@ -113,7 +114,8 @@ def _get_table(dtype_name: str) -> NDArray[np.float32]:
 
 # The signatures reject strided arrays, whose address would not describe their content.
 @numba.njit(
-    [(types.Array(types.uint8, 1, "C", readonly=is_readonly),) for is_readonly in (False, True)], cache=True
+    [(types.Array(types.uint8, 1, "C", readonly=is_readonly),) for is_readonly in (False, True)],
+    cache=IS_CACHE_WRITABLE,
 )
 def get_address(array: Bytes) -> int:
     return array.ctypes.data
@@ -153,7 +155,7 @@ def _encode_value(value: float, table: NDArray[np.float32] | None) -> Any:
     return sign | ((magnitude - 0x38000000 + 0xFFF + ((magnitude >> 13) & 1)) >> 13)
 
 
-@numba.njit(nogil=True, cache=True)
+@numba.njit(nogil=True, cache=IS_CACHE_WRITABLE)
 def _copy_first_inputs(
     input_addresses: NDArray[np.uintp], output_addresses: NDArray[np.uintp], start: int, stop: int
 ) -> None:
@@ -164,7 +166,7 @@ def _copy_first_inputs(
             target[i] = source[i]
 
 
-@numba.njit(nogil=True, cache=True)
+@numba.njit(nogil=True, cache=IS_CACHE_WRITABLE)
 def _blend_floats(
     input_addresses: NDArray[np.uintp],
     weights: NDArray[np.float64],

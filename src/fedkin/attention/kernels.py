@@ -11,12 +11,14 @@ import numba
 import numpy as np
 from numpy.typing import NDArray
 
+from fedkin.attention.kernel_cache import IS_CACHE_WRITABLE
+
 Vector: TypeAlias = NDArray[np.float64]
 Floats: TypeAlias = NDArray[np.float32]
 Positions: TypeAlias = NDArray[np.int64]
 
 # Reassociation lets sums be vectorized. Infinity keeps its meaning, unlike with fastmath=True.
-compile_kernel = numba.njit(cache=True, fastmath={"reassoc", "contract"}, error_model="numpy")
+compile_kernel = numba.njit(cache=IS_CACHE_WRITABLE, fastmath={"reassoc", "contract"}, error_model="numpy")
 
 _MAX_SOLVER_STEPS_PER_VARIABLE = 8
 _SOLVER_TOLERANCE = 1e-5

@@ -13,6 +13,7 @@ import numba
 import numpy as np
 from numpy.typing import NDArray
 
+from fedkin.attention.kernel_cache import IS_CACHE_WRITABLE
 from fedkin.protocol.schema import DTYPES, FLOAT_DTYPES, Buffer, Schema, view_bytes
 
 Sketch: TypeAlias = NDArray[np.float32]
@@ -91,7 +92,7 @@ def _list_compared_ranges(schema: Schema) -> list[tuple[np.dtype[Any], int, int]
     return ranges
 
 
-@numba.njit(cache=True, nogil=True, fastmath={"reassoc", "contract"})
+@numba.njit(cache=IS_CACHE_WRITABLE, nogil=True, fastmath={"reassoc", "contract"})
 def _accumulate_blocks(
     values: NDArray[Any],
     position: int,

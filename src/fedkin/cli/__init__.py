@@ -1,6 +1,7 @@
 """The `fedkin` command. Each subcommand is imported on use, since most need an extra."""
 
 import importlib
+import sys
 
 import click
 
@@ -31,10 +32,7 @@ class _LazyGroup(click.Group):
         try:
             command: click.Command = importlib.import_module(f"fedkin.cli.{cmd_name}").command
         except ModuleNotFoundError as error:
-            raise click.ClickException(
-                f"'fedkin {cmd_name}' needs the module {error.name!r}: "
-                f"install fedkin with the extra [{_COMMANDS[cmd_name][0]}]"
-            ) from error
+            raise _describe_missing_module(cmd_name, error) from error
         return command
 
     def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
@@ -46,6 +44,19 @@ class _LazyGroup(click.Group):
             return super().invoke(ctx)
         except FedkinError as error:
             raise click.ClickException(str(error)) from error
+        except ModuleNotFoundError as error:
+            if ctx.invoked_subcommand is None:
+                raise
+            raise _describe_missing_module(ctx.invoked_subcommand, error) from error
+
+
+def _describe_missing_module(command_name: str, error: ModuleNotFoundError) -> click.ClickException:
+    remedy = (
+        f"it is missing from this Python on {sys.platform}, so run the command on Linux"
+        if error.name in sys.stdlib_module_names
+        else f"install fedkin with the extra [{_COMMANDS[command_name][0]}]"
+    )
+    return click.ClickException(f"'fedkin {command_name}' needs the module {error.name!r}: {remedy}")
 
 
 @click.group(cls=_LazyGroup)

@@ -12,10 +12,10 @@ from fedkin.cli.admin_options import json_option, pass_admin_client, print_json,
 from fedkin.cli.parameter_types import DIRECTORY_PATH
 from fedkin.client.admin import AdminClient
 from fedkin.cluster.config import MAX_NODE_COUNT, Member, is_loopback, load_config
+from fedkin.cluster.local_nodes import LocalNodes
 from fedkin.cluster.membership_state import write_bootstrap_marker
 from fedkin.cluster.provision import ClusterDirectory, create_member
 from fedkin.protocol.messages import ClusterStatus
-from fedkin.testing import LocalCluster
 
 DEFAULT_PORT = 7400
 
@@ -111,7 +111,7 @@ def bootstrap_node(config_path: Path) -> None:
 def renew_certificates(directory: Path, extra_names: tuple[str, ...]) -> None:
     """Give every node a new key and certificate from the same CA. Clients need no change."""
     ClusterDirectory(directory).renew_certificates(extra_names)
-    click.echo("Renewed. Copy each node's directory to its host, and restart one node at a time.")
+    click.echo("Renewed. Copy every node's .pem files to its host, then restart one node at a time.")
 
 
 @command.command("move")
@@ -151,7 +151,7 @@ def run_local_cluster(node_count: int | None, directory: Path, port: int, tls: b
         node_count, tls = node_count or config.node_count, tls or bool(config.tls)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
-        with LocalCluster(node_count or 3, directory=directory, tls=tls, first_port=port) as cluster:
+        with LocalNodes(node_count or 3, directory=directory, tls=tls, first_port=port) as cluster:
             print_table(
                 ["Node", "Endpoint", "Log"],
                 [
@@ -192,7 +192,7 @@ def _parse_address(address: str) -> Member:
         raise click.BadParameter(f"{address!r} is not HOST, HOST:PORT or [IPV6]:PORT: {error}") from error
 
 
-def _report_exits(cluster: LocalCluster) -> None:
+def _report_exits(cluster: LocalNodes) -> None:
     """Keep the other nodes running when one exits, since killing a node is a way to try out the cluster."""
     running = set(range(cluster.node_count))
     while running:

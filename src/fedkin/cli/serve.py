@@ -5,9 +5,10 @@ import sys
 from pathlib import Path
 
 import click
+import msgspec
 
 from fedkin.cli.parameter_types import FILE_PATH
-from fedkin.cluster.config import load_config
+from fedkin.cluster.config import choose_listen_host, load_config
 
 # By default malloc maps each model-sized buffer again and faults in every 4 KiB page. These settings reuse
 # buffers and put the heap on huge pages. They are read only when a process starts. See
@@ -40,4 +41,4 @@ def command(config_path: Path) -> None:
     # The import takes about a second, so it comes after the restart.
     from fedkin.server.process import run_node
 
-    run_node(config)
+    run_node(msgspec.structs.replace(config, listen_host=choose_listen_host(config)))

@@ -4,10 +4,9 @@ The caller holds `lock_directory` on the output directory.
 """
 
 import contextlib
-import fcntl
 import os
 import shutil
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -16,6 +15,7 @@ import msgspec
 from fedkin.client.admin import AdminClient
 from fedkin.client.credentials import Credentials, encode_credentials, load_credentials, save_credentials
 from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.file_lock import FileLock
 from fedkin.protocol.files import sync_directory
 from fedkin.protocol.names import hash_token
 
@@ -82,21 +82,19 @@ def rotate_into_directory(admin: AdminClient, credentials: Credentials, output_d
     return path
 
 
-@contextlib.contextmanager
-def lock_directory(output_directory: Path) -> Iterator[None]:
+def lock_directory(output_directory: Path) -> contextlib.closing[FileLock]:
     """Create the directory and exclude other runs, which could replace the file of a valid token."""
     output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    descriptor = os.open(output_directory, os.O_RDONLY)
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX)
-        yield
-    finally:
-        os.close(descriptor)
+    return contextlib.closing(FileLock.acquire(output_directory))
 
 
 def _save_in_bulk(credentials: Sequence[Credentials], output_directory: Path) -> None:
     """Write all files durably and each atomically, with one sync instead of two for each file."""
     if not credentials:
+        return
+    if not hasattr(os, "sync"):  # Windows
+        for item in credentials:
+            save_credentials(item, _get_path(output_directory, item.client_id))
         return
     staging_directory = output_directory / ".staging"
     shutil.rmtree(staging_directory, ignore_errors=True)

@@ -13,13 +13,14 @@ T = TypeVar("T")
 
 _loops: dict[int, asyncio.AbstractEventLoop] = {}
 """Keyed by process id, because a forked child does not inherit the thread."""
-_lock = threading.Lock()
+_locks: dict[int, threading.Lock] = {}
+"""Also by process id, because a child inherits a lock in the state that it had at the fork."""
 
 
 def get_background_loop() -> asyncio.AbstractEventLoop:
     process_id = os.getpid()
     if process_id not in _loops:
-        with _lock:
+        with _locks.setdefault(process_id, threading.Lock()):
             if process_id not in _loops:
                 loop = asyncio.new_event_loop()
                 threading.Thread(target=loop.run_forever, name="fedkin-client", daemon=True).start()

@@ -11,12 +11,11 @@ from typing import Literal
 
 import msgspec
 
-from fedkin.client.file_lock import FileLock
 from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.file_lock import POLL_INTERVAL_S, FileLock
 from fedkin.protocol.files import create_directory, remove_temporary_files, write_atomically
 from fedkin.protocol.schema import Bytes, Schema, TensorSpec, compute_digest, view_bytes
 
-LOCK_POLL_INTERVAL_S = 0.02
 STATE_PADDING_BYTES = 1024
 
 
@@ -58,6 +57,7 @@ class StateDirectory:
         self._initial_state = ClientState(federation=federation, client_id=client_id)
         self._slot_paths = (self.path / "state.0", self.path / "state.1")
         self._task_lock = asyncio.Lock()
+        self._loop: asyncio.AbstractEventLoop | None = None
         self._write: asyncio.Future[None] | None = None
         with self._translate_os_errors():
             create_directory(self.path, 0o700)
@@ -65,6 +65,9 @@ class StateDirectory:
 
     @asynccontextmanager
     async def lock(self, timeout_s: float) -> AsyncIterator[None]:
+        if self._loop is not (loop := asyncio.get_running_loop()):
+            # After a fork, no task of the parent's loop will ever release the lock or finish the write.
+            self._loop, self._task_lock, self._write = loop, asyncio.Lock(), None
         async with self._task_lock:
             file_lock = await self._acquire_file_lock(timeout_s)
             try:
@@ -106,7 +109,7 @@ class StateDirectory:
                     raise ConfigurationError(
                         f"state_directory {self.path} was locked by another client for {timeout_s:g} s"
                     )
-                await asyncio.sleep(LOCK_POLL_INTERVAL_S)
+                await asyncio.sleep(POLL_INTERVAL_S)
         return file_lock
 
     async def _commit_state(self, state: ClientState, payload: Bytes | None) -> None:

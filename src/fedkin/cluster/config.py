@@ -1,6 +1,7 @@
 """The configuration file of one node."""
 
 import ipaddress
+import socket
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -9,10 +10,13 @@ import msgspec
 from fedkin.protocol.errors import ConfigurationError
 
 MAX_NODE_COUNT = 31
+_MAX_BYTES = 2**62
 _MAX_DEFAULT_WORKER_COUNT = 4
 
 Host = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9:][A-Za-z0-9.:_-]*\Z", max_length=253)]
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
+Text = Annotated[str, msgspec.Meta(min_length=1)]
+PositiveBytes = Annotated[int, msgspec.Meta(ge=1, le=_MAX_BYTES)]
 
 
 class Member(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -33,46 +37,47 @@ class Member(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class TlsFiles(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    ca_file: str
-    certificate_file: str
-    key_file: str
+    ca_file: Text
+    certificate_file: Text
+    key_file: Text
 
 
 class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
     format_version: Literal[1]
-    cluster_id: str
+    cluster_id: Text
     node_index: int
     members: list[Member]
-    data_directory: str
+    data_directory: Text
     """In a file, this path and those in `tls` are relative to the file's directory."""
-    admin_token_hash: str
-    peer_secret: str
-    listen_host: str | None = None
-    """The address to bind. The default is the member's `host`."""
+    admin_token_hash: Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")]
+    peer_secret: Text
+    listen_host: Host | None = None
+    """The address to bind. The default is the member's `host`, or all interfaces if `host` is a name that
+    only this machine resolves to a loopback address."""
     public_endpoint: Annotated[str, msgspec.Meta(pattern=r"^https?://[][A-Za-z0-9.:_-]+\Z")] | None = None
     """The URL of a load balancer. Clients are then told this endpoint instead of the nodes' own."""
     tls: TlsFiles | None = None
     worker_count: Annotated[int, msgspec.Meta(ge=0, le=32)] | None = None
     """Processes that transfer and blend parameters. They raise throughput, and also the CPU time of a sync.
     The default is half of the cores, up to 4. It is 0 below 4 cores and in a one-node cluster."""
-    cache_bytes: int | None = None
+    cache_bytes: PositiveBytes | None = None
     """Limit of the slice cache. The default is half of the machine's memory."""
-    disk_reserve_bytes: int = 2**30
+    disk_reserve_bytes: Annotated[int, msgspec.Meta(ge=0, le=_MAX_BYTES)] = 2**30
     """Free space below which the node stores no new upload."""
-    max_fragment_bytes: int | None = None
+    max_fragment_bytes: PositiveBytes | None = None
     """Limit of the segment files' total size, in addition to `disk_reserve_bytes`."""
-    scrub_bytes_per_s: int = 8 * 2**20
-    client_rate_per_s: Annotated[float, msgspec.Meta(gt=0)] = 50.0
+    scrub_bytes_per_s: PositiveBytes = 8 * 2**20
+    client_rate_per_s: Annotated[float, msgspec.Meta(gt=0, le=1e12)] = 50.0
     """Sustained limit of one client's requests to this node."""
-    client_upload_bytes_per_day: Annotated[int, msgspec.Meta(gt=0)] = 8 * 2**30
+    client_upload_bytes_per_day: PositiveBytes = 8 * 2**30
     """Limit of one client's uploads to this node, so that a client in a tight loop cannot fill the disks."""
     client_timeout_s: Annotated[float, msgspec.Meta(ge=1, le=3600)] = 30.0
     """Time after which a client that sends no request or reads nothing of a response is disconnected."""
-    max_admitted_bytes: Annotated[int, msgspec.Meta(ge=2**20)] = 2**30
+    max_admitted_bytes: Annotated[int, msgspec.Meta(ge=2**20, le=_MAX_BYTES)] = 2**30
     """Limit of the bodies and responses of the HTTP requests in progress."""
     election_timeout_ms: Annotated[int, msgspec.Meta(ge=100, le=50_000)] = 500
     """Time without a heartbeat after which etcd elects a new leader. Keep it above 10 round-trip times."""
-    etcd_quota_bytes: Annotated[int, msgspec.Meta(ge=2**20)] = 8 * 2**30
+    etcd_quota_bytes: Annotated[int, msgspec.Meta(ge=2**20, le=_MAX_BYTES)] = 8 * 2**30
     """Size of etcd's database at which it refuses appends until the log is trimmed."""
 
     def __post_init__(self) -> None:
@@ -137,10 +142,31 @@ def is_loopback(host: str) -> bool:
         return host == "localhost"
 
 
+def choose_listen_host(config: NodeConfig) -> str:
+    """Return the address to bind, on the node's own machine.
+
+    Debian and Ubuntu map a machine's own name to 127.0.1.1 in /etc/hosts, where no other machine reaches it.
+    If another member's host is a loopback address too, the nodes share this machine and may share ports.
+    """
+    host = config.member.host
+    if config.listen_host or is_loopback(host) or not _resolves_to_loopback(host):
+        return config.bind_host
+    if any(_resolves_to_loopback(member.host) for member in config.members if member.host != host):
+        return host
+    return "::" if socket.has_dualstack_ipv6() else "0.0.0.0"
+
+
+def _resolves_to_loopback(host: str) -> bool:
+    try:
+        return any(is_loopback(str(address[0])) for *_, address in socket.getaddrinfo(host, None))
+    except (socket.gaierror, UnicodeError):
+        return False
+
+
 def load_config(path: Path) -> NodeConfig:
     """Read a node's configuration and make its paths absolute."""
     try:
-        config = msgspec.toml.decode(path.read_bytes(), type=NodeConfig)
+        config = msgspec.toml.decode(path.read_text("utf-8-sig"), type=NodeConfig)
     except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
         raise ConfigurationError(
             f"cannot load the node configuration {path} (expected a node.toml from 'fedkin cluster'): {error}"

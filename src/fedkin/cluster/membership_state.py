@@ -1,7 +1,6 @@
 """What a node's disk says about its etcd member, and about the disks of its peers."""
 
 import asyncio
-import fcntl
 import os
 import zlib
 from concurrent.futures import ThreadPoolExecutor
@@ -13,6 +12,7 @@ import structlog
 
 from fedkin.cluster.config import NodeConfig
 from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.file_lock import FileLock
 from fedkin.protocol.files import create_directory, remove_temporary_files, write_atomically
 
 DiskVersion = tuple[int, int]
@@ -47,9 +47,8 @@ def lock_data_directory(config: NodeConfig) -> None:
     """Create the data directory if it is missing, and keep other processes out of it until this one exits."""
     try:
         create_directory(config.data_path, 0o700)
-        fcntl.flock(os.open(config.data_path, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except BlockingIOError:
-        raise ConfigurationError(f"data_directory {config.data_path} is in use by another node") from None
+        if not FileLock.try_acquire(config.data_path):
+            raise ConfigurationError(f"data_directory {config.data_path} is in use by another node")
     except OSError as error:
         raise ConfigurationError(f"cannot open data_directory {config.data_path}: {error}") from error
     if not os.access(config.data_path, os.W_OK, effective_ids=True):

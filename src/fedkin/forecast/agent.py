@@ -9,7 +9,6 @@ from pathlib import Path
 import polars as pl
 
 from fedkin.client.client import Client
-from fedkin.client.file_lock import FileLock
 from fedkin.client.model import Model
 from fedkin.forecast.agent_state import SavedModel, load_model, save_model
 from fedkin.forecast.catalog import FINGERPRINT_NAME, Catalog, normalize_code
@@ -18,6 +17,7 @@ from fedkin.forecast.model import create_initial_parameters, get_product_capacit
 from fedkin.forecast.output import CycleReport, write_forecast
 from fedkin.forecast.sales import SalesTable
 from fedkin.protocol.errors import ConfigurationError, FedkinError
+from fedkin.protocol.file_lock import FileLock
 from fedkin.protocol.schema import Parameters
 
 MAX_START_ERROR_RATIO = 1.25

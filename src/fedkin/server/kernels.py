@@ -1,19 +1,24 @@
 """Compiles the numba kernels at start-up. Later, compilation would stall the event loop during a sync."""
 
-import fcntl
+from contextlib import closing
 from pathlib import Path
 
 import numba
 import numpy as np
+import structlog
 
 from fedkin.attention import compile_attention_kernels
 from fedkin.attention.blend import blend_parameters
+from fedkin.attention.kernel_cache import IS_CACHE_WRITABLE
+from fedkin.protocol.file_lock import FileLock
 from fedkin.protocol.schema import DTYPES, FLOAT_DTYPES, Schema, view_bytes
 
+_logger = structlog.get_logger()
 
-@numba.njit(cache=True)
-def _mark_compiled() -> None:
-    """Compiled last, so that its cache entry shows that all kernels have one."""
+
+@numba.njit(cache=IS_CACHE_WRITABLE)
+def _probe_cache() -> None:
+    """Compiled under the same lock as the kernels, so a cache hit means that they were compiled too."""
 
 
 def compile_kernels() -> None:
@@ -21,14 +26,19 @@ def compile_kernels() -> None:
 
     Nodes that start together on one machine wait for the first one, so that only it compiles.
     """
-    cache_directory = Path(str(_mark_compiled.stats.cache_path))
-    with Path(__file__).open() as lock_file:
-        fcntl.flock(lock_file, fcntl.LOCK_EX)
-        if any(cache_directory.glob("*._mark_compiled-*.nbi")):
-            fcntl.flock(lock_file, fcntl.LOCK_UN)
-        parameters = {name: np.ones(4, DTYPES[name]) for name in FLOAT_DTYPES}
-        schema = Schema.from_parameters(parameters)
-        payload = schema.pack(parameters)
-        blend_parameters(schema, [payload, view_bytes(payload.tobytes())], [0.5, 0.5])
-        compile_attention_kernels()
-        _mark_compiled()
+    if IS_CACHE_WRITABLE:
+        with closing(FileLock.acquire(Path(str(_probe_cache.stats.cache_path)))):
+            _probe_cache()
+            if not _probe_cache.stats.cache_hits:
+                _call_kernels()
+    else:
+        _logger.warning("kernel_cache_unwritable", hint="set NUMBA_CACHE_DIR, or every start compiles")
+    _call_kernels()
+
+
+def _call_kernels() -> None:
+    parameters = {name: np.ones(4, DTYPES[name]) for name in FLOAT_DTYPES}
+    schema = Schema.from_parameters(parameters)
+    payload = schema.pack(parameters)
+    blend_parameters(schema, [payload, view_bytes(payload.tobytes())], [0.5, 0.5])
+    compile_attention_kernels()
