@@ -1,6 +1,6 @@
 """Checks a history of record.py against the promises. usage: check.py HISTORY FAULTS_FILE
 
-FAULTS_FILE has one `FaultEvent` of `fedkin.testing.faults.history` on each line. The number in the name of a
+FAULTS_FILE has one `FaultEvent` of `faults.history` on each line. The number in the name of a
 check is that of the promise in docs/promises.md.
 """
 

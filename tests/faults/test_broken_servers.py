@@ -8,12 +8,12 @@ from pathlib import Path
 
 import pytest
 
+from faults.checker import check_history
+from faults.disk import LoopDisk
+from faults.history import load_history
+from faults.http_traffic import HttpClient
+from faults.traffic import TrafficSettings, open_traffic, verify_durability
 from fedkin.testing import LocalCluster
-from fedkin.testing.faults.checker import check_history
-from fedkin.testing.faults.disk import LoopDisk
-from fedkin.testing.faults.history import load_history
-from fedkin.testing.faults.http_traffic import HttpClient
-from fedkin.testing.faults.traffic import TrafficSettings, open_traffic, verify_durability
 
 
 async def find_violated_promises(

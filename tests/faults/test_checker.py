@@ -6,10 +6,8 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from fedkin import ConfigurationError
-from fedkin.protocol.messages import ClientStatus, FragmentReport, LineageEntry, ModelInfo, Receipt
-from fedkin.testing.faults.checker import INVARIANTS, check_history
-from fedkin.testing.faults.history import (
+from faults.checker import INVARIANTS, check_history
+from faults.history import (
     Completion,
     DurabilityEvent,
     Event,
@@ -22,6 +20,9 @@ from fedkin.testing.faults.history import (
     Operation,
     load_history,
 )
+from faults.report import create_report
+from fedkin import ConfigurationError
+from fedkin.protocol.messages import ClientStatus, FragmentReport, LineageEntry, ModelInfo, Receipt
 
 HEADER = Header(
     federation="test",
@@ -30,7 +31,7 @@ HEADER = Header(
     upload_retention_s=100,
     history_retention_s=1000,
 )
-UPLOADS = {"a1": 1.0, "b1": 2.0, "a2": 4.0, "a3": 8.0}
+UPLOADS = {"a1": 1.0, "b1": 2.0, "a2": 4.0, "a3": 8.0, "b2": 16.0}
 """The projection of each upload, by its digest: the client id and the sequence."""
 
 
@@ -106,6 +107,10 @@ PERMITTED_EVENTS: dict[str, list[Event]] = {
         create_upload("a3", 9, error="upload_refused"),
         create_operation("get_model", **create_model(3, "a3")),
     ],
+    "pending model": [
+        create_upload("a3", 8, error="model_pending", receipt=create_receipt("a3")),
+        create_operation("get_model", **create_model(3, "a3")),
+    ],
     "expiry of a displaced upload": [create_operation("get_upload", 200, sequence=1, error="expired")],
     "hedged read that ends after the successful one": [
         create_operation("get_upload", sequence=2, received=Fingerprint("a2", 4, 1), is_final=True),
@@ -120,6 +125,11 @@ PERMITTED_EVENTS: dict[str, list[Event]] = {
 }
 BROKEN_EVENTS: dict[str, list[Event]] = {
     "saved: no round id": [create_upload("a3", receipt=replace(create_receipt("a3"), round_id=0))],
+    "saved: pending model without a receipt": [create_upload("a3", error="model_pending")],
+    "saved: lost upload of a pending model": [
+        create_upload("a3", 8, error="model_pending", receipt=create_receipt("a3")),
+        create_operation("get_upload", sequence=3, error="not_found"),
+    ],
     "saved: lost upload": [create_operation("get_upload", sequence=2, error="not_found")],
     "saved: other bytes": [create_operation("get_upload", sequence=2, received=OTHER_BYTES)],
     "saved: lost sequence": [create_operation("get_status", status=ClientStatus("a", 1, 2))],
@@ -145,7 +155,8 @@ BROKEN_EVENTS: dict[str, list[Event]] = {
     "exactly_once: conflict accepted": [create_upload("a2", sent=OTHER_BYTES)],
     "exactly_once: false conflict": [create_upload("a2", error="sequence_conflict")],
     "exactly_once: displaced upload": [
-        create_operation("get_model", version=0, is_stale=True, **create_model(3, "a1"))
+        create_upload("b2", 4, **create_model(1, "b2")),
+        create_operation("get_model", client_id="b", version=0, is_stale=True, **create_model(2, "b1")),
     ],
     "never_backward: lower version": [create_operation("get_status", status=ClientStatus("a", 2, 1))],
     "never_backward: reused version": [create_operation("get_model", **create_model(2, "a2"))],
@@ -192,6 +203,8 @@ BROKEN_EVENTS: dict[str, list[Event]] = {
         create_operation("get_model", 0, model=ModelInfo("a", 0, "average", []))
     ],
     "no_global_model: another client's model": [create_operation("get_model", client_id="c", **VERSION_2)],
+    "complete_models: omitted input": read_changed_model(lambda model: replace(model, omitted_weight=0.01)),
+    "complete_models: second version of an upload": [create_operation("get_model", **create_model(3, "a2"))],
 }
 
 
@@ -208,6 +221,13 @@ def test_broken_history_violates_exactly_its_promise(name: str) -> None:
 
 def test_every_invariant_has_a_broken_history() -> None:
     assert {name.partition(":")[0] for name in BROKEN_EVENTS} == set(INVARIANTS)
+
+
+def test_report_counts_syncs_above_the_target_without_the_time_of_outages() -> None:
+    completions = [create_completion(10, 12.9), create_completion(20, 23.1), create_completion(29, 41)]
+    events = [*CORRECT_EVENTS, create_outage(30, 40), *completions, create_completion(31, 43.1)]
+    report = create_report(History(HEADER, events))
+    assert (report.late_sync_count, report.faults["kill (no quorum)"].late_sync_count) == (2, 1)
 
 
 def test_histories_of_several_machines_are_merged(tmp_path: Path) -> None:

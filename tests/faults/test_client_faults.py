@@ -4,12 +4,12 @@ from pathlib import Path
 
 import msgspec
 
+from faults.checker import check_history
+from faults.history import Completion, Operation, load_history
+from faults.library_traffic import FaultyClient
+from faults.proxy import run_proxy
+from faults.traffic import TrafficSettings, open_traffic
 from fedkin.testing import LocalCluster
-from fedkin.testing.faults.checker import check_history
-from fedkin.testing.faults.history import Completion, Operation, load_history
-from fedkin.testing.faults.library_traffic import FaultyClient
-from fedkin.testing.faults.proxy import run_proxy
-from fedkin.testing.faults.traffic import TrafficSettings, open_traffic
 
 KILL_COUNT = 30
 

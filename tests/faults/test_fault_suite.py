@@ -1,15 +1,15 @@
-"""The short fault suite. `python -m fedkin.testing.faults suite` is the long one."""
+"""The short fault suite. `python -m faults suite` is the long one."""
 
 import itertools
 from pathlib import Path
 
 import pytest
 
-from fedkin.testing.faults.injector import Injector, IsolatedInjector
-from fedkin.testing.faults.report import format_report
-from fedkin.testing.faults.runner import NODE_SETTINGS, run_faults
-from fedkin.testing.faults.schedule import DATA_FAULTS, Episode, Fault, generate_episodes
-from fedkin.testing.faults.traffic import TrafficSettings
+from faults.injector import Injector, IsolatedInjector
+from faults.report import format_report
+from faults.runner import run_faults
+from faults.schedule import DATA_FAULTS, Episode, Fault, generate_episodes
+from faults.traffic import TrafficSettings
 
 SETTINGS = TrafficSettings(client_count=24, syncs_per_s=15, upload_retention_s=10, seed=1)
 EPISODES = {
@@ -29,19 +29,9 @@ EPISODES = {
 }
 
 
-@pytest.mark.parametrize("worker_count", [0, 2])
 @pytest.mark.parametrize("name", EPISODES)
-def test_promises_hold_under_faults(name: str, worker_count: int, tmp_path: Path) -> None:
-    node_settings = NODE_SETTINGS | {"worker_count": worker_count}
-    report = run_faults(
-        tmp_path,
-        3,
-        EPISODES[name],
-        SETTINGS,
-        tls=name == "disks",
-        min_sync_count=200,
-        node_settings=node_settings,
-    )
+def test_promises_hold_under_faults(name: str, tmp_path: Path) -> None:
+    report = run_faults(tmp_path, 3, EPISODES[name], SETTINGS, tls=name == "disks", min_sync_count=200)
     assert not report.violations, format_report(report)
     assert report.fault_count == sum(len(episode.faults) for episode in EPISODES[name])
     assert report.read_back_count >= SETTINGS.client_count // 2

@@ -9,12 +9,12 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from faults.checker import RETRYABLE_ERRORS, check_history
+from faults.history import OperationKind, load_history
+from faults.recorder import Request, Response
+from faults.traffic import Traffic, TrafficSettings, open_traffic
 from fedkin.protocol.schema import load_parameters
 from fedkin.testing import LocalCluster
-from fedkin.testing.faults.checker import RETRYABLE_ERRORS, check_history
-from fedkin.testing.faults.history import OperationKind, load_history
-from fedkin.testing.faults.recorder import Request, Response
-from fedkin.testing.faults.traffic import Traffic, TrafficSettings, open_traffic
 
 CLUSTER_SIZE = 5
 CLIENT_COUNT = 6

@@ -7,23 +7,22 @@ import sys
 import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
-from typing import Any
 
 import psutil
 
+from faults.history import FaultEvent, HistoryWriter, Incident, ResourceSample, load_history
+from faults.injector import Injector, IsolatedInjector
+from faults.report import Report, create_report
+from faults.schedule import DATA_FAULTS, Episode
+from faults.traffic import Traffic, TrafficSettings, open_traffic, verify_durability
 from fedkin.protocol.errors import FedkinError
-from fedkin.testing.faults.history import FaultEvent, HistoryWriter, Incident, ResourceSample, load_history
-from fedkin.testing.faults.injector import Injector, IsolatedInjector
-from fedkin.testing.faults.report import Report, create_report
-from fedkin.testing.faults.schedule import DATA_FAULTS, Episode
-from fedkin.testing.faults.traffic import Traffic, TrafficSettings, open_traffic, verify_durability
 from fedkin.testing.local_cluster import LocalCluster
 
 HISTORY_NAME = "history.jsonl"
 RECOVERY_TIMEOUT_S = 120.0
 SAMPLE_INTERVAL_S = 5.0
-NODE_SETTINGS = {"disk_reserve_bytes": 256 * 2**20, "cache_bytes": 32 * 2**20, "worker_count": 2}
-LAUNCHER = [sys.executable, "-m", "fedkin.testing.faults.launcher"]
+NODE_SETTINGS = {"disk_reserve_bytes": 256 * 2**20, "cache_bytes": 32 * 2**20}
+LAUNCHER = [sys.executable, "-m", "faults.launcher"]
 # Like a reboot, each start gives the node's monotonic clock another origin.
 _TIME_NAMESPACE = ["sh", "-c", 'exec unshare --time --monotonic=$(($$ % 97 * 86400)) "$@"', "sh"]
 _CORRUPTING_FAULTS = frozenset({"flip_bits", "tear_tail"})
@@ -114,8 +113,6 @@ def run_faults(
     min_fault_count: int | None = None,
     min_sync_count: int = 0,
     min_duration_s: float = 0.0,
-    launcher: list[str] = LAUNCHER,
-    node_settings: dict[str, Any] = NODE_SETTINGS,
 ) -> Report:
     """Run `episodes` under load and check the history, which stays in `directory` with the nodes' logs.
 
@@ -159,8 +156,8 @@ def run_faults(
         node_count,
         directory=directory / "cluster",
         tls=tls,
-        node_settings=node_settings,
-        node_command=_TIME_NAMESPACE * is_isolated + launcher,
+        node_settings=NODE_SETTINGS,
+        node_command=_TIME_NAMESPACE * is_isolated + LAUNCHER,
     ) as cluster:
         asyncio.run(run_traffic((IsolatedInjector if is_isolated else Injector)(cluster, settings.seed)))
     return create_report(load_history([directory / HISTORY_NAME]))
@@ -188,9 +185,8 @@ def _measure_node(cluster: LocalCluster, index: int) -> dict[str, int]:
     }
     if (etcd_pid := cluster.get_etcd_pid(index)) is None:
         raise ProcessLookupError(f"node {index} runs no etcd")
-    node_pids = cluster.get_node_pid(index), *cluster.get_worker_pids(index)
     return {
-        "node_memory": sum(psutil.Process(pid).memory_full_info().pss for pid in node_pids),
+        "node_memory": psutil.Process(cluster.get_node_pid(index)).memory_full_info().pss,
         "etcd_memory": psutil.Process(etcd_pid).memory_info().rss,
         **{
             name: sum(path.stat().st_size for path in directory.glob(pattern))

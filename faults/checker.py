@@ -8,8 +8,7 @@ from collections.abc import Callable, Iterable, Iterator
 
 import msgspec
 
-from fedkin.protocol.messages import LineageEntry, ModelInfo, Receipt
-from fedkin.testing.faults.history import (
+from faults.history import (
     CLOCK_UNCERTAINTY_S,
     NO_RESPONSE,
     NOT_SENT,
@@ -20,12 +19,15 @@ from fedkin.testing.faults.history import (
     Incident,
     Operation,
 )
-from fedkin.testing.faults.schedule import NETWORK_FAULTS
+from faults.schedule import NETWORK_FAULTS
+from fedkin.protocol.messages import LineageEntry, ModelInfo, Receipt
 
 REFUSAL_ERRORS = frozenset({NOT_SENT, "upload_refused", "overloaded", "rate_limited", "unavailable"})
 RETRYABLE_ERRORS = REFUSAL_ERRORS | {NO_RESPONSE, "outcome_unknown", "model_pending"}
+SYNC_TARGET_S = 3.0
+"""The report counts the library's syncs that take longer while a quorum exists."""
 STALL_TIMEOUT_S = 60.0
-"""A sync that takes longer while a quorum exists has failed. The report has the actual latencies."""
+"""A sync that takes longer while a quorum exists has failed, on however slow a machine."""
 REFUSAL_TIMEOUT_S = 5.0
 # Under these faults an affected node still runs and is reachable by clients, so it must answer them.
 _RESPONSIVE_FAULTS = frozenset(
@@ -118,7 +120,7 @@ def _describe(operation: Operation) -> str:
 
 def _check_saved(index: _Index) -> Iterator[str]:
     for operation in index.operations:
-        is_acknowledged = operation.sent and operation.error is None
+        is_acknowledged = operation.sent and operation.error in (None, "model_pending")
         if is_acknowledged and (operation.receipt is None or operation.receipt.round_id < 1):
             yield f"{_describe(operation)} was acknowledged without a round id"
         acknowledged_sequence = index.sequences.get_maximum(operation.client_id, operation.start_s)
@@ -278,13 +280,18 @@ def _are_all_refused(attempts: list[Operation]) -> bool:
     return bool(attempts) and all(attempt.error in REFUSAL_ERRORS for attempt in attempts)
 
 
+def compute_outage_s(completion: Completion, outages: Iterable[FaultEvent]) -> float:
+    """Return the part of a sync's duration that lies between the start of an outage and its recovery."""
+    return sum(
+        max(0.0, min(completion.end_s, fault.recovered_s) - max(completion.start_s, fault.start_s))
+        for fault in outages
+    )
+
+
 def _check_availability(index: _Index) -> Iterator[str]:
     outages = [fault for fault in index.history.select_events(FaultEvent) if not fault.has_quorum]
     for item in index.history.select_events(Completion):
-        outage_s = sum(
-            max(0.0, min(item.end_s, fault.recovered_s) - max(item.start_s, fault.start_s))
-            for fault in outages
-        )
+        outage_s = compute_outage_s(item, outages)
         if item.end_s - item.start_s - outage_s > STALL_TIMEOUT_S or (item.error and not outage_s):
             yield f"{item} failed or took more than {STALL_TIMEOUT_S} s although a quorum existed"
     expected_errors = RETRYABLE_ERRORS | {None, "expired", "not_found", "sequence_conflict"}
@@ -324,6 +331,16 @@ def _check_no_global_model(index: _Index) -> Iterator[str]:
             yield f"{_describe(operation)} returned a model of {sorted(owners)}"
 
 
+def _check_complete_models(index: _Index) -> Iterator[str]:
+    versions: dict[UploadKey, int] = {}
+    for operation, model in index.models:
+        if model.omitted_weight > 0:
+            yield f"{_describe(operation)} returned a model with omitted_weight {model.omitted_weight}"
+        key = (model.client_id, _get_own_sequence(model))
+        if versions.setdefault(key, model.version) != model.version:
+            yield f"{_describe(operation)} returned version {model.version}, but {key} has {versions[key]}"
+
+
 INVARIANTS: dict[str, Callable[[_Index], Iterator[str]]] = {
     "saved": _check_saved,
     "any_minority": _check_any_minority,
@@ -336,6 +353,7 @@ INVARIANTS: dict[str, Callable[[_Index], Iterator[str]]] = {
     "older_reads": _check_older_reads,
     "only_parameters": _check_only_parameters,
     "no_global_model": _check_no_global_model,
+    "complete_models": _check_complete_models,
 }
 
 

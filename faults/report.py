@@ -6,8 +6,8 @@ from collections import Counter, defaultdict
 import msgspec
 import numpy as np
 
-from fedkin.testing.faults.checker import Violation, check_history, iterate_outage_waits
-from fedkin.testing.faults.history import (
+from faults.checker import SYNC_TARGET_S, Violation, check_history, compute_outage_s, iterate_outage_waits
+from faults.history import (
     Completion,
     DurabilityEvent,
     FaultEvent,
@@ -22,6 +22,7 @@ RESOURCE_INTERVAL_COUNT = 6
 
 class FaultFigures(msgspec.Struct):
     count: int = 0
+    late_sync_count: int = 0
     longest_sync_s: float = 0.0
     longest_recovery_s: float = 0.0
 
@@ -34,12 +35,13 @@ class Report(msgspec.Struct, kw_only=True):
     fault_count: int
     outcome_counts: dict[str, int]
     stale_read_count: int
-    incomplete_model_count: int
-    """The number of responses whose model lacked more than 10% of the intended neighbor weight."""
     read_back_count: int
     verified_upload_count: int
     library_sync_s: dict[str, float]
     """Quantiles of the library's sync latency, over the syncs that overlap no loss of the quorum."""
+    sync_target_s: float = SYNC_TARGET_S
+    late_sync_count: int
+    """The library's syncs that took longer than `sync_target_s`, without the time of quorum losses."""
     longest_refusal_s: float
     """The longest time for which a running node left an upload unanswered during a loss of the quorum."""
     faults: dict[str, FaultFigures]
@@ -75,9 +77,6 @@ def create_report(history: History) -> Report:
             sorted(Counter(f"{item.kind}: {item.error or 'ok'}" for item in operations).items())
         ),
         stale_read_count=sum(item.is_stale for item in operations),
-        incomplete_model_count=sum(
-            item.model.omitted_weight > 0.1 for item in operations if item.received and item.model
-        ),
         read_back_count=sum(
             item.is_final and item.kind == "get_upload" and not item.error for item in operations
         ),
@@ -86,6 +85,7 @@ def create_report(history: History) -> Report:
             name: round(float(np.quantile(durations_s or [0.0], quantile)), 3)
             for name, quantile in {"p50": 0.5, "p99": 0.99, "max": 1.0}.items()
         },
+        late_sync_count=sum(_is_late(item, outages) for item in completions),
         longest_refusal_s=round(
             max((wait_s for *_, wait_s in iterate_outage_waits(history)), default=0.0), 3
         ),
@@ -94,6 +94,10 @@ def create_report(history: History) -> Report:
         violation_counts={promise: len(items) for promise, items in listed_violations.items()},
         violations=[item for items in listed_violations.values() for item in items[:MAX_LISTED_VIOLATIONS]],
     )
+
+
+def _is_late(completion: Completion, outages: list[FaultEvent]) -> bool:
+    return completion.end_s - completion.start_s - compute_outage_s(completion, outages) > SYNC_TARGET_S
 
 
 def _overlaps_fault(completion: Completion, fault: FaultEvent) -> bool:
@@ -119,6 +123,7 @@ def _summarize_faults(faults: list[FaultEvent], completions: list[Completion]) -
         index = next((each for each in outage_indexes if _overlaps_fault(item, faults[each])), index)
         if index >= 0:
             entry = figures[names[index]]
+            entry.late_sync_count += _is_late(item, [faults[each] for each in outage_indexes])
             entry.longest_sync_s = max(entry.longest_sync_s, round(item.end_s - item.start_s, 2))
     return dict(sorted(figures.items()))
 

@@ -4,8 +4,8 @@ import zlib
 
 import numpy as np
 
+from faults.history import Fingerprint
 from fedkin.protocol.schema import Buffer, Parameters, Schema, compute_digest, view_bytes
-from fedkin.testing.faults.history import Fingerprint
 
 GROUP_COUNT = 7
 _NOISE_OFFSET_COUNT = 2**16

@@ -10,16 +10,16 @@ from pathlib import Path
 
 import msgspec
 
+from faults.history import DurabilityEvent, Header, HistoryWriter, Operation, load_history
+from faults.http_traffic import HttpClient
+from faults.library_traffic import FaultyClient, LibraryClient
+from faults.proxy import run_proxy
+from faults.recorder import Recorder
+from faults.workload import Workload
 from fedkin.client.admin import AdminClient
 from fedkin.client.audit import iterate_fragment_reports
 from fedkin.client.credentials import Credentials
 from fedkin.protocol.messages import FederationSettings
-from fedkin.testing.faults.history import DurabilityEvent, Header, HistoryWriter, Operation, load_history
-from fedkin.testing.faults.http_traffic import HttpClient
-from fedkin.testing.faults.library_traffic import FaultyClient, LibraryClient
-from fedkin.testing.faults.proxy import run_proxy
-from fedkin.testing.faults.recorder import Recorder
-from fedkin.testing.faults.workload import Workload
 
 FAULTY_CLIENT_INTERVAL_S = 3.0
 READ_BACK_CONCURRENCY = 32

@@ -13,8 +13,8 @@ import threading
 import time
 from pathlib import Path
 
+from faults.network import FIRST_GROUP_ID
 from fedkin.cluster.config import NodeConfig, load_config
-from fedkin.testing.faults.network import FIRST_GROUP_ID
 
 _POLL_INTERVAL_S = 0.2
 _PR_SET_PDEATHSIG = 1

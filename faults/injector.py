@@ -14,9 +14,9 @@ from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 
-from fedkin.testing.faults.disk import LoopDisk, run_command
-from fedkin.testing.faults.launcher import get_clock_offset_path
-from fedkin.testing.faults.network import CLIENTS, Link, Network
+from faults.disk import LoopDisk, run_command
+from faults.launcher import get_clock_offset_path
+from faults.network import CLIENTS, Link, Network
 from fedkin.testing.local_cluster import LocalCluster
 from fedkin.testing.node_process import wait_until
 

@@ -7,10 +7,10 @@ from typing import Self
 import aiohttp
 import msgspec
 
+from faults.history import NO_RESPONSE, NOT_SENT, HistoryWriter, Operation, OperationKind
+from faults.workload import Workload
 from fedkin.protocol.messages import ClientStatus, ErrorBody, ModelEnvelope, ModelInfo, Receipt
 from fedkin.protocol.schema import METADATA_KEY
-from fedkin.testing.faults.history import NO_RESPONSE, NOT_SENT, HistoryWriter, Operation, OperationKind
-from fedkin.testing.faults.workload import Workload
 
 REQUEST_TIMEOUT_S = 15.0
 INVALID_RESPONSE = "invalid_response"
@@ -129,6 +129,7 @@ class Recorder:
         if response.http_status not in (200, 201):
             error = msgspec.json.decode(body, type=ErrorBody)
             operation.error, operation.message = error.code, error.message
+            operation.receipt = error.receipt
             return
         operation.error = None
         if operation.kind == "upload":

@@ -12,11 +12,11 @@ from types import FrameType
 from typing import Any
 
 import fedkin.client
+from faults.checker import STALL_TIMEOUT_S
+from faults.history import Completion
 from fedkin import Client, FedkinError
 from fedkin.client.credentials import Credentials
 from fedkin.protocol.schema import Parameters
-from fedkin.testing.faults.checker import STALL_TIMEOUT_S
-from fedkin.testing.faults.history import Completion
 
 
 def run_sync(

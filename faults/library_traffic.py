@@ -9,12 +9,12 @@ import signal
 import time
 from pathlib import Path
 
+from faults.checker import STALL_TIMEOUT_S
+from faults.client_process import run_sync
+from faults.history import Completion, Incident
+from faults.recorder import Recorder
 from fedkin import AsyncClient, FedkinError
 from fedkin.client.credentials import Credentials
-from fedkin.testing.faults.checker import STALL_TIMEOUT_S
-from fedkin.testing.faults.client_process import run_sync
-from fedkin.testing.faults.history import Completion, Incident
-from fedkin.testing.faults.recorder import Recorder
 
 # A fork of a process that has imported the library starts in milliseconds instead of a second.
 _PROCESSES = multiprocessing.get_context("forkserver")

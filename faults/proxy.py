@@ -9,9 +9,9 @@ from collections.abc import AsyncIterator
 
 from aiohttp import web
 
+from faults.history import OperationKind
+from faults.recorder import Recorder, Request
 from fedkin.protocol.schema import MAX_PAYLOAD_BYTES
-from fedkin.testing.faults.history import OperationKind
-from fedkin.testing.faults.recorder import Recorder, Request
 
 LOST_RESPONSE_FRACTION = 0.02
 _PATH_PATTERN = re.compile(

@@ -5,9 +5,9 @@ import random
 import time
 from collections.abc import Awaitable, Callable
 
-from fedkin.testing.faults.checker import RETRYABLE_ERRORS, STALL_TIMEOUT_S
-from fedkin.testing.faults.history import Completion, Operation, OperationKind
-from fedkin.testing.faults.recorder import REQUEST_TIMEOUT_S, Recorder, Request
+from faults.checker import RETRYABLE_ERRORS, STALL_TIMEOUT_S
+from faults.history import Completion, Operation, OperationKind
+from faults.recorder import REQUEST_TIMEOUT_S, Recorder, Request
 
 HEDGE_DELAY_S = 1.0
 MAX_BACKOFF_S = 0.2

@@ -8,8 +8,8 @@ import contextlib
 import itertools
 from collections.abc import Iterable, Iterator
 
+from faults.disk import run_command
 from fedkin.cluster.config import Member
-from fedkin.testing.faults.disk import run_command
 
 FIRST_GROUP_ID = 61000
 CLIENTS = 63

@@ -1,4 +1,7 @@
-"""The commands of the fault tests. Each exits with status 1 if a promise was violated."""
+"""The commands of the fault tests.
+
+Each exits with status 1 if a promise was violated, and else with 3 if a sync missed the latency target.
+"""
 
 import asyncio
 import contextlib
@@ -14,18 +17,19 @@ from typing import Any
 import click
 import msgspec
 
+from faults.history import load_history
+from faults.report import Report, create_report, format_report
+from faults.runner import run_faults
+from faults.schedule import generate_episodes
+from faults.traffic import TrafficSettings, open_traffic, verify_durability
 from fedkin.client.admin import AdminClient
 from fedkin.protocol.errors import FedkinError
-from fedkin.testing.faults.history import load_history
-from fedkin.testing.faults.report import Report, create_report, format_report
-from fedkin.testing.faults.runner import run_faults
-from fedkin.testing.faults.schedule import generate_episodes
-from fedkin.testing.faults.traffic import TrafficSettings, open_traffic, verify_durability
 
 SUITE_SYNC_COUNTS = {3: 95_000, 5: 65_000, 9: 40_000}
 """By node count. A sync costs more CPU on more nodes."""
 SUITE_DURATION_S = 900
-_COMMAND = (sys.executable, "-m", "fedkin.testing.faults")
+LATE_SYNC_STATUS = 3
+_COMMAND = (sys.executable, "-m", "faults")
 _ISOLATION_VARIABLE = "FEDKIN_FAULTS_PARENT_NAMESPACE"
 _EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 
@@ -67,7 +71,7 @@ def _create_output_directory(path: Path) -> Path:
 
 def _exit_with_report(report: Report) -> None:
     click.echo(format_report(report))
-    sys.exit(bool(report.violations))
+    sys.exit(1 if report.violations else LATE_SYNC_STATUS if report.late_sync_count else 0)
 
 
 @click.group(context_settings={"show_default": True})
@@ -143,7 +147,8 @@ def run_suite(output_directory: Path, seed: int) -> None:
     for directory, process in processes.items():
         click.echo(f"{directory} exited with status {process.wait()}")
         click.echo(directory.with_suffix(".json").read_text())
-    sys.exit(any(process.returncode for process in processes.values()))
+    statuses = {process.returncode for process in processes.values()}
+    sys.exit(1 if statuses - {0, LATE_SYNC_STATUS} else max(statuses))
 
 
 @main.command("load")
