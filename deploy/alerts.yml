@@ -33,6 +33,18 @@ groups:
         annotations:
           summary: More than one upload attempt fails for every ten that succeed.
 
+      - alert: FedkinCertificateExpiresThisWeek
+        expr: fedkin_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: {severity: page}
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires within 7 days."
+
+      - alert: FedkinCertificateExpiring
+        expr: fedkin_certificate_expiry_timestamp_seconds - time() < 60 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires within 60 days."
+
       - alert: FedkinNodeDown
         expr: up{job="fedkin"} == 0 or fedkin_node_ready == 0
         for: 5m

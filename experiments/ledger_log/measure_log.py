@@ -26,7 +26,8 @@ import structlog
 import uvloop
 
 from fedkin.cluster.config import Member
-from fedkin.cluster.etcd_process import connect_to_members, find_etcd, get_member_name, start_etcd
+from fedkin.cluster.etcd_process import connect_to_members, get_member_name, start_etcd
+from fedkin.cluster.etcd_version import find_etcd
 from fedkin.cluster.membership_state import write_bootstrap_marker
 from fedkin.cluster.provision import ClusterDirectory
 from fedkin.ledger.etcd_log import EtcdLog
@@ -43,7 +44,7 @@ def wrap_etcd(directory: Path, variables: list[str], flags: list[str], options: 
         command += ["strace", "-D", "-f", "--seccomp-bpf", "-qq", "-o", os.devnull, "-e", "trace=fdatasync"]
         command += ["-e", f"inject=fdatasync:delay_enter={options['sync_delay_ms'] * 1000}"]
     lines.append(
-        f'exec {shlex.join([*command, find_etcd()])} "$@" {shlex.join(f"--{flag}" for flag in flags)}'
+        f'exec {shlex.join([*command, find_etcd().path])} "$@" {shlex.join(f"--{flag}" for flag in flags)}'
     )
     script = directory / "etcd-wrapper"
     script.write_text("\n".join(lines) + "\n")
@@ -143,7 +144,9 @@ async def run_measurement(directory: Path, mode: str, options: dict) -> None:
         }
         for config in configs:
             write_bootstrap_marker(config)
-            stack.push_async_callback((await start_etcd(config, peer_urls, is_new_cluster=True)).kill)
+            stack.push_async_callback(
+                (await start_etcd(config, find_etcd(), peer_urls, is_new_cluster=True)).kill
+            )
             connections = connect(config)
             for connection in connections:
                 stack.callback(connection.close)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import signal
+import ssl
 import sys
 import time
 from pathlib import Path
@@ -14,7 +15,6 @@ from aiohttp import web
 from fedkin.cluster.config import load_config
 from fedkin.cluster.membership import Membership
 from fedkin.cluster.peers import Peers
-from fedkin.cluster.tls import create_peer_contexts
 from fedkin.ledger.log import Log, LogTimeoutError, LogTrimmedError, LogUnavailableError
 
 
@@ -72,9 +72,9 @@ async def serve_log(config_path: Path) -> None:
         runner = web.AppRunner(create_application(await membership.join(), membership))
         await runner.setup()
         ssl_context = None
-        if contexts := create_peer_contexts(config):
-            ssl_context = contexts[0]
-            ssl_context.verify_mode = 0
+        if config.tls:
+            ssl_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+            ssl_context.load_cert_chain(config.tls.certificate_file, config.tls.key_file)
         await web.TCPSite(
             runner, config.member.host, config.member.http_port, ssl_context=ssl_context
         ).start()

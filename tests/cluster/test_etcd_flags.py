@@ -3,6 +3,7 @@
 import pytest
 
 from fedkin.cluster.etcd_process import start_etcd
+from fedkin.cluster.etcd_version import find_etcd
 from fedkin.cluster.membership_state import get_etcd_directory
 from fedkin.testing import LocalCluster
 
@@ -21,7 +22,7 @@ async def test_flag_has_the_name_that_the_release_accepts(tmp_path, monkeypatch,
     monkeypatch.setenv("FEDKIN_ETCD", str(script_path))
     cluster = LocalCluster(3, tls=True)
     try:
-        process = await start_etcd(cluster.configs[0], {}, is_new_cluster=True)
+        process = await start_etcd(cluster.configs[0], find_etcd(), {}, is_new_cluster=True)
         await process.wait()
         flags = (get_etcd_directory(cluster.configs[0]) / "flags").read_text()
     finally:

@@ -123,7 +123,7 @@ def test_an_entry_that_is_corrupt_on_one_member_is_read_from_another():
 
 
 async def test_etcd_accepts_only_certificates_of_the_cluster(tmp_path):
-    foreign = issue_certificate(create_authority("other"), "other", ["127.0.0.1"])
+    foreign = issue_certificate(create_authority("other"), 0, ["127.0.0.1"])
     (tmp_path / "foreign.pem").write_text(foreign.certificate + foreign.key)
     with LogCluster(tls=True) as cluster:
         member = cluster.configs[0].member

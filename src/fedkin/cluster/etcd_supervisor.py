@@ -3,21 +3,23 @@
 import asyncio
 import contextlib
 import shutil
+import signal
 import time
 from typing import Any
 
 import structlog
 
 from fedkin.cluster.config import NodeConfig
+from fedkin.cluster.etcd_diagnosis import find_environment_fault
 from fedkin.cluster.etcd_leadership import Leadership
 from fedkin.cluster.etcd_maintenance import EtcdMaintenance
 from fedkin.cluster.etcd_process import (
-    ExitCause,
     connect_to_members,
     get_member_directory,
     get_member_name,
     start_etcd,
 )
+from fedkin.cluster.etcd_version import EtcdProgram, find_etcd
 from fedkin.cluster.membership_replacement import MemberReplacement
 from fedkin.cluster.membership_state import StateFile
 from fedkin.cluster.membership_witness import DiskWitness
@@ -29,7 +31,7 @@ _MIN_BACKOFF_S = 0.1
 _MAX_BACKOFF_S = 5.0
 _STABLE_RUN_S = 30.0
 _MAX_CRASH_COUNT = 3
-"""Consecutive short runs with an unknown cause after which etcd's data counts as corrupt."""
+"""Consecutive short runs on a working machine after which etcd's data counts as corrupt."""
 
 _logger = structlog.get_logger()
 
@@ -71,23 +73,39 @@ class EtcdSupervisor:
             start_time = time.monotonic()
             try:
                 await self._verify_disk()
-                cause = await self._run_member()
+                # The package may have been upgraded since the last start.
+                program = await asyncio.to_thread(find_etcd)
+                return_code = await self._run_member(program)
                 if time.monotonic() - start_time > _STABLE_RUN_S:
                     backoff_s, crash_count = _MIN_BACKOFF_S, 0
-                crash_count = crash_count + 1 if cause == "unknown" else 0
-                if await self._should_abandon_member(cause, crash_count):
+                if return_code is None:
+                    await self._abandon_member("the cluster has removed the member")
+                crash_count = crash_count + 1 if await self._is_data_suspect(program, return_code) else 0
+                # Without a quorum of the other members, only this data can restore the cluster.
+                if crash_count >= _MAX_CRASH_COUNT and await self._replacement.has_remote_quorum():
                     crash_count = 0
+                    # Data that was written by a newer etcd looks corrupt too.
+                    await self._witness.check_etcd_version(program.version, uses_data=False)
                     await self._abandon_member("etcd cannot run on its data")
             except OSError as error:
                 _logger.error("etcd_supervision_failed", error=str(error))
             await asyncio.sleep(backoff_s)
             backoff_s = min(2 * backoff_s, _MAX_BACKOFF_S)
 
-    async def _should_abandon_member(self, cause: ExitCause, crash_count: int) -> bool:
-        if cause == "invalid_member":
-            return True
-        # Without a quorum of the other members, only this data can restore the cluster, so it is kept.
-        return crash_count >= _MAX_CRASH_COUNT and await self._replacement.has_remote_quorum()
+    async def _is_data_suspect(self, program: EtcdProgram, return_code: int | None) -> bool:
+        if return_code in (None, -signal.SIGKILL, -signal.SIGTERM):
+            return False
+        if fault := await find_environment_fault(self._config, program):
+            _logger.error("etcd_cannot_run", cause=fault)
+        return fault is None
+
+    async def _admit_version(self, program: EtcdProgram) -> None:
+        """Raises `ConfigurationError`, which stops the node, before `program` touches data or a peer."""
+        index, uses_data = self._config.node_index, self._state.phase != "replace"
+        if not uses_data or self._state.etcd_versions.get(index) != program.version:
+            await self._witness.check_etcd_version(program.version, uses_data=uses_data)
+            self._state.etcd_versions[index] = program.version
+            await self._state_file.save()
 
     async def _verify_disk(self) -> None:
         """Runs once per process: a disk is not rolled back below a running node."""
@@ -110,8 +128,8 @@ class EtcdSupervisor:
         self._state.phase = "replace"
         await self._state_file.save()
 
-    async def _run_member(self) -> ExitCause:
-        """Run etcd until it exits."""
+    async def _run_member(self, program: EtcdProgram) -> int | None:
+        """Run etcd until it exits, and return its exit code. Return None if the cluster has removed it."""
         config, generation = self._config, 0
         if self._state.phase == "replace":
             _logger.warning(
@@ -119,6 +137,8 @@ class EtcdSupervisor:
                 hint="needs a quorum of the other nodes; for a new cluster run 'fedkin cluster bootstrap'",
             )
             await self._state_file.save()
+        await self._admit_version(program)
+        if self._state.phase == "replace":
             peer_urls, generation = await self._replacement.add_learner()
             await asyncio.to_thread(self._delete_member_directory)
         elif self._state.phase == "bootstrap":
@@ -127,15 +147,17 @@ class EtcdSupervisor:
             # With no peer to ask, an etcd whose data has disappeared exits instead of voting with an
             # empty log.
             peer_urls = {get_member_name(config.node_index): self._peer_url}
-        process = await start_etcd(config, peer_urls, is_new_cluster=self._state.phase == "bootstrap")
+        process = await start_etcd(
+            config, program, peer_urls, is_new_cluster=self._state.phase == "bootstrap"
+        )
         try:
-            cause: ExitCause = await _wait_for_first(process.wait(), self._operate_member(generation))
-            return cause
+            return_code: int | None = await _wait_for_first(process.wait(), self._operate_member(generation))
+            return return_code
         finally:
             self._is_voter = False
             await process.kill()
 
-    async def _operate_member(self, generation: int) -> ExitCause:
+    async def _operate_member(self, generation: int) -> None:
         """Make a running etcd a voter and maintain it. Returns only if the cluster has removed it."""
         if self._state.phase == "replace":
             await self._replacement.wait_until_caught_up()
@@ -145,7 +167,7 @@ class EtcdSupervisor:
             await self._witness.record_start(generation)
         status = await self._wait_for_status()
         if status.is_learner and not await self._replacement.promote_learner(status.header.member_id):
-            return "invalid_member"
+            return
         if self._state.phase == "bootstrap":
             self._state.phase = "member"
             await self._state_file.save()

@@ -13,7 +13,7 @@ from typing import Any, Self
 import psutil
 
 from fedkin.cluster.config import Member, NodeConfig, choose_worker_count
-from fedkin.cluster.etcd_process import find_etcd
+from fedkin.cluster.etcd_version import find_etcd
 from fedkin.cluster.membership_state import write_bootstrap_marker
 from fedkin.cluster.node_process import LOOPBACK_HOST, NodeProcess, check_ports, reserve_port, wait_until
 from fedkin.cluster.provision import ClusterDirectory, create_member

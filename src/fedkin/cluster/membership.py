@@ -4,8 +4,8 @@ import asyncio
 import contextlib
 
 from fedkin.cluster.config import NodeConfig
-from fedkin.cluster.etcd_process import find_etcd
 from fedkin.cluster.etcd_supervisor import EtcdSupervisor
+from fedkin.cluster.etcd_version import find_etcd
 from fedkin.cluster.membership_state import StateFile, get_etcd_directory, lock_data_directory
 from fedkin.cluster.membership_witness import DiskWitness
 from fedkin.cluster.peers import Peers
@@ -20,11 +20,11 @@ class Membership:
 
     def __init__(self, config: NodeConfig, peers: Peers) -> None:
         self._config = config
-        if config.node_count > 1:
-            find_etcd()  # Before any file is written, since bootstrap needs an empty data directory.
+        # Before any file is written, since bootstrap needs an empty data directory.
+        etcd_version = find_etcd().version if config.node_count > 1 else None
         lock_data_directory(config)
         self._state_file = StateFile(config)
-        self._witness = DiskWitness(config, peers, self._state_file)
+        self._witness = DiskWitness(config, peers, self._state_file, etcd_version)
         self._peers = peers
         self._supervisor: EtcdSupervisor | None = None
         self._resources = contextlib.AsyncExitStack()

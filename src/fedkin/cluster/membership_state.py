@@ -11,6 +11,7 @@ import msgspec
 import structlog
 
 from fedkin.cluster.config import NodeConfig
+from fedkin.cluster.etcd_version import EtcdVersion
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.file_lock import FileLock
 from fedkin.protocol.files import create_directory, remove_temporary_files, write_atomically
@@ -36,6 +37,8 @@ class MembershipState(msgspec.Struct, kw_only=True):
     etcd_peer_url: str = ""
     disk_versions: list[DiskVersion]
     """The highest version seen of each node's disk, including this one."""
+    etcd_versions: dict[int, EtcdVersion] = {}
+    """By node index, the release that was last started on that version of the node's disk, if it is known."""
 
 
 def get_etcd_directory(config: NodeConfig) -> Path:

@@ -1,6 +1,7 @@
 """Detects a rolled-back disk: every node remembers the highest version of every other node's disk.
 
-The exchange uses the peer transport and not etcd, so it also works while no member is running.
+The exchange uses the peer transport and not etcd, so it also works while no member is running. For that
+reason it also carries each node's etcd version.
 """
 
 import asyncio
@@ -13,6 +14,7 @@ import structlog
 
 from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.etcd_leadership import CommitDelays
+from fedkin.cluster.etcd_version import EtcdVersion, check_version
 from fedkin.cluster.membership_state import DiskVersion, StateFile
 from fedkin.cluster.peers import PeerError, Peers
 
@@ -28,11 +30,14 @@ _logger = structlog.get_logger()
 
 class ExchangeDiskVersions(msgspec.Struct, frozen=True):
     disk_versions: list[DiskVersion]
+    etcd_versions: dict[int, EtcdVersion]
     should_save: bool
 
 
 class DiskVersionsReply(msgspec.Struct, frozen=True):
     disk_versions: list[DiskVersion]
+    etcd_versions: dict[int, EtcdVersion]
+    installed_etcd_version: EtcdVersion | None
     is_witness: bool
     """False if the peer's own disk is known to be empty or old."""
     commit_delay_s: float
@@ -50,13 +55,16 @@ def has_enough_witnesses(node_count: int, reply_count: int, witness_count: int, 
 
 
 class DiskWitness:
-    def __init__(self, config: NodeConfig, peers: Peers, state_file: StateFile) -> None:
+    def __init__(
+        self, config: NodeConfig, peers: Peers, state_file: StateFile, etcd_version: EtcdVersion | None
+    ) -> None:
         self._config = config
         self._peers = peers
         self._state_file = state_file
         self._state = state_file.state
         # Peers only ever see a version that is on this disk.
         self._saved_version = self._state.disk_versions[config.node_index]
+        self._installed_etcd_versions = {config.node_index: etcd_version}
         self.commit_delays = CommitDelays()
         peers.register(ExchangeDiskVersions, self._handle_exchange)
 
@@ -72,6 +80,24 @@ class DiskWitness:
         """Advance the disk's version and have the peers sync it, so that every earlier copy is detected."""
         await self._advance_version(generation)
         await self._collect_replies(should_save=True, is_minority_enough=True)
+
+    async def check_etcd_version(self, version: EtcdVersion, *, uses_data: bool) -> None:
+        """Raise `ConfigurationError` unless `version` can run beside the peers' and, if used, on the data.
+
+        Without `uses_data` this node is to get a new member, so it cannot be the one with the lowest version.
+        """
+        await self._collect_replies(should_save=False, is_minority_enough=True)
+        index = self._config.node_index
+        others = {other: item for other, item in self._state.etcd_versions.items() if other != index}
+        installed = self._installed_etcd_versions
+        check_version(
+            version,
+            self._state.etcd_versions if uses_data else others,
+            is_complete=len(others) == self._config.node_count - 1,
+            waiting_versions=[
+                item for other, item in installed.items() if item and other != index and other not in others
+            ],
+        )
 
     async def announce_versions(self) -> None:
         """Advance and announce the version periodically, to detect a copy that was taken while running.
@@ -118,7 +144,7 @@ class DiskWitness:
     async def _exchange_with_peers(
         self, *, should_save: bool, arrival_times: list[float] | None = None
     ) -> dict[int, DiskVersionsReply]:
-        request = ExchangeDiskVersions(self._get_public_versions(), should_save)
+        request = ExchangeDiskVersions(self._get_public_versions(), self._state.etcd_versions, should_save)
         replies = {}
 
         async def call_peer(index: int) -> None:
@@ -126,7 +152,8 @@ class DiskWitness:
                 reply, _ = await self._peers.call(
                     index, request, DiskVersionsReply, timeout_s=_CALL_TIMEOUT_S
                 )
-                self._merge_versions(reply.disk_versions)
+                self._merge_versions(reply)
+                self._installed_etcd_versions[index] = reply.installed_etcd_version
                 replies[index] = reply
                 if arrival_times is not None:
                     arrival_times.append(time.monotonic())
@@ -138,21 +165,29 @@ class DiskWitness:
     async def _handle_exchange(
         self, request: ExchangeDiskVersions, buffers: Sequence[object]
     ) -> tuple[DiskVersionsReply, Sequence[bytes]]:
-        self._merge_versions(request.disk_versions)
+        self._merge_versions(request)
         if request.should_save:
             # A full or slow disk here must not keep the peer from starting. The version is then only in
             # memory.
             with contextlib.suppress(OSError):
                 await asyncio.wait_for(asyncio.shield(self._state_file.save()), _CALL_TIMEOUT_S / 2)
-        is_witness = self._state.phase != "replace"
-        return DiskVersionsReply(self._get_public_versions(), is_witness, self.commit_delays.worst_s), ()
+        reply = DiskVersionsReply(
+            self._get_public_versions(),
+            self._state.etcd_versions,
+            self._installed_etcd_versions[self._config.node_index],
+            is_witness=self._state.phase != "replace",
+            commit_delay_s=self.commit_delays.worst_s,
+        )
+        return reply, ()
 
     def _get_public_versions(self) -> list[DiskVersion]:
         versions = list(self._state.disk_versions)
         versions[self._config.node_index] = self._saved_version
         return versions
 
-    def _merge_versions(self, versions: list[DiskVersion]) -> None:
-        for index, version in enumerate(versions):
-            if index != self._config.node_index:
-                self._state.disk_versions[index] = max(self._state.disk_versions[index], version)
+    def _merge_versions(self, message: ExchangeDiskVersions | DiskVersionsReply) -> None:
+        for index, version in enumerate(message.disk_versions):
+            if index != self._config.node_index and version >= self._state.disk_versions[index]:
+                self._state.disk_versions[index] = version
+                if index in message.etcd_versions:
+                    self._state.etcd_versions[index] = message.etcd_versions[index]

@@ -123,7 +123,7 @@ class ClusterDirectory:
         authority = KeyPair(_read_text(self.path / "ca.pem"), _read_text(self.path / "ca-key.pem"))
         public_names = [urlsplit(config.public_endpoint).hostname or ""] if config.public_endpoint else []
         host_names = [config.member.host, *public_names, *extra_names]
-        key_pair = issue_certificate(authority, f"fedkin node {config.node_index}", host_names)
+        key_pair = issue_certificate(authority, config.node_index, host_names)
         directory = self.get_config_path(config.node_index).parent
         contents = (authority.certificate, key_pair.certificate, key_pair.key)
         for name, content in zip(_TLS_FILES.values(), contents, strict=True):

@@ -1,21 +1,28 @@
 """The cluster's certificate authority and the TLS contexts of a node."""
 
+import contextlib
 import ipaddress
 import ssl
 from collections.abc import Sequence
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from typing import Any
 
+import msgspec
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from fedkin.cluster.config import NodeConfig
+from fedkin.cluster.config import NodeConfig, TlsFiles
 from fedkin.protocol.errors import ConfigurationError
 
 CA_VALIDITY = timedelta(days=20 * 365)
-NODE_VALIDITY = timedelta(days=825)
+NODE_VALIDITY = timedelta(days=820)
+"""With the margin for clock skew, this stays below the 825 days that Apple's systems accept."""
+EXPIRY_INTERVAL = timedelta(days=7)
+"""Between the expiry times of two nodes, so that a forgotten renewal takes out one node before a quorum."""
 _CLOCK_SKEW_MARGIN = timedelta(days=2)
 
 
@@ -34,7 +41,7 @@ def create_authority(cluster_id: str) -> KeyPair:
     return _encode_key_pair(builder.sign(key, hashes.SHA256()), key)
 
 
-def issue_certificate(authority: KeyPair, common_name: str, host_names: Sequence[str]) -> KeyPair:
+def issue_certificate(authority: KeyPair, node_index: int, host_names: Sequence[str]) -> KeyPair:
     """Issue a node's certificate, which it presents both as a server and as a client of its peers."""
     issuer = x509.load_pem_x509_certificate(authority.certificate.encode())
     issuer_key = serialization.load_pem_private_key(authority.key.encode(), password=None)
@@ -46,8 +53,9 @@ def issue_certificate(authority: KeyPair, common_name: str, host_names: Sequence
     key = ec.generate_private_key(ec.SECP256R1())
     purposes = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
     alternative_names = [_create_alternative_name(host) for host in dict.fromkeys(host_names)]
+    name, validity = _create_name(f"fedkin node {node_index}"), NODE_VALIDITY - node_index * EXPIRY_INTERVAL
     builder = (
-        _create_builder(_create_name(common_name), issuer.subject, key, NODE_VALIDITY, is_authority=False)
+        _create_builder(name, issuer.subject, key, validity, is_authority=False)
         .add_extension(x509.ExtendedKeyUsage(purposes), critical=False)
         .add_extension(x509.SubjectAlternativeName(alternative_names), critical=False)
         .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(issuer_key.public_key()), False)
@@ -61,20 +69,75 @@ def get_host_names(certificate: str) -> list[str]:
     return [str(name.value) for name in extensions.get_extension_for_class(x509.SubjectAlternativeName).value]
 
 
+def read_expiry_time(path: str) -> datetime:
+    try:
+        return x509.load_pem_x509_certificate(Path(path).read_bytes()).not_valid_after_utc
+    except (OSError, ValueError) as error:
+        raise ConfigurationError(f"cannot load the certificate {path}: {error}") from error
+
+
 def create_peer_contexts(config: NodeConfig) -> tuple[ssl.SSLContext, ssl.SSLContext] | None:
     """Return the server context and the client context for mutual TLS, or None if TLS is off."""
     if config.tls is None:
         return None
-    contexts = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    try:
-        for context in contexts:
-            context.minimum_version = ssl.TLSVersion.TLSv1_3
-            context.verify_mode = ssl.CERT_REQUIRED
-            context.load_verify_locations(config.tls.ca_file)
-            context.load_cert_chain(config.tls.certificate_file, config.tls.key_file)
-    except OSError as error:
-        raise ConfigurationError(f"cannot load {config.tls}: {error}") from error
-    return contexts
+    client_context = _ReloadingContext(ssl.PROTOCOL_TLS_CLIENT, config.tls, check_hostname=True)
+    return _ReloadingContext(ssl.PROTOCOL_TLS_SERVER, config.tls), client_context
+
+
+def create_client_context(
+    config: NodeConfig, *, alpn_protocols: Sequence[str], check_hostname: bool = True
+) -> ssl.SSLContext | None:
+    if config.tls is None:
+        return None
+    return _ReloadingContext(ssl.PROTOCOL_TLS_CLIENT, config.tls, check_hostname, alpn_protocols)
+
+
+class _ReloadingContext(ssl.SSLContext):
+    """Gives each new connection the files that are on disk now, as etcd does. Its own settings are unused.
+
+    Otherwise a node that restarts with a renewed certificate could not reach peers whose own have expired.
+    A context cannot be changed while other threads use it, so a renewal creates another one.
+    """
+
+    def __init__(
+        self,
+        protocol: ssl._SSLMethod,
+        files: TlsFiles,
+        check_hostname: bool = False,
+        alpn_protocols: Sequence[str] = (),
+    ) -> None:
+        self._files, self._should_check_hostname, self._alpn_protocols = files, check_hostname, alpn_protocols
+        try:
+            self._contents = self._read_files()
+            self._context = self._create_context()
+        except OSError as error:
+            raise ConfigurationError(f"cannot load {files}: {error}") from error
+
+    def wrap_socket(self, *arguments: Any, **options: Any) -> ssl.SSLSocket:
+        return self._reload_context().wrap_socket(*arguments, **options)
+
+    def wrap_bio(self, *arguments: Any, **options: Any) -> ssl.SSLObject:
+        return self._reload_context().wrap_bio(*arguments, **options)
+
+    def _reload_context(self) -> ssl.SSLContext:
+        # While the files are being copied, the key and the certificate may be missing or may not match.
+        with contextlib.suppress(OSError):
+            if (contents := self._read_files()) != self._contents:
+                self._context, self._contents = self._create_context(), contents
+        return self._context
+
+    def _read_files(self) -> list[bytes]:
+        return [Path(name).read_bytes() for name in msgspec.structs.astuple(self._files)]
+
+    def _create_context(self) -> ssl.SSLContext:
+        context = ssl.SSLContext(self.protocol)
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
+        context.verify_mode = ssl.CERT_REQUIRED
+        context.check_hostname = self._should_check_hostname
+        context.set_alpn_protocols(self._alpn_protocols)
+        context.load_verify_locations(self._files.ca_file)
+        context.load_cert_chain(self._files.certificate_file, self._files.key_file)
+        return context
 
 
 def _create_name(common_name: str) -> x509.Name:

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from fedkin.cluster.config import NodeConfig, choose_worker_count
 from fedkin.protocol.errors import FedkinError
+from fedkin.server.certificates import monitor_certificates
 from fedkin.server.gc_pauses import limit_gc_pauses
 from fedkin.server.http import serve_http
 from fedkin.server.kernels import compile_kernels
@@ -62,6 +63,7 @@ async def _serve(config: NodeConfig, heap: Heap, processes: list[WorkerProcess])
     gc.freeze()
     async with asyncio.TaskGroup() as tasks:
         background_tasks = [tasks.create_task(node.run()), tasks.create_task(limit_gc_pauses())]
+        background_tasks.append(tasks.create_task(monitor_certificates(config)))
         await serve_http(node, stop_event)
         for task in background_tasks:
             task.cancel()

@@ -1,0 +1,90 @@
+"""Which etcd release a node may start. journal/etcd-supervision.md has the reasons."""
+
+import os
+import re
+import shutil
+import subprocess
+from collections.abc import Collection, Mapping
+from typing import NamedTuple
+
+from fedkin.protocol.errors import ConfigurationError
+
+_VERSION_TIMEOUT_S = 30.0
+
+
+class EtcdVersion(NamedTuple):
+    """Patch releases are interchangeable."""
+
+    major: int
+    minor: int
+
+    def __str__(self) -> str:
+        return f"{self.major}.{self.minor}"
+
+    def add_minor(self, count: int) -> "EtcdVersion":
+        return EtcdVersion(self.major, self.minor + count)
+
+
+MIN_VERSION = EtcdVersion(3, 4)
+_INSTALL_HINT = "on PATH, or set FEDKIN_ETCD to its path"
+
+
+class EtcdProgram(NamedTuple):
+    path: str
+    version: EtcdVersion
+
+
+def find_etcd() -> EtcdProgram:
+    """Return the etcd executable: `FEDKIN_ETCD` if it is set, otherwise `etcd` on `PATH`."""
+    name = os.environ.get("FEDKIN_ETCD") or "etcd"
+    if (path := shutil.which(name)) is None:
+        raise _create_program_error(f"{name!r} is not an executable")
+    try:
+        # etcd refuses a flag that an ETCD_* variable also sets.
+        environment = {"PATH": os.environ.get("PATH", "")}
+        output = subprocess.check_output([path, "--version"], env=environment, timeout=_VERSION_TIMEOUT_S)
+    except (OSError, subprocess.SubprocessError) as error:
+        raise _create_program_error(f"'{path} --version' failed ({error})") from error
+    if not (match := re.search(rb"etcd Version: (\d+)\.(\d+)\.", output)):
+        raise _create_program_error(f"'{path} --version' prints no etcd version")
+    if (version := EtcdVersion(int(match[1]), int(match[2]))) < MIN_VERSION:
+        raise _create_program_error(f"{path} is etcd {version}")
+    return EtcdProgram(os.path.abspath(path), version)
+
+
+def check_version(
+    version: EtcdVersion,
+    started_versions: Mapping[int, EtcdVersion],
+    *,
+    is_complete: bool,
+    waiting_versions: Collection[EtcdVersion] = (),
+) -> None:
+    """Raise `ConfigurationError` unless a member with `version` can run in the cluster.
+
+    etcd's cluster version is the lowest of its members', and never falls. A member must have that version or
+    the next. `started_versions` holds, by node index, the version that each node last started, and
+    `is_complete` says that no other node is missing from it. `waiting_versions` are installed on nodes that
+    have started none yet: of two such nodes, the one with the newer release refuses.
+    """
+    started = list(started_versions.values())
+    description = ", ".join(f"node {index}: {item}" for index, item in sorted(started_versions.items()))
+    description = description or "installed on another node"
+    lowest = min([*started, *waiting_versions], default=version)
+    if version > (next_version := lowest.add_minor(1)):
+        raise ConfigurationError(
+            f"etcd {version} cannot run in a cluster that has etcd {lowest} ({description}): "
+            f"install etcd {lowest} or {next_version} {_INSTALL_HINT}. Upgrade by one minor version at a "
+            "time, on all nodes before the next. The data is unchanged"
+        )
+    if started and version < (required := min(started) if is_complete else max(started).add_minor(-1)):
+        raise ConfigurationError(
+            f"etcd {version} is older than the cluster's ({description}), and etcd cannot be downgraded: "
+            f"install etcd {required} {_INSTALL_HINT}. The data is unchanged"
+        )
+
+
+def _create_program_error(cause: str) -> ConfigurationError:
+    return ConfigurationError(
+        f"a cluster of several nodes needs etcd {MIN_VERSION} or later, but {cause}: "
+        f"install etcd {_INSTALL_HINT}"
+    )

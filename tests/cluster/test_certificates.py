@@ -1,0 +1,75 @@
+"""The lifetime of certificates, the warnings before its end, and renewal after it."""
+
+import itertools
+import re
+import ssl
+import urllib.request
+from contextlib import closing
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+import numpy as np
+import pytest
+from cryptography import x509
+
+from fedkin.cluster.provision import ClusterDirectory, create_member
+from fedkin.testing import LocalCluster
+from fedkin.testing.node_process import wait_until
+
+METRIC_NAME = "fedkin_certificate_expiry_timestamp_seconds"
+
+
+def load_certificate(config):
+    return x509.load_pem_x509_certificate(Path(config.tls.certificate_file).read_bytes())
+
+
+def create_cluster(monkeypatch, node_count, validity):
+    with monkeypatch.context() as patches:
+        patches.setattr("fedkin.cluster.tls.NODE_VALIDITY", validity)
+        patches.setattr("fedkin.cluster.tls._CLOCK_SKEW_MARGIN", timedelta(days=100))
+        return LocalCluster(node_count, tls=True)
+
+
+def read_remaining_days(cluster, index):
+    context = ssl.create_default_context(cadata=cluster.ca_certificate)
+    opener = urllib.request.build_opener(
+        urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
+    )
+    with opener.open(f"{cluster.endpoints[index]}/metrics", timeout=30) as response:
+        (value,) = re.findall(rf'{METRIC_NAME}{{certificate="node"}} (\S+)', response.read().decode())
+    return (datetime.fromtimestamp(float(value), UTC) - datetime.now(UTC)) / timedelta(days=1)
+
+
+def test_certificates_span_at_most_825_days_and_expire_on_different_days(tmp_path):
+    files = ClusterDirectory(tmp_path)
+    files.create([create_member(f"node-{index}.example", 7400) for index in range(31)], tls=True)
+    certificates = list(map(load_certificate, files.load_configs()))
+    for certificate in certificates:
+        span = certificate.not_valid_after_utc - certificate.not_valid_before_utc
+        assert timedelta(days=550) < span < timedelta(days=825)
+    expiry_times = sorted(certificate.not_valid_after_utc for certificate in certificates)
+    assert all(second - first > timedelta(days=6) for first, second in itertools.pairwise(expiry_times))
+
+
+def test_approaching_expiry_is_logged_measured_and_alerted(monkeypatch):
+    with create_cluster(monkeypatch, 1, timedelta(days=30)) as cluster:
+        assert read_remaining_days(cluster, 0) == pytest.approx(30, abs=0.1)
+        assert "certificate_expiring" in cluster.get_log_path(0).read_text()
+    assert METRIC_NAME in (Path(__file__).parents[2] / "deploy" / "alerts.yml").read_text()
+
+
+def test_expired_certificates_are_renewed_with_a_rolling_restart(monkeypatch):
+    with closing(create_cluster(monkeypatch, 3, timedelta(days=-1))) as cluster:
+        for index in range(3):
+            cluster.start_node(index, wait=False)
+        for path in map(cluster.get_log_path, range(3)):
+            wait_until(lambda path=path: "http_listening" in path.read_text(), "the node has started", 120)
+        ClusterDirectory(cluster.directory).renew_certificates()
+        for index in range(3):
+            cluster.stop_node(index)
+            cluster.start_node(index)
+            assert read_remaining_days(cluster, index) > 700
+            assert cluster.get_log_path(index).read_text().count("certificate_expired") == 1
+        parameters = {"weight": np.ones(64, np.float32)}
+        cluster.create_federation("demand", parameters)
+        assert cluster.create_client("demand", "a").sync(parameters).version == 1

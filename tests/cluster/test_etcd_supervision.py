@@ -1,0 +1,130 @@
+"""etcd releases that must not meet, and exits that must or must not cost a member its data.
+
+A wrapper script reports another version and runs the real etcd, so that one installed release is enough.
+"""
+
+import os
+import shutil
+import socket
+from contextlib import closing
+
+import pytest
+
+from fedkin.testing.local_cluster import NodeStartError
+from tests.cluster.log_cluster import LogCluster
+
+
+@pytest.fixture
+def install_etcd(tmp_path, monkeypatch):
+    """Return a function that chooses the etcd of the nodes that start from then on."""
+    real_path = shutil.which(os.environ.get("FEDKIN_ETCD", "etcd"))
+
+    def install_wrapper(version="3.4", preamble=""):
+        path = tmp_path / f"etcd-{len(list(tmp_path.glob('etcd-*')))}"
+        path.write_text(
+            f'#!/bin/sh\n[ "$1" = --version ] && echo "etcd Version: {version}.0" && exit\n'
+            f'{preamble}\nexec {real_path} "$@"\n'
+        )
+        path.chmod(0o700)
+        monkeypatch.setenv("FEDKIN_ETCD", str(path))
+
+    return install_wrapper
+
+
+def read_member_files(cluster, index):
+    directory = cluster.get_data_directory(index) / "etcd" / "member"
+    return {path: path.stat().st_mtime_ns for path in directory.rglob("*")}
+
+
+def assert_refused(cluster, index, message):
+    expected_files = read_member_files(cluster, index)
+    with pytest.raises(NodeStartError, match=f"(?s)exited.*{message}"):
+        cluster.start_node(index)
+    assert read_member_files(cluster, index) == expected_files
+
+
+def test_releases_are_upgraded_one_at_a_time_and_never_downgraded(install_etcd):
+    install_etcd("3.4")
+    with LogCluster() as cluster:
+        cluster.commit_entries(0)
+        member_ids = [cluster.get_member_id(index) for index in range(3)]
+        cluster.stop_node(0)
+        install_etcd("3.6")
+        assert_refused(cluster, 0, "install etcd 3.4 or 3.5")
+        # While another member has the old release, a node can return to it.
+        for index, version in [(0, "3.5"), (0, "3.4"), (0, "3.5"), (1, "3.5"), (2, "3.5")]:
+            cluster.kill_node(index)
+            install_etcd(version)
+            cluster.start_node(index)
+            cluster.commit_entries(index, 1)
+        cluster.stop_node(0)
+        install_etcd("3.4")
+        assert_refused(cluster, 0, "cannot be downgraded: install etcd 3.5")
+        install_etcd("3.6")
+        cluster.start_node(0)
+        assert [cluster.get_member_id(index) for index in range(3)] == member_ids
+
+        cluster.wipe_node(1)
+        install_etcd("3.4")
+        assert_refused(cluster, 1, "cannot be downgraded: install etcd 3.5")
+        install_etcd("3.5")
+        cluster.start_node(1)
+        cluster.assert_consistent()
+
+
+def test_new_cluster_starts_without_the_node_whose_release_is_too_new(install_etcd):
+    with closing(LogCluster()) as cluster:
+        for index, version in enumerate(["3.6", "3.4", "3.4"]):
+            install_etcd(version)
+            cluster.start_node(index, wait=False)
+        with pytest.raises(NodeStartError, match=r"install etcd 3\.4 or 3\.5"):
+            cluster.wait_until_ready([0])
+        cluster.wait_until_ready([1, 2])
+        cluster.commit_entries(1)
+
+
+def test_release_before_the_minimum_is_refused(install_etcd):
+    from fedkin import ConfigurationError
+
+    install_etcd("3.3")
+    with pytest.raises(ConfigurationError, match=r"needs etcd 3\.4 or later, but .* is etcd 3\.3"):
+        LogCluster().close()
+
+
+def test_exit_causes_are_told_apart_without_etcds_messages(install_etcd, tmp_path):
+    marker_path = tmp_path / "is-broken"
+    install_etcd(preamble=f"exec >/dev/null 2>&1; [ -e {marker_path} ] && exit 1")
+    with LogCluster() as cluster:
+        cluster.commit_entries(0)
+        member_id, member = cluster.get_member_id(1), cluster.configs[1].member
+        cluster.kill_node(1)
+        with socket.create_server((member.host, member.etcd_peer_port)):
+            cluster.start_node(1, wait=False)
+            cluster.wait_for_log_event(1, "etcd_exited", 4)
+            marker_path.touch()
+        cluster.wait_for_log_event(1, "etcd_exited", 8)
+        marker_path.unlink()
+        cluster.wait_until_ready([1])
+        assert cluster.get_member_id(1) == member_id
+        log = cluster.get_log_path(1).read_text()
+        assert "Address already in use" in log and "fails on an empty data directory too" in log
+
+
+def test_member_that_lost_acknowledged_entries_is_replaced():
+    """Only etcd's data is rolled back, so the disk check passes. TLS makes the probe use the certificates."""
+    with LogCluster(tls=True) as cluster:
+        cluster.commit_entries(0)
+        index = (cluster.get_leader_index() + 1) % 3
+        member_id = cluster.get_member_id(index)
+        cluster.kill_node(index)
+        old_disk = cluster.copy_disk(index)
+        cluster.start_node(index)
+        cluster.commit_entries(index, 20)
+        cluster.kill_node(index)
+        directory = cluster.get_data_directory(index) / "etcd"
+        shutil.rmtree(directory / "member")
+        shutil.copytree(old_disk / "etcd" / "member", directory / "member")
+        cluster.start_node(index)
+        cluster.assert_consistent()
+        assert cluster.get_member_id(index) != member_id
+        assert not (directory / "probe").exists()
