@@ -20,12 +20,14 @@ def create_parameters(value: float):
 
 
 class Federation:
-    def __init__(self, cluster: LocalCluster, directory: Path, resources: contextlib.ExitStack, parameters):
+    def __init__(
+        self, cluster: LocalCluster, directory: Path, resources: contextlib.ExitStack, parameters, **settings
+    ):
         self.cluster = cluster
         self.name = uuid.uuid4().hex
         self.directory = directory / self.name
         self._resources = resources
-        cluster.create_federation(self.name, parameters)
+        cluster.create_federation(self.name, parameters, **settings)
 
     def get_credentials(self, client_id: str = "a", endpoints: list[str] | None = None) -> Credentials:
         (credentials,) = self.cluster.create_credentials(self.name, [client_id])
@@ -55,8 +57,8 @@ def single_node():
 @pytest.fixture
 def create_federation(tmp_path):
     with contextlib.ExitStack() as resources:
-        yield lambda cluster, parameters=None: Federation(
-            cluster, tmp_path, resources, parameters or create_parameters(0)
+        yield lambda cluster, parameters=None, **settings: Federation(
+            cluster, tmp_path, resources, parameters or create_parameters(0), **settings
         )
 
 

@@ -14,8 +14,9 @@ import numpy as np
 import safetensors.numpy
 
 from fedkin.attention import SKETCH_SIZE, Attention, Sketcher
+from fedkin.attention.blend import blend_parameters
 from fedkin.client.model import parse_model
-from fedkin.client.state import ClientState, StateDirectory, get_schema
+from fedkin.client.state import ClientState, StateDirectory
 from fedkin.cluster.frames import FrameKind, FrameParser, encode_frame
 from fedkin.cluster.membership_witness import ExchangeDiskVersions
 from fedkin.cluster.snapshots import ReadSnapshot
@@ -23,7 +24,9 @@ from fedkin.cluster.transport import InboundConnection
 from fedkin.ledger.records import FederationRecord, ModelRecord, decode_entry, encode_entry, encode_record
 from fedkin.ledger.state import Federation, FederationDefinition
 from fedkin.protocol.errors import ConfigurationError, FedkinError, InvalidUploadError
+from fedkin.protocol.int8 import Int8Schema
 from fedkin.protocol.messages import FederationSettings, LineageEntry, ModelEnvelope, ModelInfo
+from fedkin.protocol.reference_blend import blend_payloads
 from fedkin.protocol.schema import Schema, compute_digest
 from fedkin.server.admin import _parse_initial_parameters
 from fedkin.server.federations import FederationRuntime
@@ -162,6 +165,41 @@ def check_model_body(data):
             assert model.digest == compute_digest(model_schema.pack(model.parameters))
 
 
+ENCODED_PARAMETERS = PARAMETERS | {"d": np.ones(300), "running_var": np.ones(2, np.float32)}
+_DECLARED = Schema.from_parameters(ENCODED_PARAMETERS)
+ENCODED_SCHEMA = Int8Schema(_DECLARED, _DECLARED.pack(ENCODED_PARAMETERS))
+ENCODED_SKETCHER = Sketcher(ENCODED_SCHEMA, ENCODED_SCHEMA.initial_payload)
+ENCODED_PAYLOAD = ENCODED_SCHEMA.encode(ENCODED_PARAMETERS | {"d": np.arange(-9.0, 291)}, "a", 1).tobytes()
+
+
+def check_encoded_upload(data):
+    """An accepted upload has a finite sketch, and it and its blend are valid and decode to finite tensors."""
+    try:
+        payload = ENCODED_SCHEMA.parse_body(data)
+        sketch = ENCODED_SKETCHER.validate_and_sketch(payload)
+    except InvalidUploadError:
+        return
+    assert np.isfinite(sketch).all()
+    inputs, weights = [payload, ENCODED_PAYLOAD], [0.7, 0.3]
+    model = blend_parameters(ENCODED_SCHEMA, inputs, weights)
+    assert model.tobytes() == blend_payloads(ENCODED_SCHEMA, inputs, weights).tobytes()
+    for each in (payload, model):
+        ENCODED_SCHEMA.check_finite(each)
+        _DECLARED.check_finite(_DECLARED.pack(ENCODED_SCHEMA.decode(each)))
+
+
+def create_encoded_model_body(version, payload):
+    envelope = msgspec.json.encode(ModelEnvelope(ModelInfo("a", version, compute_digest(payload), [])))
+    return ENCODED_SCHEMA.create_header(envelope, is_initial=not version) + bytes(payload)
+
+
+def check_encoded_model(data):
+    for schema in (ENCODED_SCHEMA, SCHEMA, None):
+        with contextlib.suppress(FedkinError):
+            model, model_schema = parse_model(bytearray(data), "a", schema)
+            assert model.parameters.keys() == model_schema.declared.offsets.keys()
+
+
 def check_client_state(data):
     with contextlib.suppress(ConfigurationError):
         load_client_state(data)
@@ -171,7 +209,7 @@ def load_client_state(data):
     """The checksum is made to match, so that the input reaches the decoder."""
     with tempfile.TemporaryDirectory() as directory:
         Path(directory, "state.0").write_bytes(compute_digest(data).encode() + b"\n" + data)
-        get_schema(StateDirectory(Path(directory), "f", "a").state.tensors)
+        StateDirectory(Path(directory), "f", "a").load_schema()
 
 
 def create_attention(weighting_rule):
@@ -202,6 +240,14 @@ TARGETS = {
     "initial_parameters": (check_initial_parameters, [SCHEMA.header + PAYLOAD]),
     "upload_body": (check_upload_body, [SCHEMA.header + PAYLOAD, create_model_body()]),
     "model_body": (check_model_body, [create_model_body()]),
+    "encoded_upload": (check_encoded_upload, [ENCODED_SCHEMA.header + ENCODED_PAYLOAD]),
+    "encoded_model": (
+        check_encoded_model,
+        [
+            create_encoded_model_body(0, ENCODED_SCHEMA.initial_payload),
+            create_encoded_model_body(1, ENCODED_PAYLOAD),
+        ],
+    ),
     "client_state": (
         check_client_state,
         [msgspec.json.encode(ClientState(federation="f", client_id="a", tensors=tuple(SCHEMA.tensors)))],

@@ -2,14 +2,14 @@
 
 Each element is accumulated in float64 in input order, with separate IEEE multiplications and additions,
 and rounded at the end. The result is therefore bit-identical on every CPU and for every slicing, which
-lets a node recompute a model from its lineage. See journal/blend-kernel.md.
+lets a node recompute a model from its lineage. See journal/blend-kernel.md. The blocks of the encoding
+`int8` have their own kernel with the same property.
 """
 
 import functools
 from collections.abc import Sequence
 from typing import Any
 
-import ml_dtypes
 import numba
 import numpy as np
 from numba import types
@@ -17,13 +17,14 @@ from numba.extending import intrinsic
 from numba.np.unsafe.ndarray import to_fixed_tuple
 from numpy.typing import NDArray
 
+from fedkin.attention.int8_blend import blend_blocks
 from fedkin.attention.kernel_cache import IS_CACHE_WRITABLE
-from fedkin.protocol.schema import DTYPES, FLOAT_DTYPES, Buffer, Bytes, Schema, view_bytes
+from fedkin.protocol.int8 import BLOCK_BYTES, Int8Schema
+from fedkin.protocol.schema import DTYPES, FLOAT_LIMITS, Buffer, Bytes, Schema, view_bytes
 
 _BLOCK_ELEMENTS = 32768
 _STREAM_COUNT = 11
 """Inputs per pass. One core needs this many streams to saturate its memory bandwidth; 33 is 3 passes."""
-_LIMITS = {name: float(ml_dtypes.finfo(DTYPES[name]).max) for name in FLOAT_DTYPES}  # type: ignore[no-untyped-call]
 
 
 def blend_rows(
@@ -60,6 +61,9 @@ def blend_rows(
         np.array(output_addresses, np.uintp),
     )
     position = 0
+    if isinstance(schema, Int8Schema):
+        position = min(max(schema.block_count * BLOCK_BYTES - start, 0), size_bytes)
+        blend_blocks(*rows, start, position // BLOCK_BYTES)
     for region in schema.float_regions:
         first, last = max(region.start - start, 0), min(region.stop - start, size_bytes)
         if first >= last:
@@ -70,7 +74,9 @@ def blend_rows(
         dtype, table = DTYPES[region.dtype], None
         if dtype.itemsize == 2:
             dtype, table = DTYPES["U16"], _get_table(region.dtype)
-        _blend_floats(*rows, first, (last - first) // dtype.itemsize, dtype, table, _LIMITS[region.dtype])
+        _blend_floats(
+            *rows, first, (last - first) // dtype.itemsize, dtype, table, FLOAT_LIMITS[region.dtype]
+        )
     if position < size_bytes:
         _copy_first_inputs(rows[0], rows[3], position, size_bytes)
 

@@ -5,7 +5,6 @@ blocks of `SKETCH_SIZE`; each parameter gets a random sign, each block a random 
 are summed. A model with at most `SKETCH_SIZE` parameters is represented exactly.
 """
 
-import re
 from typing import Any, TypeAlias
 
 import blake3
@@ -13,8 +12,11 @@ import numba
 import numpy as np
 from numpy.typing import NDArray
 
+from fedkin.attention.int8_blend import get_power_of_two
 from fedkin.attention.kernel_cache import IS_CACHE_WRITABLE
-from fedkin.protocol.schema import DTYPES, FLOAT_DTYPES, Buffer, Schema, view_bytes
+from fedkin.attention.vectors import convert_vector, fill_vector, load_vector, store_vector
+from fedkin.protocol.int8 import BLOCK_BYTES, BLOCK_HEADER_BYTES, EXPONENT_BIAS, VALUES_PER_BLOCK, Int8Schema
+from fedkin.protocol.schema import DTYPES, Buffer, Schema, view_bytes
 
 Sketch: TypeAlias = NDArray[np.float32]
 
@@ -23,16 +25,16 @@ MAX_SKETCH_MAGNITUDE = 1e15
 """Every element of a *saturated* sketch has this value. Below it, squared distances fit in float32."""
 _MAX_HIDDEN_ENERGY_RATIO = 16.0
 
-# The running statistics of batch normalization in PyTorch, Keras and Flax. They are measured in the units
-# of the activations and can exceed all trained parameters by orders of magnitude.
-_RUNNING_STATISTIC_NAME = re.compile(r"(running|moving)_(mean|var|variance)(:\d+)?$|batch_stats")
-
 
 class Sketcher:
     """Computes sketches of uploads, relative to the initial parameters. Thread-safe."""
 
     def __init__(self, schema: Schema, initial_payload: Buffer) -> None:
-        self._ranges = _list_compared_ranges(schema)
+        self._schema = schema
+        self._ranges = _list_compared_ranges(schema.declared)
+        compared_bytes = sum(stop - start for _, start, stop in self._ranges)
+        float_bytes = sum(region.stop - region.start for region in schema.float_regions)
+        self._compares_all_floats = schema is schema.declared and compared_bytes == float_bytes
         element_count = sum((stop - start) // dtype.itemsize for dtype, start, stop in self._ranges)
         block_count = element_count // SKETCH_SIZE + 1
         # A hash function, unlike a NumPy generator, gives the same stream in every library version.
@@ -41,6 +43,17 @@ class Sketcher:
         self._signs = np.where(view_bytes(stream)[2 * block_count :] & 1, 1, -1).astype(np.int8)
         self._initial_projection, _ = self._project(initial_payload)
         self._initial_energy = self._initial_projection @ self._initial_projection
+        self._runs = self._list_runs(schema) if isinstance(schema, Int8Schema) else None
+
+    def validate_and_sketch(self, payload: Buffer) -> Sketch:
+        """Return the sketch of any payload of the right size, or raise `InvalidUploadError`.
+
+        NaN or infinity saturates the sketch, so most payloads are read only once.
+        """
+        sketch = self.compute_sketch(payload)
+        if is_saturated(sketch) or not self._compares_all_floats:
+            self._schema.check_finite(payload)
+        return sketch
 
     def compute_sketch(self, payload: Buffer) -> Sketch:
         """Return the sketch of a finite payload, which is saturated if it would not represent it.
@@ -48,8 +61,12 @@ class Sketcher:
         That is the case for huge values, and for large values that cancel in the projection.
         """
         with np.errstate(over="ignore", invalid="ignore"):
-            projection, energy = self._project(payload)
-            sketch = projection - self._initial_projection
+            if self._runs:
+                sketch, energy = self._project_levels(payload, *self._runs)
+                projection = sketch
+            else:
+                projection, energy = self._project(payload)
+                sketch = projection - self._initial_projection
             visible_energy = projection @ projection + self._initial_energy
         if (
             np.abs(sketch).max() < MAX_SKETCH_MAGNITUDE
@@ -73,6 +90,37 @@ class Sketcher:
             position += len(values)
         return sums[:SKETCH_SIZE] + sums[SKETCH_SIZE:], energy
 
+    def _project_levels(
+        self, payload: Buffer, runs: NDArray[np.int64], signs: NDArray[np.int8]
+    ) -> tuple[NDArray[np.float64], float]:
+        """Return the projection and the squared norm of the differences that `int8` blocks hold."""
+        data = view_bytes(payload)
+        if len(data) != self._schema.size_bytes:
+            raise ValueError(f"payload has {len(data)} bytes, expected {self._schema.size_bytes}")
+        data.flags.writeable = False
+        return _accumulate_runs(data, runs, signs)
+
+    def _list_runs(self, schema: Int8Schema) -> tuple[NDArray[np.int64], NDArray[np.int8]]:
+        """Split the values where their `int8` block or their rotation changes, to apply the same map.
+
+        Return each run's payload offset and index in the sums, and the sign of each byte of its block.
+        """
+        parts, position = [], 0
+        for _, blocks, values in schema.encoded_tensors:
+            stop = position + values.stop - values.start
+            rotation_starts = np.arange(position + -position % SKETCH_SIZE, stop, SKETCH_SIZE)
+            starts = np.union1d(np.arange(position, stop, VALUES_PER_BLOCK), rotation_starts)
+            block_indexes, columns = np.divmod(starts - position, VALUES_PER_BLOCK)
+            parts.append([starts, np.diff(starts, append=stop), blocks.start + block_indexes, columns])
+            position = stop
+        starts, counts, block_indexes, columns = np.hstack(parts)
+        first_lanes = columns + BLOCK_HEADER_BYTES
+        lanes = np.arange(BLOCK_BYTES, dtype=np.int8)
+        signs = np.zeros((len(starts), BLOCK_BYTES), np.int8)
+        signs[(lanes >= first_lanes[:, None]) & (lanes < (first_lanes + counts)[:, None])] = self._signs
+        targets = (self._rotations[starts // SKETCH_SIZE] + starts - first_lanes) % SKETCH_SIZE
+        return np.column_stack([block_indexes * BLOCK_BYTES, targets]), signs
+
 
 def is_saturated(sketch: Sketch) -> bool:
     return bool(sketch[0] >= np.float32(MAX_SKETCH_MAGNITUDE))
@@ -80,10 +128,8 @@ def is_saturated(sketch: Sketch) -> bool:
 
 def _list_compared_ranges(schema: Schema) -> list[tuple[np.dtype[Any], int, int]]:
     """Return (dtype, start, stop) of the byte ranges that similarity is measured on."""
-    floats = [tensor for tensor in schema.tensors if tensor.dtype in FLOAT_DTYPES and tensor.size_bytes]
-    trained = [tensor for tensor in floats if not _RUNNING_STATISTIC_NAME.search(tensor.name)]
     ranges: list[tuple[np.dtype[Any], int, int]] = []
-    for tensor in trained or floats:
+    for tensor in schema.list_trained_tensors():
         dtype = DTYPES[tensor.dtype]
         start, stop = schema.offsets[tensor.name]
         if ranges and ranges[-1][0] == dtype and ranges[-1][2] == start:
@@ -118,3 +164,26 @@ def _accumulate_blocks(
             energy += value * value
         start += count
     return energy
+
+
+@numba.njit(cache=IS_CACHE_WRITABLE, nogil=True)
+def _accumulate_runs(
+    payload: NDArray[np.uint8], runs: NDArray[np.int64], signs: NDArray[np.int8]
+) -> tuple[NDArray[np.float64], float]:
+    """Return the projection and the squared norm. An invalid exponent gives wrong numbers, but no fault."""
+    # Consecutive runs overlap. Alternating rows keep a load from waiting for the store before it.
+    sums = np.zeros((2, SKETCH_SIZE + BLOCK_BYTES), np.float32)
+    energies = fill_vector(0, np.float32)
+    for index in range(len(runs)):
+        offset = runs[index, 0]
+        levels = convert_vector(load_vector(np.intp(payload.ctypes.data) + offset, np.int8), np.float32)
+        run_signs = load_vector(np.intp(signs.ctypes.data) + index * BLOCK_BYTES, np.int8)
+        step = get_power_of_two(payload[offset] + (127 - EXPONENT_BIAS))
+        values = levels * convert_vector(run_signs, np.float32) * step
+        target = np.intp(sums.ctypes.data) + index % 2 * sums.strides[0] + runs[index, 1] * sums.itemsize
+        store_vector(target, load_vector(target, np.float32) + values)
+        energies = energies + values * values
+    total = sums[0].astype(np.float64) + sums[1]
+    total[:BLOCK_BYTES] += total[SKETCH_SIZE:]
+    store_vector(sums.ctypes.data, energies)
+    return total[:SKETCH_SIZE], float(sums[0, :BLOCK_BYTES].sum())

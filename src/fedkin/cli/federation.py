@@ -16,7 +16,7 @@ from fedkin.cli.parameter_types import EXISTING_FILE
 from fedkin.client.admin import AdminClient
 from fedkin.protocol.errors import ConfigurationError, InvalidUploadError
 from fedkin.protocol.messages import FederationInfo, FederationSettings, WeightingRule
-from fedkin.protocol.schema import MAX_PAYLOAD_BYTES, Parameters, load_parameters
+from fedkin.protocol.schema import MAX_PAYLOAD_BYTES, Encoding, Parameters, load_parameters
 
 _UNITS_S = {"d": 86_400, "h": 3600, "m": 60, "s": 1}
 
@@ -105,6 +105,12 @@ def _pass_settings(callback: Callable[..., None]) -> Callable[..., None]:
     "--model-size",
     type=click.Choice(["tiny", "small", "large"]),
     help="Width of the forecaster. Default: large from 500 products, else small.",
+)
+@click.option(
+    "--encoding",
+    type=click.Choice(typing.get_args(Encoding)),
+    help="How float tensors travel and are stored: as declared, or in a quarter of the bytes. It cannot be "
+    "changed later. Default: float32.",
 )
 @pass_admin_client
 @_pass_settings

@@ -11,6 +11,7 @@ from numpy.typing import ArrayLike
 
 from fedkin.client.credentials import Credentials
 from fedkin.client.event_loop import run_blocking
+from fedkin.client.model import parse_model
 from fedkin.client.transport import Request, Response, Transport, decode_json
 from fedkin.protocol.admin import (
     ALL_UPLOADS,
@@ -21,6 +22,7 @@ from fedkin.protocol.admin import (
     Shard,
 )
 from fedkin.protocol.errors import ConfigurationError, InvalidRequestError
+from fedkin.protocol.int8 import BLOCKS_PREFIX
 from fedkin.protocol.messages import (
     ClientStatus,
     ClusterStatus,
@@ -72,6 +74,7 @@ class AdminClient:
     ) -> None:
         self.endpoints = list(endpoints)
         self.ca_certificate = ca_certificate
+        self._schemas: dict[str, Schema] = {}
         self._transport = Transport(
             endpoints, admin_token, ca_certificate, timeout_s=timeout_s, on_outage=on_outage
         )
@@ -168,8 +171,26 @@ class AdminClient:
         )
 
     def get_upload(self, federation: str, client_id: str, sequence: int) -> Parameters:
+        """Return the declared tensors of a retained upload."""
+        tensors = self.get_stored_upload(federation, client_id, sequence)
+        if not any(name.startswith(BLOCKS_PREFIX) for name in tensors):
+            return tensors
+        schema = self.get_schema(federation, client_id)
+        return schema.decode(schema.pack(tensors))
+
+    def get_stored_upload(self, federation: str, client_id: str, sequence: int) -> Parameters:
+        """Return the tensors of a retained upload in the federation's encoding."""
         response = self._fetch(Request("GET", f"{_get_path(federation, client_id)}/uploads/{sequence:d}"))
         return load_parameters(bytes(response.body))
+
+    def get_schema(self, federation: str, client_id: str) -> Schema:
+        """Return the schema of the federation's payloads. `client_id` is any of its clients."""
+        if federation not in self._schemas:  # A schema never changes, and a name is never reused.
+            request = Request("GET", f"{_get_path(federation, client_id)}/initial-model")
+            _, self._schemas[federation] = self._run(
+                request, lambda response: parse_model(response.body, client_id, None)
+            )
+        return self._schemas[federation]
 
     def verify_uploads(
         self, after_upload_id: int = 0, limit: int = 100, shard: Shard = ALL_UPLOADS
@@ -194,12 +215,14 @@ class AdminClient:
         self.close()
 
     def _send(self, request: Request, message_type: type[T]) -> T:
-        return run_blocking(
-            self._transport.send(request, lambda response: decode_json(response.body, message_type))
-        )
+        return self._run(request, lambda response: decode_json(response.body, message_type))
 
     def _fetch(self, request: Request) -> Response:
-        return run_blocking(self._transport.send(request, lambda response: response))
+        return self._run(request, lambda response: response)
+
+    def _run(self, request: Request, parse: Callable[[Response], T]) -> T:
+        request.accepts_encoded = True
+        return run_blocking(self._transport.send(request, parse))
 
 
 def _get_path(federation: str, client_id: str | None = None) -> str:

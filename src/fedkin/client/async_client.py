@@ -11,10 +11,11 @@ from numpy.typing import ArrayLike
 
 from fedkin.client.credentials import Credentials, load_credentials
 from fedkin.client.model import Model, parse_model
-from fedkin.client.state import StateDirectory, get_schema
+from fedkin.client.state import StateDirectory
 from fedkin.client.transport import DEFAULT_TIMEOUT_S, Request, Response, Transport, decode_json
 from fedkin.protocol.errors import (
     ConfigurationError,
+    EncodingRequiredError,
     ExpiredError,
     FedkinError,
     InvalidUploadError,
@@ -24,7 +25,7 @@ from fedkin.protocol.errors import (
     UploadRefusedError,
 )
 from fedkin.protocol.messages import ClientStatus, LineageEntry, ModelInfo, Receipt
-from fedkin.protocol.schema import Bytes, Schema, TensorSpec, compute_digest
+from fedkin.protocol.schema import Bytes, Schema, compute_digest
 
 MAX_SEQUENCE_CONFLICT_COUNT = 8
 READ_RECOVERY_TIMEOUT_S = 1.0
@@ -121,8 +122,10 @@ class AsyncClient:
             try:
                 if not self._directory.state.tensors:
                     await self._read_model()
-                payload = self._get_schema().pack(parameters)
-                self._get_schema().check_finite(payload)
+                schema, state = await self._load_schema(), self._directory.state
+                # The sequence seeds the rounding. It is constant until the outcome is known, so a caller
+                # that repeats the parameters repeats the bytes.
+                payload = schema.encode(parameters, state.client_id, state.acknowledged_sequence + 1)
                 return await self._deliver_payload(payload, returns_model)
             except UnavailableError as error:
                 state = self._directory.state
@@ -173,7 +176,8 @@ class AsyncClient:
         """Send the outbox. It stays pending exactly as long as its outcome is unknown."""
         sequence = self._directory.state.highest_sequence
         path = f"{self._path}/uploads/{sequence}{'?return=model' if returns_model else ''}"
-        request = Request("PUT", path, (self._get_schema().header, payload), may_be_applied=is_retry)
+        schema = await self._load_schema(timeout_s)
+        request = Request("PUT", path, (schema.header, payload), may_be_applied=is_retry)
         parse = self._parse_sync_response if returns_model else self._parse_upload_response
         try:
             result: Model | Receipt = await self.transport.send(request, parse, timeout_s=timeout_s)
@@ -219,27 +223,45 @@ class AsyncClient:
     async def _read_model(self) -> Model:
         floor = self._directory.state.version
         query = "" if floor is None else f"?min_version={floor}"
-        model, tensors = await self.transport.send(
-            Request("GET", f"{self._path}/model{query}"), self._parse_model
-        )
-        await self._directory.update(version=model.version, version_digest=model.digest, tensors=tensors)
+        is_encoded = self._directory.state.initial_digest is not None
+        request = Request("GET", f"{self._path}/model{query}", accepts_encoded=is_encoded)
+        try:
+            model, schema = await self.transport.send(request, self._parse_model)
+        except EncodingRequiredError:
+            await self._fetch_schema()
+            request.accepts_encoded = True
+            model, schema = await self.transport.send(request, self._parse_model)
+        await self._directory.save_schema(schema, version=model.version, version_digest=model.digest)
         return model
 
-    def _parse_model(self, response: Response) -> tuple[Model, tuple[TensorSpec, ...]]:
+    async def _load_schema(self, timeout_s: float | None = None) -> Schema:
+        return self._directory.load_schema() or await self._fetch_schema(timeout_s)
+
+    async def _fetch_schema(self, timeout_s: float | None = None) -> Schema:
+        """Download and save the initial parameters, which an encoded payload is relative to."""
+        request = Request("GET", f"{self._path}/initial-model")
+        _, schema = await self.transport.send(request, self._parse_any_version, timeout_s=timeout_s)
+        await self._directory.save_schema(schema)
+        return schema
+
+    def _parse_any_version(self, response: Response) -> tuple[Model, Schema]:
+        model, schema = parse_model(response.body, self.credentials.client_id, self._directory.load_schema())
+        if not self._directory.is_compatible(schema):
+            raise self._create_foreign_state_error(
+                "its tensors differ from those of the federation, or its encoding or initial parameters do"
+            )
+        return model, schema
+
+    def _parse_model(self, response: Response) -> tuple[Model, Schema]:
         state = self._directory.state
-        model, schema = parse_model(
-            response.body, state.client_id, self._get_schema() if state.tensors else None
-        )
-        tensors = tuple(schema.tensors)
-        if state.tensors not in ((), tensors):
-            raise self._create_foreign_state_error("its tensors differ from those of the federation")
+        model, schema = self._parse_any_version(response)
         if state.version is not None and model.version < state.version:
             raise UnavailableError(
                 f"model version {model.version} is below the version floor {state.version}"
             )
         if model.version == state.version and state.version_digest not in (None, model.digest):
             raise self._create_foreign_state_error(f"it has another digest for model version {model.version}")
-        return model, tensors
+        return model, schema
 
     def _parse_sync_response(self, response: Response) -> Model:
         model, _ = self._parse_model(response)
@@ -257,9 +279,6 @@ class AsyncClient:
         if receipt is None or (receipt.client_id, receipt.sequence, receipt.digest) != expected:
             raise UnavailableError(f"response has the receipt {receipt}, expected one for {expected}")
         return receipt
-
-    def _get_schema(self) -> Schema:
-        return get_schema(self._directory.state.tensors)
 
     def _create_foreign_state_error(self, cause: str) -> ConfigurationError:
         return ConfigurationError(

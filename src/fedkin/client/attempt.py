@@ -39,6 +39,8 @@ class Request:
     content_type: str = "application/octet-stream"
     endpoint_offset: int = 0
     """Rotates the order in which endpoints are preferred, to spread concurrent requests over the nodes."""
+    accepts_encoded: bool = False
+    """Sends `Accept`, which distinguishes this library from 0.1.0."""
     may_be_applied: bool = False
     """Set by the transport once an attempt may have changed the cluster. Never cleared."""
 
@@ -77,6 +79,8 @@ class Attempt:
         """
         request = self.request
         headers = {"Authorization": f"Bearer {token}"}
+        if request.accepts_encoded:
+            headers["Accept"] = "*/*"
         if request.body:
             headers |= {"Content-Type": request.content_type, "Content-Length": str(request.size_bytes)}
         elif request.method != "GET":

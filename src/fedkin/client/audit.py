@@ -1,20 +1,16 @@
-"""Checks a cluster from outside: recomputes models from their lineages and verifies stored uploads.
-
-The blend here is a plain reference on purpose. It shares no code with the kernel that it checks.
-"""
+"""Checks a cluster from outside: recomputes models from their lineages and verifies stored uploads."""
 
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor, as_completed
 
-import ml_dtypes
 import msgspec
-import numpy as np
 
 from fedkin.client.admin import AdminClient
 from fedkin.protocol.admin import Shard
 from fedkin.protocol.errors import ExpiredError, NotFoundError
 from fedkin.protocol.messages import FragmentReport, ModelInfo
-from fedkin.protocol.schema import DTYPES, FLOAT_DTYPES, Parameters, Schema, compute_digest
+from fedkin.protocol.reference_blend import blend_payloads
+from fedkin.protocol.schema import Bytes, Schema, compute_digest
 
 WEIGHT_SUM_TOLERANCE = 1e-6
 MAX_LISTED_FAILURES = 100
@@ -48,7 +44,9 @@ def audit_model(
     model = admin.get_lineage(federation, client_id, version)
     digest, problems = info.initial_digest, list[str]()
     if version > 0:
-        digest, problems = _recompute_digest(admin, federation, Schema(info.tensors), model)
+        is_encoded = info.settings.encoding != "float32"
+        schema = admin.get_schema(federation, client_id) if is_encoded else Schema(info.tensors)
+        digest, problems = _recompute_digest(admin, federation, schema, model)
     if digest != model.digest:
         problems.append(f"the inputs give digest {digest}, expected {model.digest}")
     return ModelAudit(federation, model, digest, problems)
@@ -94,27 +92,23 @@ def _recompute_digest(
         problems.append(f"the weights {weights} are not all positive with sum 1")
     if [entry.client_id for entry in model.lineage[:1]] != [model.client_id]:
         return "", [*problems, f"the first input is not an upload of {model.client_id}"]
-    float_names = [tensor.name for tensor in schema.tensors if tensor.dtype in FLOAT_DTYPES]
-    result: Parameters = {}
-    for entry in model.lineage:
-        name = f"upload {entry.sequence} of {entry.client_id}"
-        try:
-            upload = admin.get_upload(federation, entry.client_id, entry.sequence)
-        except NotFoundError:
-            return "", [*problems, f"{name} does not exist"]
-        except ExpiredError as error:
-            raise ExpiredError(
-                f"version {model.version} cannot be recomputed: {name} is older than upload_retention_s"
-            ) from error
-        if (digest := compute_digest(schema.pack(upload))) != entry.digest:
-            problems.append(f"{name} has digest {digest}, expected {entry.digest}")
-        terms = {name: entry.weight * upload[name].astype(np.float64) for name in float_names}
-        result |= {name: result[name] + term for name, term in terms.items()} if result else upload | terms
-    for tensor in schema.tensors:
-        if tensor.dtype in FLOAT_DTYPES:
-            dtype = DTYPES[tensor.dtype]
-            limit = float(ml_dtypes.finfo(dtype).max)  # type: ignore[no-untyped-call]
-            values = np.clip(result[tensor.name], -limit, limit)
-            # The 16-bit types are defined as rounded through float32.
-            result[tensor.name] = (values.astype(np.float32) if dtype.itemsize == 2 else values).astype(dtype)
-    return compute_digest(schema.pack(result)), problems
+
+    def fetch_payloads() -> Iterator[Bytes]:
+        for entry in model.lineage:
+            name = f"upload {entry.sequence} of {entry.client_id}"
+            try:
+                payload = schema.pack(admin.get_stored_upload(federation, entry.client_id, entry.sequence))
+            except NotFoundError as error:
+                raise NotFoundError(f"{name} does not exist") from error
+            except ExpiredError as error:
+                raise ExpiredError(
+                    f"version {model.version} cannot be recomputed: {name} is older than upload_retention_s"
+                ) from error
+            if (digest := compute_digest(payload)) != entry.digest:
+                problems.append(f"{name} has digest {digest}, expected {entry.digest}")
+            yield payload
+
+    try:
+        return compute_digest(blend_payloads(schema, fetch_payloads(), weights)), problems
+    except NotFoundError as error:
+        return "", [*problems, str(error)]

@@ -1,14 +1,18 @@
 """A cloud model, and its verification."""
 
+import typing
 from dataclasses import dataclass, field
 
 import msgspec
 
+from fedkin.client.schemas import get_schema
 from fedkin.client.transport import decode_json
-from fedkin.protocol.errors import InvalidUploadError, UnavailableError
+from fedkin.protocol.errors import EncodingRequiredError, InvalidUploadError, UnavailableError
+from fedkin.protocol.int8 import ENCODING_KEY
 from fedkin.protocol.messages import LineageEntry, ModelEnvelope, Receipt
 from fedkin.protocol.schema import (
     METADATA_KEY,
+    Encoding,
     Parameters,
     Schema,
     compute_digest,
@@ -41,31 +45,45 @@ class _Header(msgspec.Struct):
 def parse_model(body: bytearray, client_id: str, schema: Schema | None) -> tuple[Model, Schema]:
     """Return the model of a response body and its schema, which is `schema` itself if it matches.
 
-    Raises `UnavailableError` if the body is malformed, corrupt or another client's.
+    Raises `UnavailableError` if the body is malformed, corrupt or another client's. An encoded model raises
+    `EncodingRequiredError` unless `schema` comes from version 0 of its federation.
     """
     payload_start = 8 + int.from_bytes(body[:8], "little")
-    metadata = decode_json(body[8:payload_start], _Header).metadata.get(METADATA_KEY, "")
-    envelope = decode_json(metadata, ModelEnvelope)
+    metadata = decode_json(body[8:payload_start], _Header).metadata
+    envelope_json = metadata.get(METADATA_KEY, "").encode()
+    envelope = decode_json(envelope_json, ModelEnvelope)
     info = envelope.model
     if info.client_id != client_id:
         raise UnavailableError(f"model belongs to client {info.client_id!r}, expected {client_id!r}")
+    encoding = metadata.get(ENCODING_KEY, "float32")
+    if encoding not in typing.get_args(Encoding):
+        raise EncodingRequiredError(f"the federation has the encoding {encoding[:80]!r}: upgrade fedkin")
+    is_encoded = encoding != "float32" and info.version > 0
+    if is_encoded and not (schema and schema.metadata and schema.metadata.items() <= metadata.items()):
+        raise EncodingRequiredError(
+            f"model version {info.version} is relative to initial parameters that this client does not have"
+        )
     payload = view_bytes(body)[payload_start:]
     is_expected_layout = (
         schema is not None
-        and len(payload) == schema.size_bytes
-        and body[:payload_start] == schema.create_header(metadata.encode())
+        and len(payload) == (schema if is_encoded else schema.declared).size_bytes
+        and body[:payload_start] == schema.create_header(envelope_json, is_initial=not is_encoded)
     )
-    if schema is None or not is_expected_layout:
-        try:
+    try:
+        if schema and is_encoded:
+            payload = payload if is_expected_layout else schema.pack(load_parameters(bytes(body)))
+            schema.check_finite(payload)
+        elif schema is None or not is_expected_layout:
             parameters = load_parameters(bytes(body))
-            schema = Schema.from_parameters(parameters)
-        except InvalidUploadError as error:
-            raise UnavailableError(f"model version {info.version} is malformed: {error}") from error
-        payload = schema.pack(parameters)
+            declared = Schema.from_parameters(parameters)
+            payload = declared.pack(parameters)
+            schema = get_schema(tuple(declared.tensors), payload if encoding == "int8" else None)
+    except InvalidUploadError as error:
+        raise UnavailableError(f"model version {info.version} is malformed: {error}") from error
     if (digest := compute_digest(payload)) != info.digest:
         raise UnavailableError(f"model version {info.version} has digest {digest}, expected {info.digest}")
     model = Model(
-        parameters=schema.unpack(payload),
+        parameters=(schema if is_encoded else schema.declared).decode(payload),
         version=info.version,
         digest=info.digest,
         is_stale=envelope.is_stale,

@@ -1,7 +1,6 @@
 """The client's durable state: sequence, version floor, schema and outbox."""
 
 import asyncio
-import functools
 import os
 import time
 from collections.abc import AsyncIterator, Iterator
@@ -11,16 +10,19 @@ from typing import Literal
 
 import msgspec
 
+from fedkin.client.schemas import get_schema
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.file_lock import POLL_INTERVAL_S, FileLock
 from fedkin.protocol.files import create_directory, remove_temporary_files, write_atomically
+from fedkin.protocol.int8 import INITIAL_DIGEST_KEY, Int8Schema
 from fedkin.protocol.schema import Bytes, Schema, TensorSpec, compute_digest, view_bytes
 
 STATE_PADDING_BYTES = 1024
 
 
 class ClientState(msgspec.Struct, frozen=True, kw_only=True):
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 1
+    """2 with `initial_digest`, so that 0.1.0 does not send an encoded outbox as float tensors."""
     generation: int = 0
     """Number of writes so far."""
     federation: str
@@ -34,12 +36,9 @@ class ClientState(msgspec.Struct, frozen=True, kw_only=True):
     """The version floor: the highest version returned to the caller."""
     version_digest: str | None = None
     tensors: tuple[TensorSpec, ...] = ()
-
-
-@functools.lru_cache(maxsize=16)
-def get_schema(tensors: tuple[TensorSpec, ...]) -> Schema:
-    """Return one `Schema` for all clients of a federation."""
-    return Schema(tensors)
+    """As declared."""
+    initial_digest: str | None = None
+    """Digest of `initial.bin`, if the federation's encoding is `int8`."""
 
 
 class StateDirectory:
@@ -59,6 +58,7 @@ class StateDirectory:
         self._task_lock = asyncio.Lock()
         self._loop: asyncio.AbstractEventLoop | None = None
         self._write: asyncio.Future[None] | None = None
+        self._schema: Schema | None = None
         with self._translate_os_errors():
             create_directory(self.path, 0o700)
         self.state = self._read_state()
@@ -94,12 +94,43 @@ class StateDirectory:
 
     def read_pending_payload(self) -> Bytes | None:
         """Return the outbox, or None if it is missing or does not match its digest."""
+        return self._read_payload("outbox.bin", self.state.pending_digest)
+
+    def load_schema(self) -> Schema | None:
+        """Return None before the first model, and if the initial parameters are missing or corrupt."""
+        if not self.state.tensors:
+            return None
+        if self._schema is None or not self.is_compatible(self._schema):
+            self._schema = None
+            if self.state.initial_digest is None:
+                self._schema = get_schema(self.state.tensors)
+            elif (payload := self._read_payload("initial.bin", self.state.initial_digest)) is not None:
+                self._schema = get_schema(self.state.tensors, payload)
+        return self._schema
+
+    def is_compatible(self, schema: Schema) -> bool:
+        """Whether the state has no schema yet, or this one."""
+        identity = tuple(schema.declared.tensors), schema.metadata.get(INITIAL_DIGEST_KEY)
+        return not self.state.tensors or (self.state.tensors, self.state.initial_digest) == identity
+
+    async def save_schema(self, schema: Schema, **changes: object) -> None:
+        """Like `update`, and record a compatible `schema`."""
+        changes["tensors"] = tuple(schema.declared.tensors)
+        if isinstance(schema, Int8Schema) and self.load_schema() is None:
+            changes |= {"format_version": 2, "initial_digest": schema.initial_digest}
+            state = msgspec.structs.replace(self.state, **changes)
+            await self._commit_state(state, schema.initial_payload, "initial.bin")
+            self._schema = schema
+        else:
+            await self.update(**changes)
+
+    def _read_payload(self, file_name: str, digest: str | None) -> Bytes | None:
         with self._translate_os_errors():
             try:
-                payload = view_bytes((self.path / "outbox.bin").read_bytes())
+                payload = view_bytes((self.path / file_name).read_bytes())
             except FileNotFoundError:
                 return None
-        return payload if compute_digest(payload) == self.state.pending_digest else None
+        return payload if compute_digest(payload) == digest else None
 
     async def _acquire_file_lock(self, timeout_s: float) -> FileLock:
         deadline = time.monotonic() + timeout_s
@@ -112,7 +143,9 @@ class StateDirectory:
                 await asyncio.sleep(POLL_INTERVAL_S)
         return file_lock
 
-    async def _commit_state(self, state: ClientState, payload: Bytes | None) -> None:
+    async def _commit_state(
+        self, state: ClientState, payload: Bytes | None, file_name: str = "outbox.bin"
+    ) -> None:
         state = msgspec.structs.replace(state, generation=state.generation + 1)
         content = msgspec.json.encode(state)
         # The padding keeps the file's size constant, so that a sync has no metadata to write.
@@ -120,7 +153,7 @@ class StateDirectory:
 
         def write_files() -> None:
             if payload is not None:
-                _overwrite_file(self.path / "outbox.bin", payload.data)
+                _overwrite_file(self.path / file_name, payload.data)
             slot_path = self._slot_paths[state.generation % 2]
             _overwrite_file(slot_path, compute_digest(content).encode() + b"\n" + content)
 

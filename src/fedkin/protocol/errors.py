@@ -49,6 +49,12 @@ class UploadTooLargeError(InvalidUploadError):
     http_status = 413
 
 
+class EncodingRequiredError(InvalidRequestError):
+    """The response is in the federation's encoding, and the client is not prepared to decode it."""
+
+    code = "encoding_required"
+
+
 class AuthenticationError(FedkinError):
     """The token is missing, wrong or revoked, or belongs to another client."""
 

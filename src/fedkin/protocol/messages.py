@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from fedkin.protocol.schema import TensorSpec
+from fedkin.protocol.schema import Encoding, TensorSpec
 
 WeightingRule = Literal["adaptive", "fedamp", "fedaghn"]
 
@@ -16,6 +16,8 @@ class FederationSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     """Parameters of the `fedamp` and `fedaghn` rules. The `adaptive` rule has none."""
     upload_retention_s: Annotated[float, Meta(ge=0, le=1e10)] = 24 * 3600.0
     history_retention_s: Annotated[float, Meta(ge=0, le=1e10)] = 90 * 24 * 3600.0
+    encoding: Encoding = "float32"
+    """How float tensors travel and are stored: as declared, or in 8 bits. Fixed at creation."""
 
 
 class FederationInfo(Struct, frozen=True):

@@ -7,8 +7,9 @@ matter. A *body* is a safetensors file.
 
 import itertools
 import math
+import re
 from collections.abc import Iterable, Mapping
-from typing import Any, Self, TypeAlias
+from typing import Any, Literal, Self, TypeAlias
 
 import blake3
 import ml_dtypes
@@ -22,6 +23,7 @@ from fedkin.protocol.errors import InvalidUploadError, UploadTooLargeError
 Parameters: TypeAlias = dict[str, NDArray[Any]]
 Bytes: TypeAlias = NDArray[np.uint8]
 Buffer: TypeAlias = bytes | bytearray | memoryview | Bytes
+Encoding: TypeAlias = Literal["float32", "int8"]
 
 MAX_PAYLOAD_BYTES = 64 * 2**20
 MAX_TENSOR_COUNT = 2048
@@ -47,7 +49,13 @@ DTYPES: dict[str, np.dtype[Any]] = {
     "BOOL": np.dtype("?"),
 }
 FLOAT_DTYPES = frozenset({"F64", "F32", "BF16", "F16"})
+FLOAT_LIMITS = {name: float(ml_dtypes.finfo(DTYPES[name]).max) for name in FLOAT_DTYPES}  # type: ignore[no-untyped-call]
 _DTYPE_NAMES = {dtype.name: name for name, dtype in DTYPES.items()}
+
+# The running statistics of batch normalization in PyTorch, Keras and Flax. They are measured in the units
+# of the activations and can exceed all trained parameters by orders of magnitude. The pattern is part of the
+# format of the encoding `int8`.
+_RUNNING_STATISTIC_NAME = re.compile(r"(running|moving)_(mean|var|variance)(:\d+)?$|batch_stats")
 
 
 class TensorSpec(msgspec.Struct, frozen=True):
@@ -84,12 +92,16 @@ def compute_digest(payload: Buffer) -> str:
 class Schema:
     """Tensor names, dtypes and shapes, with their offsets in the payload."""
 
+    encoding: Encoding = "float32"
+    upload_hint = ""
+    """Appended to the error for an upload with another size or other tensors."""
     slice_alignment_bytes = 64
     """A range of the payload that starts and ends at multiples of this can be blended alone."""
 
     def __init__(self, tensors: Iterable[TensorSpec]) -> None:
-        dtype_order = list(DTYPES)
-        self.tensors = sorted(tensors, key=lambda tensor: (dtype_order.index(tensor.dtype), tensor.name))
+        self.tensors = self._order_tensors(tensors)
+        self.metadata: dict[str, str] = {}
+        """What the metadata of a model says about the encoding."""
         self.offsets: dict[str, tuple[int, int]] = {}
         self.regions: list[Region] = []
         offset = 0
@@ -128,27 +140,55 @@ class Schema:
             raise InvalidUploadError("model has no floating-point parameter")
         return schema
 
-    def pack(self, parameters: Mapping[str, ArrayLike]) -> Bytes:
-        """Return the payload of `parameters`. Raises `InvalidUploadError` if they differ from the schema."""
+    @property
+    def declared(self) -> "Schema":
+        """The tensors that callers pass and get."""
+        return self
+
+    def list_trained_tensors(self) -> list[TensorSpec]:
+        """Return the nonempty float tensors, without running statistics unless there are no others."""
+        floats = [tensor for tensor in self.tensors if tensor.dtype in FLOAT_DTYPES and tensor.size_bytes]
+        return [tensor for tensor in floats if not _RUNNING_STATISTIC_NAME.search(tensor.name)] or floats
+
+    def encode(self, parameters: Mapping[str, ArrayLike], client_id: str, sequence: int) -> Bytes:
+        """Return the valid payload of declared tensors. The same arguments give the same bytes."""
+        payload = self.pack(parameters)
+        self.check_finite(payload)
+        return payload
+
+    def decode(self, payload: Buffer) -> Parameters:
+        """Return the declared tensors of a valid payload."""
+        return self.unpack(payload)
+
+    def check_parameters(self, parameters: Mapping[str, ArrayLike]) -> Parameters:
+        """Return `parameters` as arrays. Raises `InvalidUploadError` if they differ from the schema."""
         missing_names = sorted(self.offsets.keys() - parameters.keys())
         unexpected_names = sorted(map(str, parameters.keys() - self.offsets.keys()))
         if missing_names or unexpected_names:
             raise InvalidUploadError(
-                f"tensor names differ from the schema: missing {missing_names[:10]}, "
-                f"unexpected {[name[:MAX_TENSOR_NAME_LENGTH] for name in unexpected_names[:10]]}"
+                f"tensor names differ from the schema: missing {missing_names[:10]}, unexpected "
+                f"{[name[:MAX_TENSOR_NAME_LENGTH] for name in unexpected_names[:10]]}{self.upload_hint}"
             )
+        arrays = {}
+        for expected in self.tensors:
+            array, dtype = np.asarray(parameters[expected.name]), DTYPES[expected.dtype]
+            if array.shape != expected.shape:
+                raise InvalidUploadError(
+                    f"tensor {expected.name!r} has shape {array.shape}, expected {expected.shape}"
+                )
+            if array.dtype != dtype and array.dtype.name != dtype.name:
+                raise InvalidUploadError(
+                    f"tensor {expected.name!r} has dtype {array.dtype.name}, expected {dtype.name}"
+                )
+            arrays[expected.name] = array
+        return arrays
+
+    def pack(self, parameters: Mapping[str, ArrayLike]) -> Bytes:
+        """Return the payload of `parameters`. Raises `InvalidUploadError` if they differ from the schema."""
+        arrays = self.check_parameters(parameters)
         payload = np.empty(self.size_bytes, np.uint8)
-        for expected, target in zip(self.tensors, self.unpack(payload).values(), strict=True):
-            array = np.asarray(parameters[expected.name])
-            if array.shape != target.shape:
-                raise InvalidUploadError(
-                    f"tensor {expected.name!r} has shape {array.shape}, expected {target.shape}"
-                )
-            if array.dtype != target.dtype and array.dtype.name != target.dtype.name:
-                raise InvalidUploadError(
-                    f"tensor {expected.name!r} has dtype {array.dtype.name}, expected {target.dtype.name}"
-                )
-            target[...] = array
+        for name, target in self.unpack(payload).items():
+            target[...] = arrays[name]
         return payload
 
     def unpack(self, payload: Buffer) -> Parameters:
@@ -174,7 +214,9 @@ class Schema:
 
     def check_body_size(self, size_bytes: int) -> None:
         if size_bytes > self.max_body_bytes:
-            raise UploadTooLargeError(f"body has {size_bytes} bytes; the limit is {self.max_body_bytes}")
+            raise UploadTooLargeError(
+                f"body has {size_bytes} bytes; the limit is {self.max_body_bytes}{self.upload_hint}"
+            )
 
     def parse_body(self, body: Buffer) -> Bytes:
         """Return the payload of a safetensors body. Metadata in the body is discarded."""
@@ -185,10 +227,17 @@ class Schema:
         self.check_body_size(len(data))
         return self.pack(load_parameters(data.tobytes()))
 
-    def create_header(self, metadata: bytes) -> bytes:
-        """Return a safetensors header with `metadata` under `METADATA_KEY`. The payload follows it."""
-        entry = msgspec.json.encode({"__metadata__": {METADATA_KEY: metadata.decode()}})
-        return _frame_header(entry[:-1] + b"," + self._header_json[1:])
+    def create_header(self, metadata: bytes, *, is_initial: bool = False) -> bytes:
+        """Return a safetensors header with `metadata` under `METADATA_KEY`. The payload follows it.
+
+        With `is_initial` that payload is the initial parameters, which are never encoded.
+        """
+        entry = msgspec.json.encode({"__metadata__": {METADATA_KEY: metadata.decode(), **self.metadata}})
+        return _frame_header(entry[:-1] + b"," + (self.declared if is_initial else self)._header_json[1:])
+
+    def _order_tensors(self, tensors: Iterable[TensorSpec]) -> list[TensorSpec]:
+        dtype_order = list(DTYPES)
+        return sorted(tensors, key=lambda tensor: (dtype_order.index(tensor.dtype), tensor.name))
 
 
 def load_parameters(body: bytes) -> Parameters:

@@ -18,6 +18,7 @@ from fedkin.ledger.records import (
 from fedkin.ledger.state import Federation
 from fedkin.ledger.state_machine import Verdict
 from fedkin.protocol.errors import ConflictError, InvalidRequestError, NotFoundError, UnavailableError
+from fedkin.protocol.int8 import create_schema
 from fedkin.protocol.messages import FederationInfo, FederationSettings
 from fedkin.protocol.names import validate_name
 from fedkin.protocol.schema import Buffer, Bytes, Schema, compute_digest, load_parameters
@@ -41,6 +42,7 @@ class AdminService:
         validate_name("federation", name)
         validate_settings(settings)
         schema, payload, digest = await asyncio.to_thread(_parse_initial_parameters, body)
+        await asyncio.to_thread(create_schema, settings.encoding, schema, payload)  # Checks the tensor names.
         await self._wait_until_current()
         context = self._context
         if name in context.state.cluster.deleted_federations:
@@ -90,6 +92,11 @@ class AdminService:
         federation = await self._read_federation(name)
         settings = change(federation.settings)
         validate_settings(settings)
+        if settings.encoding != federation.settings.encoding:
+            raise InvalidRequestError(
+                f"encoding is fixed at creation: federation {name!r} has {federation.settings.encoding!r}. "
+                f"Create another federation to use {settings.encoding!r}"
+            )
         await self._commit(SettingsRecord(name, federation.settings_generation, settings))
         return _describe_federation(federation)
 

@@ -19,6 +19,7 @@ from fedkin.ledger.records import (
 from fedkin.ledger.replica import Replica
 from fedkin.ledger.state import Client, Federation
 from fedkin.protocol.errors import NotFoundError
+from fedkin.protocol.int8 import create_schema
 from fedkin.protocol.schema import Bytes, Schema, view_bytes
 from fedkin.storage.erasure import ErasureCode, get_code, get_slice_size
 
@@ -50,8 +51,10 @@ class PayloadLayout:
 class FederationRuntime:
     def __init__(self, federation: Federation, node_count: int) -> None:
         self.federation = federation
-        self.schema = Schema(federation.definition.tensors)
         self.initial_payload = view_bytes(federation.definition.initial_payload)
+        """In the layout of `schema.declared`, under every encoding."""
+        declared = Schema(federation.definition.tensors)
+        self.schema = create_schema(federation.settings.encoding, declared, self.initial_payload)
         sketcher = Sketcher(self.schema, self.initial_payload)
         self.layout = PayloadLayout(federation.name, self.schema, sketcher, node_count)
         self.attention = Attention(federation.settings, sketcher)

@@ -7,10 +7,11 @@ import numba
 import numpy as np
 import structlog
 
-from fedkin.attention import compile_attention_kernels
+from fedkin.attention import Sketcher, compile_attention_kernels
 from fedkin.attention.blend import blend_parameters
 from fedkin.attention.kernel_cache import IS_CACHE_WRITABLE
 from fedkin.protocol.file_lock import FileLock
+from fedkin.protocol.int8 import Int8Schema
 from fedkin.protocol.schema import DTYPES, FLOAT_DTYPES, Schema, view_bytes
 
 _logger = structlog.get_logger()
@@ -37,8 +38,12 @@ def compile_kernels() -> None:
 
 
 def _call_kernels() -> None:
-    parameters = {name: np.ones(4, DTYPES[name]) for name in FLOAT_DTYPES}
+    parameters = {name: np.ones(4, DTYPES[name]) for name in [*FLOAT_DTYPES, "U8"]}
     schema = Schema.from_parameters(parameters)
     payload = schema.pack(parameters)
     blend_parameters(schema, [payload, view_bytes(payload.tobytes())], [0.5, 0.5])
+    encoded_schema = Int8Schema(schema, payload)
+    encoded = encoded_schema.encode(parameters, "", 1)
+    blend_parameters(encoded_schema, [encoded, encoded], [0.5, 0.5])
+    Sketcher(encoded_schema, payload).compute_sketch(encoded)
     compile_attention_kernels()

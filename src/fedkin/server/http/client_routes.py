@@ -5,8 +5,8 @@ from collections.abc import Hashable
 
 import msgspec
 
-from fedkin.protocol.errors import InvalidRequestError
-from fedkin.protocol.messages import ClientStatus, ModelInfo, Receipt
+from fedkin.protocol.errors import EncodingRequiredError, InvalidRequestError, UploadTooLargeError
+from fedkin.protocol.messages import ClientStatus, ModelEnvelope, ModelInfo, Receipt
 from fedkin.protocol.schema import Buffer, view_bytes
 from fedkin.server import metrics
 from fedkin.server.authentication import Caller, is_admin_token
@@ -36,7 +36,10 @@ class ClientRoutes:
                 f"return {return_value[:80]!r} is invalid: expected 'receipt' or 'model'"
             )
         caller = await self._authenticate(request, allow_admin=False)
-        body = await request.receive_body(_get_client_key(request), caller.schema.max_body_bytes)
+        try:
+            body = await request.receive_body(_get_client_key(request), caller.schema.max_body_bytes)
+        except UploadTooLargeError as error:
+            raise UploadTooLargeError(f"{error}{caller.schema.upload_hint}") from None
         if return_value == "receipt":
             receipt = await self._node.service.upload(caller, sequence, body)
             response = create_json_response(receipt)
@@ -60,7 +63,19 @@ class ClientRoutes:
         """
         min_version = request.get_integer("min_version") if "min_version" in request.parameters else None
         caller = await self._admit_read(request, returns_payload=True)
-        return self._create_model_response(caller, await self._node.service.get_model(caller, min_version))
+        reply = await self._node.service.get_model(caller, min_version)
+        if reply.envelope.model.version:
+            _check_encoding(request, caller)
+        return self._create_model_response(caller, reply)
+
+    @route("GET", CLIENT_PATH + "/initial-model", "client_or_admin", bytes)
+    async def get_initial_model(self, request: Request) -> Response:
+        """Get version 0, whatever the current version is. The encoding `int8` is relative to it."""
+        caller = await self._admit_read(request, returns_payload=True)
+        runtime = self._node.context.registry.get_active_runtime(caller.federation)
+        info = ModelInfo(caller.client_id, 0, runtime.federation.definition.initial_digest, [])
+        header = caller.schema.create_header(msgspec.json.encode(ModelEnvelope(info)), is_initial=True)
+        return _create_tensor_response(header, runtime.initial_payload)
 
     @route("GET", CLIENT_PATH + "/models/{version}/lineage", "client_or_admin", ModelInfo)
     async def get_lineage(self, request: Request) -> Response:
@@ -74,6 +89,7 @@ class ClientRoutes:
         """Get the parameters of a retained upload."""
         sequence = request.get_integer("sequence", minimum=1)
         caller = await self._admit_read(request, returns_payload=True)
+        _check_encoding(request, caller)
         return _create_tensor_response(
             caller.schema.header, await self._node.service.get_upload(caller, sequence)
         )
@@ -94,13 +110,14 @@ class ClientRoutes:
         caller = await self._authenticate(request, allow_admin=True)
         # An audit must not use up the rate of the client that it reads.
         client_key = None if is_admin_token(self._node.config, request.token) else _get_client_key(request)
-        request.admit(client_key, caller.schema.size_bytes if returns_payload else 0)
+        request.admit(client_key, caller.schema.declared.size_bytes if returns_payload else 0)
         return caller
 
     def _create_model_response(self, caller: Caller, reply: ModelReply) -> Response:
         envelope = reply.envelope
         response = _create_tensor_response(
-            caller.schema.create_header(msgspec.json.encode(envelope)), reply.payload
+            caller.schema.create_header(msgspec.json.encode(envelope), is_initial=not envelope.model.version),
+            reply.payload,
         )
         response.headers += [
             ("fedkin-version", str(envelope.model.version)),
@@ -113,6 +130,15 @@ class ClientRoutes:
 
     def _create_endpoints_header(self) -> tuple[str, str]:
         return "fedkin-endpoints", ",".join(self._node.get_healthy_endpoints())
+
+
+def _check_encoding(request: Request, caller: Caller) -> None:
+    if caller.schema.encoding != "float32" and not request.knows_encodings:
+        raise EncodingRequiredError(
+            f'federation {caller.federation!r} has encoding = "{caller.schema.encoding}": upgrade the client '
+            "to fedkin 0.2.0 or later, or send the header 'Accept: */*' and decode the response as the HTTP "
+            "API's documentation specifies"
+        )
 
 
 def _get_client_key(request: Request) -> Hashable:

@@ -82,6 +82,13 @@ class Request:
             raise AuthenticationError("request lacks the header 'Authorization: Bearer TOKEN'")
         return str(token.strip())
 
+    @property
+    def knows_encodings(self) -> bool:
+        """False for the library of 0.1.0, which is recognizable only by sending none of the usual headers."""
+        return any(name in self.headers for name in ("accept", "accept-encoding", "user-agent")) or (
+            self.method == "GET" and "content-length" in self.headers
+        )
+
     def parse_query(self) -> list[tuple[str, str]]:
         return parse_qsl(self._query_string, keep_blank_values=True) if self._query_string else []
 
