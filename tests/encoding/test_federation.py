@@ -1,5 +1,8 @@
 """A federation with the encoding `int8`, on real nodes."""
 
+import re
+from pathlib import Path
+
 import ml_dtypes
 import numpy as np
 import pytest
@@ -146,3 +149,29 @@ def test_encoding_is_fixed_at_creation(cluster, federation):
     with pytest.raises(InvalidRequestError, match="fixed at creation"):
         cluster.admin.update_settings(federation.name, {"encoding": "float32"})
     assert cluster.admin.update_settings(federation.name, {"neighbor_count": 3}).settings.encoding == "int8"
+
+
+def test_code_of_the_manual_syncs(cluster, create_federation, tmp_path):  # noqa: F811
+    manual = (Path(__file__).parents[2] / "docs" / "api.md").read_text()
+    code = {}
+    exec(re.search(r"```python\n(import numpy as np\n+def encode_tensor.*?)```", manual, re.DOTALL)[1], code)
+    generator = np.random.default_rng(0)
+    initial, trained = (
+        {"b": generator.random((9, 9), "f4"), "a": generator.random(5, "f4") - 1} for _ in range(2)
+    )
+    federation = create_federation(cluster, initial, encoding="int8")
+    federation.create_client("neighbor").sync(trained)
+    raw_client = RawClient.enroll(cluster, federation.name, "a")
+    (tmp_path / "initial").write_bytes(raw_client.send("GET", "/initial-model").body)
+    with safetensors.safe_open(tmp_path / "initial", "numpy") as file:
+        name = "fedkin.int8.v1." + file.metadata()["fedkin_initial_digest"][:16]
+        blocks = np.vstack(
+            [code["encode_tensor"](trained[key], file.get_tensor(key), generator) for key in "ab"]
+        )
+
+    response = raw_client.send("PUT", "/uploads/1?return=model", safetensors.numpy.save({name: blocks}))
+
+    blocks, expected = safetensors.numpy.load(response.body)[name], federation.create_client().get_model()
+    for key, rows in {"a": blocks[:1], "b": blocks[1:]}.items():
+        np.testing.assert_array_equal(code["decode_tensor"](rows, initial[key]), expected.parameters[key])
+        np.testing.assert_allclose(expected.parameters[key], trained[key], atol=0.03)

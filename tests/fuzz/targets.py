@@ -39,7 +39,7 @@ SCHEMA = Schema.from_parameters(PARAMETERS)
 PAYLOAD = SCHEMA.pack(PARAMETERS).tobytes()
 REQUESTS = [
     SliceRequest("f", bytes(16), [0, 1], 1, [0], b"inputs", 1.5),
-    ExchangeDiskVersions([(1, 2), (3, 4)], False),
+    ExchangeDiskVersions([(1, 2), (3, 4)], False, False),
     ReadSnapshot(1, "id", 0),
 ]
 SEGMENT = Segment(1, 2, Path("unused"))
