@@ -12,9 +12,8 @@ import jax
 import jax.numpy as jnp
 import numpy as np
 import optax
-from safetensors.numpy import save_file
 
-from fedkin import Client
+from fedkin import Client, save_parameters
 from fedkin.client.jax import JaxAdapter, compute_proximal_loss, export_parameters
 
 OPTIMIZER = optax.adam(0.02)
@@ -68,7 +67,7 @@ def train_parameters(credentials_path, state_directory, sync_count=5):
 if __name__ == "__main__":
     match sys.argv[1:]:
         case ["initialize", path]:
-            save_file(export_parameters(create_parameters()), path)
+            save_parameters(export_parameters(create_parameters()), path)
         case ["train", credentials_path, state_directory]:
             train_parameters(credentials_path, state_directory)
         case _:

@@ -9,9 +9,8 @@ The five lines marked `# fedkin` are all that differs from a local training loop
 import sys
 
 import torch
-from safetensors.numpy import save_file
 
-from fedkin import Client
+from fedkin import Client, save_parameters
 from fedkin.client.pytorch import TorchAdapter, export_parameters
 
 
@@ -50,7 +49,7 @@ def train_module(credentials_path: str, state_directory: str, sync_count: int = 
 if __name__ == "__main__":
     match sys.argv[1:]:
         case ["initialize", path]:
-            save_file(export_parameters(create_module()), path)
+            save_parameters(export_parameters(create_module()), path)
         case ["train", credentials_path, state_directory]:
             train_module(credentials_path, state_directory)
         case _:

@@ -28,6 +28,7 @@ if TYPE_CHECKING:
     from fedkin.client.client import Client
     from fedkin.client.credentials import Credentials, load_credentials
     from fedkin.client.model import Model
+    from fedkin.client.parameters import save_parameters
     from fedkin.protocol.messages import LineageEntry, Receipt
 
 __all__ = [
@@ -55,6 +56,7 @@ __all__ = [
     "UploadRefusedError",
     "UploadTooLargeError",
     "load_credentials",
+    "save_parameters",
 ]
 
 # Imported on first use, so that nodes and `fedkin --help` do not load the HTTP client.
@@ -66,6 +68,7 @@ _MODULES = {
     "Model": "fedkin.client.model",
     "Receipt": "fedkin.protocol.messages",
     "load_credentials": "fedkin.client.credentials",
+    "save_parameters": "fedkin.client.parameters",
 }
 
 

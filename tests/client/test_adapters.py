@@ -25,7 +25,7 @@ def torch():
 
 def run_example(monkeypatch, name, *arguments):
     monkeypatch.setattr("sys.argv", [name, *map(str, arguments)])
-    runpy.run_path(str(EXAMPLES / name), run_name="__main__")
+    return runpy.run_path(str(EXAMPLES / name), run_name="__main__")
 
 
 @pytest.mark.parametrize("name", ["pytorch_training.py", "jax_training.py"])

@@ -1,5 +1,6 @@
 """The client's side of a sync. `Client` runs the same code on a background event loop."""
 
+import dataclasses
 import logging
 import os
 from collections.abc import Mapping
@@ -11,6 +12,7 @@ from numpy.typing import ArrayLike
 
 from fedkin.client.credentials import Credentials, load_credentials
 from fedkin.client.model import Model, parse_model
+from fedkin.client.parameters import convert_to_arrays
 from fedkin.client.state import StateDirectory
 from fedkin.client.transport import DEFAULT_TIMEOUT_S, Request, Response, Transport, decode_json
 from fedkin.protocol.errors import (
@@ -87,7 +89,7 @@ class AsyncClient:
         """Upload `parameters` and return the model blended from them and their neighbors."""
         result = await self._submit_upload(parameters, returns_model=True)
         assert isinstance(result, Model)
-        return result
+        return dataclasses.replace(result, parameters={name: result.parameters[name] for name in parameters})
 
     async def upload(self, parameters: Mapping[str, ArrayLike]) -> Receipt:
         """Upload `parameters` and return the durable acknowledgement."""
@@ -114,10 +116,7 @@ class AsyncClient:
     async def _submit_upload(
         self, parameters: Mapping[str, ArrayLike], returns_model: bool
     ) -> Model | Receipt:
-        if not isinstance(parameters, Mapping):
-            raise InvalidUploadError(
-                f"parameters is a {type(parameters).__name__}, expected a mapping from tensor name to array"
-            )
+        parameters = convert_to_arrays(parameters)
         async with self._directory.lock(self.transport.timeout_s):
             try:
                 if not self._directory.state.tensors:

@@ -61,6 +61,10 @@ class Client:
     def close(self) -> None:
         run_blocking(self._client.close())
 
+    def __deepcopy__(self, memo: dict[int, object]) -> Self:
+        """A client stands for one identity, so the copy of a module or trainer that holds it shares it."""
+        return self
+
     def __enter__(self) -> Self:
         return self
 

@@ -15,13 +15,13 @@ Tree = TypeVar("Tree")
 
 
 def export_parameters(tree: Any) -> Parameters:
-    """Return the leaves of `tree` as NumPy arrays, named by their paths, as in 'layers.0.kernel'."""
+    """Return the leaves of `tree` as C-contiguous arrays, named by their paths, as in 'layers.0.kernel'."""
     parameters: Parameters = {}
     for path, leaf in jax.tree.leaves_with_path(tree):
         name = jax.tree_util.keystr(path, simple=True, separator=".")
         if name in parameters:
             raise ConfigurationError(f"two leaves of the tree have the name {name!r}")
-        parameters[name] = np.asarray(leaf)
+        parameters[name] = np.asarray(leaf, order="C")
     return parameters
 
 

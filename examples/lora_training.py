@@ -1,0 +1,54 @@
+"""Fine-tunes a pretrained text encoder with LoRA as one client. Needs `transformers` and `peft`.
+
+    python examples/lora_training.py initialize initial.safetensors             # once, at head office
+    python examples/lora_training.py train store-17.toml state reviews.csv      # on each client
+
+The CSV file has the columns `text` and `label` (0 or 1). Every machine downloads the frozen encoder (90 MB)
+itself. Only the LoRA matrices and the classifier are exchanged: 74,498 of 22.8 million parameters.
+"""
+
+import csv
+import sys
+
+import torch
+from peft import LoraConfig, get_peft_model
+from transformers import AutoModelForSequenceClassification, AutoTokenizer
+
+from fedkin import Client, save_parameters
+from fedkin.client.pytorch import TorchAdapter, export_parameters
+
+MODEL_NAME = "sentence-transformers/all-MiniLM-L6-v2"
+
+
+def create_module() -> torch.nn.Module:
+    encoder = AutoModelForSequenceClassification.from_pretrained(MODEL_NAME, num_labels=2)
+    return get_peft_model(encoder, LoraConfig(task_type="SEQ_CLS", r=8, target_modules=["query", "value"]))
+
+
+def train_module(credentials_path: str, state_directory: str, data_path: str, sync_count: int = 3) -> None:
+    with open(data_path, newline="", encoding="utf-8-sig") as file:
+        examples = [(row["text"], int(row["label"])) for row in csv.DictReader(file)]
+    tokenizer, module = AutoTokenizer.from_pretrained(MODEL_NAME), create_module().train()
+    optimizer = torch.optim.AdamW([item for item in module.parameters() if item.requires_grad], lr=0.005)
+    with Client.from_credentials(credentials_path, state_directory) as client:
+        adapter = TorchAdapter(client, module)
+        for _ in range(sync_count):
+            for _ in range(8):
+                texts, labels = zip(*(examples[i] for i in torch.randperm(len(examples))[:16]), strict=True)
+                batch = tokenizer(list(texts), padding=True, truncation=True, return_tensors="pt")
+                loss = module(**batch, labels=torch.tensor(labels)).loss
+                optimizer.zero_grad()
+                (loss + adapter.compute_proximal_loss()).backward()
+                optimizer.step()
+            model = adapter.sync()
+            print(f"version {model.version}: {len(model.lineage)} inputs, loss {loss.item():.3f}")
+
+
+if __name__ == "__main__":
+    match sys.argv[1:]:
+        case ["initialize", path]:
+            save_parameters(export_parameters(create_module()), path)
+        case ["train", credentials_path, state_directory, data_path]:
+            train_module(credentials_path, state_directory, data_path)
+        case _:
+            sys.exit(__doc__)
