@@ -48,7 +48,7 @@ _DEFAULT_FLEETS = ("types", "changes")
     "methods",
     multiple=True,
     type=click.Choice(list(METHODS)),
-    help="Repeatable.  [default: all; with --sales, local, fedavg, fedavg_finetuned and fedkin]",
+    help="Repeatable.  [default: all; with --sales, local, fedavg, fedavg_finetuned, fedkin and fedkin_int8]",
 )
 @click.option("--rounds", "round_count", type=POSITIVE_INTEGER, default=DEFAULT_ROUND_COUNT)
 @click.option(
@@ -69,7 +69,7 @@ def command(
     """Compare the server's weighting rule with tuned baselines, offline.
 
     In each round 70% of the stores train and then sync one at a time. Each baseline is tuned on the
-    held-out error of the first seed; fedkin is not tuned.
+    held-out error of the first seed; fedkin is not tuned. fedkin_int8 is fedkin with the encoding int8.
     """
     factories: dict[str, Callable[[int], Fleet]]
     if sales_path is None:
@@ -93,7 +93,7 @@ def command(
         )
         create_task(1)  # Reports a bad file before the workers start.
         factories = {sales_path.name: functools.partial(_create_sales_fleet, create_task, round_count)}
-        methods = methods or (*SIMPLE_BASELINES, "fedkin")
+        methods = methods or (*SIMPLE_BASELINES, "fedkin", "fedkin_int8")
     create_output_directory(output_directory)
 
     selected_methods = [name for name in METHODS if name in methods]

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from fedkin.attention import Attention, Sketcher
 from fedkin.protocol.messages import FederationSettings
-from fedkin.protocol.schema import Parameters, Schema
+from fedkin.protocol.schema import Bytes, Parameters, Schema
 from fedkin.simulation.evaluation.task import Fleet, Indexes, Matrix
 
 
@@ -81,10 +81,14 @@ class ServerAggregator(SequentialAggregator):
         self.history: list[SyncRecord] = []
 
     def build_model(self, client: int, round_index: int) -> Matrix:
-        sketch = self.sketcher.compute_sketch(self.uploads[client].view(np.uint8))
+        record = self.select_inputs(client, self.uploads[client].view(np.uint8), round_index)
+        return record.weights @ self.uploads[record.inputs]
+
+    def select_inputs(self, client: int, payload: Bytes, round_index: int) -> SyncRecord:
+        sketch = self.sketcher.compute_sketch(payload)
         selection = self.attention.select_neighbors(client, sketch)
         self.attention.set_profile(client, selection.profile, len(self.history) + 1)
         inputs = np.array([client, *selection.neighbors], np.int32)
         weights = np.array(selection.weights, np.float32)
         self.history.append(SyncRecord(round_index, inputs, weights))
-        return weights @ self.uploads[inputs]
+        return self.history[-1]

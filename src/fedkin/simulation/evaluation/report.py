@@ -32,7 +32,7 @@ def compute_gap_closed(results: FleetResults) -> float | None:
 def format_report(results: dict[str, FleetResults]) -> str:
     """Return Markdown tables. `results` maps fleet names to results for the same methods."""
     methods = list(next(iter(results.values())))
-    error_rows, subgroup_rows, signal_rows = [], [], []
+    error_rows, subgroup_rows, signal_rows, encoding_rows = [], [], [], []
     for fleet, by_method in results.items():
         gap_closed = compute_gap_closed(by_method)
         errors = [_format_error(result.error) for result in by_method.values()]
@@ -42,9 +42,18 @@ def format_report(results: dict[str, FleetResults]) -> str:
             subgroup_rows.append([fleet, subgroup, *errors])
         if "fedkin" in by_method:
             signal_rows.append([fleet, *_format_diagnostics(by_method["fedkin"])])
+        if {"fedkin", "fedkin_int8"} <= by_method.keys():
+            exact, encoded = by_method["fedkin"].error, by_method["fedkin_int8"].error
+            change = f"{encoded / exact - 1:+.2%}" if exact else "-"
+            encoding_rows.append([fleet, _format_error(exact), _format_error(encoded), change])
     signal_header = ["fleet", "self weight", "effective neighbors", "neighbor age", "turnover", "adapted"]
     sections = [
         ("Held-out error, mean over stores and seeds", ["fleet", *methods, "gap closed"], error_rows),
+        (
+            "Cost of the encoding int8 in held-out error",
+            ["fleet", "float32", "int8", "change"],
+            encoding_rows,
+        ),
         ("Subgroups", ["fleet", "subgroup", *methods], subgroup_rows),
         (
             "Signals of fedkin's last models, median over stores. Adapted: new or changed stores with most "
