@@ -20,6 +20,7 @@ _PATH_PATTERN = re.compile(
 )
 _NECESSARY_FIELDS = frozenset(
     {"authorization", "content-length", "content-type", "expect", "host", "return", "min_version"}
+    | {"fedkin-digest", "if-none-match", "prefer"}
 )
 
 

@@ -10,9 +10,11 @@ from hypothesis import strategies as st
 
 from fedkin.protocol.errors import OverloadedError, RateLimitedError
 from fedkin.server.http import admission as admission_module
-from fedkin.server.http.admission import MAX_PROCESSING_COUNT, Admission, RateLimiter
+from fedkin.server.http.admission import MAX_PROCESSING_COUNTS, Admission, RateLimiter, UploadQuota
 
 MIB = 2**20
+MAX_REQUEST_COUNT = 4096
+MAX_PROCESSING_COUNT = MAX_PROCESSING_COUNTS["upload"]
 
 
 @settings(derandomize=True)
@@ -43,40 +45,70 @@ def clock(monkeypatch):
 
 
 def test_rate_of_one_request_in_minutes_still_allows_the_requests_of_a_cycle(clock):
-    admission = Admission(MIB, 1 / 256, 2**40)
+    admission = Admission(MIB, 1 / 256, MAX_REQUEST_COUNT)
     for _ in range(4):
-        admission.release(admission.admit("store", 0))
+        admission.release(admission.admit("store", "upload", 0))
     with pytest.raises(RateLimitedError, match="client_rate_per_s"):
-        admission.admit("store", 0)
+        admission.admit("store", "upload", 0)
 
 
-def test_daily_volume_limits_uploads_but_not_reads_and_refills(clock):
-    admission = Admission(8 * MIB, 1000.0, 24 * MIB)
-    for _ in range(5):
-        admission.release(admission.admit("store", 5 * MIB, is_upload=True))
+def test_daily_volume_charges_each_sequence_once_and_refills(clock):
+    quota = UploadQuota(24 * MIB)
+    for sequence in (1, 1, 1, 2, 3, 4, 5):
+        quota.check("store", sequence)
+        quota.charge("store", sequence, 5 * MIB)
     with pytest.raises(RateLimitedError, match="client_upload_bytes_per_day"):
-        admission.admit("store", 5 * MIB, is_upload=True)
-    admission.release(admission.admit("store", 5 * MIB))
-    admission.release(admission.admit("other", 5 * MIB, is_upload=True))
+        quota.check("store", 6)
+    quota.check("store", 5)
+    quota.check("other", 1)
     clock.now += 2 * 3600
-    admission.admit("store", 5 * MIB, is_upload=True)
+    quota.check("store", 6)
+
+
+@settings(derandomize=True, deadline=None)
+@given(st.integers(1, 64 * MIB), st.sampled_from([64, MAX_REQUEST_COUNT]), st.booleans())
+def test_reads_leave_room_for_uploads(size_bytes, max_request_count, are_responses_unsent):
+    admission = Admission(1024 * MIB, 1000.0, max_request_count)
+    for kind, kind_bytes in [("read", size_bytes), ("query", 0)]:
+        with pytest.raises(OverloadedError):
+            while True:
+                reservation = admission.admit(None, kind, kind_bytes)
+                if are_responses_unsent:
+                    admission.finish_processing(reservation)
+    for index in range(min(MAX_PROCESSING_COUNT, max_request_count // 2, 256 * MIB // size_bytes)):
+        admission.admit(index, "upload", size_bytes)
+
+
+def test_handshakes_are_declined_only_with_a_long_queue_and_a_long_backlog(clock):
+    admission, states = Admission(1024 * MIB, 1000.0, MAX_REQUEST_COUNT), []
+    admission.set_shedding = states.append
+    reservations = [admission.admit(None, "upload", 0) for _ in range(MAX_PROCESSING_COUNT)]
+    assert not any(states)
+    for _ in range(2000):
+        with pytest.raises(OverloadedError):
+            admission.admit(None, "upload", 0)
+    admission.release(reservations.pop())
+    assert states[-1]
+    for reservation in reservations:
+        admission.release(reservation)
+    assert not states[-1]
 
 
 async def test_eviction_spares_the_older_half_until_it_is_overdue(clock):
-    admission = Admission(4 * MIB, 1000.0, 2**40)
-    tickets = [admission.admit(index, MIB) for index in range(4)]
+    admission = Admission(4 * MIB, 1000.0, MAX_REQUEST_COUNT)
+    reservations = [admission.admit(index, "upload", MIB) for index in range(4)]
 
-    async def receive_forever(ticket):
+    async def receive_forever(reservation):
         with contextlib.suppress(TimeoutError):
-            async with admission.track_receive(ticket, 600):
+            async with admission.track_receive(reservation, 600):
                 await asyncio.Event().wait()
 
     async def admit_upload(client_key):
-        tickets.append(admission.admit(client_key, MIB))
-        tasks.append(asyncio.create_task(receive_forever(tickets[-1])))
+        reservations.append(admission.admit(client_key, "upload", MIB))
+        tasks.append(asyncio.create_task(receive_forever(reservations[-1])))
         await asyncio.sleep(0)
 
-    tasks = [asyncio.create_task(receive_forever(ticket)) for ticket in tickets]
+    tasks = [asyncio.create_task(receive_forever(reservation)) for reservation in reservations]
     await asyncio.sleep(0)
     with pytest.raises(OverloadedError):
         await admit_upload("too early")
@@ -85,10 +117,10 @@ async def test_eviction_spares_the_older_half_until_it_is_overdue(clock):
     await admit_upload(5)
     with pytest.raises(OverloadedError):
         await admit_upload("only the older half is slow")
-    assert [ticket.client_key for ticket in tickets if ticket.size_bytes] == [0, 1, 4, 5]
+    assert [reservation.client_key for reservation in reservations if reservation.size_bytes] == [0, 1, 4, 5]
     clock.now = 10.0
     await admit_upload(6)
-    assert [ticket.client_key for ticket in tickets if ticket.size_bytes] == [1, 4, 5, 6]
+    assert [reservation.client_key for reservation in reservations if reservation.size_bytes] == [1, 4, 5, 6]
     await asyncio.gather(tasks[0], tasks[2], tasks[3])
     for task in tasks:
         task.cancel()
@@ -97,37 +129,37 @@ async def test_eviction_spares_the_older_half_until_it_is_overdue(clock):
 @settings(derandomize=True)
 @given(st.lists(st.tuples(st.integers(0, 2), st.integers(0, 6 * MIB), st.booleans()), max_size=60))
 def test_admitted_bytes_are_bounded_and_all_returned(steps):
-    admission = Admission(4 * MIB, 1000.0, 2**40)
-    tickets = []
+    admission = Admission(4 * MIB, 1000.0, MAX_REQUEST_COUNT)
+    reservations = []
     for client_key, size_bytes, should_release in steps:
-        if should_release and tickets:
-            admission.release(tickets.pop(0))
+        if should_release and reservations:
+            admission.release(reservations.pop(0))
         try:
-            tickets.append(admission.admit(client_key, size_bytes))
+            reservations.append(admission.admit(client_key, "upload", size_bytes))
         except (OverloadedError, RateLimitedError):
-            assert tickets, "an idle node admits any request"
+            assert reservations, "an idle node admits any request"
         assert admission.admitted_bytes <= 4 * MIB
-    for ticket in tickets:
-        admission.release(ticket)
+    for reservation in reservations:
+        admission.release(reservation)
     assert (admission.admitted_bytes, admission.request_count) == (0, 0)
 
 
 async def test_requests_that_wait_for_the_network_do_not_count_as_processing():
-    admission = Admission(1024 * MIB, 1000.0, 2**40)
-    tickets = [admission.admit(index, 0) for index in range(MAX_PROCESSING_COUNT)]
+    admission = Admission(1024 * MIB, 1000.0, MAX_REQUEST_COUNT)
+    reservations = [admission.admit(index, "upload", 0) for index in range(MAX_PROCESSING_COUNT)]
     with pytest.raises(OverloadedError, match=str(MAX_PROCESSING_COUNT)):
-        admission.admit("next", 0)
-    async with admission.track_receive(tickets[0], 60):
-        admission.admit("next", 0)
+        admission.admit("next", "upload", 0)
+    async with admission.track_receive(reservations[0], 60):
+        admission.admit("next", "upload", 0)
 
 
 async def test_body_that_completes_as_it_is_evicted_is_refused(clock):
-    admission = Admission(MIB, 1000.0, 2**40)
-    slow_ticket = admission.admit("slow", MIB)
+    admission = Admission(MIB, 1000.0, MAX_REQUEST_COUNT)
+    slow_reservation = admission.admit("slow", "upload", MIB)
     with pytest.raises(TimeoutError):
-        async with admission.track_receive(slow_ticket, 60):
+        async with admission.track_receive(slow_reservation, 60):
             clock.now = 30.0
-            admission.admit("fast", MIB)
+            admission.admit("fast", "upload", MIB)
     await asyncio.sleep(0)
-    admission.release(slow_ticket)
+    admission.release(slow_reservation)
     assert admission.admitted_bytes == MIB

@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from fedkin.server.http.admission import MAX_PROCESSING_COUNT, MIN_QUEUED_COUNT
+from fedkin.server.http.admission import MAX_PROCESSING_COUNTS, MIN_QUEUED_COUNT
 from fedkin.server.http.retry_schedule import MAX_JITTER_S, MAX_RETRY_AFTER_S, RetrySchedule
 
 
@@ -24,7 +24,7 @@ def test_front_drains_at_the_service_rate_with_few_attempts(rate_per_s, backlog_
         while arrival_times and arrival_times[0] <= now:
             heapq.heappop(arrival_times)
             attempt_count += 1
-            if queued_count < MAX_PROCESSING_COUNT:
+            if queued_count < MAX_PROCESSING_COUNTS["upload"]:
                 queued_count += 1
             else:
                 delay_s = schedule.reserve_delay_s(now)

@@ -15,8 +15,8 @@ from fedkin.cli.admin_options import json_option, pass_admin_client, print_json,
 from fedkin.cli.client_list import read_client_ids
 from fedkin.cli.parameter_types import DIRECTORY_PATH, EXISTING_FILE
 from fedkin.client.admin import AdminClient
-from fedkin.client.connections import create_endpoint
 from fedkin.client.credentials import Credentials
+from fedkin.client.endpoints import create_endpoint
 from fedkin.client.enrollment import enroll_into_directory, lock_directory, rotate_into_directory
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.names import generate_token

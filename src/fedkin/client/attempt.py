@@ -1,28 +1,29 @@
-"""One HTTP exchange with one endpoint, and what is known about its progress."""
+"""One HTTP exchange, and what is known about its progress."""
 
 import asyncio
-import os
 import time
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 
-import aiohttp
 import msgspec
 
-from fedkin.client.connections import Endpoint
+from fedkin.client.connections import ConnectionPool
+from fedkin.client.endpoints import Endpoint
+from fedkin.client.http_connection import Connection, Headers, IncomingResponse
+from fedkin.client.race import race_endpoints
 from fedkin.protocol.errors import (
     FedkinError,
     InvalidRequestError,
+    ModelPendingError,
     OutcomeUnknownError,
     UnavailableError,
     create_error,
 )
 from fedkin.protocol.messages import ErrorBody
-from fedkin.protocol.schema import MAX_PAYLOAD_BYTES, Buffer, view_bytes
+from fedkin.protocol.schema import Buffer, view_bytes
 
 CHUNK_BYTES = 256 * 2**10
-MAX_RESPONSE_BYTES = 4 * MAX_PAYLOAD_BYTES
 MAX_RETRY_AFTER_S = 60.0
 MAX_RESPONSE_TIME_S = 2.0
 
@@ -43,6 +44,11 @@ class Request:
     """Sends `Accept`, which distinguishes this library from 0.1.0."""
     may_be_applied: bool = False
     """Set by the transport once an attempt may have changed the cluster. Never cleared."""
+    digest: str | None = None
+    """The digest of an upload, by which a node recognizes a retry without its body. With it,
+    `ModelPendingError` ends the request, and the caller reads the model."""
+    etag: str | None = None
+    """The entity tag of the response that the caller has. If that is current, the status is 304."""
 
     @property
     def size_bytes(self) -> int:
@@ -54,68 +60,120 @@ class Response:
     endpoint: str
     headers: Mapping[str, str]
     body: bytearray
+    status: int = 200
 
 
 @dataclass(eq=False, slots=True)
 class Attempt:
     endpoint: Endpoint
+    """Changes to one of `alternatives` if that answers first."""
     request: Request
+    alternatives: Sequence[Endpoint] = ()
+    preference: str | None = None
+    """The value of the `Prefer` header."""
+    expects_continue: bool = True
+    """Whether the body waits until a node has admitted the request. A paused or overloaded node then costs
+    no upload traffic and leaves the outcome certain."""
     started_at: float = field(default_factory=time.monotonic)
     progressed_at: float = field(default_factory=time.monotonic)
+    is_dispatched: bool = False
+    """Whether the race of the endpoints has ended."""
     is_accepted: bool = False
     """Whether the endpoint has asked for the body or has begun its response."""
+    has_handshake: bool = False
+    """Whether an endpoint has shown, with a TLS handshake, that its process runs."""
     progress: asyncio.Event = field(default_factory=asyncio.Event)
     """Set whenever bytes move."""
     may_be_applied: bool = False
     retry_after_s: float = 0.0
+    redirect_url: str | None = None
     response_time_s: float = 0.0
     """The longest that a node took to accept this request or to answer a probe. It rises with the load."""
 
-    async def send(self, session: aiohttp.ClientSession, token: str, expects_continue: bool) -> Response:
-        """Return a successful response, or raise the `FedkinError` that describes the failure.
-
-        With `expects_continue` the body is sent only after the node has admitted the request, so a
-        paused or overloaded node costs no upload traffic and makes the outcome certain.
-        """
-        request = self.request
-        headers = {"Authorization": f"Bearer {token}"}
-        if request.accepts_encoded:
-            headers["Accept"] = "*/*"
-        if request.body:
-            headers |= {"Content-Type": request.content_type, "Content-Length": str(request.size_bytes)}
-        elif request.method != "GET":
-            self.may_be_applied = True
+    async def send(self, pool: ConnectionPool, token: str) -> Response:
+        """Return a successful response, or raise the `FedkinError` that describes the failure."""
+        headers = self._create_headers(token)
         try:
-            async with session.request(
-                request.method,
-                self.endpoint.url + request.path,
-                headers=headers,
-                data=self._generate_chunks() if request.body else None,
-                expect100=bool(request.body) and expects_continue,
-                allow_redirects=False,
-                ssl=self.endpoint.tls,
-                proxy=self.endpoint.proxy,
-            ) as response:
-                self._record_progress()
-                body = await self._read_body(response)
-        except aiohttp.ClientHttpProxyError as error:
-            # The text of this error holds the proxy URL with its password.
-            raise UnavailableError(f"the HTTPS proxy answered HTTP {error.status} {error.message}") from None
-        except aiohttp.ClientConnectorError as error:
-            cause = error.os_error
-            reason = os.strerror(cause.errno) if isinstance(cause, ConnectionError) and cause.errno else cause
-            target = "through the HTTPS proxy " if self.endpoint.proxy else ""
-            raise UnavailableError(f"cannot connect {target}({reason})") from error
-        except (aiohttp.ClientError, OSError) as error:
+            connection = await race_endpoints(self, lambda endpoint: self._open(pool, endpoint, headers))
+            self.is_dispatched = True
+            try:
+                response = connection.response or self._start_request(connection, self.endpoint, headers)
+                self.may_be_applied = not self.request.body and self.request.method != "GET"
+                is_sent = await self._send_body(connection, response)
+                await connection.wait_until(lambda response: response.is_complete)
+                if is_sent:
+                    pool.release(self.endpoint, connection)
+            finally:
+                if connection.response is not None:
+                    connection.close()
+        except OSError as error:
             raise UnavailableError(f"{type(error).__name__}: {error}") from error
-        if 200 <= response.status < 300:
-            return Response(self.endpoint.url, response.headers, body)
-        raise self._parse_error(response, body)
+        if 200 <= response.status < 300 or (response.status == 304 and self.request.etag):
+            return Response(self.endpoint.url, Headers(response.headers), response.body, response.status)
+        raise self._parse_error(response)
 
     def record_response_time(self, started_at: float) -> None:
         self.response_time_s = min(
             MAX_RESPONSE_TIME_S, max(self.response_time_s, time.monotonic() - started_at)
         )
+
+    def _create_headers(self, token: str) -> dict[str, str]:
+        request = self.request
+        headers = {"Authorization": f"Bearer {token}"}
+        if request.method != "GET":
+            headers["Content-Length"] = str(request.size_bytes)
+        if request.body:
+            headers["Content-Type"] = request.content_type
+        if request.body and self.expects_continue:
+            headers["Expect"] = "100-continue"
+        if request.digest and request.may_be_applied:
+            headers["Fedkin-Digest"] = request.digest
+        if request.accepts_encoded:
+            headers["Accept"] = "*/*"
+        if request.etag:
+            headers["If-None-Match"] = request.etag
+        if self.preference:
+            headers["Prefer"] = self.preference
+        return headers
+
+    async def _open(self, pool: ConnectionPool, endpoint: Endpoint, headers: dict[str, str]) -> Connection:
+        """Go as far with `endpoint` as is possible without giving it any work."""
+        connection = await pool.acquire(endpoint, self._record_handshake)
+        if "Expect" in headers:
+            try:
+                self._start_request(connection, endpoint, headers)
+                await connection.wait_until(lambda response: response.has_continue or bool(response.status))
+            except BaseException:
+                connection.close()
+                raise
+        return connection
+
+    def _start_request(
+        self, connection: Connection, endpoint: Endpoint, headers: dict[str, str]
+    ) -> IncomingResponse:
+        head = endpoint.format_head(self.request.method, self.request.path, headers)
+        return connection.start_request(head, self._record_progress)
+
+    async def _send_body(self, connection: Connection, response: IncomingResponse) -> bool:
+        """Return False if the final response came before the whole body was sent."""
+        remaining_bytes = self.request.size_bytes
+        for chunk in self._split_body():
+            await connection.wait_until_writable()
+            if response.status:
+                return False
+            remaining_bytes -= len(chunk)
+            self.may_be_applied = remaining_bytes == 0  # A node discards a truncated body.
+            self._record_progress()
+            connection.transport.write(chunk)
+        return True
+
+    def _split_body(self) -> Iterator[memoryview]:
+        for buffer in self.request.body:
+            view = view_bytes(buffer).data
+            yield from (view[start : start + CHUNK_BYTES] for start in range(0, len(view), CHUNK_BYTES))
+
+    def _record_handshake(self) -> None:
+        self.has_handshake = True
 
     def _record_progress(self) -> None:
         if not self.is_accepted:
@@ -124,47 +182,26 @@ class Attempt:
         self.progress.set()
         self.progressed_at = time.monotonic()
 
-    async def _generate_chunks(self) -> AsyncIterator[memoryview]:
-        remaining_bytes = self.request.size_bytes
-        for buffer in self.request.body:
-            view = view_bytes(buffer).data
-            for start in range(0, len(view), CHUNK_BYTES):
-                chunk = view[start : start + CHUNK_BYTES]
-                remaining_bytes -= len(chunk)
-                self.may_be_applied = remaining_bytes == 0  # A node discards a truncated body.
-                self._record_progress()
-                yield chunk
-
-    async def _read_body(self, response: aiohttp.ClientResponse) -> bytearray:
-        # Copying each chunk as it arrives lets the allocator reuse the chunk's memory.
-        body = bytearray(min(response.content_length or 0, MAX_RESPONSE_BYTES))
-        size_bytes = 0
-        async for chunk in response.content.iter_any():
-            if size_bytes + len(chunk) > MAX_RESPONSE_BYTES:
-                raise UnavailableError(f"response exceeds the limit of {MAX_RESPONSE_BYTES} bytes")
-            if size_bytes + len(chunk) <= len(body):
-                memoryview(body)[size_bytes : size_bytes + len(chunk)] = chunk
-            else:
-                body += chunk
-            size_bytes += len(chunk)
-            self._record_progress()
-        return body
-
-    def _parse_error(self, response: aiohttp.ClientResponse, body: bytearray) -> FedkinError:
+    def _parse_error(self, response: IncomingResponse) -> FedkinError:
         with suppress(ValueError):  # The HTTP-date form is left to the exponential backoff.
-            retry_after_s = float(response.headers.get("Retry-After", 0))
+            retry_after_s = float(response.headers.get("retry-after", 0))
             self.retry_after_s = max(0.0, min(MAX_RETRY_AFTER_S, retry_after_s))
         try:
-            error_body = msgspec.json.decode(body, type=ErrorBody)
+            body = msgspec.json.decode(response.body, type=ErrorBody)
         except (msgspec.DecodeError, UnicodeDecodeError):
             # The answer of a load balancer or proxy says nothing about what a node did.
             is_transient = response.status >= 500 or response.status in (408, 429)
             error_type = UnavailableError if is_transient else InvalidRequestError
             return error_type(
                 f"{self.endpoint.url} answered HTTP {response.status} without a fedkin error body: "
-                f"{bytes(body[:200])!r}"
+                f"{bytes(response.body[:200])!r}"
             )
-        error = create_error(error_body.code, error_body.message)
+        if body.code == ModelPendingError.code:
+            self.may_be_applied = True
+            return ModelPendingError(body.message, body.receipt)
+        error = create_error(body.code, body.message)
+        if response.status == 307:
+            self.redirect_url = response.headers.get("location", "").removesuffix(self.request.path)
         if isinstance(error, UnavailableError) or response.status < 500:
             self.may_be_applied = False
             return error

@@ -6,13 +6,14 @@ import time
 from collections.abc import Callable, Sequence
 from typing import Generic, TypeVar
 
-import aiohttp
-
 from fedkin.client.attempt import Attempt, Request, Response
-from fedkin.client.connections import Endpoint
+from fedkin.client.connections import ConnectionPool
+from fedkin.client.endpoints import Endpoint
 from fedkin.client.monitor import ACCEPT_TIMEOUT_S, MAX_PROBE_INTERVAL_S, compare_endpoints, get_probe_delay_s
+from fedkin.client.race import RACE_DELAYS_S
 from fedkin.protocol.errors import (
     FedkinError,
+    ModelPendingError,
     OutcomeUnknownError,
     OverloadedError,
     RateLimitedError,
@@ -22,9 +23,9 @@ from fedkin.protocol.errors import (
 
 T = TypeVar("T")
 
-AVOID_DURATION_S = 30.0
 FIRST_BACKOFF_S = 0.1
 MAX_BACKOFF_S = 4.0
+MAX_OVERLOAD_BACKOFF_S = 30.0
 BACKOFF_FACTOR = 1.5
 MAX_TIMEOUT_FACTOR = 10
 MAX_CONCURRENT_ATTEMPTS = 2
@@ -48,7 +49,7 @@ class Call(Generic[T]):
 
     def __init__(
         self,
-        session: aiohttp.ClientSession,
+        pool: ConnectionPool,
         endpoints: Sequence[Endpoint],
         token: str,
         request: Request,
@@ -56,7 +57,7 @@ class Call(Generic[T]):
         timeout_s: float,
         on_outage: Callable[[str], None] | None = None,
     ) -> None:
-        self._session = session
+        self._pool = pool
         self._endpoints = endpoints
         self._token = token
         self._request = request
@@ -89,7 +90,8 @@ class Call(Generic[T]):
                         try:
                             return self._attempts[attempt].result()
                         except FedkinError as error:
-                            if not error.is_retryable:
+                            is_saved = isinstance(error, ModelPendingError) and self._request.digest
+                            if is_saved or not error.is_retryable:
                                 raise
                             self._record_failure(attempt, error)
                             self._end_attempt(attempt)
@@ -124,14 +126,27 @@ class Call(Generic[T]):
             self._end_attempt(earlier)
         if len(self._attempts) == MAX_CONCURRENT_ATTEMPTS:
             self._end_attempt(next(iter(self._attempts)))
-        attempt = Attempt(endpoint, self._request, response_time_s=self._response_time_s)
+        busy_endpoints = {endpoint, *(attempt.endpoint for attempt in self._attempts)}
+        untried = [
+            other
+            for other in self._rank_endpoints()
+            if other not in busy_endpoints and other not in self._errors
+        ]
+        attempt = Attempt(
+            endpoint,
+            self._request,
+            # A single endpoint may be a load balancer, which chooses a node for each connection.
+            alternatives=[endpoint] * len(RACE_DELAYS_S) if len(self._endpoints) == 1 else untried,
+            preference=None if not untried else "failover" if self.attempt_count else "failover, redirect",
+            expects_continue=self._reconnect_count < MAX_RECONNECT_COUNT,
+            response_time_s=self._response_time_s,
+        )
         self._attempts[attempt] = asyncio.create_task(self._send(attempt))
         self.attempt_count += 1
         return attempt
 
     async def _send(self, attempt: Attempt) -> T:
-        expects_continue = self._reconnect_count < MAX_RECONNECT_COUNT
-        result = self._parse(await attempt.send(self._session, self._token, expects_continue))
+        result = self._parse(await attempt.send(self._pool, self._token))
         attempt.endpoint.avoid_until = 0.0
         return result
 
@@ -139,17 +154,15 @@ class Call(Generic[T]):
         task = self._attempts.pop(attempt)
         if not task.cancel() and not task.cancelled():
             task.exception()  # Marks the error of a losing attempt as retrieved.
-        # aiohttp's writer can send one more chunk before it sees the cancellation.
-        is_sending = attempt.is_accepted and not task.done() and bool(self._request.body)
-        self._request.may_be_applied |= attempt.may_be_applied or is_sending
+        self._request.may_be_applied |= attempt.may_be_applied
 
     def _record_failure(self, attempt: Attempt, error: FedkinError) -> None:
         now = time.monotonic()
         self._errors[attempt.endpoint] = error
         self._response_time_s = attempt.response_time_s
         self._retry_times[attempt.endpoint] = now + attempt.retry_after_s
-        if not isinstance(error, OverloadedError | RateLimitedError):
-            attempt.endpoint.avoid_until = now + AVOID_DURATION_S
+        if not isinstance(error, OverloadedError | RateLimitedError) and attempt.redirect_url is None:
+            attempt.endpoint.avoid()
         if self._on_outage and len(self._errors) == len(self._endpoints):
             self._report_outage(self._describe_errors())
 
@@ -164,11 +177,16 @@ class Call(Generic[T]):
 
     async def _back_off(self, attempt: Attempt, error: FedkinError) -> Endpoint | None:
         endpoint = self._rank_endpoints()[0]
+        if attempt.redirect_url and self.attempt_count == 1:
+            # The token goes to configured endpoints only.
+            return next((other for other in self._endpoints if other.url == attempt.redirect_url), endpoint)
         delay_s = 0.0
         is_overloaded = isinstance(error, OverloadedError | RateLimitedError)
         if is_overloaded:
             # Failing over at once would multiply the handshakes of an overloaded cluster by its size.
-            delay_s = attempt.retry_after_s
+            # A declined handshake has no `Retry-After`. The wait so far then estimates the backlog.
+            waited_s = min(time.monotonic() - self._started_at, MAX_OVERLOAD_BACKOFF_S)
+            delay_s = attempt.retry_after_s or _jitter.uniform(1, 2 + waited_s)
             self._extend_deadline(delay_s)
         if is_overloaded or endpoint in self._retry_times:
             delay_s = max(delay_s, self._retry_times.get(endpoint, 0.0) - time.monotonic())
@@ -190,6 +208,11 @@ class Call(Generic[T]):
             delay_s = get_probe_delay_s(attempt, probed_at - attempt.progressed_at)
             if (remaining_s := max(probed_at, attempt.progressed_at) + delay_s - time.monotonic()) > 0:
                 await asyncio.sleep(min(remaining_s, MAX_PROBE_INTERVAL_S))
+                continue
+            # Until then the unanswered connections of the race are the probes.
+            race_end = attempt.started_at + ACCEPT_TIMEOUT_S + 2 * attempt.response_time_s
+            if not attempt.is_dispatched and time.monotonic() < min(race_end, self._deadline):
+                await asyncio.sleep(RACE_DELAYS_S[0])
                 continue
             is_ready, alternative = await self._probe_endpoints(attempt)
             probed_at = now = time.monotonic()
@@ -225,7 +248,7 @@ class Call(Generic[T]):
         )
         try:
             async with asyncio.timeout(max(2 * MAX_PROBE_INTERVAL_S, self._deadline - time.monotonic())):
-                return await compare_endpoints(self._session, attempt, alternatives)
+                return await compare_endpoints(self._pool, attempt, alternatives)
         except TimeoutError:
             return None, None
         finally:

@@ -1,91 +1,87 @@
-"""Endpoints, TLS contexts, proxies, and the connection pool that all clients of an event loop share."""
+"""Opens connections to endpoints, and keeps the idle ones for all clients of an event loop."""
 
 import asyncio
-import functools
+import os
+import socket
 import ssl
-import urllib.request
+from collections.abc import Callable, Hashable
 from contextlib import suppress
-from dataclasses import dataclass
-from typing import Any, ClassVar, Self
+from typing import ClassVar, Self
 
-import aiohttp
-from yarl import URL
+import aiohappyeyeballs
 
-from fedkin.protocol.errors import ConfigurationError
+from fedkin.client.endpoints import Address, Endpoint, create_tls_context, format_head, parse_url
+from fedkin.client.http_connection import Connection
+from fedkin.protocol.errors import OverloadedError, UnavailableError
 
-
-@dataclass(eq=False, slots=True)
-class Endpoint:
-    """One address of the cluster, as one client sees it."""
-
-    url: str
-    tls: ssl.SSLContext | bool
-    proxy: str | None
-    avoid_until: float = 0.0
-    """Monotonic time until which other endpoints are preferred."""
+IDLE_TIMEOUT_S = 15.0
+"""Below a node's default `client_timeout_s`, so that the client closes first."""
+ADDRESS_RACE_DELAY_S = 0.25
+_OVERLOAD_ALERT = "TLSV1_ALERT_USER_CANCELLED"
+"""The answer of a node that has no CPU time for a handshake."""
 
 
-def create_endpoint(url: str, ca_certificate: str | None) -> Endpoint:
-    parsed_url = _parse_endpoint_url(url)
-    if parsed_url.scheme == "http":
-        return Endpoint(url.rstrip("/"), True, None)
-    proxy = urllib.request.getproxies().get("https")
-    if proxy is None or urllib.request.proxy_bypass(f"{parsed_url.host}:{parsed_url.port}"):
-        proxy = None
-    elif "://" not in proxy:
-        proxy = f"http://{proxy}"
-    return Endpoint(url.rstrip("/"), _create_tls_context(ca_certificate), proxy)
+class ConnectionPool:
+    """Has no timeout and no limit on connections: the transport bounds both for each call."""
 
+    def __init__(self) -> None:
+        self._idle: dict[Hashable, dict[Connection, asyncio.TimerHandle]] = {}
+        self._is_closed = False
 
-def _parse_endpoint_url(url: str) -> URL:
-    try:
-        parsed_url = URL(url)
-    except ValueError as error:
-        raise ConfigurationError(f"endpoint {url!r} is invalid: {error}") from error
-    if parsed_url.scheme not in ("http", "https") or not parsed_url.host:
-        raise ConfigurationError(
-            f"endpoint {url!r} is invalid: expected https://HOST:PORT or http://HOST:PORT"
-        )
-    return parsed_url
+    async def acquire(self, endpoint: Endpoint, on_answer: Callable[[], None] = lambda: None) -> Connection:
+        """Return an idle or a new connection. `on_answer` is called if the server completes a handshake."""
+        idle = self._idle.get(_get_key(endpoint))
+        while idle:
+            connection, timer = idle.popitem()
+            timer.cancel()
+            if connection.is_open:
+                return connection
+        try:
+            connection = await _connect(endpoint)
+        except OSError as error:
+            if isinstance(error, ssl.SSLError) and error.reason == _OVERLOAD_ALERT:
+                raise OverloadedError("node is overloaded and declined the TLS handshake") from None
+            reason = os.strerror(error.errno) if isinstance(error, ConnectionError) and error.errno else error
+            target = "through the HTTPS proxy " if endpoint.proxy else ""
+            raise UnavailableError(f"cannot connect {target}({str(reason) or repr(error)})") from error
+        if endpoint.tls:
+            on_answer()
+        return connection
 
+    def release(self, endpoint: Endpoint, connection: Connection) -> None:
+        """Take back a connection whose request was sent whole. It is kept if its response is complete."""
+        response = connection.response
+        if self._is_closed or not (response and response.is_complete and response.is_keep_alive):
+            connection.close()
+            return
+        connection.finish_request()
+        idle = self._idle.setdefault(_get_key(endpoint), {})
 
-@functools.lru_cache(maxsize=16)
-def _create_tls_context(ca_certificate: str | None) -> ssl.SSLContext:
-    try:
-        return ssl.create_default_context(cadata=ca_certificate)
-    except (ssl.SSLError, ValueError, TypeError) as error:
-        raise ConfigurationError(f"ca_certificate is not a PEM certificate: {error}") from error
+        def close_connection() -> None:
+            del idle[connection]
+            connection.close()
 
+        idle[connection] = asyncio.get_running_loop().call_later(IDLE_TIMEOUT_S, close_connection)
 
-class _QuietRequest(aiohttp.ClientRequest):
-    async def write_bytes(self, *arguments: Any, **options: Any) -> None:
-        # With `Expect: 100-continue`, nothing awaits this task's error, so asyncio would log it. The
-        # caller learns of the lost connection when it reads the response.
-        with suppress(aiohttp.ClientConnectionError, ConnectionError):
-            await super().write_bytes(*arguments, **options)
-
-
-def create_session() -> aiohttp.ClientSession:
-    """Return a session without timeouts or a connection limit: the transport bounds both per call."""
-    return aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(limit=0),
-        timeout=aiohttp.ClientTimeout(),
-        request_class=_QuietRequest,
-        cookie_jar=aiohttp.DummyCookieJar(),
-        skip_auto_headers=("User-Agent", "Accept", "Accept-Encoding"),
-        auto_decompress=False,
-        read_bufsize=2**20,
-    )
+    async def aclose(self) -> None:
+        self._is_closed = True
+        for idle in self._idle.values():
+            while idle:
+                connection, timer = idle.popitem()
+                timer.cancel()
+                with suppress(RuntimeError):  # Its event loop is closed.
+                    connection.close()
+        await asyncio.sleep(0)  # asyncio closes the sockets in its next iteration.
 
 
 class SharedSession:
-    """The reference-counted session of one event loop."""
+    """The reference-counted connection pool of one event loop."""
 
     _instances: ClassVar[dict[asyncio.AbstractEventLoop, Self]] = {}
 
     def __init__(self) -> None:
         self.loop = asyncio.get_running_loop()
-        self.session = create_session()
+        self.pool = ConnectionPool()
         self._reference_count = 0
 
     @classmethod
@@ -99,9 +95,9 @@ class SharedSession:
 
     @classmethod
     async def close_current(cls) -> None:
-        """Close the running loop's session, whatever its reference count."""
+        """Close the running loop's pool, whatever its reference count."""
         if instance := cls._instances.get(asyncio.get_running_loop()):
-            await instance.session.close()
+            await instance.pool.aclose()
 
     async def release(self) -> None:
         self._reference_count -= 1
@@ -109,4 +105,53 @@ class SharedSession:
         is_usable = self.loop is asyncio.get_running_loop() or self.loop.is_closed()
         if self._reference_count == 0 and is_usable:
             del self._instances[self.loop]
-            await self.session.close()
+            await self.pool.aclose()
+
+
+def _get_key(endpoint: Endpoint) -> Hashable:
+    return endpoint.url, endpoint.tls, endpoint.proxy, endpoint.proxy_authorization
+
+
+async def _connect(endpoint: Endpoint) -> Connection:
+    address = parse_url(endpoint.url)
+    if endpoint.proxy is None:
+        return await _open_connection(address, endpoint.tls)
+    proxy = parse_url(endpoint.proxy)
+    connection = await _open_connection(proxy, create_tls_context(None) if proxy.scheme == "https" else None)
+    if endpoint.tls is None:
+        return connection
+    try:
+        authorization = endpoint.proxy_authorization
+        headers = {"Proxy-Authorization": authorization} if authorization else {}
+        response = connection.start_request(
+            format_head("CONNECT", address.authority, address.authority, headers)
+        )
+        await connection.wait_until(lambda response: bool(response.status))
+        if response.status >= 300:
+            raise UnavailableError(f"the HTTPS proxy answered HTTP {response.status}")
+        connection.finish_request()
+        transport = await asyncio.get_running_loop().start_tls(
+            connection.transport, connection, endpoint.tls, server_hostname=address.host
+        )
+        if transport is None:
+            raise ConnectionError("the proxy closed the tunnel")
+    except BaseException:
+        connection.close()
+        raise
+    connection.connection_made(transport)
+    return connection
+
+
+async def _open_connection(address: Address, tls: ssl.SSLContext | None) -> Connection:
+    loop = asyncio.get_running_loop()
+    try:  # A numeric address needs no resolver thread.
+        candidates = socket.getaddrinfo(
+            address.host, address.port, type=socket.SOCK_STREAM, flags=socket.AI_NUMERICHOST
+        )
+    except socket.gaierror:
+        candidates = await loop.getaddrinfo(address.host, address.port, type=socket.SOCK_STREAM)
+    connected = await aiohappyeyeballs.start_connection(candidates, happy_eyeballs_delay=ADDRESS_RACE_DELAY_S)
+    _, connection = await loop.create_connection(
+        Connection, sock=connected, ssl=tls, server_hostname=address.host if tls else None
+    )
+    return connection

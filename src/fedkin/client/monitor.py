@@ -12,10 +12,11 @@ import itertools
 import time
 from collections.abc import Sequence
 
-import aiohttp
-
 from fedkin.client.attempt import Attempt
-from fedkin.client.connections import Endpoint
+from fedkin.client.connections import ConnectionPool
+from fedkin.client.endpoints import Endpoint
+from fedkin.client.race import RACE_DELAYS_S
+from fedkin.protocol.errors import OverloadedError, UnavailableError
 
 FIRST_PROBE_DELAY_S = 0.3
 MIN_PROBE_INTERVAL_S = 0.2
@@ -28,36 +29,41 @@ ACCEPT_TIMEOUT_S = 1.5
 PROBE_TIMEOUT_S = 5.0
 
 
-async def probe_endpoint(session: aiohttp.ClientSession, endpoint: Endpoint) -> bool | None:
+async def probe_endpoint(pool: ConnectionPool, endpoint: Endpoint) -> bool | None:
     """Return whether the endpoint is ready, or None if it does not answer."""
     try:
-        async with (
-            asyncio.timeout(PROBE_TIMEOUT_S),
-            session.get(
-                f"{endpoint.url}/servingz", allow_redirects=False, ssl=endpoint.tls, proxy=endpoint.proxy
-            ) as response,
-        ):
-            await response.read()
-            return response.status < 500
-    except (aiohttp.ClientError, OSError):
+        async with asyncio.timeout(PROBE_TIMEOUT_S):
+            connection = await pool.acquire(endpoint)
+            try:
+                response = connection.start_request(endpoint.format_head("GET", "/servingz", {}))
+                await connection.wait_until(lambda response: response.is_complete)
+            finally:
+                pool.release(endpoint, connection)
+    except OverloadedError:
+        return True
+    except (UnavailableError, OSError):
         return None
+    return response.status < 500
 
 
 def get_probe_delay_s(attempt: Attempt, silence_s: float) -> float:
     """Return the time until the next probe. It grows with the wait so far and with the load."""
-    interval_s = min(MAX_PROBE_INTERVAL_S, silence_s / 2) if silence_s > 0 else FIRST_PROBE_DELAY_S
-    return max(MIN_PROBE_INTERVAL_S, interval_s) + 2 * attempt.response_time_s
+    if silence_s > 0:
+        interval_s = max(MIN_PROBE_INTERVAL_S, min(MAX_PROBE_INTERVAL_S, silence_s / 2))
+    else:
+        interval_s = FIRST_PROBE_DELAY_S if attempt.is_accepted or attempt.has_handshake else RACE_DELAYS_S[0]
+    return interval_s + 2 * attempt.response_time_s
 
 
 async def compare_endpoints(
-    session: aiohttp.ClientSession, attempt: Attempt, alternatives: Sequence[Endpoint]
+    pool: ConnectionPool, attempt: Attempt, alternatives: Sequence[Endpoint]
 ) -> tuple[bool | None, Endpoint | None]:
     """Return whether the attempt's endpoint is known to be ready (None if it is silent), and the
     alternative to hedge to, if any. Progress of the attempt ends the comparison.
     """
     attempt.progress.clear()
-    own_probe = asyncio.create_task(_probe_own_endpoint(session, attempt))
-    search = asyncio.create_task(_find_better_endpoint(session, attempt, alternatives, own_probe))
+    own_probe = asyncio.create_task(_probe_own_endpoint(pool, attempt))
+    search = asyncio.create_task(_find_better_endpoint(pool, attempt, alternatives, own_probe))
     progress = asyncio.create_task(attempt.progress.wait())
     try:
         await asyncio.wait([search, progress], return_when=asyncio.FIRST_COMPLETED)
@@ -69,19 +75,16 @@ async def compare_endpoints(
             task.cancel()
 
 
-async def _probe_own_endpoint(session: aiohttp.ClientSession, attempt: Attempt) -> bool | None:
-    if attempt.request.body and not attempt.is_accepted:
-        # The unanswered `Expect: 100-continue` already is a probe, and one more would cost a handshake.
-        await asyncio.sleep(attempt.started_at + ACCEPT_TIMEOUT_S - time.monotonic())
+async def _probe_own_endpoint(pool: ConnectionPool, attempt: Attempt) -> bool | None:
     started_at = time.monotonic()
-    is_ready = await probe_endpoint(session, attempt.endpoint)
+    is_ready = await probe_endpoint(pool, attempt.endpoint)
     if is_ready:
         attempt.record_response_time(started_at)
     return is_ready
 
 
 async def _find_better_endpoint(
-    session: aiohttp.ClientSession,
+    pool: ConnectionPool,
     attempt: Attempt,
     alternatives: Sequence[Endpoint],
     own_probe: asyncio.Task[bool | None],
@@ -104,7 +107,7 @@ async def _find_better_endpoint(
             if now >= next_wave_at or not (probes or are_all_probed):
                 for _ in range(min(next(wave_sizes), len(queue))):
                     endpoint = queue.popleft()
-                    probes[asyncio.create_task(probe_endpoint(session, endpoint))] = endpoint, now
+                    probes[asyncio.create_task(probe_endpoint(pool, endpoint))] = endpoint, now
                     started_count += 1
                 next_wave_at = now + WAVE_INTERVAL_S + load_delay_s
             tasks = [*probes] if own_probe.done() else [*probes, own_probe]

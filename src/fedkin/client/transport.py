@@ -3,16 +3,16 @@
 import asyncio
 import math
 import random
-import time
 from collections.abc import Callable, Sequence
+from contextlib import aclosing
 from typing import Any, TypeVar
 
-import aiohttp
 import msgspec
 
 from fedkin.client.attempt import Request, Response
-from fedkin.client.call import AVOID_DURATION_S, Call
-from fedkin.client.connections import SharedSession, create_endpoint, create_session
+from fedkin.client.call import Call
+from fedkin.client.connections import ConnectionPool, SharedSession
+from fedkin.client.endpoints import create_endpoint
 from fedkin.protocol.errors import ConfigurationError, UnavailableError
 
 __all__ = ["DEFAULT_TIMEOUT_S", "Request", "Response", "Transport", "decode_json"]
@@ -81,13 +81,13 @@ class Transport:
         attempt may have been applied, else `UnavailableError` (GET) or `UploadRefusedError`.
         """
         if not self._keep_alive:
-            async with create_session() as session:
-                return await self._run_call(session, request, parse, timeout_s)
+            async with aclosing(ConnectionPool()) as pool:
+                return await self._run_call(pool, request, parse, timeout_s)
         if self._shared_session is not None and self._shared_session.loop is not asyncio.get_running_loop():
             await self.close()
         if self._shared_session is None:
             self._shared_session = SharedSession.acquire()
-        return await self._run_call(self._shared_session.session, request, parse, timeout_s)
+        return await self._run_call(self._shared_session.pool, request, parse, timeout_s)
 
     async def close(self) -> None:
         shared_session, self._shared_session = self._shared_session, None
@@ -96,7 +96,7 @@ class Transport:
 
     async def _run_call(
         self,
-        session: aiohttp.ClientSession,
+        pool: ConnectionPool,
         request: Request,
         parse: Callable[[Response], T],
         timeout_s: float | None,
@@ -108,7 +108,7 @@ class Transport:
         offset = request.endpoint_offset % len(self._endpoints)
         endpoints = self._endpoints[offset:] + self._endpoints[:offset]
         timeout_s = timeout_s or self.timeout_s
-        call = Call(session, endpoints, self._token, request, parse_response, timeout_s, self._on_outage)
+        call = Call(pool, endpoints, self._token, request, parse_response, timeout_s, self._on_outage)
         self._calls.append(call)
         try:
             return await call.run()
@@ -123,4 +123,4 @@ class Transport:
         if response.endpoint in healthy_urls:
             for endpoint in self._endpoints:
                 if endpoint.url not in healthy_urls:
-                    endpoint.avoid_until = time.monotonic() + AVOID_DURATION_S
+                    endpoint.avoid()

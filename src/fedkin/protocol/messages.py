@@ -67,6 +67,11 @@ class ModelEnvelope(Struct, frozen=True):
     format_version: Literal[1] = 1
 
 
+def format_etag(version: int, digest: str) -> str:
+    """Return the entity tag of a model. It is weak, since the receipt and `is_stale` in a body vary."""
+    return f'W/"{version}-{digest}"'
+
+
 class ClientStatus(Struct, frozen=True):
     """What a client needs to resume without local state. Both numbers are 0 before its first upload."""
 

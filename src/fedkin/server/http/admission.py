@@ -1,23 +1,31 @@
 """Decides, before a body is read, whether a node takes a request.
 
 Three limits apply: each client's rates and concurrency, the node's admitted bytes, and the number of
-requests that wait for the node rather than for the network.
+requests that wait for the node rather than for the network. Each kind of request has its own number, and
+reads get only a part of the bytes, so that reads cannot starve uploads.
 """
 
 import asyncio
 import contextlib
 import itertools
 import time
-from collections.abc import AsyncIterator, Hashable, Iterator
+from collections.abc import AsyncIterator, Callable, Hashable
 from dataclasses import dataclass
+from typing import Literal
 
 from fedkin.protocol.errors import OverloadedError, RateLimitedError
 from fedkin.server.http.retry_schedule import RetrySchedule
 
+RequestKind = Literal["upload", "read", "query"]
+"""An upload has a body, a read returns parameters, and a query does neither."""
+
 MAX_CLIENT_REQUEST_COUNT = 8
-MAX_PROCESSING_COUNT = 256
+MAX_PROCESSING_COUNTS: dict[RequestKind, int] = {"upload": 256, "read": 96, "query": 1024}
 MIN_QUEUED_COUNT = 16
-"""With this many requests in processing, the node completes them at its service rate."""
+"""With this many requests of a kind in processing, the node completes them at its service rate."""
+SHEDDING_UPLOAD_COUNT = 128
+SHEDDING_BACKLOG_S = 10.0
+"""Handshakes are declined while this many uploads are in processing and this much work was refused."""
 MIN_REQUEST_BYTES = 128 * 2**10
 """The least that a request is charged, which bounds the number of admitted requests."""
 BURST_DURATION_S = 4.0
@@ -27,11 +35,18 @@ SLOW_LINK_BYTES_PER_S = 125_000
 
 
 @dataclass(eq=False, slots=True)
-class Ticket:
+class Reservation:
     """The resources that one admitted request holds."""
 
     client_key: Hashable | None
+    kind: RequestKind
     size_bytes: int
+
+
+class QueueFullError(OverloadedError):
+    def __init__(self, message: str, retry_after_s: int) -> None:
+        super().__init__(message)
+        self.retry_after_s = retry_after_s
 
 
 class RateLimiter:
@@ -42,124 +57,190 @@ class RateLimiter:
         self._burst = burst
         self._refill_times: dict[Hashable, float] = {}
 
-    def try_acquire(self, key: Hashable, now: float, amount: float = 1) -> bool:
-        """Take `amount` unless the bucket is empty. It may exceed what is left, so no amount is too large."""
-        refill_time = max(self._refill_times.get(key, now), now)
-        if refill_time - now >= self._burst / self._rate_per_s:
+    def is_empty(self, key: Hashable, now: float) -> bool:
+        return self._refill_times.get(key, now) - now >= self._burst / self._rate_per_s
+
+    def consume(self, key: Hashable, now: float, amount: float) -> None:
+        """Take `amount`. It may exceed what is left, so no amount is too large."""
+        self._refill_times[key] = max(self._refill_times.get(key, now), now) + amount / self._rate_per_s
+
+    def try_acquire(self, key: Hashable, now: float) -> bool:
+        if self.is_empty(key, now):
             return False
-        self._refill_times[key] = refill_time + amount / self._rate_per_s
+        self.consume(key, now, 1)
         return True
+
+
+class UploadQuota:
+    """Limits the bytes that each client stores through this node. Only a stored upload is charged, once."""
+
+    def __init__(self, bytes_per_day: int) -> None:
+        self._bytes_per_day = bytes_per_day
+        self._limiter = RateLimiter(bytes_per_day / 86_400, bytes_per_day)
+        self._charged_sequences: dict[Hashable, int] = {}
+
+    def check(self, client_key: Hashable, sequence: int) -> None:
+        is_charged = self._charged_sequences.get(client_key) == sequence
+        if not is_charged and self._limiter.is_empty(client_key, time.monotonic()):
+            raise RateLimitedError(f"client exceeds client_upload_bytes_per_day, {self._bytes_per_day}")
+
+    def charge(self, client_key: Hashable, sequence: int, size_bytes: int) -> None:
+        if self._charged_sequences.get(client_key) != sequence:
+            self._charged_sequences[client_key] = sequence
+            self._limiter.consume(client_key, time.monotonic(), size_bytes)
 
 
 class Admission:
     """The admitted requests of one node. Client keys must be authenticated, which bounds their number."""
 
-    def __init__(
-        self, max_admitted_bytes: int, client_rate_per_s: float, client_upload_bytes_per_day: int
-    ) -> None:
+    def __init__(self, max_admitted_bytes: int, client_rate_per_s: float, max_request_count: int) -> None:
         self.admitted_bytes = 0
         self.request_count = 0
+        self.set_shedding: Callable[[bool], None] = lambda is_shedding: None
+        """Told whether the node should decline handshakes."""
         self._max_admitted_bytes = max_admitted_bytes
+        self._max_request_count = max_request_count
         self._client_rate_per_s = client_rate_per_s
-        self._client_upload_bytes_per_day = client_upload_bytes_per_day
         self._request_limiter = RateLimiter(
             client_rate_per_s, max(MIN_BURST_COUNT, BURST_DURATION_S * client_rate_per_s)
         )
-        self._upload_limiter = RateLimiter(client_upload_bytes_per_day / 86_400, client_upload_bytes_per_day)
         self._client_request_counts: dict[Hashable, int] = {}
-        self._receiving: dict[Ticket, tuple[float, asyncio.Timeout]] = {}
-        self._sending_count = 0
-        self._retry_schedule = RetrySchedule()
+        self._read_bytes = 0
+        self._read_count = 0
+        self._receiving: dict[Reservation, tuple[float, asyncio.Timeout]] = {}
+        self._processing: dict[RequestKind, dict[Reservation, float]] = {
+            kind: {} for kind in MAX_PROCESSING_COUNTS
+        }
+        self._retry_schedules = {kind: RetrySchedule() for kind in MAX_PROCESSING_COUNTS}
 
     @property
     def processing_count(self) -> int:
-        return self.request_count - len(self._receiving) - self._sending_count
+        return sum(map(len, self._processing.values()))
 
-    def admit(self, client_key: Hashable | None, size_bytes: int, *, is_upload: bool = False) -> Ticket:
+    def get_queue_delay_s(self) -> float:
+        """Estimate the time that an upload spends in processing, from the median age of those that are."""
+        start_times = self._processing["upload"].values()
+        for start_time in itertools.islice(start_times, len(start_times) // 2, None):
+            return 2 * (time.monotonic() - start_time)
+        return 0.0
+
+    def admit(self, client_key: Hashable | None, kind: RequestKind, size_bytes: int) -> Reservation:
         """Reserve `size_bytes` until `release`. A `client_key` of None has no limits of its own."""
-        ticket = Ticket(client_key, min(max(size_bytes, MIN_REQUEST_BYTES), self._max_admitted_bytes))
+        size_bytes = min(max(size_bytes, MIN_REQUEST_BYTES), self._max_admitted_bytes)
         if client_key is not None:
-            self._check_client_limits(client_key, size_bytes if is_upload else 0)
-        if self.processing_count >= MAX_PROCESSING_COUNT:
-            raise OverloadedError(f"node is processing its limit of {MAX_PROCESSING_COUNT} requests")
-        while self.admitted_bytes + ticket.size_bytes > self._max_admitted_bytes:
-            self._evict_upload()
-        if client_key is not None:
-            self._client_request_counts[client_key] = self._client_request_counts.get(client_key, 0) + 1
-        self.admitted_bytes += ticket.size_bytes
-        self.request_count += 1
-        return ticket
+            self._check_client_limits(client_key)
+        if cause := self._make_room(kind, size_bytes):
+            raise QueueFullError(cause, self.reserve_retry_delay_s(kind))
+        reservation = Reservation(client_key, kind, size_bytes)
+        self._update_totals(reservation, 1)
+        self._start_processing(reservation)
+        return reservation
 
-    def release(self, ticket: Ticket) -> None:
-        if ticket.client_key is not None:
-            self._client_request_counts[ticket.client_key] -= 1
-        self.admitted_bytes -= ticket.size_bytes
-        self.request_count -= 1
-        self._retry_schedule.record_completion(time.monotonic(), self.processing_count >= MIN_QUEUED_COUNT)
+    def finish_processing(self, reservation: Reservation) -> None:
+        """Record that the request's response is ready. Its bytes stay reserved."""
+        processing = self._processing[reservation.kind]
+        if processing.pop(reservation, None) is not None:
+            has_queue = len(processing) >= MIN_QUEUED_COUNT
+            self._retry_schedules[reservation.kind].record_completion(time.monotonic(), has_queue)
+            self._update_shedding()
 
-    def reserve_retry_delay_s(self) -> int:
-        """Return the `Retry-After` of a request that was refused with `OverloadedError`."""
-        return self._retry_schedule.reserve_delay_s(time.monotonic())
+    def release(self, reservation: Reservation) -> None:
+        self.finish_processing(reservation)
+        self._update_totals(reservation, -1)
+
+    def reserve_retry_delay_s(self, kind: RequestKind) -> int:
+        """Return the `Retry-After` of a request that was refused for overload."""
+        return self._retry_schedules[kind].reserve_delay_s(time.monotonic())
 
     @contextlib.asynccontextmanager
-    async def track_receive(self, ticket: Ticket, timeout_s: float) -> AsyncIterator[None]:
+    async def track_receive(self, reservation: Reservation, timeout_s: float) -> AsyncIterator[None]:
         """Enclose the reading of a body. Raises `TimeoutError` after `timeout_s` or on eviction."""
+        del self._processing[reservation.kind][reservation]
+        self._update_shedding()
         async with asyncio.timeout(timeout_s) as timeout:
-            self._receiving[ticket] = time.monotonic(), timeout
+            self._receiving[reservation] = time.monotonic(), timeout
             try:
                 yield
             finally:
-                was_evicted = self._receiving.pop(ticket, None) is None
+                was_evicted = self._receiving.pop(reservation, None) is None
         if was_evicted:
             raise TimeoutError
-
-    @contextlib.contextmanager
-    def track_send(self) -> Iterator[None]:
-        """Enclose the writing of an admitted request's response."""
-        self._sending_count += 1
-        try:
-            yield
-        finally:
-            self._sending_count -= 1
+        self._start_processing(reservation)
 
     def abort_uploads(self) -> None:
         """Refuse every request whose body is unfinished."""
-        for ticket in list(self._receiving):
-            self._abort_upload(ticket)
+        for reservation in list(self._receiving):
+            self._abort_upload(reservation)
 
-    def _check_client_limits(self, client_key: Hashable, upload_bytes: int) -> None:
-        now = time.monotonic()
+    def _check_client_limits(self, client_key: Hashable) -> None:
         if self._client_request_counts.get(client_key, 0) >= MAX_CLIENT_REQUEST_COUNT:
             raise RateLimitedError(f"client has its limit of {MAX_CLIENT_REQUEST_COUNT} requests in progress")
-        if not self._request_limiter.try_acquire(client_key, now):
+        if not self._request_limiter.try_acquire(client_key, time.monotonic()):
             raise RateLimitedError(f"client exceeds client_rate_per_s, {self._client_rate_per_s:g}")
-        if upload_bytes and not self._upload_limiter.try_acquire(client_key, now, upload_bytes):
-            raise RateLimitedError(
-                f"client exceeds client_upload_bytes_per_day, {self._client_upload_bytes_per_day}"
-            )
 
-    def _evict_upload(self) -> None:
-        if (ticket := self._select_upload_to_evict(time.monotonic())) is None:
-            raise OverloadedError(f"node has reached max_admitted_bytes, {self._max_admitted_bytes}")
-        self._abort_upload(ticket)
+    def _make_room(self, kind: RequestKind, size_bytes: int) -> str | None:
+        """Abort slow bodies as necessary. Return the reason if the request cannot be admitted."""
+        if len(self._processing[kind]) >= MAX_PROCESSING_COUNTS[kind]:
+            return f"node is processing its limit of {MAX_PROCESSING_COUNTS[kind]} {kind} requests"
+        if kind != "upload" and self._read_count:
+            if 2 * self._read_count >= self._max_request_count:
+                return "reads use half of the connections that the node's limit on open files allows"
+            if kind == "read" and 2 * (self._read_bytes + size_bytes) > self._max_admitted_bytes:
+                return f"reads use half of max_admitted_bytes, {self._max_admitted_bytes}"
+        while True:
+            if self.admitted_bytes + size_bytes > self._max_admitted_bytes:
+                cause = f"node has reached max_admitted_bytes, {self._max_admitted_bytes}"
+            elif self.request_count >= self._max_request_count:
+                cause = f"node has the {self._max_request_count} requests that its limit on open files allows"
+            else:
+                return None
+            if kind == "read" or (reservation := self._select_upload_to_evict(time.monotonic())) is None:
+                return cause
+            self._abort_upload(reservation)
 
-    def _abort_upload(self, ticket: Ticket) -> None:
-        _, timeout = self._receiving.pop(ticket)
-        self.admitted_bytes -= ticket.size_bytes
-        ticket.size_bytes = 0
+    def _update_totals(self, reservation: Reservation, sign: int) -> None:
+        if not reservation.size_bytes:  # It was aborted.
+            return
+        if (client_key := reservation.client_key) is not None:
+            self._client_request_counts[client_key] = self._client_request_counts.get(client_key, 0) + sign
+        self.admitted_bytes += sign * reservation.size_bytes
+        self.request_count += sign
+        if reservation.kind != "upload":
+            self._read_bytes += sign * reservation.size_bytes
+            self._read_count += sign
+
+    def _start_processing(self, reservation: Reservation) -> None:
+        self._processing[reservation.kind][reservation] = time.monotonic()
+        self._update_shedding()
+
+    def _update_shedding(self) -> None:
+        self.set_shedding(
+            len(self._processing["upload"]) >= SHEDDING_UPLOAD_COUNT
+            and self._retry_schedules["upload"].get_backlog_s(time.monotonic()) >= SHEDDING_BACKLOG_S
+        )
+
+    def _abort_upload(self, reservation: Reservation) -> None:
+        _, timeout = self._receiving.pop(reservation)
+        self._update_totals(reservation, -1)
+        reservation.size_bytes = 0
         if not timeout.expired():
             timeout.reschedule(0)
 
-    def _select_upload_to_evict(self, now: float) -> Ticket | None:
+    def _select_upload_to_evict(self, now: float) -> Reservation | None:
         """Choose an unfinished body to abort, so that slow uploads cannot starve fast ones.
 
         That is the oldest if it is overdue, else the newest that is slow. The older half is
         exempt: otherwise, with only slow clients, each would be aborted before it finishes.
         """
-        for ticket, (start_time, _) in itertools.islice(self._receiving.items(), 1):
-            if now - start_time >= EVICTION_AGE_S + ticket.size_bytes / SLOW_LINK_BYTES_PER_S:
-                return ticket
+        for reservation, (start_time, _) in itertools.islice(self._receiving.items(), 1):
+            if now - start_time >= EVICTION_AGE_S + reservation.size_bytes / SLOW_LINK_BYTES_PER_S:
+                return reservation
         newer_half = itertools.islice(reversed(self._receiving.items()), len(self._receiving) // 2)
         return next(
-            (ticket for ticket, (start_time, _) in newer_half if now - start_time >= EVICTION_AGE_S), None
+            (
+                reservation
+                for reservation, (start_time, _) in newer_half
+                if now - start_time >= EVICTION_AGE_S
+            ),
+            None,
         )

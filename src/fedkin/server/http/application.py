@@ -15,22 +15,27 @@ from fedkin.protocol.errors import (
     OutcomeUnknownError,
     OverloadedError,
     RateLimitedError,
+    UploadRefusedError,
 )
 from fedkin.protocol.messages import ErrorBody
 from fedkin.server import metrics
 from fedkin.server.authentication import is_admin_token
 from fedkin.server.http.admin_routes import AdminRoutes
-from fedkin.server.http.admission import Admission
+from fedkin.server.http.admission import SLOW_LINK_BYTES_PER_S, Admission, QueueFullError
 from fedkin.server.http.client_routes import ClientRoutes
+from fedkin.server.http.connection_limit import ConnectionLimit
 from fedkin.server.http.dashboard_routes import DashboardRoutes
-from fedkin.server.http.exchange import Request, Response, create_json_response
+from fedkin.server.http.exchange import CONNECTION_BUFFER_BYTES, Request, Response, create_json_response
 from fedkin.server.http.monitoring_routes import MonitoringRoutes
-from fedkin.server.http.routing import MethodNotAllowedError, Router
+from fedkin.server.http.routing import Access, MethodNotAllowedError, Router
+from fedkin.server.http.steering import RedirectedError
 from fedkin.server.node import Node
 
 MAX_DISCARDING_COUNT = 1024
 """Number of refused bodies that are read and dropped at once. Further connections are closed instead."""
 ERROR_LOG_INTERVAL_S = 1.0
+QUEUE_DELAY_INTERVAL_S = 0.1
+QUEUE_DELAY_SMOOTHING_COUNT = 3
 
 _logger = structlog.get_logger()
 
@@ -39,11 +44,13 @@ class Application:
     """The RSGI application. Granian never cancels it, so an upload is applied after a disconnect too."""
 
     def __init__(self, node: Node) -> None:
+        self._node = node
         self._config = node.config
+        self.connection_limit = ConnectionLimit(node.config.member.http_port)
         self.admission = Admission(
             node.config.max_admitted_bytes,
             node.config.client_rate_per_s,
-            node.config.client_upload_bytes_per_day,
+            self.connection_limit.max_connection_count // 2,
         )
         self._dashboard = DashboardRoutes(node.context)
         self._router = Router(
@@ -59,14 +66,25 @@ class Application:
 
     async def run(self) -> None:
         """Do the periodic work until cancelled."""
-        await asyncio.gather(metrics.measure_event_loop_delay(), self._dashboard.run())
+        await asyncio.gather(
+            metrics.measure_event_loop_delay(), self._dashboard.run(), self._publish_queue_delay()
+        )
+
+    def record_declined_handshake(self) -> None:
+        metrics.REQUEST_ERRORS.labels("handshake", OverloadedError.code).inc()
+        self.admission.reserve_retry_delay_s("upload")
 
     async def __call__(self, scope: Scope, protocol: Any) -> None:
         request = Request(scope, protocol, self.admission, self._config.client_timeout_s)
+        buffered_bytes = 0
         try:
-            await request.send_response(await self._dispatch(request))
+            response = await self._dispatch(request)
+            buffered_bytes = min(len(response.body), CONNECTION_BUFFER_BYTES)
+            await request.send_response(response)
         finally:
             request.release()
+            if request.is_authorized:
+                self.connection_limit.protect(request.peer, buffered_bytes / SLOW_LINK_BYTES_PER_S)
         if self._discarding_count < MAX_DISCARDING_COUNT:
             self._discarding_count += 1
             try:
@@ -79,8 +97,8 @@ class Application:
         try:
             route, handler = self._router.resolve(request)
             operation = handler.__name__
-            if route.access == "admin" and not is_admin_token(self._config, request.token):
-                raise AuthenticationError("token is not the admin token")
+            if route.access != "public":
+                await self._authorize(request, route.access)
             response = await handler(request)
         except FedkinError as error:
             return self._report_error(request, operation, error)
@@ -91,6 +109,29 @@ class Application:
             return self._report_error(request, operation, error_type("internal error; see the node's log"))
         metrics.REQUESTS.labels(operation).inc()
         return response
+
+    async def _authorize(self, request: Request, access: Access) -> None:
+        if access == "admin":
+            if not is_admin_token(self._config, request.token):
+                raise AuthenticationError("token is not the admin token")
+        else:
+            federation, client_id = request.get_name("federation"), request.get_name("client_id")
+            token = request.token
+            if not self._node.is_serving and request.has_preference("failover"):
+                raise UploadRefusedError(f"node {self._config.node_index} has no quorum or is catching up")
+            request.caller = await self._node.service.authenticate(
+                federation, client_id, token, allow_admin=access == "client_or_admin"
+            )
+        request.is_authorized = True
+        self.connection_limit.protect(request.peer)
+
+    async def _publish_queue_delay(self) -> None:
+        """A node that is short of CPU time also delays requests before their admission."""
+        while True:
+            wake_time = time.monotonic() + QUEUE_DELAY_INTERVAL_S
+            await asyncio.sleep(QUEUE_DELAY_INTERVAL_S)
+            delay_s = self.admission.get_queue_delay_s() + max(0.0, time.monotonic() - wake_time)
+            self._node.queue_delay_s += (delay_s - self._node.queue_delay_s) / QUEUE_DELAY_SMOOTHING_COUNT
 
     def _report_error(self, request: Request, operation: str, error: FedkinError) -> Response:
         metrics.REQUEST_ERRORS.labels(operation, error.code).inc()
@@ -105,17 +146,21 @@ class Application:
                 client_id=request.parameters.get("client_id", "")[:40],
                 message=str(error) if error.is_retryable else None,
             )
-        return _create_error_response(error, self.admission)
+        return _create_error_response(request, error, self.admission)
 
 
-def _create_error_response(error: FedkinError, admission: Admission) -> Response:
+def _create_error_response(request: Request, error: FedkinError, admission: Admission) -> Response:
     receipt = error.receipt if isinstance(error, ModelPendingError) else None
     response = create_json_response(ErrorBody(error.code, str(error), receipt), error.http_status)
     if receipt:
         response.headers.append(("fedkin-round-id", str(receipt.round_id)))
-    if error.is_retryable:
-        if isinstance(error, OverloadedError):
-            retry_after_s = admission.reserve_retry_delay_s()
+    if isinstance(error, RedirectedError):
+        response.headers.append(("location", error.location))
+    elif error.is_retryable:
+        if isinstance(error, QueueFullError):
+            retry_after_s = error.retry_after_s
+        elif isinstance(error, OverloadedError):
+            retry_after_s = admission.reserve_retry_delay_s("read" if request.method == "GET" else "upload")
         else:
             retry_after_s = (
                 random.randint(1, 3) if isinstance(error, RateLimitedError) else random.randint(0, 1)

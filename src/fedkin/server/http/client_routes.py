@@ -1,17 +1,29 @@
 """The routes of one client: uploads, models and lineages."""
 
+import contextlib
+import random
 import time
-from collections.abc import Hashable
+from collections.abc import Hashable, Iterator
 
 import msgspec
 
-from fedkin.protocol.errors import EncodingRequiredError, InvalidRequestError, UploadTooLargeError
-from fedkin.protocol.messages import ClientStatus, ModelEnvelope, ModelInfo, Receipt
+from fedkin.ledger.sequences import contains_sequence
+from fedkin.protocol.errors import (
+    EncodingRequiredError,
+    InvalidRequestError,
+    ModelPendingError,
+    OutcomeUnknownError,
+    UnavailableError,
+    UploadTooLargeError,
+)
+from fedkin.protocol.messages import ClientStatus, ModelEnvelope, ModelInfo, Receipt, format_etag
 from fedkin.protocol.schema import Buffer, view_bytes
 from fedkin.server import metrics
-from fedkin.server.authentication import Caller, is_admin_token
+from fedkin.server.authentication import Caller, get_client
+from fedkin.server.http.admission import UploadQuota
 from fedkin.server.http.exchange import SAFETENSORS_TYPE, Request, Response, create_json_response
 from fedkin.server.http.routing import route
+from fedkin.server.http.steering import RedirectedError, choose_redirect_target
 from fedkin.server.models import ModelReply
 from fedkin.server.node import Node
 
@@ -21,13 +33,16 @@ CLIENT_PATH = "/v1/federations/{federation}/clients/{client_id}"
 class ClientRoutes:
     def __init__(self, node: Node) -> None:
         self._node = node
+        self._quota = UploadQuota(node.config.client_upload_bytes_per_day)
+        self._generator = random.Random()
 
     @route("PUT", CLIENT_PATH + "/uploads/{sequence}", "client", Receipt | bytes, bytes, query=("return",))
     async def put_upload(self, request: Request) -> Response:
         """Upload parameters, and with `return=model` get the new cloud model in the same exchange.
 
         The response is sent after the bytes and the record are on disk. A retry with the same sequence and
-        parameters gets the same receipt from any node and changes nothing.
+        parameters gets the same receipt from any node and changes nothing. If it has the header
+        `Fedkin-Digest`, a node that has the upload answers without reading the body.
         """
         sequence = request.get_integer("sequence", minimum=1)
         return_value = request.parameters.get("return", "receipt")
@@ -35,19 +50,22 @@ class ClientRoutes:
             raise InvalidRequestError(
                 f"return {return_value[:80]!r} is invalid: expected 'receipt' or 'model'"
             )
-        caller = await self._authenticate(request, allow_admin=False)
-        try:
-            body = await request.receive_body(_get_client_key(request), caller.schema.max_body_bytes)
-        except UploadTooLargeError as error:
-            raise UploadTooLargeError(f"{error}{caller.schema.upload_hint}") from None
-        if return_value == "receipt":
-            receipt = await self._node.service.upload(caller, sequence, body)
-            response = create_json_response(receipt)
-            response.headers += [("fedkin-round-id", str(receipt.round_id)), self._create_endpoints_header()]
-        else:
-            response = self._create_model_response(
-                caller, await self._node.service.sync(caller, sequence, body)
-            )
+        if receipt := await self._confirm_retry(request, sequence):
+            if return_value == "model":
+                raise ModelPendingError(f"the upload is saved in round {receipt.round_id}", receipt)
+            return self._create_receipt_response(receipt)
+        if request.has_preference("redirect"):
+            self._redirect_if_busy(request)
+        caller, service = request.caller, self._node.service
+        with self._charge_quota(caller, sequence):
+            try:
+                body = await request.receive_body(_get_client_key(caller), caller.schema.max_body_bytes)
+            except UploadTooLargeError as error:
+                raise UploadTooLargeError(f"{error}{caller.schema.upload_hint}") from None
+            if return_value == "receipt":
+                response = self._create_receipt_response(await service.upload(caller, sequence, body))
+            else:
+                response = self._create_model_response(caller, await service.sync(caller, sequence, body))
         duration_s = time.monotonic() - request.start_time
         (metrics.SYNC_DURATION if return_value == "model" else metrics.UPLOAD_DURATION).observe(duration_s)
         response.headers.append(("server-timing", f"total;dur={duration_s * 1000:.1f}"))
@@ -59,19 +77,29 @@ class ClientRoutes:
 
         The safetensors metadata key `fedkin` holds a ModelEnvelope as JSON. Without `min_version` the read
         is linearizable or refused. With it, a node without a quorum may answer with an older model, labeled
-        stale.
+        stale. If `If-None-Match` has the model's `ETag`, the status is 304 and there is no body.
         """
         min_version = request.get_integer("min_version") if "min_version" in request.parameters else None
-        caller = await self._admit_read(request, returns_payload=True)
+        caller, etag = request.caller, request.headers.get("if-none-match")
+        client_key = _get_client_key(caller)
+        if etag and self._node.is_serving:
+            request.admit(client_key, 0)
+            client_key = None  # The client's rate is charged once.
+            if headers := await self._validate_etag(caller, etag, min_version):
+                return Response(b"", SAFETENSORS_TYPE, 304, headers)
+        request.admit(client_key, caller.schema.declared.size_bytes)
         reply = await self._node.service.get_model(caller, min_version)
         if reply.envelope.model.version:
             _check_encoding(request, caller)
-        return self._create_model_response(caller, reply)
+        response = self._create_model_response(caller, reply)
+        if ("etag", etag) in response.headers:
+            response.body, response.status = b"", 304
+        return response
 
     @route("GET", CLIENT_PATH + "/initial-model", "client_or_admin", bytes)
     async def get_initial_model(self, request: Request) -> Response:
         """Get version 0, whatever the current version is. The encoding `int8` is relative to it."""
-        caller = await self._admit_read(request, returns_payload=True)
+        caller = _admit_read(request, returns_payload=True)
         runtime = self._node.context.registry.get_active_runtime(caller.federation)
         info = ModelInfo(caller.client_id, 0, runtime.federation.definition.initial_digest, [])
         header = caller.schema.create_header(msgspec.json.encode(ModelEnvelope(info)), is_initial=True)
@@ -81,14 +109,14 @@ class ClientRoutes:
     async def get_lineage(self, request: Request) -> Response:
         """Get the digest and the weighted inputs of one version of the cloud model."""
         version = request.get_integer("version")
-        caller = await self._admit_read(request, returns_payload=False)
+        caller = _admit_read(request, returns_payload=False)
         return create_json_response(await self._node.service.get_lineage(caller, version))
 
     @route("GET", CLIENT_PATH + "/uploads/{sequence}", "client_or_admin", bytes)
     async def get_upload(self, request: Request) -> Response:
         """Get the parameters of a retained upload."""
         sequence = request.get_integer("sequence", minimum=1)
-        caller = await self._admit_read(request, returns_payload=True)
+        caller = _admit_read(request, returns_payload=True)
         _check_encoding(request, caller)
         return _create_tensor_response(
             caller.schema.header, await self._node.service.get_upload(caller, sequence)
@@ -97,21 +125,65 @@ class ClientRoutes:
     @route("GET", CLIENT_PATH, "client_or_admin", ClientStatus)
     async def get_client_status(self, request: Request) -> Response:
         """Get the client's highest sequence and version, linearizably."""
-        caller = await self._admit_read(request, returns_payload=False)
+        caller = _admit_read(request, returns_payload=False)
         return create_json_response(await self._node.service.get_client_status(caller))
 
-    async def _authenticate(self, request: Request, *, allow_admin: bool) -> Caller:
-        federation, client_id = request.get_name("federation"), request.get_name("client_id")
-        return await self._node.service.authenticate(
-            federation, client_id, request.token, allow_admin=allow_admin
-        )
+    async def _confirm_retry(self, request: Request, sequence: int) -> Receipt | None:
+        """Return the receipt if `Fedkin-Digest` names the client's latest upload."""
+        if not (digest := request.headers.get("fedkin-digest")):
+            return None
+        upload = get_client(self._node.context, request.caller)[1].upload
+        if upload is None or (upload.sequence, upload.digest) != (sequence, digest):
+            return None
+        # Only a linearizable read shows a revocation that this node has missed.
+        await self._node.service.get_client_status(_admit_read(request, returns_payload=False))
+        return upload.get_receipt()
 
-    async def _admit_read(self, request: Request, *, returns_payload: bool) -> Caller:
-        caller = await self._authenticate(request, allow_admin=True)
-        # An audit must not use up the rate of the client that it reads.
-        client_key = None if is_admin_token(self._node.config, request.token) else _get_client_key(request)
-        request.admit(client_key, caller.schema.declared.size_bytes if returns_payload else 0)
-        return caller
+    def _redirect_if_busy(self, request: Request) -> None:
+        config = self._node.config
+        if config.public_endpoint:
+            return
+        target = choose_redirect_target(self._node.get_queue_delays_s(), config.node_index, self._generator)
+        if target is not None:
+            query = f"?{request.query_string}" if request.query_string else ""
+            raise RedirectedError(f"{config.get_endpoint(target)}{request.path}{query}")
+
+    @contextlib.contextmanager
+    def _charge_quota(self, caller: Caller, sequence: int) -> Iterator[None]:
+        """Enclose an upload. A refused one and a retry of a saved one store nothing, and are free."""
+        if contains_sequence(get_client(self._node.context, caller)[1].used_sequences, sequence):
+            yield
+            return
+        client_key = _get_client_key(caller)
+        self._quota.check(client_key, sequence)
+        try:
+            yield
+        except OutcomeUnknownError:
+            self._quota.charge(client_key, sequence, caller.schema.size_bytes)
+            raise
+        self._quota.charge(client_key, sequence, caller.schema.size_bytes)
+
+    async def _validate_etag(
+        self, caller: Caller, etag: str, min_version: int | None
+    ) -> list[tuple[str, str]] | None:
+        """Return the headers of a 304 response if `etag` names the current model, linearizably."""
+        try:
+            await self._node.service.get_client_status(caller)
+        except UnavailableError:
+            if min_version is None:
+                raise
+            return None
+        runtime, client = get_client(self._node.context, caller)
+        digest = client.model.blend.digest if client.model else runtime.federation.definition.initial_digest
+        is_current = not client.needs_model and etag == format_etag(client.version, digest)
+        if not is_current or client.version < (min_version or 0):
+            return None
+        return self._create_model_headers(client.version, digest, is_stale=False)
+
+    def _create_receipt_response(self, receipt: Receipt) -> Response:
+        response = create_json_response(receipt)
+        response.headers += [("fedkin-round-id", str(receipt.round_id)), self._create_endpoints_header()]
+        return response
 
     def _create_model_response(self, caller: Caller, reply: ModelReply) -> Response:
         envelope = reply.envelope
@@ -119,14 +191,20 @@ class ClientRoutes:
             caller.schema.create_header(msgspec.json.encode(envelope), is_initial=not envelope.model.version),
             reply.payload,
         )
-        response.headers += [
-            ("fedkin-version", str(envelope.model.version)),
-            ("fedkin-stale", "true" if envelope.is_stale else "false"),
-            self._create_endpoints_header(),
-        ]
+        response.headers += self._create_model_headers(
+            envelope.model.version, envelope.model.digest, is_stale=envelope.is_stale
+        )
         if envelope.receipt is not None:
             response.headers.append(("fedkin-round-id", str(envelope.receipt.round_id)))
         return response
+
+    def _create_model_headers(self, version: int, digest: str, *, is_stale: bool) -> list[tuple[str, str]]:
+        return [
+            ("etag", format_etag(version, digest)),
+            ("fedkin-version", str(version)),
+            ("fedkin-stale", "true" if is_stale else "false"),
+            self._create_endpoints_header(),
+        ]
 
     def _create_endpoints_header(self) -> tuple[str, str]:
         return "fedkin-endpoints", ",".join(self._node.get_healthy_endpoints())
@@ -141,8 +219,15 @@ def _check_encoding(request: Request, caller: Caller) -> None:
         )
 
 
-def _get_client_key(request: Request) -> Hashable:
-    return request.parameters["federation"], request.parameters["client_id"]
+def _admit_read(request: Request, *, returns_payload: bool) -> Caller:
+    caller = request.caller
+    request.admit(_get_client_key(caller), caller.schema.declared.size_bytes if returns_payload else 0)
+    return caller
+
+
+def _get_client_key(caller: Caller) -> Hashable | None:
+    """Return None for the administrator: an audit must not use up the rate of the client that it reads."""
+    return None if caller.credential_generation is None else (caller.federation, caller.client_id)
 
 
 def _create_tensor_response(header: bytes, payload: Buffer) -> Response:

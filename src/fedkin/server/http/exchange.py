@@ -19,7 +19,8 @@ from fedkin.protocol.errors import (
     UploadTooLargeError,
 )
 from fedkin.protocol.names import MAX_SEQUENCE, validate_name
-from fedkin.server.http.admission import Admission, Ticket
+from fedkin.server.authentication import Caller
+from fedkin.server.http.admission import Admission, Reservation
 
 CONNECTION_BUFFER_BYTES = 256 * 2**10
 """Limit of a connection's read and write buffers, and roughly of a request's headers."""
@@ -55,19 +56,24 @@ def decode_json(name: str, data: bytes | str, message_type: type[_Message]) -> _
 
 
 class Request:
+    caller: Caller
+    """Set before the handler of a route with client access runs."""
+
     def __init__(self, scope: Scope, protocol: Any, admission: Admission, client_timeout_s: float) -> None:
         self.method = scope.method
         self.path = scope.path
         self.headers = scope.headers
+        self.peer: str = scope.client
+        self.is_authorized = False
         self.parameters: dict[str, str] = {}
         """The path and query parameters, once the request is routed."""
         self.start_time = time.monotonic()
         """When the request was complete, including its body."""
-        self._query_string = scope.query_string
+        self.query_string: str = scope.query_string
         self._protocol = protocol
         self._admission = admission
         self._client_timeout_s = client_timeout_s
-        self._ticket: Ticket | None = None
+        self._reservation: Reservation | None = None
         # The HTTP parser has validated Content-Length, and ignores it in a chunked request.
         self._is_chunked = "transfer-encoding" in self.headers
         digits = self.headers.get("content-length", "").lstrip("0")  # int() refuses over 4,300 digits.
@@ -89,8 +95,11 @@ class Request:
             self.method == "GET" and "content-length" in self.headers
         )
 
+    def has_preference(self, name: str) -> bool:
+        return name in self.headers.get("prefer", "").replace(",", " ").split()
+
     def parse_query(self) -> list[tuple[str, str]]:
-        return parse_qsl(self._query_string, keep_blank_values=True) if self._query_string else []
+        return parse_qsl(self.query_string, keep_blank_values=True) if self.query_string else []
 
     def get_name(self, name: str) -> str:
         validate_name(name, self.parameters[name])
@@ -109,8 +118,14 @@ class Request:
         return int(text)
 
     def admit(self, client_key: Hashable | None, response_bytes: int) -> None:
-        """Admit a request without a body. Its memory is reserved until the response has left the process."""
-        self._ticket = self._admission.admit(client_key, response_bytes)
+        """Admit a request without a body. Its memory is reserved until the response has left the process.
+
+        This replaces an earlier admission of the request.
+        """
+        self.release()
+        self._reservation = self._admission.admit(
+            client_key, "read" if response_bytes else "query", response_bytes
+        )
 
     async def receive_body(self, client_key: Hashable | None, max_body_bytes: int) -> bytes:
         """Check the declared size, admit the request, and only then read the body."""
@@ -119,11 +134,11 @@ class Request:
         if self.headers.get("content-encoding", "identity") != "identity":
             raise InvalidRequestError("Content-Encoding is not supported: send the body uncompressed")
         size_bytes = max_body_bytes if self._is_chunked else self._content_length
-        ticket = self._ticket = self._admission.admit(client_key, size_bytes, is_upload=True)
+        reservation = self._reservation = self._admission.admit(client_key, "upload", size_bytes)
         start_time = time.monotonic()
         try:
             timeout_s = self._client_timeout_s + size_bytes / MIN_UPLOAD_BYTES_PER_S
-            async with self._admission.track_receive(ticket, timeout_s):
+            async with self._admission.track_receive(reservation, timeout_s):
                 body = await (self._read_chunks(max_body_bytes) if self._is_chunked else self._read_all())
         except TimeoutError:
             self._has_unread_body = False
@@ -141,19 +156,21 @@ class Request:
         headers = [("content-type", response.content_type), *_COMMON_HEADERS, *response.headers]
         if self._has_unread_body and self._reader is None and "expect" not in self.headers:
             self._reader = self._protocol.reader()
-        if self._ticket is None or len(response.body) <= CONNECTION_BUFFER_BYTES:
+        if self._reservation is None or len(response.body) <= CONNECTION_BUFFER_BYTES:
             self._protocol.write_bytes(response.status, headers, response.body)
             return
         headers.append(("content-length", str(len(response.body))))
-        with self._admission.track_send(), contextlib.suppress(RSGIProtocolClosed):
+        self._admission.finish_processing(self._reservation)
+        with contextlib.suppress(RSGIProtocolClosed):
             writer = self._protocol.writer(response.status, headers)
             await writer.write_bytes(response.body)
             response.body = b""
             await self._protocol.watch()
 
     def release(self) -> None:
-        if self._ticket is not None:
-            self._admission.release(self._ticket)
+        if self._reservation is not None:
+            self._admission.release(self._reservation)
+            self._reservation = None
 
     async def discard_body(self) -> None:
         """Read and drop the rest of a refused body.

@@ -22,6 +22,7 @@ from fedkin.cluster.sockets import LISTEN_BACKLOG, create_listener
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.server.http.application import Application
 from fedkin.server.http.exchange import CONNECTION_BUFFER_BYTES
+from fedkin.server.http.handshake_shedding import HandshakeShedder
 from fedkin.server.node import Node
 
 MAX_TLS_THREAD_COUNT = 4
@@ -39,9 +40,9 @@ class _Server(Server):
     the connections, and it has no timeout for a client that stops reading.
     """
 
-    def __init__(self, listener: socket.socket, **options: Any) -> None:
+    def __init__(self, descriptor: int, **options: Any) -> None:
         super().__init__(**options)
-        self._descriptor = os.dup(listener.fileno())
+        self._descriptor = descriptor
 
     def _init_shared_socket(self) -> None:
         self._shd = SocketHolder(self._descriptor, False, LISTEN_BACKLOG)  # type: ignore[call-arg,assignment]
@@ -53,11 +54,14 @@ async def serve_http(node: Node, stop_event: asyncio.Event) -> None:
     application = Application(node)
     # TLS with a new connection per sync saturates a thread at a few hundred syncs per second.
     thread_count = min(MAX_TLS_THREAD_COUNT, (len(os.sched_getaffinity(0)) + 1) // 2) if config.tls else 1
-    with _create_listener(config) as listener:
-        servers = [_create_server(config, listener, application) for _ in range(thread_count)]
+    listener = _create_listener(config)
+    shedder = HandshakeShedder(listener, application.record_declined_handshake)
+    if config.tls:
+        application.admission.set_shedding = shedder.set_shedding
+    servers = [_create_server(config, shedder.create_descriptor(), application) for _ in range(thread_count)]
     serving = asyncio.gather(*(server.serve() for server in servers))
     stopping = asyncio.create_task(stop_event.wait())
-    background = asyncio.create_task(application.run())
+    background = asyncio.gather(application.run(), application.connection_limit.run(listener))
     _logger.info("http_listening", endpoint=config.get_endpoint(config.node_index), thread_count=thread_count)
     try:
         futures: list[asyncio.Future[Any]] = [serving, stopping, background]
@@ -67,6 +71,8 @@ async def serve_http(node: Node, stop_event: asyncio.Event) -> None:
     finally:
         stopping.cancel()
         background.cancel()
+        shedder.close()
+        listener.close()
         for server in servers:
             server.stop()  # type: ignore[no-untyped-call]
         # After a fatal error the loop closes next, and Granian logs a traceback if it is cancelled midway.
@@ -81,9 +87,9 @@ async def serve_http(node: Node, stop_event: asyncio.Event) -> None:
     _logger.info("http_stopped", unfinished_request_count=application.admission.request_count)
 
 
-def _create_server(config: NodeConfig, listener: socket.socket, application: Application) -> Server:
+def _create_server(config: NodeConfig, descriptor: int, application: Application) -> Server:
     return _Server(
-        listener,
+        descriptor,
         target=application,
         interface=Interfaces.RSGI,
         http=HTTPModes.http1,
@@ -107,4 +113,6 @@ def _create_listener(config: NodeConfig) -> socket.socket:
     except OSError as error:
         raise ConfigurationError(f"cannot listen for HTTP on {host}:{port}: {error}") from error
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, round(config.client_timeout_s * 1000))
+    # A connection stays in the kernel until its first bytes arrive, which saves a wake-up for each one.
+    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 1)
     return listener

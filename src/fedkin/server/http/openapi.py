@@ -32,6 +32,7 @@ _PARAMETERS: dict[str, tuple[str, dict[str, Any]]] = {
     "limit": ("Largest number of items to return.", {"type": "integer", "minimum": 1}),
 }
 _MODEL_HEADERS = {
+    "ETag": "Names the model's version and digest, for `If-None-Match`.",
     "Fedkin-Version": "Version of the model in the body.",
     "Fedkin-Stale": "`true` if the node had no quorum and a newer version may exist.",
     "Fedkin-Round-Id": "Round id of the upload, if the request was one.",

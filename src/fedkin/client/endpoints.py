@@ -1,0 +1,114 @@
+"""The addresses of a cluster, with their TLS contexts and proxies."""
+
+import base64
+import functools
+import re
+import ssl
+import time
+import urllib.request
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import NamedTuple
+from urllib.parse import quote, unquote_to_bytes, urlsplit
+
+from fedkin.protocol.errors import ConfigurationError
+
+AVOID_DURATION_S = 30.0
+# The credentials end at the last '@', since users do not escape the '/', '#' or '@' in their passwords.
+_PROXY_PATTERN = re.compile(
+    r"(?:(?P<scheme>[A-Za-z][A-Za-z0-9]*)://)?(?:(?P<credentials>.*)@)?(?P<address>[^@]*)", re.DOTALL
+)
+_URL_CHARACTERS = "%/?&=:@+,;$!*'()[]"
+
+
+class Address(NamedTuple):
+    scheme: str
+    host: str
+    port: int
+    path: str
+
+    @property
+    def authority(self) -> str:
+        return f"[{self.host}]:{self.port}" if ":" in self.host else f"{self.host}:{self.port}"
+
+
+@dataclass(eq=False, slots=True)
+class Endpoint:
+    """One address of the cluster, as one client sees it."""
+
+    url: str
+    tls: ssl.SSLContext | None = None
+    proxy: str | None = None
+    """The proxy's URL, without credentials."""
+    proxy_authorization: str | None = field(default=None, repr=False)
+    avoid_until: float = 0.0
+    """Monotonic time until which other endpoints are preferred."""
+
+    def avoid(self) -> None:
+        self.avoid_until = time.monotonic() + AVOID_DURATION_S
+
+    def format_head(self, method: str, path: str, headers: Mapping[str, str]) -> bytes:
+        address = parse_url(self.url)
+        target = quote(address.path + path, _URL_CHARACTERS)
+        if self.proxy and not self.tls:
+            target = f"http://{address.authority}{target}"
+        return format_head(method, target, address.authority, headers)
+
+
+def format_head(method: str, target: str, authority: str, headers: Mapping[str, str]) -> bytes:
+    lines = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
+    return f"{method} {target} HTTP/1.1\r\nHost: {authority}\r\n{lines}\r\n".encode("ascii")
+
+
+def create_endpoint(url: str, ca_certificate: str | None) -> Endpoint:
+    url = url.rstrip("/")
+    try:
+        address = parse_url(url)
+    except ValueError as error:
+        raise ConfigurationError(f"endpoint {url!r} is invalid: {error}") from error
+    if address.scheme == "http":
+        return Endpoint(url)
+    proxy = urllib.request.getproxies().get("https")
+    if proxy is None or urllib.request.proxy_bypass(f"{address.host}:{address.port}"):
+        return Endpoint(url, create_tls_context(ca_certificate))
+    return Endpoint(url, create_tls_context(ca_certificate), *_split_proxy_url(proxy))
+
+
+@functools.lru_cache(maxsize=256)
+def parse_url(url: str) -> Address:
+    parts = urlsplit(url)
+    if parts.scheme not in ("http", "https") or not parts.hostname:
+        raise ValueError("expected https://HOST:PORT or http://HOST:PORT")
+    port = parts.port or (443 if parts.scheme == "https" else 80)
+    return Address(parts.scheme, parts.hostname.encode("idna").decode(), port, parts.path)
+
+
+@functools.lru_cache(maxsize=16)
+def create_tls_context(ca_certificate: str | None) -> ssl.SSLContext:
+    try:
+        context = ssl.create_default_context(cadata=ca_certificate)
+    except (ssl.SSLError, ValueError, TypeError) as error:
+        raise ConfigurationError(f"ca_certificate is not a PEM certificate: {error}") from error
+    if ca_certificate:
+        # A node takes the client's first key exchange group, and P-384 would triple its cost of a handshake.
+        # P-256 is as strong as the cluster's certificates, and every TLS 1.3 server must support it.
+        context.set_ecdh_curve("prime256v1")
+    return context
+
+
+def _split_proxy_url(proxy: str) -> tuple[str, str | None]:
+    """Return the URL without its credentials, and the value of `Proxy-Authorization`."""
+    match = _PROXY_PATTERN.fullmatch(proxy.strip())
+    assert match is not None
+    url = f"{match['scheme'] or 'http'}://{match['address']}"
+    try:
+        parse_url(url)
+    except ValueError:
+        # Neither the value nor the parser's message is quoted: any part of it may be the password.
+        raise ConfigurationError(
+            "https_proxy is invalid: expected http://HOST:PORT or http://USER:PASSWORD@HOST:PORT"
+        ) from None
+    if match["credentials"] is None:
+        return url, None
+    user, _, password = match["credentials"].partition(":")
+    return url, f"Basic {base64.b64encode(unquote_to_bytes(f'{user}:{password}')).decode()}"
