@@ -134,7 +134,7 @@ def test_agent_sends_only_tensors_and_protocol_fields(store):
                 )
                 assert expected_body.startswith(stream.read(len(expected_body)))
                 sequences.add(int(match[1]))
-            elif request_line == "GET /readyz HTTP/1.1\r\n":
+            elif request_line == "GET /servingz HTTP/1.1\r\n":
                 assert headers == probe_headers
             else:
                 assert re.fullmatch(rf"GET {path}(/model(\?min_version=\d)?)? HTTP/1.1\r\n", request_line)
