@@ -12,6 +12,7 @@ from urllib.parse import urlsplit
 class Connection:
     sent: bytearray = field(default_factory=bytearray)
     """Everything that the client sent."""
+    received_bytes: int = 0
     fault: str | None = None
 
 
@@ -105,6 +106,7 @@ class TcpProxy:
                 return
             elif connection.fault == "corrupt_response" and len(data) > 4000:
                 data, connection.fault = data[:-9] + bytes([data[-9] ^ 1]) + data[-8:], None
+            connection.received_bytes += len(data)
             await self._write(writer, data, is_upstream=False)
 
     def _get_read_size(self) -> int:

@@ -136,8 +136,6 @@ async def test_clients_of_a_failed_node_spread_evenly_over_the_others():
 
 
 async def test_consecutive_responses_without_a_body():
-    """aiohttp shares one empty stream between them, whose `iter_chunks` ends only the first time."""
-
     async def handle_request(request):
         return web.Response(status=204)
 

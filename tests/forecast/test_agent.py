@@ -138,7 +138,8 @@ def test_agent_sends_only_tensors_and_protocol_fields(store):
                 assert headers == probe_headers
             else:
                 assert re.fullmatch(rf"GET {path}(/model(\?min_version=\d)?)? HTTP/1.1\r\n", request_line)
-                assert headers == read_headers
+                etag_pattern = r'If-None-Match: W/"\d-[0-9a-f]{64}"'
+                assert {line for line in headers if not re.fullmatch(etag_pattern, line)} == read_headers
     assert sequences == {1, 2}
 
 

@@ -12,6 +12,7 @@ from numpy.typing import ArrayLike
 
 from fedkin.client.credentials import Credentials, load_credentials
 from fedkin.client.model import Model, parse_model
+from fedkin.client.model_cache import ModelCache
 from fedkin.client.parameters import convert_to_arrays
 from fedkin.client.state import StateDirectory
 from fedkin.client.transport import DEFAULT_TIMEOUT_S, Request, Response, Transport, decode_json
@@ -21,12 +22,13 @@ from fedkin.protocol.errors import (
     ExpiredError,
     FedkinError,
     InvalidUploadError,
+    ModelPendingError,
     OutcomeUnknownError,
     SequenceConflictError,
     UnavailableError,
     UploadRefusedError,
 )
-from fedkin.protocol.messages import ClientStatus, LineageEntry, ModelInfo, Receipt
+from fedkin.protocol.messages import ClientStatus, LineageEntry, ModelInfo, Receipt, format_etag
 from fedkin.protocol.schema import Bytes, Schema, compute_digest
 
 MAX_SEQUENCE_CONFLICT_COUNT = 8
@@ -60,6 +62,7 @@ class AsyncClient:
             keep_alive=keep_alive,
         )
         self._directory = StateDirectory(Path(state_directory), credentials.federation, credentials.client_id)
+        self._model_cache = ModelCache(self._directory.path)
         self._path = f"/v1/federations/{credentials.federation}/clients/{credentials.client_id}"
         self._is_reconciled = False
 
@@ -128,7 +131,7 @@ class AsyncClient:
                 return await self._deliver_payload(payload, returns_model)
             except UnavailableError as error:
                 state = self._directory.state
-                if state.pending_digest is not None:
+                if state.has_unknown_outcome:
                     raise OutcomeUnknownError(
                         f"the outcome of upload {state.highest_sequence} is still unknown: {error}"
                     ) from error
@@ -159,6 +162,9 @@ class AsyncClient:
         state = self._directory.state
         if state.pending_digest is None:
             return
+        if not state.has_unknown_outcome:
+            await self._directory.update(pending_digest=None, acknowledged_sequence=state.highest_sequence)
+            return
         payload = self._directory.read_pending_payload()
         if payload is None:
             _logger.warning("%s: the outbox of upload %d is corrupt", state.client_id, state.highest_sequence)
@@ -176,10 +182,13 @@ class AsyncClient:
         sequence = self._directory.state.highest_sequence
         path = f"{self._path}/uploads/{sequence}{'?return=model' if returns_model else ''}"
         schema = await self._load_schema(timeout_s)
-        request = Request("PUT", path, (schema.header, payload), may_be_applied=is_retry)
+        digest = self._directory.state.pending_digest
+        request = Request("PUT", path, (schema.header, payload), may_be_applied=is_retry, digest=digest)
         parse = self._parse_sync_response if returns_model else self._parse_upload_response
         try:
             result: Model | Receipt = await self.transport.send(request, parse, timeout_s=timeout_s)
+        except ModelPendingError as error:
+            result = await self._read_pending_model(self._check_receipt(error.receipt))
         except FedkinError as error:
             is_sequence_used = isinstance(error, SequenceConflictError | ExpiredError)
             self._is_reconciled &= not is_sequence_used
@@ -196,6 +205,22 @@ class AsyncClient:
             pending_digest=None, highest_sequence=sequence, acknowledged_sequence=sequence, **changes
         )
         return result
+
+    async def _read_pending_model(self, receipt: Receipt) -> Model:
+        """Return the model of a saved upload. Without `min_version`, no node answers with a stale one."""
+        await self._directory.update(saved_sequence=receipt.sequence)
+        is_encoded = self._directory.state.initial_digest is not None
+        request = Request("GET", f"{self._path}/model", accepts_encoded=is_encoded)
+        try:
+            return await self.transport.send(
+                request, lambda response: self._parse_sync_response(response, receipt)
+            )
+        except UnavailableError as error:
+            raise ModelPendingError(
+                f"upload {receipt.sequence} is saved in round {receipt.round_id}, "
+                f"but its model is not ready: {error}",
+                receipt,
+            ) from error
 
     async def _reconcile_state(self, timeout_s: float | None = None) -> None:
         """Compare the state with the cluster's, once: it may be lost, restored or another cluster's."""
@@ -224,14 +249,32 @@ class AsyncClient:
         query = "" if floor is None else f"?min_version={floor}"
         is_encoded = self._directory.state.initial_digest is not None
         request = Request("GET", f"{self._path}/model{query}", accepts_encoded=is_encoded)
+        if cached := self._load_cached_model():
+            request.etag = format_etag(cached[0].version, cached[0].digest)
+
+        def parse_response(response: Response) -> tuple[Model, Schema]:
+            if cached and response.status == 304:
+                is_stale = response.headers.get("Fedkin-Stale") == "true"
+                return dataclasses.replace(cached[0], is_stale=is_stale, receipt=None), cached[1]
+            result = self._parse_model(response)
+            self._model_cache.write_body(response.body)
+            return result
+
         try:
-            model, schema = await self.transport.send(request, self._parse_model)
+            model, schema = await self.transport.send(request, parse_response)
         except EncodingRequiredError:
             await self._fetch_schema()
             request.accepts_encoded = True
-            model, schema = await self.transport.send(request, self._parse_model)
+            model, schema = await self.transport.send(request, parse_response)
         await self._directory.save_schema(schema, version=model.version, version_digest=model.digest)
         return model
+
+    def _load_cached_model(self) -> tuple[Model, Schema] | None:
+        """Return None if the cache is missing, corrupt or below the version floor."""
+        try:
+            return self._parse_model(Response("", {}, self._model_cache.read_body()))
+        except FedkinError:
+            return None
 
     async def _load_schema(self, timeout_s: float | None = None) -> Schema:
         return self._directory.load_schema() or await self._fetch_schema(timeout_s)
@@ -262,12 +305,13 @@ class AsyncClient:
             raise self._create_foreign_state_error(f"it has another digest for model version {model.version}")
         return model, schema
 
-    def _parse_sync_response(self, response: Response) -> Model:
+    def _parse_sync_response(self, response: Response, receipt: Receipt | None = None) -> Model:
         model, _ = self._parse_model(response)
-        receipt = self._check_receipt(model.receipt)
+        receipt = self._check_receipt(receipt or model.receipt)
         if not model.lineage or model.lineage[0].sequence < receipt.sequence:
             raise UnavailableError(f"model version {model.version} is older than upload {receipt.sequence}")
-        return model
+        self._model_cache.write_body(response.body)
+        return dataclasses.replace(model, receipt=receipt)
 
     def _parse_upload_response(self, response: Response) -> Receipt:
         return self._check_receipt(decode_json(response.body, Receipt))

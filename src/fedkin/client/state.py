@@ -32,6 +32,8 @@ class ClientState(msgspec.Struct, frozen=True, kw_only=True):
     acknowledged_sequence: int = 0
     pending_digest: str | None = None
     """Digest of the outbox, if the outcome of upload `highest_sequence` is not known."""
+    saved_sequence: int = 0
+    """The last upload that was acknowledged without its model. It stays pending for a repeated `sync`."""
     version: int | None = None
     """The version floor: the highest version returned to the caller."""
     version_digest: str | None = None
@@ -39,6 +41,10 @@ class ClientState(msgspec.Struct, frozen=True, kw_only=True):
     """As declared."""
     initial_digest: str | None = None
     """Digest of `initial.bin`, if the federation's encoding is `int8`."""
+
+    @property
+    def has_unknown_outcome(self) -> bool:
+        return self.pending_digest is not None and self.saved_sequence != self.highest_sequence
 
 
 class StateDirectory:

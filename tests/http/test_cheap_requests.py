@@ -1,0 +1,81 @@
+"""Requests that need no body or no blend, and what is charged for them."""
+
+import random
+import socket
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from fedkin.server.http.steering import choose_redirect_target
+from fedkin.testing import LocalCluster
+from tests.http.raw_client import RawClient, create_body, create_parameters, read_response
+
+BODY = create_body(1.0)
+
+
+def test_model_is_not_sent_while_its_entity_tag_is_current(client):
+    def read_model(etag, query=""):
+        return client.select_node(1).send("GET", f"/model{query}", headers={"If-None-Match": etag})
+
+    initial_etag = client.send("GET", "/model").headers["ETag"]
+    assert read_model(initial_etag).status == 304
+    etag = client.send("PUT", "/uploads/1?return=model", BODY).headers["ETag"]
+    assert (read_model(initial_etag).status, read_model(initial_etag).headers["ETag"]) == (200, etag)
+    response = read_model(etag, "?min_version=1")
+    assert (response.status, response.body, response.headers["Fedkin-Stale"]) == (304, b"", "false")
+    read_model(etag, "?min_version=2").assert_error(409, "conflict")
+    client.send("PUT", "/uploads/2", create_body(2.0))
+    assert read_model(etag).headers["Fedkin-Version"] == "2"
+
+
+def test_retry_that_names_its_digest_is_answered_before_its_body(cluster, client):
+    def send_head(path, digest):
+        with client.connect() as connection:
+            headers = {"Content-Length": len(BODY), "Expect": "100-continue", "Fedkin-Digest": digest}
+            connection.sendall(client.create_head("PUT", path, headers))
+            return read_response(connection)
+
+    receipt = client.send("PUT", "/uploads/1", BODY).json
+    assert send_head("/uploads/1", receipt["digest"]).json == receipt
+    response = send_head("/uploads/1?return=model", receipt["digest"])
+    response.assert_error(504, "model_pending")
+    assert (response.json["receipt"], response.headers["Fedkin-Round-Id"]) == (
+        receipt,
+        str(receipt["round_id"]),
+    )
+    assert "Retry-After" in response.headers
+    response = client.send("PUT", "/uploads/1", create_body(2.0), {"Fedkin-Digest": "0" * 64})
+    response.assert_error(409, "sequence_conflict")
+    cluster.admin.revoke_client("chain", client.client_id)
+    send_head("/uploads/1", receipt["digest"]).assert_error(401, "authentication_failed")
+
+
+def test_daily_quota_counts_only_stored_uploads():
+    with LocalCluster(1, node_settings={"client_upload_bytes_per_day": 5 * len(BODY) // 2}) as node:
+        node.create_federation("chain", create_parameters())
+        client = RawClient.enroll(node, "chain")
+        for _ in range(4):
+            client.send("PUT", "/uploads/1", create_body(float("nan"))).assert_error(400, "invalid_upload")
+            with client.start_upload(1, len(BODY)) as connection:
+                connection.shutdown(socket.SHUT_WR)
+                connection.recv(4096)
+        assert [client.send("PUT", f"/uploads/{n}", BODY).status for n in (1, 1, 1, 2, 1, 3)] == [200] * 6
+        client.send("PUT", "/uploads/4", BODY).assert_error(429, "rate_limited", "bytes_per_day")
+        assert client.send("PUT", "/uploads/2", BODY).status == 200
+
+
+@settings(derandomize=True)
+@given(st.lists(st.floats(0, 10), min_size=1, max_size=15), st.randoms(use_true_random=False))
+def test_redirect_goes_only_to_a_much_shorter_queue(delays_s, generator):
+    target = choose_redirect_target(dict(enumerate(delays_s)), 0, generator)
+    assert target is None or 1.5 * delays_s[target] + 0.1 <= delays_s[0]
+
+
+@pytest.mark.parametrize(("own_delay_s", "expected_share"), [(0.2, 0), (0.5, 0.5), (2.5, 0.9)])
+def test_only_the_excess_is_redirected_and_it_is_spread(own_delay_s, expected_share):
+    delays_s, generator = {0: own_delay_s, 1: 0.1, 2: 0.1, 3: 0.1, 4: 3.0}, random.Random(0)
+    targets = [choose_redirect_target(delays_s, 0, generator) for _ in range(3000)]
+    assert [targets.count(index) / 1000 for index in (1, 2, 3)] == pytest.approx(
+        [expected_share] * 3, abs=0.07
+    )

@@ -1,0 +1,42 @@
+"""Connections without a token, against a node that may open few files."""
+
+import contextlib
+import socket
+import sys
+
+import psutil
+import pytest
+
+from fedkin.testing import LocalCluster
+from fedkin.testing.node_process import wait_until
+from tests.http.raw_client import RawClient, create_body, create_parameters, read_response
+
+OPEN_FILE_LIMIT = 256
+CONNECTION_COUNT = 3 * OPEN_FILE_LIMIT
+BODY = create_body(1.0)
+
+
+@pytest.mark.parametrize("tls", [False, True])
+def test_connections_beyond_the_open_file_limit_starve_neither_the_node_nor_its_clients(tls):
+    command = ["prlimit", f"--nofile={OPEN_FILE_LIMIT}", sys.executable, "-m", "fedkin"]
+    settings = {"client_timeout_s": 3600}
+    with (
+        LocalCluster(1, tls=tls, node_command=command, node_settings=settings) as node,
+        contextlib.ExitStack() as stack,
+    ):
+        node.create_federation("chain", create_parameters())
+        slow_client, client = RawClient.enroll(node, "chain"), RawClient.enroll(node, "chain")
+        slow_upload = stack.enter_context(slow_client.start_upload(1, len(BODY)))
+        member = node.configs[0].member
+        for index in range(CONNECTION_COUNT):
+            if index % 3:
+                idle = stack.enter_context(socket.create_connection((member.host, member.http_port)))
+                idle.sendall(b"\x16" if tls else b"G")
+            else:
+                stack.enter_context(client.connect()).sendall(b"GET /healthz HTTP/1.1\r\nHost: a\r\n\r\n")
+        process = psutil.Process(node.get_node_pid(0))
+        wait_until(lambda: process.num_fds() < 0.8 * OPEN_FILE_LIMIT, "the node has spare descriptors", 10)
+        assert client.send("PUT", "/uploads/1?return=model", BODY).status == 200
+        slow_upload.sendall(BODY)
+        assert read_response(slow_upload).status == 200
+        assert node.is_node_running(0)
