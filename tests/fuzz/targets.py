@@ -17,6 +17,7 @@ from fedkin.attention import SKETCH_SIZE, Attention, Sketcher
 from fedkin.attention.blend import blend_parameters
 from fedkin.client.model import parse_model
 from fedkin.client.state import ClientState, StateDirectory
+from fedkin.cluster.etcd_version import EtcdVersion
 from fedkin.cluster.frames import FrameKind, FrameParser, encode_frame
 from fedkin.cluster.membership_witness import ExchangeDiskVersions
 from fedkin.cluster.snapshots import ReadSnapshot
@@ -39,7 +40,7 @@ SCHEMA = Schema.from_parameters(PARAMETERS)
 PAYLOAD = SCHEMA.pack(PARAMETERS).tobytes()
 REQUESTS = [
     SliceRequest("f", bytes(16), [0, 1], 1, [0], b"inputs", 1.5),
-    ExchangeDiskVersions([(1, 2), (3, 4)], False, False),
+    ExchangeDiskVersions([(1, 2), (3, 4)], {0: EtcdVersion(3, 4)}, False),
     ReadSnapshot(1, "id", 0),
 ]
 SEGMENT = Segment(1, 2, Path("unused"))
