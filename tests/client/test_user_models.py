@@ -139,6 +139,16 @@ def test_wrappers_do_not_change_the_names(create_client, wrap_module):
     assert adapter.sync().parameters["head.bias"].tolist() == (initial["head.bias"] + 1).tolist()
 
 
+def test_distributed_module_has_the_plain_names(create_client, monkeypatch):
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    torch.distributed.init_process_group("gloo", store=torch.distributed.HashStore(), rank=0, world_size=1)
+    try:
+        client = create_client(export_parameters(Network()))
+        assert TorchAdapter(client, nn.parallel.DistributedDataParallel(Network())).sync().version == 1
+    finally:
+        torch.distributed.destroy_process_group()
+
+
 def test_federation_with_the_names_of_a_wrapper_is_accepted(create_client):
     initial = {f"module.{name}": array for name, array in export_parameters(Network()).items()}
     assert TorchAdapter(create_client(initial), nn.DataParallel(Network())).sync().version == 1

@@ -3,9 +3,11 @@
 A wrapper script reports another version and runs the real etcd, so that one installed release is enough.
 """
 
+import json
 import os
 import shutil
 import socket
+import zlib
 from contextlib import closing
 
 import pytest
@@ -81,6 +83,32 @@ def test_new_cluster_starts_without_the_node_whose_release_is_too_new(install_et
             cluster.wait_until_ready([0])
         cluster.wait_until_ready([1, 2])
         cluster.commit_entries(1)
+
+
+def test_data_of_an_unrecorded_newer_release_is_kept(install_etcd):
+    """State files of 0.1.0 name no version, so the older etcd may start. It must not pass for corruption."""
+    install_etcd("3.5")
+    with LogCluster() as cluster:
+        cluster.commit_entries(0)
+        member_id = cluster.get_member_id(0)
+        for index in range(3):
+            cluster.kill_node(index)
+            path = cluster.get_data_directory(index) / "etcd" / "membership"
+            state = json.loads(path.read_bytes().partition(b" ")[2])
+            state.pop("etcd_versions", None)
+            body = json.dumps(state).encode()
+            path.write_bytes(b"%08x %s" % (zlib.crc32(body), body))
+        install_etcd("3.4", preamble="[ -d member ] && exit 1")
+        cluster.start_node(0, wait=False)
+        install_etcd("3.5")
+        cluster.start_node(1, wait=False)
+        cluster.wait_for_log_event(0, "etcd_exited")
+        cluster.start_node(2, wait=False)
+        with pytest.raises(NodeStartError, match=r"install etcd 3\.5"):
+            cluster.wait_until_ready([0])
+        cluster.start_node(0)
+        assert cluster.get_member_id(0) == member_id
+        cluster.assert_consistent()
 
 
 def test_release_before_the_minimum_is_refused(install_etcd):

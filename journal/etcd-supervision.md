@@ -1,0 +1,53 @@
+# Which etcd may start, and why it exited
+
+## Problem
+
+Release 0.1.0 started whatever etcd it found, and searched its output for eleven strings to decide whether an exit was
+the machine's fault. Three exits without such a string, beside a quorum of the others, meant corrupt data. So an etcd
+that was older than its data discarded it, and one node with 3.6 made 3.4 members crash in a loop.
+
+## Versions
+
+etcd's cluster version is the lowest of its members' and never falls. A member needs that version or the next.
+
+| Source of the other versions | Verdict |
+|---|---|
+| `GET /version` on the running members | Sees nothing when all nodes start together, as in a new cluster |
+| The `clusterVersion` key in the local bbolt file | True for old data too, but needs a parser of bbolt's pages, and says nothing on an empty disk |
+| The highest version that this disk has run | Simple, but forbids the rollback that etcd permits while a cluster is mixed |
+| **The version that each node last started, in the exchange of disk versions** | Chosen. It works before any etcd runs, and peers remember a node that is down |
+
+An entry is merged with the disk version that it belongs to, not by maximum: after a rollback from 3.5 to 3.4, a maximum
+would later admit 3.6 beside that node. Two nodes that have started nothing yet also compare their installed
+versions, and the newer one refuses. If both refused, one wrong machine would stop a new cluster.
+
+State files of 0.1.0 have no versions, so an older etcd can start once on such data. It crashes, and the check runs again
+before the member is abandoned, now without the node's own entry. The price: if the last node with the old release has
+corrupt data, it is told to install the next release first.
+
+With real 3.4.23 and 3.5.30 and TLS, one node went to 3.5, back, and up again, then the other two, with a sync after each
+step. The downgrade after that was refused, and no member was replaced. No build of 3.6 was at hand, so the tests use
+a wrapper that reports another version.
+
+## Exits
+
+Exit codes do not help: etcd exits with 1 for a busy port and for a bad checksum, and with 2 for a panic and for an
+unknown flag. A list of checks (space, descriptors, memory, flags, certificates) would be as incomplete as the list of
+strings. The node now runs a control experiment: a one-member cluster with the same program, flags, certificates and file
+system, on an empty directory. An exit counts against the data only if that member commits, the real ports can be bound
+and the files are accessible. The probe has its own ports. On the real ones, another node could have appended to it.
+
+One string had its own rule: a leader that knows of entries which the member lacks makes it panic, and 0.1.0 replaced
+the member at once. It now takes three exits like any other damage. Between them the member could vote only if an
+election starts, which was already so before the first panic.
+
+## Certificates
+
+After expiry, the documented renewal stalled: the first restarted node had a new certificate, but could not verify its
+peers, so it never became ready and the operator never went on. etcd reads its files at each handshake. The peer
+contexts now do the same. They create a new `SSLContext`, since `load_cert_chain` on a shared one races with handshakes
+in other threads, and leaves it without a key if the certificate has been copied and the key not yet.
+
+Three nodes ran through the expiry of 50-second certificates. After the renewal each restart took 2.2 to 2.4 s to
+readiness, and a sync succeeded after each. Granian cannot reload a certificate, so the restarts stay, and the metric
+reports the certificate that was loaded at the start: the alert lasts until the job is done.
