@@ -79,6 +79,11 @@ class Attention:
         """Exclude a client from all selections until its next `set_profile`."""
         self._table.remove(client_index)
 
+    def erase_client(self, client_index: int) -> None:
+        """Like `remove_client`, and replace the client's profile by an empty one."""
+        self.set_profile(client_index, create_profile(np.zeros(SKETCH_SIZE, np.float32), 0).tobytes(), 0)
+        self.remove_client(client_index)
+
     def get_sketches(self, client_indexes: Sequence[int]) -> NDArray[np.float32]:
         """Return one row per client. Each client must have a profile."""
         return self._table.rows["sketch"][np.asarray(client_indexes, np.int64)]

@@ -1,9 +1,7 @@
-"""`fedkin client`: enroll clients, and rotate, revoke and inspect them."""
+"""`fedkin client`: enroll clients, and rotate, revoke, erase and inspect them."""
 
 import functools
-import ssl
 from collections.abc import Callable
-from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
@@ -11,12 +9,19 @@ import click
 import msgspec
 
 from fedkin.attention.signals import compute_signals
-from fedkin.cli.admin_options import json_option, pass_admin_client, print_json, print_table
+from fedkin.cli.admin_options import (
+    choose_client_route,
+    client_route_options,
+    format_time,
+    json_option,
+    pass_admin_client,
+    print_json,
+    print_table,
+)
 from fedkin.cli.client_list import read_client_ids
 from fedkin.cli.parameter_types import DIRECTORY_PATH, EXISTING_FILE
 from fedkin.client.admin import AdminClient
 from fedkin.client.credentials import Credentials
-from fedkin.client.endpoints import create_endpoint
 from fedkin.client.enrollment import enroll_into_directory, lock_directory, rotate_into_directory
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.names import generate_token
@@ -26,7 +31,7 @@ CredentialsFactory = Callable[[str], Credentials]
 
 @click.group()
 def command() -> None:
-    """Enroll clients, and rotate or revoke their credentials."""
+    """Enroll clients, rotate or revoke their credentials, and erase their data."""
 
 
 def _pass_credentials_factory(callback: Callable[..., None]) -> Callable[..., None]:
@@ -39,15 +44,7 @@ def _pass_credentials_factory(callback: Callable[..., None]) -> Callable[..., No
         show_default=True,
         help="Directory of the files CLIENT_ID.toml.",
     )
-    @click.option(
-        "--endpoint",
-        "endpoints",
-        multiple=True,
-        metavar="URL",
-        help="Address that clients call, such as a load balancer's. Repeatable. Default: the admin file's.",
-    )
-    @click.option("--ca-file", type=EXISTING_FILE, help="CA that clients trust. Default: the cluster's.")
-    @click.option("--system-ca", is_flag=True, help="Let clients trust their system's CAs instead.")
+    @client_route_options
     @functools.wraps(callback)
     def call_with_factory(
         admin: AdminClient,
@@ -57,13 +54,8 @@ def _pass_credentials_factory(callback: Callable[..., None]) -> Callable[..., No
         system_ca: bool,
         **arguments: Any,
     ) -> None:
-        if ca_file and system_ca:
-            raise click.UsageError("--ca-file and --system-ca exclude each other")
+        urls, ca_certificate = choose_client_route(admin, endpoints, ca_file, system_ca)
         try:
-            ca_certificate = (
-                _read_certificates(ca_file) if ca_file else None if system_ca else admin.ca_certificate
-            )
-            urls = [create_endpoint(url, ca_certificate).url for url in endpoints or admin.endpoints]
             with lock_directory(arguments["output_directory"]):
                 callback(
                     admin,
@@ -152,6 +144,21 @@ def revoke_clients(admin: AdminClient, federation: str, client_ids: tuple[str, .
         click.echo(f"Revoked {client_id}")
 
 
+@command.command("erase")
+@click.argument("federation")
+@click.argument("client_id")
+@click.option("--confirm", metavar="CLIENT_ID", help="The client's id again, instead of the prompt.")
+@pass_admin_client
+def erase_client(admin: AdminClient, federation: str, client_id: str, confirm: str | None) -> None:
+    """Revoke a client, erase its uploads from every node, and rebuild the current models that used them."""
+    if confirm is None:
+        admin.get_client_status(federation, client_id)
+        confirm = click.prompt("The erasure is irreversible. Type the client's id to confirm")
+    rebuilt_ids = admin.erase_client(federation, client_id, confirm=confirm)
+    click.echo(f"Erased {client_id}, and rebuilt the models of {_describe_ids(rebuilt_ids)}")
+    click.echo("Each node logs purge_finished once its files no longer hold the bytes. Backups still do.")
+
+
 @command.command("list")
 @click.argument("federation")
 @json_option
@@ -170,7 +177,7 @@ def list_clients(admin: AdminClient, federation: str, as_json: bool) -> None:
                 "valid" if client.token_hash else "revoked",
                 client.sequence,
                 client.version,
-                _format_time(client.last_upload_time_s),
+                format_time(client.last_upload_time_s),
             ]
             for client in clients
         ),
@@ -209,22 +216,7 @@ def show_client(
         )
 
 
-def _read_certificates(path: Path) -> str:
-    """Return only the certificates of a PEM file, which may also hold a private key."""
-    try:
-        certificates = ssl.create_default_context(cafile=path).get_ca_certs(binary_form=True)
-    except OSError as error:
-        raise ConfigurationError(f"--ca-file {path} is not a PEM certificate: {error}") from error
-    if not certificates:
-        raise ConfigurationError(f"--ca-file {path} holds no CA certificate")
-    return "".join(map(ssl.DER_cert_to_PEM_cert, certificates))
-
-
 def _describe_ids(client_ids: list[str]) -> str:
     examples = client_ids if len(client_ids) <= 3 else [*client_ids[:2], "...", client_ids[-1]]
     count = f"{len(client_ids):,} client{'' if len(client_ids) == 1 else 's'}"
     return f"{count} ({', '.join(examples)})" if client_ids else count
-
-
-def _format_time(time_s: float | None) -> str:
-    return "never" if time_s is None else f"{datetime.fromtimestamp(time_s, UTC):%Y-%m-%d %H:%M:%S} UTC"

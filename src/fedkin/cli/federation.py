@@ -1,4 +1,4 @@
-"""`fedkin federation`: create, list, show, configure and delete federations."""
+"""`fedkin federation`: create, list, show, configure and delete federations. See also `transfer`."""
 
 import functools
 import math
@@ -11,6 +11,7 @@ from typing import Any
 import click
 import msgspec
 
+from fedkin.cli import transfer
 from fedkin.cli.admin_options import json_option, pass_admin_client, print_json, print_table
 from fedkin.cli.parameter_types import EXISTING_FILE
 from fedkin.client.admin import AdminClient
@@ -23,7 +24,11 @@ _UNITS_S = {"d": 86_400, "h": 3600, "m": 60, "s": 1}
 
 @click.group()
 def command() -> None:
-    """Create, list, configure and delete federations."""
+    """Create, configure, back up, restore, move and delete federations."""
+
+
+for transfer_command in transfer.COMMANDS:
+    command.add_command(transfer_command)
 
 
 def _parse_duration(context: click.Context, option: click.Parameter, text: str | None) -> float | None:
@@ -173,6 +178,8 @@ def list_federations(admin: AdminClient, as_json: bool) -> None:
             for each in federations
         ),
     )
+    for federation in federations:
+        _print_phase(federation)
 
 
 @command.command("show")
@@ -219,7 +226,13 @@ def _count_parameters(federation: FederationInfo) -> int:
     return sum(math.prod(tensor.shape) for tensor in federation.tensors)
 
 
+def _print_phase(federation: FederationInfo) -> None:
+    if federation.phase != "active":
+        click.echo(f"Federation {federation.name} is {federation.phase}, and serves no client here")
+
+
 def _print_federation(federation: FederationInfo) -> None:
+    _print_phase(federation)
     click.echo(
         f"Federation {federation.name}: {_count_parameters(federation):,} parameters in "
         f"{len(federation.tensors)} tensors, {federation.client_count:,} clients"

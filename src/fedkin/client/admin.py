@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Annotated, Any, Literal, Self, TypeVar
 from urllib.parse import urlencode
@@ -19,9 +20,16 @@ from fedkin.protocol.admin import (
     MAX_CREDENTIAL_COUNT,
     ClientSummary,
     CredentialsUpdate,
+    RestoreReport,
     Shard,
 )
-from fedkin.protocol.errors import ConfigurationError, InvalidRequestError
+from fedkin.protocol.errors import (
+    ConfigurationError,
+    ConflictError,
+    InvalidRequestError,
+    NotFoundError,
+    UnavailableError,
+)
 from fedkin.protocol.int8 import BLOCKS_PREFIX
 from fedkin.protocol.messages import (
     ClientStatus,
@@ -33,10 +41,12 @@ from fedkin.protocol.messages import (
 )
 from fedkin.protocol.names import generate_token, hash_token, validate_name
 from fedkin.protocol.schema import Parameters, Schema, load_parameters
+from fedkin.protocol.transfer import MSGPACK_TYPE, PhaseChange, PhaseStatus
 
 T = TypeVar("T")
 
 DEFAULT_TIMEOUT_S = 30.0
+_CONCURRENT_REBUILD_COUNT = 4
 
 
 class AdminFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -148,6 +158,65 @@ class AdminClient:
 
     def revoke_client(self, federation: str, client_id: str) -> None:
         self._fetch(Request("DELETE", f"{_get_path(federation, client_id)}/credential"))
+
+    def erase_client(self, federation: str, client_id: str, *, confirm: str) -> list[str]:
+        """Revoke a client, erase its data irreversibly, and rebuild the current models that used it.
+
+        `confirm` must be `client_id` again. Return the ids of the clients whose models were rebuilt.
+        """
+        path = f"{_get_path(federation, client_id)}/data?{urlencode({'confirm': confirm})}"
+        dependent_ids = self._send(Request("DELETE", path), list[str])
+
+        def rebuild_model(dependent_id: str) -> None:
+            self._fetch(Request("GET", f"{_get_path(federation, dependent_id)}/model"))
+
+        with ThreadPoolExecutor(_CONCURRENT_REBUILD_COUNT) as executor:
+            list(executor.map(rebuild_model, dependent_ids))
+        return dependent_ids
+
+    def resume_federation(self, name: str, *, confirm: str) -> None:
+        """Let a restored federation serve every token that is valid in it. `confirm` must be `name` again."""
+        if confirm != name:
+            raise InvalidRequestError(f"confirm must be the federation's name, {name!r}")
+        status = self.get_phase(name)
+        if status.phase in ("importing", "moved"):
+            raise ConflictError(f"federation {name!r} cannot be resumed, because it is {status.phase}")
+        if status.phase != "active":
+            self.change_phase(name, PhaseChange(status.generation, "active"))
+
+    def get_restore_report(self, name: str) -> RestoreReport:
+        body = self._fetch(Request("GET", f"{_get_path(name)}/restore-report")).body
+        if body == b"null":
+            raise NotFoundError(f"federation {name!r} was not restored in this cluster")
+        return decode_json(body, RestoreReport)
+
+    def get_phase(self, name: str) -> PhaseStatus:
+        return self._send(Request("GET", f"{_get_path(name)}/phase"), PhaseStatus)
+
+    def change_phase(self, name: str, change: PhaseChange) -> PhaseStatus:
+        request = Request(
+            "PUT", f"{_get_path(name)}/phase", [msgspec.json.encode(change)], "application/json"
+        )
+        return self._send(request, PhaseStatus)
+
+    def send_transfer_message(
+        self,
+        method: str,
+        name: str,
+        route: str,
+        message: object,
+        reply_type: type[T],
+        endpoint_offset: int = 0,
+    ) -> T:
+        """Make one request of `fedkin.client.transfer`."""
+        body = [] if message is None else [msgspec.msgpack.encode(message)]
+        response = self._fetch(
+            Request(method, f"{_get_path(name)}/{route}", body, MSGPACK_TYPE, endpoint_offset)
+        )
+        try:
+            return msgspec.msgpack.decode(response.body or msgspec.msgpack.encode(None), type=reply_type)
+        except msgspec.DecodeError as error:
+            raise UnavailableError(f"the response of {response.endpoint} is malformed: {error}") from error
 
     def list_clients(self, federation: str) -> list[ClientSummary]:
         """Return all clients, including revoked ones, in the order of their enrollment."""

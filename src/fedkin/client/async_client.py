@@ -11,11 +11,12 @@ from typing import Self
 from numpy.typing import ArrayLike
 
 from fedkin.client.credentials import Credentials, load_credentials
+from fedkin.client.following import FollowingTransport
 from fedkin.client.model import Model, parse_model
 from fedkin.client.model_cache import ModelCache
 from fedkin.client.parameters import convert_to_arrays
 from fedkin.client.state import StateDirectory
-from fedkin.client.transport import DEFAULT_TIMEOUT_S, Request, Response, Transport, decode_json
+from fedkin.client.transport import DEFAULT_TIMEOUT_S, Request, Response, decode_json
 from fedkin.protocol.errors import (
     ConfigurationError,
     EncodingRequiredError,
@@ -53,13 +54,8 @@ class AsyncClient:
         keep_alive: bool = True,
     ) -> None:
         self.credentials = credentials
-        self.transport = Transport(
-            credentials.endpoints,
-            credentials.token,
-            credentials.ca_certificate,
-            seed=credentials.client_id,
-            timeout_s=timeout_s,
-            keep_alive=keep_alive,
+        self.transport = FollowingTransport(
+            credentials, Path(state_directory), timeout_s=timeout_s, keep_alive=keep_alive
         )
         self._directory = StateDirectory(Path(state_directory), credentials.federation, credentials.client_id)
         self._model_cache = ModelCache(self._directory.path)
@@ -237,7 +233,11 @@ class AsyncClient:
                 f"it has version {state.version} and sequence {state.acknowledged_sequence}, but the cluster "
                 f"has only version {status.version} and sequence {status.highest_sequence}"
             )
-        if status.highest_sequence > state.highest_sequence:
+        # After a restore, a client with its own state continues its sequence, which shows what was lost.
+        is_continued = status.restored_sequence is not None and state.highest_sequence >= max(
+            1, status.restored_sequence
+        )
+        if status.highest_sequence > state.highest_sequence and not is_continued:
             # A pending upload is superseded, so that a retry could not change any model.
             await self._directory.update(highest_sequence=status.highest_sequence, pending_digest=None)
         if state.version is not None and status.version > state.version:

@@ -13,6 +13,7 @@ from fedkin.client.endpoints import Endpoint
 from fedkin.client.http_connection import Connection, Headers, IncomingResponse
 from fedkin.client.race import race_endpoints
 from fedkin.protocol.errors import (
+    FederationMovedError,
     FedkinError,
     InvalidRequestError,
     ModelPendingError,
@@ -200,6 +201,8 @@ class Attempt:
             self.may_be_applied = True
             return ModelPendingError(body.message, body.receipt)
         error = create_error(body.code, body.message)
+        if isinstance(error, FederationMovedError):
+            error.location = body.location
         if response.status == 307:
             self.redirect_url = response.headers.get("location", "").removesuffix(self.request.path)
         if isinstance(error, UnavailableError) or response.status < 500:

@@ -43,7 +43,7 @@ def audit_model(
         version = admin.get_client_status(federation, client_id).version
     model = admin.get_lineage(federation, client_id, version)
     digest, problems = info.initial_digest, list[str]()
-    if version > 0:
+    if model.lineage:
         is_encoded = info.settings.encoding != "float32"
         schema = admin.get_schema(federation, client_id) if is_encoded else Schema(info.tensors)
         digest, problems = _recompute_digest(admin, federation, schema, model)
@@ -70,7 +70,7 @@ def iterate_fragment_reports(admin: AdminClient) -> Iterator[FragmentReport]:
     Shards are verified concurrently on all nodes, so the reports are in no order.
     """
     nodes = admin.get_cluster_status().nodes
-    last_round_id = max(node.applied_position for node in nodes)
+    last_position = max(node.applied_position for node in nodes)
     shard_count = SHARDS_PER_NODE * len(nodes)
     with ThreadPoolExecutor(shard_count) as executor:
         shards = [Shard(index, shard_count) for index in range(shard_count)]
@@ -78,7 +78,7 @@ def iterate_fragment_reports(admin: AdminClient) -> Iterator[FragmentReport]:
         while pages:
             page = next(as_completed(pages))
             shard, reports = pages.pop(page), page.result()
-            if len(reports) == PAGE_SIZE and reports[-1].receipt.round_id <= last_round_id:
+            if len(reports) == PAGE_SIZE and reports[-1].start_position <= last_position:
                 pages[executor.submit(admin.verify_uploads, reports[-1].upload_id, PAGE_SIZE, shard)] = shard
             yield from reports
 

@@ -31,7 +31,7 @@ class Model:
     is_stale: bool
     """Whether a node without a quorum served it, so that a higher version may exist."""
     lineage: list[LineageEntry] = field(repr=False)
-    """The uploads whose weighted sum is the model, the client's own first. Empty for version 0."""
+    """The uploads whose weighted sum is the model, the client's own first. Empty for the initial model."""
     omitted_weight: float
     """Fraction of the intended neighbor weight whose uploads the node could not read in time."""
     receipt: Receipt | None
@@ -58,7 +58,7 @@ def parse_model(body: bytearray, client_id: str, schema: Schema | None) -> tuple
     encoding = metadata.get(ENCODING_KEY, "float32")
     if encoding not in typing.get_args(Encoding):
         raise EncodingRequiredError(f"the federation has the encoding {encoding[:80]!r}: upgrade fedkin")
-    is_encoded = encoding != "float32" and info.version > 0
+    is_encoded = encoding != "float32" and bool(info.lineage)
     if is_encoded and not (schema and schema.metadata and schema.metadata.items() <= metadata.items()):
         raise EncodingRequiredError(
             f"model version {info.version} is relative to initial parameters that this client does not have"

@@ -57,8 +57,8 @@ class Transport:
             raise ConfigurationError("token is empty or has characters other than printable ASCII")
         if not 0 < timeout_s <= math.inf:
             raise ConfigurationError(f"timeout_s is {timeout_s}, expected a positive number")
-        self._endpoints = [create_endpoint(url, ca_certificate) for url in dict.fromkeys(endpoints)]
-        random.Random(seed).shuffle(self._endpoints)
+        self._seed = seed
+        self.set_endpoints(endpoints, ca_certificate)
         self._token = token
         self._keep_alive = keep_alive
         self._on_outage = on_outage
@@ -71,6 +71,11 @@ class Transport:
     def attempt_count(self) -> int:
         """Number of attempts over all requests, including those in progress, without probes."""
         return self._finished_attempt_count + sum(call.attempt_count for call in self._calls)
+
+    def set_endpoints(self, urls: Sequence[str], ca_certificate: str | None) -> None:
+        """Use these endpoints for later requests."""
+        self._endpoints = [create_endpoint(url, ca_certificate) for url in dict.fromkeys(urls)]
+        random.Random(self._seed).shuffle(self._endpoints)
 
     async def send(
         self, request: Request, parse: Callable[[Response], T], *, timeout_s: float | None = None
@@ -118,7 +123,7 @@ class Transport:
             self._finished_attempt_count += call.attempt_count
 
     def _avoid_unhealthy_endpoints(self, response: Response) -> None:
-        """Use the node's list of healthy endpoints to reorder the configured ones, never to add any."""
+        """Use the node's list of healthy endpoints to reorder the known ones."""
         healthy_urls = response.headers.get("Fedkin-Endpoints", "").replace(",", " ").split()
         if response.endpoint in healthy_urls:
             for endpoint in self._endpoints:

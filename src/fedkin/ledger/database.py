@@ -27,6 +27,7 @@ from fedkin.ledger.state import (
     Federation,
     FederationDefinition,
     LedgerState,
+    Lifecycle,
     Model,
     Retention,
     Upload,
@@ -82,6 +83,14 @@ class _FederationRow(NamedTuple):
     settings: FederationSettings
     settings_generation: int
     retention: Retention
+    lifecycle: Lifecycle | None = None
+
+
+class _Erasure(NamedTuple):
+    federation: str
+    client_id: str
+    last_sequence: int
+    base_version: int
 
 
 class Checkpoint(NamedTuple):
@@ -93,21 +102,16 @@ class Checkpoint(NamedTuple):
     definitions: list[FederationDefinition]
     """Not encoded, because they are large and nearly always stored already."""
     deleted_federations: list[str]
+    erasures: list[_Erasure]
 
 
 def create_checkpoint(state: LedgerState, changes: Changes) -> Checkpoint:
     federations = [state.federations[name] for name in changes.federation_names & state.federations.keys()]
     rows: dict[str, list[tuple[Any, ...]]] = {
         "cluster": [(0, encode_row(_ClusterRow(state.cluster, _count_clients(state))))],
-        "federations": [
-            (each.name, encode_row(_FederationRow(each.settings, each.settings_generation, each.retention)))
-            for each in federations
-        ],
+        "federations": [(each.name, _encode_federation(each)) for each in federations],
         "clients": [(*key, encode_row(client)) for key, client in changes.clients.items()],
-        "uploads": [
-            (each.upload_id, each.federation, each.client_id, each.sequence, encode_row(each), None)
-            for each in changes.uploads.values()
-        ],
+        "uploads": [_encode_upload(each, state.cluster.position) for each in changes.uploads.values()],
         "models": [
             (each.federation, each.client_id, each.version, each.round_id, encode_row(each))
             for each in changes.models
@@ -115,9 +119,9 @@ def create_checkpoint(state: LedgerState, changes: Changes) -> Checkpoint:
     }
     retentions = {each.name: each.retention for each in federations}
     definitions = [each.definition for each in federations]
-    return Checkpoint(
-        state.cluster.position, rows, retentions, definitions, state.cluster.deleted_federations.copy()
-    )
+    erasures = [_describe_erasure(name, client) for (name, _), client in changes.erased_clients.items()]
+    deleted_names = state.cluster.deleted_federations.copy()
+    return Checkpoint(state.cluster.position, rows, retentions, definitions, deleted_names, erasures)
 
 
 class Database:
@@ -136,6 +140,7 @@ class Database:
                 raise InvalidRowError("the node found this before its last stop")
             self._writer = self._connect()
             self._writer.execute("PRAGMA cache_size = -65536")
+            self._writer.execute("PRAGMA secure_delete = ON")
             (version,) = self._writer.execute("PRAGMA user_version").fetchone()
         if version == 0:
             self._writer.executescript(f"BEGIN; {_SCHEMA} PRAGMA user_version = {FORMAT_VERSION}; COMMIT;")
@@ -160,9 +165,13 @@ class Database:
                 )
             query = "SELECT name, d.data, f.data FROM definitions AS d JOIN federations AS f USING (name)"
             for name, definition, data in reader.execute(query):
+                row = decode_row("federations", data, _FederationRow)
                 state.federations[name] = Federation(
                     decode_row("definitions", definition, FederationDefinition),
-                    *decode_row("federations", data, _FederationRow),
+                    row.settings,
+                    row.settings_generation,
+                    row.retention,
+                    row.lifecycle or Lifecycle(),
                 )
             for name, data in reader.execute("SELECT federation, data FROM clients ORDER BY 1, client_index"):
                 client, federation = decode_row("clients", data, Client), state.federations.get(name)
@@ -212,6 +221,10 @@ class Database:
                 for table in tables:
                     writer.execute(f"REPLACE INTO main.{table} SELECT * FROM snapshot.{table}")
                 self._purge_federations(cluster.deleted_federations)
+                if cluster.erasure_count:
+                    for name, data in writer.execute("SELECT federation, data FROM main.clients").fetchall():
+                        if (client := decode_row("clients", data, Client)).erased_sequence:
+                            self._erase_history(_describe_erasure(name, client), cluster.position)
                 for name, data in writer.execute("SELECT * FROM main.federations").fetchall():
                     retention = decode_row("federations", data, _FederationRow).retention
                     self._expire_history(name, retention, cluster.position)
@@ -262,6 +275,49 @@ class Database:
             )
             return [decode_row("models", data, Model) for (data,) in rows.fetchall()]
 
+    def list_retained_ids(self, federation: str, client_id: str) -> list[int]:
+        with self._detect_damage():
+            rows = self._get_reader().execute(
+                "SELECT upload_id FROM uploads WHERE federation = ? AND client_id = ? "
+                "AND +expired_position IS NULL ORDER BY sequence",
+                (federation, client_id),
+            )
+            return [upload_id for (upload_id,) in rows.fetchall()]
+
+    def list_uploads(self, federation: str, after_id: int, last_id: int, limit: int) -> list[Upload]:
+        """Return the first uploads in a range of ids. The cost is proportional to the range."""
+        condition = "upload_id > ? AND upload_id <= ? AND +federation = ? ORDER BY upload_id LIMIT ?"
+        return self._select_uploads(condition, (after_id, last_id, federation, limit))
+
+    def list_model_rows(
+        self, federation: str, after_position: int, last_position: int, limit: int
+    ) -> tuple[list[bytes], int]:
+        """Return the encoded models of whole rounds, about `limit` of them, and the last position read."""
+        query = "FROM models WHERE federation = ? AND round_id > ? AND round_id <= ? ORDER BY round_id"
+        with self._detect_damage():
+            reader, arguments = self._get_reader(), (federation, after_position, last_position)
+            rows = reader.execute(f"SELECT round_id {query} LIMIT 1 OFFSET {limit:d}", arguments).fetchall()
+            position = rows[0][0] if rows else last_position
+            rows = reader.execute(f"SELECT data {query}", (federation, after_position, position)).fetchall()
+            return [bytes(verify_row("models", data)) for (data,) in rows], position
+
+    def purge_deleted_bytes(self) -> bool:
+        """Remove all copies of deleted sketches and parameters. Return False if a reader prevents it.
+
+        `secure_delete` misses the copies that SQLite leaves when it moves a row to another page, so the
+        tables that hold such bytes are rewritten.
+        """
+        with self._detect_damage(), self._write_lock:
+            with self._writer:
+                self._writer.execute("BEGIN IMMEDIATE")
+                for table in ("cluster", "definitions", "clients"):
+                    self._writer.execute(f"CREATE TABLE rewritten AS SELECT * FROM {table}")
+                    self._writer.execute(f"DELETE FROM {table}")
+                    self._writer.execute(f"INSERT INTO {table} SELECT * FROM rewritten")
+                    self._writer.execute("DROP TABLE rewritten")
+            is_busy, *_ = self._writer.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()
+            return not is_busy
+
     def _commit_checkpoint(self, checkpoint: Checkpoint) -> set[str]:
         """Return the deleted federations whose last rows it removed."""
         with self._writer:
@@ -287,6 +343,8 @@ class Database:
                     )
             for name, retention in checkpoint.retentions.items():
                 self._expire_history(name, retention, checkpoint.position)
+            for erasure in checkpoint.erasures:
+                self._erase_history(erasure, checkpoint.position)
             return self._purge_federations(checkpoint.deleted_federations)
 
     def _select_uploads(self, condition: str, parameters: Sequence[Any]) -> list[Upload]:
@@ -372,6 +430,19 @@ class Database:
                 (retention.history_horizon, federation),
             )
 
+    def _erase_history(self, erasure: _Erasure, position: int) -> None:
+        """Delete the client's lineages. Its receipts expire as usual: other clients' lineages list them."""
+        client_key = (erasure.federation, erasure.client_id)
+        self._writer.execute(
+            "UPDATE main.uploads SET expired_position = ? WHERE federation = ? AND client_id = ? "
+            "AND sequence <= ? AND +expired_position IS NULL",
+            (position, *client_key, erasure.last_sequence),
+        )
+        self._writer.execute(
+            "DELETE FROM main.models WHERE federation = ? AND client_id = ? AND version < ?",
+            (*client_key, erasure.base_version),
+        )
+
     def _purge_federations(self, deleted_names: list[str]) -> set[str]:
         """Delete their state and a part of their history. Return the names that have no rows left."""
         purged_names = set()
@@ -410,6 +481,23 @@ class Database:
             self._thread_state.reader = self._connect()
         reader: sqlite3.Connection = self._thread_state.reader
         return reader
+
+
+def _encode_federation(federation: Federation) -> bytes:
+    return encode_row(
+        _FederationRow(
+            federation.settings, federation.settings_generation, federation.retention, federation.lifecycle
+        )
+    )
+
+
+def _encode_upload(upload: Upload, position: int) -> tuple[Any, ...]:
+    key = (upload.upload_id, upload.federation, upload.client_id, upload.sequence)
+    return *key, encode_row(upload), None if upload.attempt_id else position
+
+
+def _describe_erasure(federation: str, client: Client) -> _Erasure:
+    return _Erasure(federation, client.client_id, client.erased_sequence, client.base_version)
 
 
 def _export_rows(connection: sqlite3.Connection, conditions: dict[str, str]) -> None:

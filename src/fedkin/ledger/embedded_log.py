@@ -83,6 +83,17 @@ class EmbeddedLog:
         except sqlite3.Error as error:
             raise LogUnavailableError(f"cannot trim to position {position}: {error}") from error
 
+    async def purge(self, position: int) -> bool:
+        """Remove the bytes of trimmed entries from the files. Return False if `position` is not trimmed."""
+
+        def rewrite_files() -> bool:
+            if self._database.execute("SELECT min(position) FROM entries").fetchall()[0][0] <= position:
+                return False
+            self._database.executescript("VACUUM; PRAGMA wal_checkpoint(TRUNCATE);")
+            return True
+
+        return await self._submit(rewrite_files)
+
     async def close(self) -> None:
         await self._submit(self._database.close)
         self._executor.shutdown()

@@ -19,6 +19,7 @@ A value is the entry's CRC-32 and the entry: etcd's database has no checksums.
 _EMPTY_REVISION = 1
 """The revision of an empty etcd. An entry's position is its revision less this, so positions have no gaps."""
 _TRIM_TIMEOUT_S = 5.0
+_COMPACTED_MESSAGE = "has been compacted"
 
 _logger = structlog.get_logger()
 
@@ -75,7 +76,7 @@ class EtcdLog:
             try:
                 await connection.call("KV/Compact", remaining_s, revision=position + _EMPTY_REVISION)
             except EtcdError as error:
-                if "has been compacted" not in error.details:
+                if _COMPACTED_MESSAGE not in error.details:
                     raise LogUnavailableError(str(error)) from error
 
     async def close(self) -> None:
@@ -100,6 +101,18 @@ class EtcdLog:
     def _cancel_watches(self) -> None:
         for watch in self._watches:
             watch.cancel()
+
+
+async def is_trimmed(connection: EtcdConnection, position: int, timeout_s: float) -> bool:
+    """Return whether this member has discarded the entries up to `position`. Raises `EtcdError`."""
+    revision = position + _EMPTY_REVISION
+    try:
+        await connection.call("KV/Range", timeout_s, key=_LOG_KEY, revision=revision, serializable=True)
+    except EtcdError as error:
+        if _COMPACTED_MESSAGE not in error.details:
+            raise
+        return True
+    return False
 
 
 async def _read_entries(watch: EtcdWatch, after_position: int) -> list[bytes] | None:

@@ -15,7 +15,7 @@ _MESSAGES: dict[str, dict[str, tuple[int, str]]] = {
     "Empty": {},
     "ResponseHeader": {"cluster_id": (1, "uint64"), "member_id": (2, "uint64"), "revision": (3, "int64")},
     "Response": _HEADER,
-    "RangeRequest": {"key": (1, "bytes"), "serializable": (7, "bool")},
+    "RangeRequest": {"key": (1, "bytes"), "revision": (4, "int64"), "serializable": (7, "bool")},
     "PutRequest": {"key": (1, "bytes"), "value": (2, "bytes")},
     "DeleteRangeRequest": {"key": (1, "bytes")},
     "CompactionRequest": {"revision": (1, "int64")},

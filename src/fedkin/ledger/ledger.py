@@ -117,6 +117,8 @@ class Ledger:
             outcome = self._replica.machine.apply(position, record)
             if outcome.verdict is Verdict.APPLIED:
                 self._listener.handle_applied(record, outcome)
+            if outcome.needs_reset:
+                self._listener.handle_reset()
             outcomes.append(outcome)
         self.appender.resolve_batch(entry.batch_id, outcomes)
         self._notify_position()

@@ -10,8 +10,9 @@ from typing import Literal, TypeAlias
 import msgspec
 import numpy as np
 
-from fedkin.protocol.messages import FederationSettings
+from fedkin.protocol.messages import FederationSettings, Location, Phase
 from fedkin.protocol.schema import TensorSpec
+from fedkin.protocol.transfer import ExportCursor, ExportSummary
 
 ATTEMPT_ID_DTYPE = np.dtype([("start_position", ">u8"), ("nonce", "u8")])
 
@@ -73,6 +74,10 @@ class FederationRecord(_Record, frozen=True):
     tensors: list[TensorSpec]
     initial_digest: str
     settings: FederationSettings
+    max_federation_count: int | None = None
+    """The limit is in the record, so that records that were committed without one replay as before."""
+    source_id: str | None = None
+    """Set if the federation is created for an import."""
 
 
 class DeletionRecord(_Record, frozen=True):
@@ -100,6 +105,65 @@ class CredentialRecord(_Record, frozen=True):
 
     federation: str
     changes: list[CredentialChange]
+    max_client_count: int | None = None
+
+
+class ErasureRecord(_Record, frozen=True):
+    """Erases the uploads, profile and models of a revoked client."""
+
+    federation: str
+    client_id: str
+    expected_generation: int
+    upload_ids: list[int]
+    """The client's uploads that a current model, or one that is being built, can have as inputs."""
+
+
+class PhaseRecord(_Record, frozen=True):
+    federation: str
+    expected_generation: int
+    phase: Phase
+    location: Location | None
+    counter_floor: int
+    """For a restore: a number above every version and sequence that a client can have."""
+
+
+class ImportedUpload(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    source_upload_id: int
+    round_id: int
+    ordinal: int
+    record: UploadRecord
+    """Its `attempt_id` is empty if the bytes had expired."""
+
+
+class ImportUploadsRecord(_Record, frozen=True):
+    federation: str
+    after_source_upload_id: int
+    uploads: list[ImportedUpload]
+
+
+class ImportRowsRecord(_Record, frozen=True):
+    """Encoded `Model` and `Client` rows, with the upload ids of this cluster."""
+
+    federation: str
+    models: list[bytes]
+    clients: list[bytes]
+
+
+class ImportPageRecord(_Record, frozen=True):
+    """Everything of a page of the export is committed."""
+
+    federation: str
+    summary: ExportSummary
+    next_cursor: ExportCursor
+    is_complete: bool
+
+
+class CopiedDiskRecord(_Record, frozen=True):
+    """A node has started on a copy of its data directory."""
+
+    node_index: int
+    expected_restore_count: int
+    counter_floor: int
 
 
 class IncarnationRecord(_Record, frozen=True):
@@ -131,6 +195,12 @@ Record: TypeAlias = (
     | CredentialRecord
     | IncarnationRecord
     | ProgressRecord
+    | ErasureRecord
+    | PhaseRecord
+    | ImportUploadsRecord
+    | ImportRowsRecord
+    | ImportPageRecord
+    | CopiedDiskRecord
 )
 
 

@@ -61,6 +61,7 @@ class Replica:
             self._unsynced.clients |= changes.clients
             self._unsynced.uploads |= changes.uploads
             self._unsynced.models += changes.models
+            self._unsynced.erased_clients |= changes.erased_clients
             if self.state.cluster.position == self._checkpoint_position:
                 return True
             checkpoint = create_checkpoint(self.state, self._unsynced)
@@ -76,6 +77,12 @@ class Replica:
             self._unsynced = Changes()
             self._checkpoint_position, self.synced_attempt_horizon = checkpoint.position, attempt_horizon
             return True
+
+    async def sync_history(self) -> None:
+        """Return once the database has all history up to the current position. Raises `UnavailableError`."""
+        if not await self.write_checkpoint():
+            raise UnavailableError("this node's disk is full, so it cannot list the history")
+        self.check_history_complete()
 
     async def install_snapshot(self, path: Path) -> None:
         """Adopt a snapshot with the retained uploads that this state lacks. The state must be synced."""
@@ -98,7 +105,7 @@ class Replica:
                 if (upload.sequence, upload.client_id, upload.federation) == key:
                     return upload
         if not (stored_upload := self.database.find_upload(federation, client.client_id, sequence)):
-            self._check_history_complete()
+            self.check_history_complete()
         return stored_upload
 
     def find_uploads(self, upload_ids: Sequence[int]) -> list[Upload]:
@@ -141,10 +148,10 @@ class Replica:
         }
         versions = [version for version in sorted(models, reverse=True) if version <= max_version][:limit]
         if versions != list(range(min(max_version, client.version), 0, -1)[:limit]):
-            self._check_history_complete()
+            self.check_history_complete()
         return [models[version] for version in versions]
 
-    def _check_history_complete(self) -> None:
+    def check_history_complete(self) -> None:
         if self.history_gap:
             raise HistoryIncompleteError(
                 "this node is still copying old receipts and lineages from its peers"

@@ -49,7 +49,9 @@ def advance_expiry(state: LedgerState) -> list[str]:
     # The order of `state.federations` differs between a node that has restarted and one that has not.
     for name, federation in sorted(state.federations.items()):
         elapsed_s = cluster.clock_s - federation.retention.expired_at_s
-        if name not in scans and elapsed_s >= get_expiry_interval_s(federation.settings):
+        # An import adds the clients, which pin uploads, after those uploads.
+        can_start = name not in scans and federation.lifecycle.phase != "importing"
+        if can_start and elapsed_s >= get_expiry_interval_s(federation.settings):
             scans[name] = _create_scan(federation, cluster.time_marks, cluster.clock_s)
     finished_names = []
     remaining_count = CLIENTS_PER_STEP
@@ -65,6 +67,8 @@ def advance_expiry(state: LedgerState) -> list[str]:
         federation.retention = Retention(
             scan.upload_horizon, scan.pinned_upload_ids, scan.history_horizon, scan.started_at_s
         )
+        lifecycle = federation.lifecycle
+        lifecycle.erased_upload_ids = [*filter(federation.retention.is_retained, lifecycle.erased_upload_ids)]
         del scans[name]
         finished_names.append(name)
     return finished_names

@@ -6,8 +6,9 @@ from dataclasses import dataclass, field
 import msgspec
 
 from fedkin.ledger.records import Blend
-from fedkin.protocol.messages import FederationSettings, Receipt
+from fedkin.protocol.messages import ClientStatus, FederationSettings, Location, Phase, Receipt
 from fedkin.protocol.schema import TensorSpec
+from fedkin.protocol.transfer import ExportCursor, ExportSummary
 
 
 class Upload(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -16,8 +17,10 @@ class Upload(msgspec.Struct, frozen=True, array_like=True, gc=False):
     client_id: str
     sequence: int
     round_id: int
+    """See `Federation.get_round_id`. An imported upload keeps its round id."""
     digest: str
     attempt_id: bytes
+    """Empty if the upload was imported after its bytes had expired."""
     data_fragment_count: int
     ordinal: int
     """The federation's upload count, including this upload."""
@@ -32,6 +35,7 @@ class Model(msgspec.Struct, frozen=True, array_like=True, gc=False):
     client_id: str
     version: int
     round_id: int
+    """The position in this cluster's log."""
     own_upload_id: int
     blend: Blend
 
@@ -40,6 +44,15 @@ class Model(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     def get_weights(self) -> list[float]:
         return list(memoryview(self.blend.weights).cast("d"))
+
+
+class RestoreMark(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A client's state in the backup that was restored last."""
+
+    sequence: int
+    version: int
+    sequence_floor: int
+    next_sequence: int | None = None
 
 
 class Client(msgspec.Struct, array_like=True, gc=False):
@@ -53,16 +66,34 @@ class Client(msgspec.Struct, array_like=True, gc=False):
     """The upload with the highest sequence."""
     model: Model | None = None
     profile: bytes = b""
+    changed_round_id: int = 0
+    base_version: int = 0
+    """The version that names the initial parameters. An erasure or a restore raises it."""
+    erased_sequence: int = 0
+    """The uploads up to this sequence are erased."""
+    has_erased_input: bool = False
+    """Whether `model` has an erased upload as an input. It must not be served then."""
+    restore_mark: RestoreMark | None = None
 
     @property
     def version(self) -> int:
-        return self.model.version if self.model else 0
+        return self.model.version if self.model else self.base_version
+
+    @property
+    def highest_sequence(self) -> int:
+        return self.upload.sequence if self.upload else self.erased_sequence
 
     @property
     def needs_model(self) -> bool:
         return self.upload is not None and (
-            self.model is None or self.model.own_upload_id != self.upload.upload_id
+            self.model is None or self.model.own_upload_id != self.upload.upload_id or self.has_erased_input
         )
+
+    def get_status(self) -> ClientStatus:
+        if (mark := self.restore_mark) and mark.next_sequence is None:
+            highest_sequence = max(mark.sequence_floor, self.highest_sequence)
+            return ClientStatus(self.client_id, highest_sequence, self.version, self.highest_sequence)
+        return ClientStatus(self.client_id, self.highest_sequence, self.version)
 
 
 class FederationDefinition(msgspec.Struct, frozen=True):
@@ -104,18 +135,53 @@ class ExpiryScan(msgspec.Struct, array_like=True):
     """Inputs up to `upload_horizon` of the models that were committed since the scan's last step."""
 
 
+class ImportProgress(msgspec.Struct, array_like=True):
+    source_id: str
+    last_source_upload_id: int = 0
+    id_offsets: list[tuple[int, int]] = []
+    """Sorted pairs (source id, offset): from that id on, an upload's id here is its source id + offset."""
+    cursor: ExportCursor = ExportCursor()
+    summary: ExportSummary | None = None
+    is_complete: bool = False
+
+    def get_upload_id(self, source_upload_id: int) -> int:
+        index = bisect.bisect_right(self.id_offsets, source_upload_id, key=lambda pair: pair[0])
+        if index == 0 or source_upload_id > self.last_source_upload_id:
+            raise ValueError(f"upload {source_upload_id} of the source is not imported")
+        return source_upload_id + self.id_offsets[index - 1][1]
+
+
+class Lifecycle(msgspec.Struct, array_like=True):
+    phase: Phase = "active"
+    generation: int = 0
+    changed_position: int = 0
+    """The position of the last change of the phase."""
+    paused_until_s: float = 0.0
+    round_offset: int = 0
+    imported: ImportProgress | None = None
+    restore_point: tuple[int, float] | None = None
+    """The round id and Unix time of the backup that was restored last."""
+    erased_upload_ids: list[int] = []
+    """Erased uploads that `Retention` has not expired yet."""
+
+
 @dataclass
 class Federation:
     definition: FederationDefinition
     settings: FederationSettings
     settings_generation: int = 1
     retention: Retention = field(default_factory=Retention)
+    lifecycle: Lifecycle = field(default_factory=Lifecycle)
     clients: dict[str, Client] = field(default_factory=dict)
     clients_by_index: list[Client] = field(default_factory=list)
 
     @property
     def name(self) -> str:
         return self.definition.name
+
+    def get_round_id(self, position: int) -> int:
+        """Return the round id of a log position. The offset keeps round ids rising across a move."""
+        return position + self.lifecycle.round_offset
 
     def add_client(self, client: Client) -> None:
         self.clients[client.client_id] = client
@@ -159,6 +225,13 @@ class ClusterState(msgspec.Struct):
     """By federation, in the order of their starts."""
     deleted_federations: list[str] = []
     """A new federation of the same name would accept old sequences again and assign old versions again."""
+    locations: dict[str, Location] = {}
+    """Of the federations that have moved. A deletion keeps it, for the clients that have not followed."""
+    erasure_count: int = 0
+    restore_count: int = 0
+    """How often the cluster has started from copied data directories."""
+    copied_node_indexes: list[int] = []
+    """The nodes that have started on a copy and wait for a node that has not."""
 
 
 @dataclass
@@ -168,7 +241,10 @@ class LedgerState:
 
     def is_retained(self, upload: Upload) -> bool:
         federation = self.federations.get(upload.federation)
-        return federation is not None and federation.retention.is_retained(upload.upload_id)
+        if not (federation and upload.attempt_id and federation.retention.is_retained(upload.upload_id)):
+            return False
+        client = federation.clients.get(upload.client_id)
+        return client is None or upload.sequence > client.erased_sequence
 
 
 def create_state(node_count: int) -> LedgerState:

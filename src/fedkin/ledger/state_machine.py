@@ -1,19 +1,24 @@
 """The deterministic state machine that every node applies to the log. It does no I/O."""
 
-from dataclasses import dataclass, field
-from enum import Enum
-from typing import NamedTuple
+from msgspec.structs import replace
 
-from fedkin.ledger import retention
+from fedkin.ledger import erasure, imports, lifecycle, retention
 from fedkin.ledger.durability import get_quorum_value, is_durable
+from fedkin.ledger.outcomes import Changes, Outcome, Verdict
 from fedkin.ledger.records import (
     Blend,
+    CopiedDiskRecord,
     CredentialRecord,
     DeletionRecord,
+    ErasureRecord,
     FederationRecord,
+    ImportPageRecord,
+    ImportRowsRecord,
+    ImportUploadsRecord,
     IncarnationRecord,
     InitialChunkRecord,
     ModelRecord,
+    PhaseRecord,
     ProgressRecord,
     Record,
     SettingsRecord,
@@ -25,6 +30,7 @@ from fedkin.ledger.state import (
     Client,
     Federation,
     FederationDefinition,
+    ImportProgress,
     InitialChunks,
     LedgerState,
     Model,
@@ -34,37 +40,9 @@ from fedkin.ledger.state import (
 )
 from fedkin.protocol.schema import compute_digest
 
+__all__ = ["Changes", "Outcome", "StateMachine", "Verdict"]
+
 _ARRAY_ITEM_BYTES = 8
-
-
-class Verdict(Enum):
-    """Every verdict but APPLIED is final: a replay of the record changes nothing either."""
-
-    APPLIED = "applied"
-    DUPLICATE = "the record was applied before"
-    UNKNOWN_TARGET = "the federation, client or node does not exist"
-    PREDECESSOR_CHANGED = "the record's expected predecessor is no longer current"
-    CREDENTIAL_CHANGED = "the client's credential was rotated or revoked"
-    ATTEMPT_EXPIRED = "the attempt began before the attempt horizon"
-    NOT_DURABLE = "too few current disks hold a fragment"
-    INPUT_EXPIRED = "an input of the model is not retained"
-
-
-class Outcome(NamedTuple):
-    verdict: Verdict
-    upload: Upload | None = None
-    model: Model | None = None
-    displaced_upload: Upload | None = None
-
-
-@dataclass
-class Changes:
-    """What has changed since the last checkpoint."""
-
-    federation_names: set[str] = field(default_factory=set)
-    clients: dict[tuple[str, int], Client] = field(default_factory=dict)
-    uploads: dict[int, Upload] = field(default_factory=dict)
-    models: list[Model] = field(default_factory=list)
 
 
 class StateMachine:
@@ -93,6 +71,18 @@ class StateMachine:
                 return Outcome(self._apply_settings(record))
             case IncarnationRecord():
                 return Outcome(self._apply_incarnation(record))
+            case ErasureRecord():
+                return erasure.apply_erasure(self.state, self.changes, record)
+            case PhaseRecord():
+                return lifecycle.apply_phase(self.state, self.changes, record)
+            case CopiedDiskRecord():
+                return Outcome(lifecycle.apply_copied_disk(self.state, self.changes, record))
+            case ImportUploadsRecord():
+                return Outcome(self._apply_imported_uploads(record))
+            case ImportRowsRecord():
+                return Outcome(imports.apply_rows(self.state, self.changes, record))
+            case ImportPageRecord():
+                return Outcome(imports.apply_page(self.state, self.changes, record))
 
     def _apply_upload(self, record: UploadRecord) -> Outcome:
         cluster = self.state.cluster
@@ -103,32 +93,18 @@ class StateMachine:
             return Outcome(Verdict.DUPLICATE)
         if record.credential_generation != client.credential_generation:
             return Outcome(Verdict.CREDENTIAL_CHANGED)
-        if self._is_expired(record.attempt_id):
-            return Outcome(Verdict.ATTEMPT_EXPIRED)
-        holder_count = sum(
-            record.holder_incarnations.get(index) == node.incarnation
-            for index, node in enumerate(cluster.nodes)
-        )
-        if not is_durable(len(cluster.nodes), holder_count, record.data_fragment_count):
-            return Outcome(Verdict.NOT_DURABLE)
+        if not lifecycle.accepts_attempt(federation, record.attempt_id):
+            return Outcome(Verdict.NOT_ACTIVE)
+        if verdict := self._check_stored(record):
+            return Outcome(verdict)
 
         cluster.last_upload_id += 1
         ordinal = cluster.upload_counts[federation.name] = cluster.upload_counts.get(federation.name, 0) + 1
-        upload = Upload(
-            cluster.last_upload_id,
-            federation.name,
-            client.client_id,
-            record.sequence,
-            cluster.position,
-            record.digest,
-            record.attempt_id,
-            record.data_fragment_count,
-            ordinal,
-            record.received_at_s,
-        )
+        upload = self._add_upload(record, federation.get_round_id(cluster.position), ordinal)
         client.used_sequences = add_sequence(client.used_sequences, record.sequence)
-        self.changes.uploads[upload.upload_id] = upload
-        self.changes.clients[federation.name, client.index] = client
+        if (mark := client.restore_mark) and mark.next_sequence is None and record.sequence > mark.sequence:
+            client.restore_mark = replace(mark, next_sequence=record.sequence)
+        self.changes.add_client(federation, client, cluster.position)
         displaced_upload = client.upload
         if displaced_upload and displaced_upload.sequence > upload.sequence:
             return Outcome(Verdict.APPLIED, upload)
@@ -136,16 +112,63 @@ class StateMachine:
         model = self._add_model(federation, client, upload, record.blend) if record.blend else None
         return Outcome(Verdict.APPLIED, upload, model, displaced_upload)
 
+    def _check_stored(self, record: UploadRecord) -> Verdict | None:
+        """Return the verdict that rejects the upload's fragments, if there is one."""
+        cluster = self.state.cluster
+        if self._is_expired(record.attempt_id):
+            return Verdict.ATTEMPT_EXPIRED
+        holder_count = sum(
+            record.holder_incarnations.get(index) == node.incarnation
+            for index, node in enumerate(cluster.nodes)
+        )
+        if not is_durable(len(cluster.nodes), holder_count, record.data_fragment_count):
+            return Verdict.NOT_DURABLE
+        return None
+
+    def _add_upload(self, record: UploadRecord, round_id: int, ordinal: int) -> Upload:
+        """Add the upload with the id `last_upload_id`."""
+        upload = Upload(
+            self.state.cluster.last_upload_id,
+            record.federation,
+            record.client_id,
+            record.sequence,
+            round_id,
+            record.digest,
+            record.attempt_id,
+            record.data_fragment_count,
+            ordinal,
+            record.received_at_s,
+        )
+        self.changes.uploads[upload.upload_id] = upload
+        return upload
+
+    def _apply_imported_uploads(self, record: ImportUploadsRecord) -> Verdict:
+        if not (progress := imports.find_progress(self.state, record.federation)):
+            return Verdict.UNKNOWN_TARGET
+        if record.after_source_upload_id > progress.last_source_upload_id:
+            return Verdict.PREDECESSOR_CHANGED
+        uploads = [each for each in record.uploads if each.source_upload_id > progress.last_source_upload_id]
+        for upload in uploads:
+            if upload.record.attempt_id and (verdict := self._check_stored(upload.record)):
+                return verdict
+        for upload in uploads:
+            imports.assign_upload_id(self.state.cluster, progress, upload.source_upload_id)
+            self._add_upload(upload.record, upload.round_id, upload.ordinal)
+        self.changes.federation_names.add(record.federation)
+        return Verdict.APPLIED if uploads else Verdict.DUPLICATE
+
     def _apply_model(self, record: ModelRecord) -> Outcome:
         federation = self.state.federations.get(record.federation)
         if not federation or not (client := federation.clients.get(record.client_id)) or not client.upload:
             return Outcome(Verdict.UNKNOWN_TARGET)
         if (client.version, client.upload.upload_id) != (record.expected_version, record.expected_upload_id):
             return Outcome(Verdict.PREDECESSOR_CHANGED)
+        if not lifecycle.accepts_changes(federation):
+            return Outcome(Verdict.NOT_ACTIVE)
         if not (model := self._add_model(federation, client, client.upload, record.blend)):
             return Outcome(Verdict.INPUT_EXPIRED)
         client.profile = record.profile
-        self.changes.clients[federation.name, client.index] = client
+        self.changes.add_client(federation, client, self.state.cluster.position)
         return Outcome(Verdict.APPLIED, model=model)
 
     def _add_model(
@@ -158,6 +181,7 @@ class StateMachine:
         client.model = Model(
             federation.name, client.client_id, client.version + 1, cluster.position, upload.upload_id, blend
         )
+        client.has_erased_input = False
         self.changes.models.append(client.model)
         return client.model
 
@@ -173,6 +197,9 @@ class StateMachine:
         if not upload_ids:
             return True
         if max(upload_ids) > self.state.cluster.last_upload_id:
+            return False
+        erased_ids = federation.lifecycle.erased_upload_ids
+        if erased_ids and not set(upload_ids).isdisjoint(erased_ids):
             return False
         scan = self.state.cluster.expiry_scans.get(federation.name)
         upload_horizon = (scan or federation.retention).upload_horizon
@@ -192,13 +219,18 @@ class StateMachine:
             client = federation.clients.get(change.client_id)
             if change.expected_generation != (client.credential_generation if client else 0):
                 return Verdict.PREDECESSOR_CHANGED
+        if not lifecycle.accepts_changes(federation):
+            return Verdict.NOT_ACTIVE
+        new_count = sum(change.expected_generation == 0 for change in record.changes)
+        if record.max_client_count and len(federation.clients) + new_count > record.max_client_count:
+            return Verdict.LIMIT_REACHED
         for change in record.changes:
             if change.client_id not in federation.clients:
                 federation.add_client(Client(change.client_id, len(federation.clients), None, 0))
             client = federation.clients[change.client_id]
             client.token_hash = change.token_hash
             client.credential_generation += 1
-            self.changes.clients[federation.name, client.index] = client
+            self.changes.add_client(federation, client, self.state.cluster.position)
         return Verdict.APPLIED
 
     def _apply_initial_chunk(self, record: InitialChunkRecord) -> Verdict:
@@ -213,11 +245,16 @@ class StateMachine:
         chunks = self.state.cluster.initial_chunks.pop(record.attempt_id, InitialChunks(0)).by_offset
         if record.name in self.state.federations or record.name in self.state.cluster.deleted_federations:
             return Verdict.DUPLICATE
+        if record.max_federation_count and len(self.state.federations) >= record.max_federation_count:
+            return Verdict.LIMIT_REACHED
         payload = b"".join(chunks[offset] for offset in sorted(chunks))
         if compute_digest(payload) != record.initial_digest:
             return Verdict.ATTEMPT_EXPIRED
         definition = FederationDefinition(record.name, record.tensors, record.initial_digest, payload)
-        self.state.federations[record.name] = Federation(definition, record.settings)
+        federation = self.state.federations[record.name] = Federation(definition, record.settings)
+        if record.source_id:
+            federation.lifecycle.phase = "importing"
+            federation.lifecycle.imported = ImportProgress(record.source_id)
         self.changes.federation_names.add(record.name)
         return Verdict.APPLIED
 
@@ -235,6 +272,8 @@ class StateMachine:
             return Verdict.UNKNOWN_TARGET
         if record.expected_generation != federation.settings_generation:
             return Verdict.PREDECESSOR_CHANGED
+        if not lifecycle.accepts_changes(federation):
+            return Verdict.NOT_ACTIVE
         federation.settings = record.settings
         federation.settings_generation += 1
         # The horizons of a running scan may be too recent for the new retention.
@@ -272,6 +311,9 @@ class StateMachine:
             if chunks.last_position < cluster.attempt_horizon:
                 del cluster.initial_chunks[attempt_id]
         self.changes.federation_names.update(retention.advance_expiry(self.state))
+        lifecycle.end_expired_pauses(self.state, self.changes)
+        if record.node_index not in cluster.copied_node_indexes:
+            cluster.copied_node_indexes = []
         return Verdict.APPLIED
 
     def _is_expired(self, attempt_id: bytes) -> bool:

@@ -28,6 +28,25 @@ class ClientSummary(Struct, frozen=True):
     """Unix time of the latest upload, by the clock of the node that received it."""
 
 
+class RestoreGap(Struct, frozen=True):
+    """What the last restore lacks of one client."""
+
+    client_id: str
+    has_credential: bool
+    restored_sequence: int
+    restored_version: int
+    next_sequence: int | None
+    """The client's first sequence after the restore: the backup lacks the uploads in between. None if the
+    client has not uploaded since, and 0 if it did so without its previous state."""
+
+
+class RestoreReport(Struct, frozen=True):
+    round_id: int
+    time_s: float
+    """Unix time of the backup. For copied data directories, that of their newest upload."""
+    clients: list[RestoreGap]
+
+
 class Shard(Struct, frozen=True):
     """The uploads whose id modulo `count` is `index`. Unlike ranges, shards are equal for sparse ids."""
 

@@ -3,7 +3,7 @@
 from typing import TYPE_CHECKING, ClassVar
 
 if TYPE_CHECKING:
-    from fedkin.protocol.messages import Receipt
+    from fedkin.protocol.messages import Location, Receipt
 
 _ERROR_TYPES: dict[str, type["FedkinError"]] = {}
 
@@ -87,6 +87,17 @@ class ExpiredError(FedkinError):
 
     code = "expired"
     http_status = 410
+
+
+class FederationMovedError(FedkinError):
+    """Another cluster serves the federation. The request was not processed."""
+
+    code = "federation_moved"
+    http_status = 421
+
+    def __init__(self, message: str, location: "Location | None" = None) -> None:
+        super().__init__(message)
+        self.location = location
 
 
 class UnavailableError(FedkinError):

@@ -7,6 +7,8 @@ from msgspec import Meta, Struct
 from fedkin.protocol.schema import Encoding, TensorSpec
 
 WeightingRule = Literal["adaptive", "fedamp", "fedaghn"]
+Phase = Literal["active", "importing", "suspended", "paused", "moved"]
+"""Only an active federation serves clients. It is suspended after a restore, and paused during a move."""
 
 
 class FederationSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -26,6 +28,18 @@ class FederationInfo(Struct, frozen=True):
     initial_digest: str
     settings: FederationSettings
     client_count: int
+    phase: Phase = "active"
+
+
+class Location(Struct, frozen=True):
+    """The cluster to which a federation has moved."""
+
+    cluster_id: str
+    endpoints: Annotated[
+        list[Annotated[str, Meta(pattern=r"^https?://[!-~]+$", max_length=512)]],
+        Meta(min_length=1, max_length=64),
+    ]
+    ca_certificate: Annotated[str, Meta(max_length=32_768)] | None
 
 
 class Receipt(Struct, frozen=True):
@@ -72,12 +86,15 @@ def format_etag(version: int, digest: str) -> str:
     return f'W/"{version}-{digest}"'
 
 
-class ClientStatus(Struct, frozen=True):
+class ClientStatus(Struct, frozen=True, omit_defaults=True):
     """What a client needs to resume without local state. Both numbers are 0 before its first upload."""
 
     client_id: str
     highest_sequence: int
+    """From a restore until the client's next upload, an upper bound of the sequences that it has used."""
     version: int
+    restored_sequence: int | None = None
+    """During that time, the highest sequence in the backup."""
 
 
 class ErrorBody(Struct, frozen=True, omit_defaults=True):
@@ -85,6 +102,8 @@ class ErrorBody(Struct, frozen=True, omit_defaults=True):
     message: str
     receipt: Receipt | None = None
     """The acknowledgement of the upload, if `code` is `model_pending`."""
+    location: Location | None = None
+    """Set if `code` is `federation_moved`."""
 
 
 class NodeStatus(Struct, frozen=True):
@@ -117,3 +136,5 @@ class FragmentReport(Struct, frozen=True):
     is_readable: bool
     is_durable: bool
     """Whether the upload stays readable after the loss of any minority of the nodes."""
+    start_position: int = 0
+    """The log position at which this cluster began to store the upload."""

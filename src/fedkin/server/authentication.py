@@ -5,11 +5,12 @@ from dataclasses import dataclass
 
 from fedkin.cluster.config import NodeConfig
 from fedkin.ledger.state import Client
-from fedkin.protocol.errors import AuthenticationError, NotFoundError
+from fedkin.protocol.errors import AuthenticationError, NotFoundError, UnavailableError
 from fedkin.protocol.names import hash_token, validate_name
 from fedkin.protocol.schema import Schema
 from fedkin.server.context import NodeContext
 from fedkin.server.federations import FederationRuntime
+from fedkin.server.phases import check_active, check_not_moved
 
 
 @dataclass(frozen=True)
@@ -35,15 +36,21 @@ async def authenticate(
     context.check_serving()
     is_admin = allow_admin and is_admin_token(context.config, token)
     try:
-        return _find_caller(context, federation, client_id, token, is_admin)
+        caller = _find_caller(context, federation, client_id, token, is_admin)
     except (AuthenticationError, NotFoundError):
         # The credential may be newer than this node's state.
         await context.ledger.wait_until_current()
-        return _find_caller(context, federation, client_id, token, is_admin)
+        caller = _find_caller(context, federation, client_id, token, is_admin)
+    state = context.state.federations[federation]
+    if not is_admin or state.lifecycle.phase == "importing":
+        check_active(state)
+    return caller
 
 
 def get_client(context: NodeContext, caller: Caller) -> tuple[FederationRuntime, Client]:
     """Return the caller's current state, unless its credential has changed since authentication."""
+    if caller.credential_generation is not None and caller.federation in context.state.cluster.locations:
+        raise UnavailableError(f"federation {caller.federation!r} has moved during the request")
     if caller.credential_generation is not None and caller.federation not in context.registry.runtimes:
         raise AuthenticationError(f"federation {caller.federation!r} was deleted")
     runtime = context.registry.get_active_runtime(caller.federation)
@@ -59,6 +66,7 @@ def _find_caller(context: NodeContext, federation: str, client_id: str, token: s
         if client_id not in admin_runtime.federation.clients:
             raise NotFoundError(f"client {client_id!r} is not enrolled in federation {federation!r}")
         return Caller(federation, client_id, admin_runtime.schema, None)
+    check_not_moved(context.state, federation)
     runtime = context.registry.runtimes.get(federation)
     client = runtime.federation.clients.get(client_id) if runtime else None
     if not runtime or not client or not hmac.compare_digest(hash_token(token), client.token_hash or ""):

@@ -7,10 +7,12 @@ from dataclasses import dataclass
 import numpy as np
 
 from fedkin.attention import Attention, Sketcher
+from fedkin.ledger.imports import CLIENT_DECODER
 from fedkin.ledger.records import (
     CredentialRecord,
     DeletionRecord,
     FederationRecord,
+    ImportRowsRecord,
     ModelRecord,
     Record,
     SettingsRecord,
@@ -64,6 +66,8 @@ class FederationRuntime:
     def index_client(self, client: Client) -> None:
         """Make the client's latest upload a candidate neighbor, unless its credential is revoked."""
         if not client.upload:
+            if client.used_sequences:  # It is erased, and other clients' profiles still link to its row.
+                self.attention.erase_client(client.index)
             return
         self.attention.set_profile(client.index, client.profile, client.upload.ordinal)
         if not client.token_hash:
@@ -103,6 +107,12 @@ class FederationRegistry:
                 runtime = self.runtimes[record.federation]
                 for change in record.changes:
                     runtime.index_client(runtime.federation.clients[change.client_id])
+            case ImportRowsRecord():
+                runtime = self.runtimes[record.federation]
+                for row in record.clients:
+                    runtime.index_client(
+                        runtime.federation.clients_by_index[CLIENT_DECODER.decode(row).index]
+                    )
             case SettingsRecord():
                 self.runtimes[record.federation].attention.settings = record.settings
             case FederationRecord():

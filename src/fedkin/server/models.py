@@ -83,7 +83,7 @@ class ModelReader:
             raise
         except UnavailableError:
             runtime, client = get_client(context, caller)
-            if min_version is None or client.version < min_version:
+            if min_version is None or client.version < min_version or client.has_erased_input:
                 raise
             info, payload = await self._recompute_model(runtime, client)
             return ModelReply(ModelEnvelope(info, is_stale=True), payload)
@@ -118,8 +118,8 @@ class ModelReader:
                 f"version {version} does not exist: "
                 f"client {client.client_id!r} has versions 0 to {client.version}"
             )
-        if version == 0:
-            return _describe_initial_model(runtime, client)
+        if version in (0, client.base_version):
+            return _describe_initial_model(runtime, client, version)
         models = self._context.replica.list_models(caller.federation, client, version, limit=1)
         if not models or models[0].version != version:
             raise ExpiredError(f"the lineage of version {version} is older than history_retention_s")
@@ -127,7 +127,9 @@ class ModelReader:
 
     async def _recompute_model(self, runtime: FederationRuntime, client: Client) -> CloudModel:
         if not (model := client.model):
-            return CloudModel(_describe_initial_model(runtime, client), runtime.initial_payload)
+            return CloudModel(
+                _describe_initial_model(runtime, client, client.version), runtime.initial_payload
+            )
         key = runtime.federation.name, client.client_id, model.version
         size_bytes = runtime.schema.size_bytes + _LINEAGE_ENTRY_BYTES * len(model.get_weights())
         return await self._recent_models.get_model(key, size_bytes, lambda: self._blend_lineage(model))
@@ -182,5 +184,5 @@ class ModelReader:
         return inputs
 
 
-def _describe_initial_model(runtime: FederationRuntime, client: Client) -> ModelInfo:
-    return ModelInfo(client.client_id, 0, runtime.federation.definition.initial_digest, [])
+def _describe_initial_model(runtime: FederationRuntime, client: Client, version: int) -> ModelInfo:
+    return ModelInfo(client.client_id, version, runtime.federation.definition.initial_digest, [])

@@ -22,6 +22,7 @@ from fedkin.protocol.errors import OutcomeUnknownError, UnavailableError
 from fedkin.protocol.messages import ClusterStatus, FragmentReport, NodeStatus
 from fedkin.server.admin import AdminService
 from fedkin.server.context import NodeContext
+from fedkin.server.copied_disk import confirm_disk
 from fedkin.server.federations import FederationRegistry
 from fedkin.server.maintenance.collection import collect_fragments
 from fedkin.server.maintenance.ledger_tasks import report_progress, trim_log, write_checkpoints
@@ -105,6 +106,7 @@ class Node:
                 tasks.create_task(self._membership.run())
                 tasks.create_task(context.ledger.run())
                 tasks.create_task(write_checkpoints(context))
+                await confirm_disk(context)
                 await self._catch_up(self._membership.incarnation)
                 _logger.info("node_serving", position=context.state.cluster.position)
                 tasks.create_task(report_progress(context))

@@ -88,7 +88,7 @@ class SyncService:
     async def get_client_status(self, caller: Caller) -> ClientStatus:
         await self._context.ledger.wait_until_current()
         _, client = get_client(self._context, caller)
-        return ClientStatus(client.client_id, client.upload.sequence if client.upload else 0, client.version)
+        return client.get_status()
 
     async def get_upload(self, caller: Caller, sequence: int) -> Bytes:
         await self._context.ledger.wait_until_current()

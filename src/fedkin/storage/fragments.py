@@ -3,8 +3,9 @@
 import asyncio
 import functools
 import itertools
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 
 import numpy as np
@@ -16,7 +17,14 @@ from fedkin.protocol.schema import Buffer, Bytes
 from fedkin.storage.appender import DiskSpace, Record
 from fedkin.storage.errors import DiskFullError, StoreClosedError, WriteQueueFullError
 from fedkin.storage.index import FragmentIndex, Location
-from fedkin.storage.segments import BLOCK_BYTES, ENTRY_DTYPE, Segment, list_segments
+from fedkin.storage.segments import (
+    BLOCK_BYTES,
+    ENTRY_DTYPE,
+    Segment,
+    get_record_size,
+    list_segments,
+    round_up,
+)
 from fedkin.storage.writer import GroupWriter, Priority, WriteRequest
 
 __all__ = ["DiskFullError", "FragmentStore", "StoreClosedError", "WriteQueueFullError"]
@@ -139,13 +147,23 @@ class FragmentStore:
                 if not live_bytes[number]
                 or size - live_bytes[number] >= max(fraction * size, _MIN_GARBAGE_BYTES)
             ]
-            try:
+            with _log_compaction_error():
                 if self._newest_number in numbers:
                     await self._writer.seal_segment()
                 for number in sorted(numbers, key=live_bytes.__getitem__):
                     await self._compact_segment(self._segments[number])
-            except (DiskFullError, StoreClosedError, OSError) as error:
-                _logger.warning("compaction stopped", error=str(error))
+
+    async def purge(self) -> bool:
+        """Compact every segment that holds any deleted fragment. Return False if that failed."""
+        async with self._compaction_lock:
+            with _log_compaction_error():
+                numbers = list(self._segments)
+                await self._writer.seal_segment()
+                for number in sorted(numbers, key=self._index.live_bytes.__getitem__):
+                    if await self._has_garbage(self._segments[number]):
+                        await self._compact_segment(self._segments[number])
+                return True
+        return False
 
     async def scrub(self, bytes_per_s: float) -> None:
         """Read and verify every fragment once, at no more than `bytes_per_s`."""
@@ -176,6 +194,17 @@ class FragmentStore:
             self._index.remove_key(key)
             self.corrupt_count += 1
             _logger.warning("corrupt fragment", key=key.hex(), **location._asdict())
+
+    async def _has_garbage(self, segment: Segment) -> bool:
+        """Whether a sealed segment has a record that is not indexed, or the rest of a torn write."""
+        if not self._index.live_bytes[segment.number]:
+            return True
+        entries = await asyncio.to_thread(segment.load_entries)
+        sizes = [get_record_size(size) for size in entries["size"].tolist()]
+        end = round_up(int(entries["offset"][-1]) + sizes[-1], BLOCK_BYTES) if sizes else 0
+        return (
+            sum(sizes) != self._index.live_bytes[segment.number] or end < self._segment_sizes[segment.number]
+        )
 
     async def _compact_segment(self, segment: Segment) -> None:
         if self._index.live_bytes[segment.number]:
@@ -221,6 +250,14 @@ class FragmentStore:
         if isinstance(result, Location) and self._index.get_location(key) == source:
             self._index.set_location(key, result)
         _complete_future(future, result)
+
+
+@contextmanager
+def _log_compaction_error() -> Iterator[None]:
+    try:
+        yield
+    except (DiskFullError, StoreClosedError, OSError) as error:
+        _logger.warning("compaction stopped", error=str(error))
 
 
 def _complete_future(future: asyncio.Future[None], result: Location | Exception) -> None:

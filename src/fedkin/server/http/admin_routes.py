@@ -11,6 +11,7 @@ from fedkin.protocol.admin import (
     MAX_CREDENTIAL_COUNT,
     ClientSummary,
     CredentialsUpdate,
+    RestoreReport,
     Shard,
 )
 from fedkin.protocol.errors import InvalidRequestError
@@ -125,6 +126,24 @@ class AdminRoutes:
         _logger.info("client_revoked", federation=federation, client_id=client_id)
         return Response(b"", status=204)
 
+    @route("DELETE", CLIENT_PATH + "/data", "admin", list[str], query=("confirm",))
+    async def erase_client(self, request: Request) -> Response:
+        """Revoke a client, and erase its uploads, profile and models.
+
+        The response lists the clients whose current model has an erased input. Their next read rebuilds it.
+        """
+        federation, client_id = request.get_name("federation"), request.get_name("client_id")
+        if request.parameters.get("confirm") != client_id:
+            raise InvalidRequestError(f"confirm must be the client_id, {client_id!r}")
+        dependent_ids = await self._node.admin.erase_client(federation, client_id)
+        _logger.info("client_erased", federation=federation, client_id=client_id)
+        return create_json_response(dependent_ids)
+
+    @route("GET", FEDERATION_PATH + "/restore-report", "admin", RestoreReport)
+    async def get_restore_report(self, request: Request) -> Response:
+        """Get the time of the backup that was restored last, and what it lacks of each client, or null."""
+        return create_json_response(await self._node.admin.get_restore_report(request.get_name("federation")))
+
     @route("GET", "/v1/cluster", "admin", ClusterStatus)
     async def get_cluster_status(self, request: Request) -> Response:
         """Get each node's state and the number of further nodes that can be lost."""
@@ -151,7 +170,7 @@ def summarize_client(client: Client) -> ClientSummary:
     return ClientSummary(
         client.client_id,
         client.token_hash,
-        upload.sequence if upload else 0,
+        client.highest_sequence,
         client.version,
         upload.received_at_s if upload else None,
     )

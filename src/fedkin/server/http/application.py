@@ -10,6 +10,7 @@ from granian.rsgi import Scope
 
 from fedkin.protocol.errors import (
     AuthenticationError,
+    FederationMovedError,
     FedkinError,
     ModelPendingError,
     OutcomeUnknownError,
@@ -29,6 +30,7 @@ from fedkin.server.http.exchange import CONNECTION_BUFFER_BYTES, Request, Respon
 from fedkin.server.http.monitoring_routes import MonitoringRoutes
 from fedkin.server.http.routing import Access, MethodNotAllowedError, Router
 from fedkin.server.http.steering import RedirectedError
+from fedkin.server.http.transfer_routes import TransferRoutes
 from fedkin.server.node import Node
 
 MAX_DISCARDING_COUNT = 1024
@@ -57,6 +59,7 @@ class Application:
             [
                 ClientRoutes(node),
                 AdminRoutes(node),
+                TransferRoutes(node),
                 MonitoringRoutes(node, self.admission, lambda: self._router),
                 self._dashboard,
             ]
@@ -151,7 +154,8 @@ class Application:
 
 def _create_error_response(request: Request, error: FedkinError, admission: Admission) -> Response:
     receipt = error.receipt if isinstance(error, ModelPendingError) else None
-    response = create_json_response(ErrorBody(error.code, str(error), receipt), error.http_status)
+    location = error.location if isinstance(error, FederationMovedError) else None
+    response = create_json_response(ErrorBody(error.code, str(error), receipt, location), error.http_status)
     if receipt:
         response.headers.append(("fedkin-round-id", str(receipt.round_id)))
     if isinstance(error, RedirectedError):

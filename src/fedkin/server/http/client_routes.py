@@ -188,7 +188,7 @@ class ClientRoutes:
     def _create_model_response(self, caller: Caller, reply: ModelReply) -> Response:
         envelope = reply.envelope
         response = _create_tensor_response(
-            caller.schema.create_header(msgspec.json.encode(envelope), is_initial=not envelope.model.version),
+            caller.schema.create_header(msgspec.json.encode(envelope), is_initial=not envelope.model.lineage),
             reply.payload,
         )
         response.headers += self._create_model_headers(

@@ -10,23 +10,35 @@ from fedkin.ledger.records import ATTEMPT_ID_DTYPE
 from fedkin.ledger.retention import get_expiry_interval_s
 from fedkin.server.context import NodeContext
 from fedkin.server.maintenance.ledger_tasks import CHECKPOINT_INTERVAL_S
+from fedkin.server.maintenance.purge import purge_deleted_data
 
 _SHORT_COLLECTION_INTERVAL_S = 10.0
 
 
 async def collect_fragments(context: NodeContext) -> None:
     """Delete the fragments of expired or deleted uploads, and of attempts that can no longer commit."""
+
+    async def delete_garbage() -> None:
+        await context.fragments.delete(await find_garbage(context))
+
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(purge_deleted_data(context, delete_garbage))
+        while True:
+            await _wait_for_collection(context)
+            await delete_garbage()
+            await context.fragments.compact()
+
+
+async def _wait_for_collection(context: NodeContext) -> None:
     collected_at_s = time.monotonic()
     while True:
         await asyncio.sleep(CHECKPOINT_INTERVAL_S)
         intervals_s = [get_expiry_interval_s(each.settings) for each in context.state.federations.values()]
-        # Without a federation, fragments of deleted ones may remain.
+        # Without a federation, fragments of attempts on deleted ones may remain.
         if context.fragments.is_full or not intervals_s:
             intervals_s.append(_SHORT_COLLECTION_INTERVAL_S)
         if time.monotonic() - collected_at_s >= min(intervals_s):
-            await context.fragments.delete(await find_garbage(context))
-            await context.fragments.compact()
-            collected_at_s = time.monotonic()
+            return
 
 
 async def find_garbage(context: NodeContext) -> list[bytes]:
@@ -36,9 +48,11 @@ async def find_garbage(context: NodeContext) -> list[bytes]:
     """
     attempt_horizon = context.replica.synced_attempt_horizon
     keys = context.fragments.list_keys()
+    # A deletion is final once it is in the log, and the rows of a large federation outlast it by minutes.
+    deleted_names = set(context.state.cluster.deleted_federations)
     retained_ids = bytearray()
     async for uploads in context.replica.iterate_retained_uploads():
-        retained_ids += b"".join(upload.attempt_id for upload in uploads)
+        retained_ids += b"".join(each.attempt_id for each in uploads if each.federation not in deleted_names)
     return await asyncio.to_thread(_select_garbage, keys, retained_ids, attempt_horizon)
 
 

@@ -3,6 +3,7 @@
 import asyncio
 
 from fedkin.ledger.durability import is_durable
+from fedkin.ledger.records import get_start_position
 from fedkin.ledger.state import Upload
 from fedkin.protocol.admin import Shard
 from fedkin.protocol.errors import UnavailableError
@@ -48,4 +49,5 @@ async def _verify_upload(context: NodeContext, workers: WorkerPool, upload: Uplo
         holders,
         is_readable=len(holders) >= upload.data_fragment_count,
         is_durable=is_durable(context.config.node_count, len(holders), upload.data_fragment_count),
+        start_position=get_start_position(upload.attempt_id),
     )

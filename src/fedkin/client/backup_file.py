@@ -1,0 +1,62 @@
+"""The backup file: a first line with the format version, and the messages of an export in frames.
+
+A frame is its type, its size, the BLAKE3 hash of its content, and the content as MessagePack. The first
+frame is the definition, and the last one holds the rows of a complete page.
+"""
+
+import os
+import struct
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import TypeAlias
+
+import blake3
+import msgspec
+
+from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.files import open_atomically, remove_temporary_files
+from fedkin.protocol.transfer import ExportDefinition, PageRows, UploadBatch
+
+Frame: TypeAlias = ExportDefinition | UploadBatch | PageRows
+
+_FIRST_LINE = b"fedkin backup 1\n"
+_FRAME_TYPES: tuple[type[Frame], ...] = (ExportDefinition, UploadBatch, PageRows)
+_HEADER = struct.Struct("<BQ32s")
+
+
+def write_backup(path: Path, frames: Iterable[Frame]) -> None:
+    """Create or replace `path`, only once all frames are on disk."""
+    try:
+        remove_temporary_files(path.parent, path.name)
+        with open_atomically(path, mode=0o600) as file:
+            file.write(_FIRST_LINE)
+            for frame in frames:
+                content = msgspec.msgpack.encode(frame)
+                type_index = _FRAME_TYPES.index(type(frame))
+                file.write(_HEADER.pack(type_index, len(content), blake3.blake3(content).digest()))
+                file.write(content)
+    except OSError as error:
+        raise ConfigurationError(f"cannot write the backup {path}: {error}") from error
+
+
+def read_backup(path: Path) -> Iterator[Frame]:
+    """Yield the frames. Raises `ConfigurationError` at damage, and at the end of a truncated file."""
+    frame: Frame | None = None
+    try:
+        with path.open("rb") as file:
+            file_size = os.fstat(file.fileno()).st_size
+            if (line := file.read(len(_FIRST_LINE))) != _FIRST_LINE:
+                raise ValueError(f"it starts with {line!r}, expected {_FIRST_LINE!r}")
+            while (offset := file.tell()) + _HEADER.size <= file_size:
+                type_index, size, digest = _HEADER.unpack(file.read(_HEADER.size))
+                content = file.read(min(size, file_size - offset))
+                if type_index >= len(_FRAME_TYPES) or blake3.blake3(content).digest() != digest:
+                    raise ValueError(f"the frame at byte {offset} is damaged or truncated")
+                if (frame is None) != (type_index == 0):
+                    raise ValueError(f"the frame at byte {offset} has the wrong type")
+                frame = msgspec.msgpack.decode(content, type=_FRAME_TYPES[type_index])
+                yield frame
+            if offset != file_size or not (isinstance(frame, PageRows) and frame.is_complete):
+                raise ValueError(f"it is truncated after byte {offset}")
+    except (OSError, ValueError, msgspec.DecodeError) as error:
+        raise ConfigurationError(f"cannot read the backup {path}: {error}") from error

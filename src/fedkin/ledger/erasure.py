@@ -1,0 +1,59 @@
+"""The state machine's rule for erasing one client's data."""
+
+import numpy as np
+
+from fedkin.ledger import lifecycle
+from fedkin.ledger.outcomes import Changes, Outcome, Verdict
+from fedkin.ledger.records import ErasureRecord
+from fedkin.ledger.state import Client, Federation, LedgerState
+
+
+def apply_erasure(state: LedgerState, changes: Changes, record: ErasureRecord) -> Outcome:
+    """The client keeps its id and its counters, so it can be readmitted without reusing a sequence."""
+    federation = state.federations.get(record.federation)
+    if not federation or not (client := federation.clients.get(record.client_id)):
+        return Outcome(Verdict.UNKNOWN_TARGET)
+    if record.expected_generation != client.credential_generation or not client.upload:
+        return Outcome(Verdict.PREDECESSOR_CHANGED)
+    if not lifecycle.accepts_changes(federation):
+        return Outcome(Verdict.NOT_ACTIVE)
+    client.erased_sequence, client.base_version = client.upload.sequence, client.version + 1
+    client.used_sequences = (1, client.erased_sequence + 1)
+    client.upload, client.model, client.profile, client.has_erased_input = None, None, b"", False
+    client.token_hash = None
+    client.credential_generation += 1
+    changes.add_client(federation, client, state.cluster.position)
+    record_erasure(state, changes, federation, client)
+
+    federation.lifecycle.erased_upload_ids += record.upload_ids
+    changes.federation_names.add(federation.name)
+    for other in _find_dependent_clients(federation, record.upload_ids):
+        other.has_erased_input = True
+        changes.add_client(federation, other, state.cluster.position)
+    return Outcome(Verdict.APPLIED, needs_reset=True)
+
+
+def record_erasure(state: LedgerState, changes: Changes, federation: Federation, client: Client) -> None:
+    """Make every node remove the client's history, and then the bytes from its files."""
+    state.cluster.erasure_count += 1
+    changes.erased_clients[federation.name, client.index] = client
+
+
+def find_current_inputs(federation: Federation, upload_ids: list[int]) -> list[int]:
+    """Return those of `upload_ids` that are a neighbor in a current model."""
+    input_ids = np.frombuffer(b"".join(_list_neighbor_ids(federation)), np.int64)
+    return list(map(int, np.intersect1d(input_ids, upload_ids))) if upload_ids else []
+
+
+def _list_neighbor_ids(federation: Federation) -> list[bytes]:
+    return [
+        each.model.blend.neighbor_upload_ids if each.model else b"" for each in federation.clients_by_index
+    ]
+
+
+def _find_dependent_clients(federation: Federation, upload_ids: list[int]) -> list[Client]:
+    """Return the clients whose current model has one of `upload_ids` as a neighbor."""
+    inputs = _list_neighbor_ids(federation)
+    ends = np.cumsum([len(each) // np.int64().itemsize for each in inputs])
+    matches = np.flatnonzero(np.isin(np.frombuffer(b"".join(inputs), np.int64), upload_ids))
+    return [federation.clients_by_index[index] for index in np.unique(ends.searchsorted(matches, "right"))]

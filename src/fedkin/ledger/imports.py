@@ -1,0 +1,70 @@
+"""The state machine's rules for importing a federation. Records can repeat, and late ones change nothing."""
+
+import msgspec
+from msgspec.structs import replace
+
+from fedkin.ledger.erasure import record_erasure
+from fedkin.ledger.outcomes import Changes, Verdict
+from fedkin.ledger.records import ImportPageRecord, ImportRowsRecord
+from fedkin.ledger.state import Client, ClusterState, ImportProgress, LedgerState, Model
+
+CLIENT_DECODER = msgspec.msgpack.Decoder(Client)
+MODEL_DECODER = msgspec.msgpack.Decoder(Model)
+
+
+def find_progress(state: LedgerState, name: str) -> ImportProgress | None:
+    """Return None unless the federation is being imported."""
+    federation = state.federations.get(name)
+    return federation.lifecycle.imported if federation and federation.lifecycle.phase == "importing" else None
+
+
+def assign_upload_id(cluster: ClusterState, progress: ImportProgress, source_upload_id: int) -> None:
+    """Advance `last_upload_id` to the upload's id here. Snapshots need ids that rise in log order."""
+    offsets = progress.id_offsets
+    if not offsets or source_upload_id + offsets[-1][1] <= cluster.last_upload_id:
+        offsets.append((source_upload_id, cluster.last_upload_id + 1 - source_upload_id))
+    cluster.last_upload_id = source_upload_id + offsets[-1][1]
+    progress.last_source_upload_id, progress.is_complete = source_upload_id, False
+
+
+def apply_rows(state: LedgerState, changes: Changes, record: ImportRowsRecord) -> Verdict:
+    if not find_progress(state, record.federation):
+        return Verdict.UNKNOWN_TARGET
+    federation, position = state.federations[record.federation], state.cluster.position
+    clients = [CLIENT_DECODER.decode(row) for row in record.clients]
+    client_count = len(federation.clients)
+    for client in clients:
+        if client.index > client_count:
+            return Verdict.PREDECESSOR_CHANGED
+        client_count += client.index == client_count
+    changes.models += (replace(MODEL_DECODER.decode(row), round_id=position) for row in record.models)
+    for client in clients:
+        erased_sequence = 0
+        if client.index == len(federation.clients):
+            federation.add_client(client)
+        else:
+            previous = federation.clients_by_index[client.index]
+            if client.changed_round_id <= previous.changed_round_id:
+                continue
+            erased_sequence = previous.erased_sequence
+            federation.clients_by_index[client.index] = federation.clients[client.client_id] = client
+        changes.clients[federation.name, client.index] = client
+        if client.erased_sequence > erased_sequence:
+            record_erasure(state, changes, federation, client)
+    return Verdict.APPLIED
+
+
+def apply_page(state: LedgerState, changes: Changes, record: ImportPageRecord) -> Verdict:
+    if not (progress := find_progress(state, record.federation)):
+        return Verdict.UNKNOWN_TARGET
+    federation, summary = state.federations[record.federation], record.summary
+    if progress.summary and summary.round_id < progress.summary.round_id:
+        return Verdict.DUPLICATE
+    if progress.summary and summary.round_id == progress.summary.round_id and progress.is_complete:
+        return Verdict.DUPLICATE
+    progress.summary, progress.cursor = summary, record.next_cursor
+    progress.is_complete = record.is_complete and len(federation.clients) == summary.client_count
+    federation.settings = summary.settings
+    state.cluster.upload_counts[federation.name] = summary.upload_count
+    changes.federation_names.add(federation.name)
+    return Verdict.APPLIED

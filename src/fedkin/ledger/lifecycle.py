@@ -1,0 +1,106 @@
+"""The state machine's rules for a federation's phases, and for restores."""
+
+from msgspec.structs import replace
+
+from fedkin.ledger.durability import get_quorum_size
+from fedkin.ledger.outcomes import Changes, Outcome, Verdict
+from fedkin.ledger.records import CopiedDiskRecord, PhaseRecord, get_start_position
+from fedkin.ledger.state import Federation, LedgerState, RestoreMark
+from fedkin.protocol.messages import Phase
+from fedkin.protocol.transfer import PAUSE_TIMEOUT_S
+
+_NEXT_PHASES: dict[Phase, tuple[Phase, ...]] = {
+    "active": ("paused",),
+    "paused": ("active", "moved"),
+    "moved": ("moved",),
+    "importing": ("active", "suspended"),
+    "suspended": ("active",),
+}
+
+
+def accepts_changes(federation: Federation) -> bool:
+    """Whether credentials, settings and models can change. An export that a move ends with is final."""
+    return federation.lifecycle.phase in ("active", "suspended")
+
+
+def accepts_attempt(federation: Federation, attempt_id: bytes) -> bool:
+    """An upload that was refused in an earlier phase must stay refused if its record is appended again."""
+    lifecycle = federation.lifecycle
+    return lifecycle.phase == "active" and get_start_position(attempt_id) >= lifecycle.changed_position
+
+
+def apply_phase(state: LedgerState, changes: Changes, record: PhaseRecord) -> Outcome:
+    if not (federation := state.federations.get(record.federation)):
+        return Outcome(Verdict.UNKNOWN_TARGET)
+    cluster, lifecycle = state.cluster, federation.lifecycle
+    if (
+        record.expected_generation != lifecycle.generation
+        or record.phase not in _NEXT_PHASES[lifecycle.phase]
+    ):
+        return Outcome(Verdict.PREDECESSOR_CHANGED)
+    ends_import = lifecycle.phase == "importing"
+    if ends_import:
+        progress = lifecycle.imported
+        if not (progress and progress.is_complete and (summary := progress.summary)):
+            return Outcome(Verdict.PREDECESSOR_CHANGED)
+        progress.id_offsets = []
+        lifecycle.round_offset = max(0, summary.round_id + 1 - cluster.position)
+        if record.phase == "suspended":
+            lifecycle.restore_point = (summary.round_id, summary.time_s)
+            _raise_counters(state, changes, federation, record.counter_floor)
+    if record.phase == "paused":
+        lifecycle.paused_until_s = cluster.clock_s + PAUSE_TIMEOUT_S
+    if record.location:
+        cluster.locations[federation.name] = record.location
+    _set_phase(state, changes, federation, record.phase)
+    return Outcome(Verdict.APPLIED, needs_reset=ends_import)
+
+
+def end_expired_pauses(state: LedgerState, changes: Changes) -> None:
+    for federation in state.federations.values():
+        if (
+            federation.lifecycle.phase == "paused"
+            and federation.lifecycle.paused_until_s <= state.cluster.clock_s
+        ):
+            _set_phase(state, changes, federation, "active")
+
+
+def apply_copied_disk(state: LedgerState, changes: Changes, record: CopiedDiskRecord) -> Verdict:
+    """The cluster is restored if a quorum reports copies, and no other node reports progress meanwhile."""
+    cluster = state.cluster
+    if record.expected_restore_count != cluster.restore_count:
+        return Verdict.PREDECESSOR_CHANGED
+    cluster.copied_node_indexes = sorted({*cluster.copied_node_indexes, record.node_index})
+    if len(cluster.copied_node_indexes) < get_quorum_size(len(cluster.nodes)):
+        return Verdict.APPLIED
+    cluster.copied_node_indexes = []
+    cluster.restore_count += 1
+    for federation in state.federations.values():
+        if federation.lifecycle.phase not in ("importing", "moved"):
+            times_s = (each.upload.received_at_s for each in federation.clients_by_index if each.upload)
+            round_id = federation.get_round_id(cluster.position)
+            federation.lifecycle.restore_point = (round_id, max(times_s, default=0.0))
+            _raise_counters(state, changes, federation, record.counter_floor)
+            _set_phase(state, changes, federation, "suspended")
+    return Verdict.APPLIED
+
+
+def _set_phase(state: LedgerState, changes: Changes, federation: Federation, phase: Phase) -> None:
+    lifecycle = federation.lifecycle
+    lifecycle.phase, lifecycle.changed_position = phase, state.cluster.position
+    lifecycle.generation += 1
+    changes.federation_names.add(federation.name)
+
+
+def _raise_counters(state: LedgerState, changes: Changes, federation: Federation, floor: int) -> None:
+    """Give each client's current model a version above any that it can have received after the backup."""
+    position = state.cluster.position
+    for client in federation.clients_by_index:
+        client.restore_mark = RestoreMark(client.highest_sequence, client.version, floor)
+        version = max(floor, client.version + 1)
+        if client.model:
+            client.model = replace(client.model, version=version, round_id=position)
+            changes.models.append(client.model)
+        else:
+            client.base_version = version
+        changes.add_client(federation, client, position)

@@ -1,0 +1,46 @@
+"""What applying a record yields: a verdict for its sender, and changes for the next checkpoint."""
+
+from dataclasses import dataclass, field
+from enum import Enum
+from typing import NamedTuple
+
+from fedkin.ledger.state import Client, Federation, Model, Upload
+
+
+class Verdict(Enum):
+    """Every verdict but APPLIED is final: a replay of the record changes nothing either."""
+
+    APPLIED = "applied"
+    DUPLICATE = "the record was applied before"
+    UNKNOWN_TARGET = "the federation, client or node does not exist"
+    PREDECESSOR_CHANGED = "the record's expected predecessor is no longer current"
+    CREDENTIAL_CHANGED = "the client's credential was rotated or revoked"
+    ATTEMPT_EXPIRED = "the attempt began before the attempt horizon"
+    NOT_DURABLE = "too few current disks hold a fragment"
+    INPUT_EXPIRED = "an input of the model is not retained"
+    LIMIT_REACHED = "the limit on the number of federations or clients is reached"
+    NOT_ACTIVE = "the federation is not active: it is being moved or restored"
+
+
+class Outcome(NamedTuple):
+    verdict: Verdict
+    upload: Upload | None = None
+    model: Model | None = None
+    displaced_upload: Upload | None = None
+    needs_reset: bool = False
+    """Whether the record changed so much that data derived from the state must be rebuilt."""
+
+
+@dataclass
+class Changes:
+    """What has changed since the last checkpoint."""
+
+    federation_names: set[str] = field(default_factory=set)
+    clients: dict[tuple[str, int], Client] = field(default_factory=dict)
+    uploads: dict[int, Upload] = field(default_factory=dict)
+    models: list[Model] = field(default_factory=list)
+    erased_clients: dict[tuple[str, int], Client] = field(default_factory=dict)
+
+    def add_client(self, federation: Federation, client: Client, position: int) -> None:
+        client.changed_round_id = federation.get_round_id(position)
+        self.clients[federation.name, client.index] = client

@@ -1,0 +1,108 @@
+"""The messages of a federation's export and import. Backup files hold the same messages.
+
+An export is a series of pages. Each has what changed after its cursor, so the federation can serve while it
+is read, and any node can answer for any page. The pages up to a complete one are a consistent copy.
+"""
+
+from typing import Annotated, Literal, TypeAlias
+
+from msgspec import Meta, Struct
+
+from fedkin.protocol.messages import FederationSettings, Location, Phase, Receipt
+from fedkin.protocol.schema import TensorSpec
+
+MSGPACK_TYPE = "application/vnd.msgpack"
+MAX_BATCH_UPLOAD_COUNT = 2048
+MAX_BATCH_PAYLOAD_COUNT = 256
+MAX_BATCH_PAYLOAD_BYTES = 8 * 2**20
+"""A batch with one payload may be larger."""
+PAUSE_TIMEOUT_S = 45.0
+"""Ledger time after which a paused federation resumes, so that an interrupted move cannot block it."""
+
+Counter: TypeAlias = Annotated[int, Meta(ge=0, le=2**62)]
+
+
+class ExportDefinition(Struct, frozen=True):
+    format_version: Literal[1]
+    source_id: str
+    """Identifies the history that is exported. An import continues only from the same source."""
+    name: str
+    tensors: list[TensorSpec]
+    initial_payload: bytes
+    settings: FederationSettings
+
+
+class ExportCursor(Struct, frozen=True):
+    upload_id: Counter = 0
+    model_position: Counter = 0
+    min_round_id: Counter = 0
+    """The current pass over the clients selects those that changed in this round or later."""
+    client_index: Counter = 0
+    pass_round_id: Counter = 0
+    """The round at which the current pass began."""
+
+
+class ExportedUpload(Struct, frozen=True, array_like=True, gc=False):
+    upload_id: Counter
+    receipt: Receipt
+    ordinal: Counter
+    received_at_s: float
+    is_retained: bool
+
+
+class ExportSummary(Struct, frozen=True):
+    """The federation at the round at which a page was read."""
+
+    round_id: Counter
+    time_s: float
+    settings: FederationSettings
+    upload_count: Counter
+    client_count: Counter
+
+
+class PageRows(Struct, frozen=True):
+    """The part of a page that is imported after its uploads. Rows are in the ledger's encoding."""
+
+    models: list[bytes]
+    clients: list[bytes]
+    summary: ExportSummary
+    next_cursor: ExportCursor
+    is_complete: bool
+    """Whether nothing that was committed up to `summary.round_id` remains to be exported."""
+
+
+class ExportPage(Struct, frozen=True):
+    uploads: list[ExportedUpload]
+    rows: PageRows
+    payload_size_bytes: int
+
+
+class UploadBatch(Struct, frozen=True):
+    after_upload_id: Counter
+    """The last upload of the previous batch. Batches are committed in order."""
+    uploads: Annotated[list[ExportedUpload], Meta(min_length=1, max_length=MAX_BATCH_UPLOAD_COUNT)]
+    payloads: Annotated[dict[int, bytes], Meta(max_length=MAX_BATCH_PAYLOAD_COUNT)]
+    """By upload id. An upload whose bytes have expired has none."""
+
+
+class ImportStatus(Struct, frozen=True):
+    source_id: str
+    last_upload_id: int
+    cursor: ExportCursor
+
+
+class PhaseStatus(Struct, frozen=True):
+    cluster_id: str
+    phase: Phase
+    generation: int
+    source_id: str | None
+    """Set if the federation was imported."""
+    location: Location | None
+    """Set if the federation has moved."""
+
+
+class PhaseChange(Struct, frozen=True, forbid_unknown_fields=True):
+    expected_generation: Counter
+    phase: Literal["active", "paused", "moved", "suspended"]
+    location: Location | None = None
+    """Required for `moved`."""

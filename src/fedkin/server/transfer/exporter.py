@@ -1,0 +1,136 @@
+"""Answers an export's requests. The node keeps no state for them, so each can go to another node."""
+
+import asyncio
+import itertools
+import time
+
+import msgspec
+
+from fedkin.ledger.state import Federation, Upload
+from fedkin.protocol.errors import ConflictError, InvalidRequestError, UnavailableError
+from fedkin.protocol.transfer import (
+    MAX_BATCH_PAYLOAD_BYTES,
+    ExportCursor,
+    ExportDefinition,
+    ExportedUpload,
+    ExportPage,
+    ExportSummary,
+    PageRows,
+)
+from fedkin.server.node import Node
+from fedkin.server.transfer.payloads import read_payload
+
+ROWS_PER_PAGE = 4096
+"""The limit for each of uploads, models and clients."""
+_UPLOAD_IDS_PER_PAGE = 2**18
+"""Upload ids are shared by all federations, so a page of a small one could otherwise scan the whole table."""
+
+
+class Exporter:
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        self._context = node.context
+
+    async def get_definition(self, name: str) -> ExportDefinition:
+        federation = await self._read_federation(name)
+        # A cluster that is restored from copied directories uses its positions and upload ids again.
+        source_id = f"{self._context.config.cluster_id}-{self._context.state.cluster.restore_count}"
+        definition = federation.definition
+        return ExportDefinition(
+            1, source_id, name, definition.tensors, definition.initial_payload, federation.settings
+        )
+
+    async def read_page(self, name: str, cursor: ExportCursor) -> ExportPage:
+        """Models and clients refer to uploads, so a page has them only if it has all remaining uploads."""
+        federation = await self._read_federation(name)
+        replica, cluster = self._context.replica, self._context.state.cluster
+        payload_size_bytes = self._context.registry.get_active_runtime(name).schema.size_bytes
+        # No await separates these reads of the state, so they show one position.
+        position, last_upload_id = cluster.position, cluster.last_upload_id
+        summary = ExportSummary(
+            federation.get_round_id(position),
+            time.time(),
+            federation.settings,
+            cluster.upload_counts.get(name, 0),
+            len(federation.clients),
+        )
+        clients, client_cursor = _select_clients(federation, cursor, summary.round_id)
+
+        await replica.sync_history()
+        last_id = min(last_upload_id, cursor.upload_id + _UPLOAD_IDS_PER_PAGE)
+        uploads = await asyncio.to_thread(
+            replica.database.list_uploads, name, cursor.upload_id, last_id, ROWS_PER_PAGE
+        )
+        if len(uploads) == ROWS_PER_PAGE:
+            last_id = uploads[-1].upload_id
+        if last_id < last_upload_id:
+            rows = PageRows([], [], summary, msgspec.structs.replace(cursor, upload_id=last_id), False)
+        else:
+            models, model_position = await asyncio.to_thread(
+                replica.database.list_model_rows, name, cursor.model_position, position, ROWS_PER_PAGE
+            )
+            has_all_clients = cursor.client_index == client_cursor.client_index == 0
+            next_cursor = msgspec.structs.replace(
+                client_cursor, upload_id=last_id, model_position=model_position
+            )
+            rows = PageRows(
+                models, clients, summary, next_cursor, has_all_clients and model_position == position
+            )
+        self._context.registry.get_active_runtime(name)  # A deletion may have removed rows meanwhile.
+        if replica.state.cluster is not cluster:
+            raise UnavailableError("this node installed a snapshot while it read the page")
+        return ExportPage(list(map(self._describe_upload, uploads)), rows, payload_size_bytes)
+
+    async def read_payloads(self, name: str, upload_ids: list[int]) -> dict[int, memoryview]:
+        """Return the bytes of those uploads that are still retained."""
+        await self._read_federation(name)
+        size_bytes = self._context.registry.get_active_runtime(name).schema.size_bytes
+        if len(upload_ids) > max(1, MAX_BATCH_PAYLOAD_BYTES // size_bytes):
+            raise InvalidRequestError(f"{len(upload_ids)} payloads exceed {MAX_BATCH_PAYLOAD_BYTES} bytes")
+        uploads = [each for each in self._context.replica.find_uploads(upload_ids) if each.federation == name]
+        payloads = await asyncio.gather(*map(self._read_retained_payload, uploads))
+        return {
+            upload.upload_id: payload
+            for upload, payload in zip(uploads, payloads, strict=True)
+            if payload is not None
+        }
+
+    async def _read_retained_payload(self, upload: Upload) -> memoryview | None:
+        try:
+            return (
+                (await read_payload(self._node, upload)).data if self._context.is_retained(upload) else None
+            )
+        except UnavailableError:
+            await self._context.ledger.wait_until_current()
+            if self._context.is_retained(upload):
+                raise
+            return None
+
+    async def _read_federation(self, name: str) -> Federation:
+        federation = await self._node.admin.read_federation(name)
+        if federation.lifecycle.phase == "importing":
+            raise ConflictError(f"federation {name!r} cannot be exported until its import is complete")
+        return federation
+
+    def _describe_upload(self, upload: Upload) -> ExportedUpload:
+        is_retained = self._context.is_retained(upload)
+        return ExportedUpload(
+            upload.upload_id, upload.get_receipt(), upload.ordinal, upload.received_at_s, is_retained
+        )
+
+
+def _select_clients(
+    federation: Federation, cursor: ExportCursor, round_id: int
+) -> tuple[list[bytes], ExportCursor]:
+    """Continue the pass over the clients. The next pass selects those that changed since this one began."""
+    candidates = itertools.islice(federation.clients_by_index, cursor.client_index, None)
+    changed = (client for client in candidates if client.changed_round_id >= cursor.min_round_id)
+    clients = list(itertools.islice(changed, ROWS_PER_PAGE))
+    pass_round_id = cursor.pass_round_id if cursor.client_index else round_id
+    if len(clients) == ROWS_PER_PAGE:
+        next_cursor = ExportCursor(
+            min_round_id=cursor.min_round_id, client_index=clients[-1].index + 1, pass_round_id=pass_round_id
+        )
+    else:
+        next_cursor = ExportCursor(min_round_id=pass_round_id + 1)
+    return list(map(msgspec.msgpack.encode, clients)), next_cursor

@@ -1,0 +1,22 @@
+"""Runs the `fedkin` command in this process."""
+
+from click.testing import CliRunner
+
+from fedkin.cli import main
+
+
+def run_command(cluster, *arguments, exit_code=0, input_text=None):
+    environment = {"FEDKIN_ADMIN_FILE": str(cluster.admin_path)} if cluster else {}
+    result = CliRunner().invoke(
+        main, list(map(str, arguments)), input_text, env=environment, catch_exceptions=False
+    )
+    assert result.exit_code == exit_code, result.output
+    return result.output
+
+
+def restart_nodes(cluster):
+    for index in range(cluster.node_count):
+        cluster.kill_node(index)
+    for index in range(cluster.node_count):
+        cluster.start_node(index, wait=False)
+    cluster.wait_until_ready()

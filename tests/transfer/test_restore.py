@@ -1,0 +1,143 @@
+"""Restoring a backup file, or copies of the data directories, that is older than the clients' state."""
+
+import shutil
+import subprocess
+
+import pytest
+
+from faults.workload import Workload
+from fedkin import Client
+from fedkin.client.audit import audit_model, audit_uploads
+from fedkin.protocol.errors import AuthenticationError, ExpiredError, FedkinError
+from fedkin.testing import LocalCluster
+from fedkin.testing.node_process import wait_until
+from tests.http.raw_client import RawClient
+from tests.transfer.commands import restart_nodes, run_command
+
+WORKLOAD = Workload(2000)
+
+
+def sync(client, nonce):
+    return client.sync(WORKLOAD.create_parameters("same-group", nonce))
+
+
+def is_expired(cluster, client_id, sequence):
+    try:
+        cluster.admin.get_upload("chain", client_id, sequence)
+    except ExpiredError:
+        return True
+    return False
+
+
+def replace_by_empty_cluster(cluster):
+    """Keep the addresses and the CA, as a replacement site does."""
+    for index in range(cluster.node_count):
+        cluster.wipe_node(index)
+        run_command(
+            None, "cluster", "bootstrap", "--config", cluster.directory / f"node-{index}" / "node.toml"
+        )
+    restart_nodes(cluster)
+
+
+@pytest.mark.parametrize("encoding", ["float32", "int8"])
+def test_clients_continue_after_each_restore_of_an_old_backup(encoding, tmp_path):
+    path = tmp_path / "chain.backup"
+    with LocalCluster(1) as cluster:
+        cluster.create_federation(
+            "chain", WORKLOAD.initial_parameters, upload_retention_s=0, encoding=encoding
+        )
+        clients = {name: cluster.create_client("chain", name, timeout_s=1) for name in ("a", "b", "c", "new")}
+        sync(clients["a"], 0)
+        for nonce, name in enumerate("abcabc", 1):
+            saved_model = sync(clients[name], nonce)
+        wait_until(lambda: is_expired(cluster, "a", 1), "the first upload has expired")
+        first_lineage = cluster.admin.get_lineage("chain", "a", 1)
+        assert "4 clients after 7 uploads" in run_command(cluster, "federation", "backup", "chain", path)
+        assert "is intact" in run_command(None, "federation", "verify-backup", path)
+
+        content, damaged_path = path.read_bytes(), tmp_path / "damaged"
+        flipped = content[:9000] + bytes([content[9000] ^ 1]) + content[9001:]
+        for damaged in (b"", content[:16], content[:-1], content + b"\0", flipped):
+            damaged_path.write_bytes(damaged)
+            output = run_command(cluster, "federation", "restore", damaged_path, exit_code=1)
+            assert "cannot read the backup" in output
+        assert "already exists" in run_command(cluster, "federation", "restore", path, exit_code=1)
+
+        versions = {
+            name: sync(clients[name], nonce).version for nonce, name in enumerate(["a", "a", "new"], 10)
+        }
+        for missing_text in ("4 to 5", "4 to 6"):
+            cluster.admin.revoke_client("chain", "b")
+            replace_by_empty_cluster(cluster)
+            for _ in range(2):
+                assert "4 tokens are valid" in run_command(cluster, "federation", "restore", path)
+            with pytest.raises(FedkinError, match="suspended"):
+                clients["b"].get_model()
+            run_command(cluster, "federation", "resume", "chain", input_text="no\n", exit_code=1)
+            cluster.admin.revoke_client("chain", "b")
+            run_command(cluster, "federation", "resume", "chain", "--confirm", "chain")
+            with pytest.raises(AuthenticationError):
+                clients["b"].get_model()
+
+            (credentials,) = cluster.create_credentials("chain", ["a"])
+            raw_client = RawClient(cluster, credentials.token, "/v1/federations/chain/clients/a")
+            assert raw_client.send("GET").json["version"] > versions["a"]
+            assert clients["c"].get_model().digest == saved_model.digest
+            for name in versions:
+                restarted = cluster.create_client("chain", name)
+                assert versions[name] < restarted.get_model().version < sync(restarted, 20).version
+                versions[name] = clients[name].get_model().version
+            report = run_command(cluster, "federation", "restore-report", "chain").splitlines()
+            assert report[2].split()[:4] == ["a", "valid", "3", "3"] and report[2].endswith(missing_text)
+            assert report[4].endswith("any from 3; it has not uploaded since")
+            assert cluster.admin.get_lineage("chain", "a", 1) == first_lineage
+            assert is_expired(cluster, "a", 1)
+            assert (
+                audit_model(cluster.admin, "chain", "c").problems
+                == audit_uploads(cluster.admin).failures
+                == []
+            )
+
+        # Without its state, a client skips every sequence that the backup may lack.
+        with Client(cluster.create_credentials("chain", ["c"])[0], tmp_path / "empty") as client:
+            assert sync(client, 30).receipt.sequence > 10**12
+
+
+def copy_directory(source, destination):
+    shutil.rmtree(destination, ignore_errors=True)
+    subprocess.run(["cp", "-a", source, destination], check=True)
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_cluster_from_copied_directories_admits_no_revoked_token_or_deleted_federation(node_count, tmp_path):
+    with LocalCluster(node_count) as cluster:
+        directories = {
+            tmp_path / str(index): cluster.get_data_directory(index) for index in range(node_count)
+        }
+        for name in ("chain", "deleted"):
+            cluster.create_federation(name, WORKLOAD.initial_parameters)
+        store, revoked = (cluster.create_client("chain", name, timeout_s=2) for name in ("store", "revoked"))
+        member = cluster.create_client("deleted", "member", timeout_s=2)
+        sync(store, 1)
+        for index in range(node_count):
+            cluster.stop_node(index)
+        for backup, directory in directories.items():
+            copy_directory(directory, backup)
+        if node_count > 1:  # A minority on copies is a move to new disks, not a restore.
+            copy_directory(tmp_path / "0", directories[tmp_path / "0"])
+        restart_nodes(cluster)
+        sync(store, 2)
+        cluster.admin.revoke_client("chain", "revoked")
+        cluster.admin.delete_federation("deleted", confirm="deleted")
+
+        for index, (backup, directory) in enumerate(directories.items()):
+            cluster.kill_node(index)
+            copy_directory(backup, directory)
+        restart_nodes(cluster)
+        for client in (revoked, member):
+            with pytest.raises(FedkinError, match="suspended"):
+                sync(client, 3)
+        run_command(cluster, "federation", "resume", "chain", input_text="chain\n")
+        assert sync(cluster.create_client("chain", "store"), 4).version > 3
+        restart_nodes(cluster)
+        assert [each.phase for each in cluster.admin.list_federations()] == ["active", "suspended"]
