@@ -88,6 +88,14 @@ def test_every_slicing_of_any_valid_blocks_equals_the_reference(
     assert input_count > 1 or expected.tobytes() == payloads[0].tobytes()
 
 
+def test_blend_of_equal_uploads_has_their_values():
+    generator = np.random.default_rng(0)
+    schema = create_schema(draw_parameters(generator, {"w": 100_000}))
+    payload = schema.encode(draw_parameters(generator, {"w": 100_000}), "a", 1)
+    model = blend_parameters(schema, [payload] * 33, generator.dirichlet(np.ones(33)).tolist())
+    np.testing.assert_equal(schema.decode(model), schema.decode(payload))
+
+
 def test_blend_is_within_one_step_of_the_weighted_sum():
     generator = np.random.default_rng(0)
     schema = create_schema(draw_parameters(generator, {"w": 100 * VALUES_PER_BLOCK}))

@@ -1,7 +1,7 @@
 """The weighted sum of `int8` blocks, rounded to `int8` blocks with a dither that the inputs determine.
 
-Weights are rounded to multiples of `2 ** -WEIGHT_BITS`, and each value is accumulated in float32 in input
-order. The exponent range keeps every sum normal and finite, so no CPU mode changes a bit. docs/api.md
+Weights are rounded to multiples of `2 ** -WEIGHT_BITS` that sum to 1, and each value is accumulated in
+float32 in input order. Every product is exact and every sum normal, so no CPU changes a bit. docs/api.md
 specifies the result, and journal/encoding-kernels.md has the measurements.
 """
 
@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from fedkin.attention.kernel_cache import IS_CACHE_WRITABLE
 from fedkin.attention.vectors import (
+    add_product,
     clip_vector,
     convert_vector,
     fill_vector,
@@ -45,7 +46,7 @@ _UNIT_EXPONENT = _FLOAT_BIAS - 1 - EXPONENT_BIAS - WEIGHT_BITS
 _LIMIT_BITS = int(np.float32(LEVEL_LIMIT * 2.0 ** (-EXPONENT_BIAS - _UNIT_EXPONENT)).view(np.int32))
 """The bits of the largest sum that exponent 0 covers."""
 _PREFETCH_DISTANCE_BYTES = 512
-"""The hardware prefetcher does not follow 33 inputs, and without this the kernel takes four times as long."""
+"""The hardware prefetcher does not follow 33 inputs. Without this the kernel is up to 4 times slower."""
 _LANES = np.arange(BLOCK_BYTES, dtype=np.uint32)
 _MAGNITUDE_MASKS = np.where(_LANES < BLOCK_HEADER_BYTES, 0, 0x7FFFFFFF).astype(np.int32)
 
@@ -69,11 +70,13 @@ def blend_blocks(
             for offset in offsets:
                 store_vector(output + offset, load_vector(addresses[0] + offset, np.int8))
             continue
-        seed = 0
-        for index in range(input_count):
+        seed, own_weight = 0, 2**WEIGHT_BITS
+        for index in range(1, input_count):
             integer_weight = int(np.rint(weights[row, index] * 2**WEIGHT_BITS))
             factors[index] = integer_weight
+            own_weight -= integer_weight
             seed += integer_weight * integer_weight
+        factors[0] = own_weight
         for offset in offsets:
             total, flags = fill_vector(0, np.float32), NON_NEGATIVE_FLAG
             for index in range(input_count):
@@ -81,7 +84,7 @@ def blend_blocks(
                 prefetch_line(address + _PREFETCH_DISTANCE_BYTES)
                 flags &= load_scalar(address + 1, np.uint8)
                 factor = factors[index] * get_power_of_two(load_scalar(address, np.uint8) + 1)
-                total = total + convert_vector(load_vector(address, np.int8), np.float32) * factor
+                total = add_product(total, convert_vector(load_vector(address, np.int8), np.float32), factor)
             nonce = load_scalar(addresses[0] + offset + 1, np.uint8) & NONCE_MASK
             _store_block(output + offset, total, lanes + (start + offset + seed), nonce)
             store_byte(output + offset + 1, flags | nonce)

@@ -1,8 +1,8 @@
 """Explicit SIMD for numba: a vector of `LANE_COUNT` numbers, which LLVM splits into the CPU's registers.
 
 numba's own loops are not vectorized across a nested loop over inputs, nor for rows as short as a block.
-Arithmetic is plain IEEE without fused operations, so results are the same on every CPU. The second operand
-of an operator may be a scalar. Memory accesses need no alignment and check no bounds.
+Operators are plain IEEE, so results are the same on every CPU. Their second operand may be a scalar.
+Memory accesses need no alignment and check no bounds.
 """
 
 import operator
@@ -110,6 +110,19 @@ def clip_vector(typing_context: Any, vector: Any, minimum: Any, maximum: Any) ->
         return result
 
     return vector(vector, minimum, maximum), generate_code
+
+
+@_intrinsic
+def add_product(typing_context: Any, total: Any, vector: Any, factor: Any) -> Any:
+    """Return `total + vector * factor`, fused where the CPU can. Only exact products are reproducible."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        vector_type, name = arguments[0].type, f"llvm.fmuladd.v{LANE_COUNT}f{vector.element.bitwidth}"
+        function = _declare_function(builder.module, ir.FunctionType(vector_type, [vector_type] * 3), name)
+        factors = _broadcast(context, builder, arguments[2], factor, vector)
+        return builder.call(function, [arguments[1], factors, arguments[0]])
+
+    return total(total, vector, factor), generate_code
 
 
 @_intrinsic

@@ -42,7 +42,8 @@ LEVEL_LIMIT = MAX_LEVEL + 2.0**-12
 NON_NEGATIVE_FLAG = 0x80
 NONCE_MASK = 0x7F
 DITHER_BITS = 16
-WEIGHT_BITS = 24
+WEIGHT_BITS = 17
+"""With the 7 bits of a level, a product fills the 24 bits of a float32."""
 POSITION_MULTIPLIERS = (0x9E3779B1, 0x85EBCA6B)
 ENCODING_KEY = "fedkin_encoding"
 INITIAL_DIGEST_KEY = "fedkin_initial_digest"

@@ -21,21 +21,21 @@ from fedkin.protocol.int8 import (
 )
 from fedkin.protocol.schema import DTYPES, FLOAT_DTYPES, FLOAT_LIMITS, Buffer, Bytes, Parameters, Schema
 
-_SUM_UNIT = 4.0
+_SUM_UNIT = 512.0
 """The sums of blocks count multiples of this, which keeps them in the normal range of float32."""
 
 
 def blend_payloads(schema: Schema, payloads: Iterable[Buffer], weights: Sequence[float]) -> Bytes:
     """Return the model of a lineage. The first payload is the client's own. One is read at a time."""
     floats = [tensor for tensor in schema.tensors if tensor.dtype in FLOAT_DTYPES]
-    block_sum = _BlockSum(schema) if isinstance(schema, Int8Schema) and len(weights) > 1 else None
+    block_sum = _BlockSum(schema, weights) if isinstance(schema, Int8Schema) and len(weights) > 1 else None
     result: Parameters = {}
     for payload, weight in zip(payloads, weights, strict=True):
         upload = schema.unpack(payload)
         terms = {tensor.name: weight * upload[tensor.name].astype(np.float64) for tensor in floats}
         result |= {name: result[name] + term for name, term in terms.items()} if result else upload | terms
         if block_sum:
-            block_sum.add_blocks(upload[block_sum.name], weight)
+            block_sum.add_blocks(upload[block_sum.name])
     for tensor in floats:
         dtype, limit = DTYPES[tensor.dtype], FLOAT_LIMITS[tensor.dtype]
         values = np.clip(result[tensor.name], -limit, limit)
@@ -47,18 +47,18 @@ def blend_payloads(schema: Schema, payloads: Iterable[Buffer], weights: Sequence
 
 
 class _BlockSum:
-    def __init__(self, schema: Int8Schema) -> None:
+    def __init__(self, schema: Int8Schema, weights: Sequence[float]) -> None:
         self.name = schema.blocks_name
         self._sums = np.zeros((schema.block_count, BLOCK_BYTES - BLOCK_HEADER_BYTES), np.float32)
         self._flags = np.full(schema.block_count, NON_NEGATIVE_FLAG, np.uint8)
-        self._seed = 0
+        neighbor_weights = [round(weight * 2**WEIGHT_BITS) for weight in weights[1:]]
+        self._weights = iter([2**WEIGHT_BITS - sum(neighbor_weights), *neighbor_weights])
+        self._seed = sum(weight**2 for weight in neighbor_weights)
 
-    def add_blocks(self, blocks: Bytes, weight: float) -> None:
-        integer_weight = round(weight * 2**WEIGHT_BITS)
-        factors = integer_weight / 2**WEIGHT_BITS * _compute_steps(blocks[:, :1]) / _SUM_UNIT
+    def add_blocks(self, blocks: Bytes) -> None:
+        factors = next(self._weights) / 2**WEIGHT_BITS * _compute_steps(blocks[:, :1]) / _SUM_UNIT
         self._sums += factors.astype(np.float32) * blocks[:, BLOCK_HEADER_BYTES:].view(np.int8)
         self._flags &= blocks[:, 1]
-        self._seed += integer_weight**2
 
     def round_blocks(self, own_blocks: Bytes) -> Bytes:
         nonces = own_blocks[:, 1] & NONCE_MASK
