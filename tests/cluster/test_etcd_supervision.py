@@ -6,6 +6,7 @@ A wrapper script reports another version and runs the real etcd, so that one ins
 import json
 import os
 import shutil
+import signal
 import socket
 import zlib
 from contextlib import closing
@@ -136,6 +137,13 @@ def test_exit_causes_are_told_apart_without_etcds_messages(install_etcd, tmp_pat
         assert cluster.get_member_id(1) == member_id
         log = cluster.get_log_path(1).read_text()
         assert "Address already in use" in log and "fails on an empty data directory too" in log
+
+        program_path, moved_path = tmp_path / "etcd-0", tmp_path / "uninstalled"
+        program_path.rename(moved_path)
+        os.kill(cluster.get_etcd_pid(1), signal.SIGKILL)
+        cluster.wait_for_log_event(1, "is not an executable")
+        moved_path.rename(program_path)
+        cluster.assert_consistent()
 
 
 def test_member_that_lost_acknowledged_entries_is_replaced():

@@ -25,6 +25,7 @@ from fedkin.cluster.membership_state import StateFile
 from fedkin.cluster.membership_witness import DiskWitness
 from fedkin.cluster.peers import Peers
 from fedkin.ledger.etcd_connection import EtcdError
+from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.files import sync_directory
 
 _MIN_BACKOFF_S = 0.1
@@ -73,8 +74,7 @@ class EtcdSupervisor:
             start_time = time.monotonic()
             try:
                 await self._verify_disk()
-                # The package may have been upgraded since the last start.
-                program = await asyncio.to_thread(find_etcd)
+                program = await _wait_for_program()
                 return_code = await self._run_member(program)
                 if time.monotonic() - start_time > _STABLE_RUN_S:
                     backoff_s, crash_count = _MIN_BACKOFF_S, 0
@@ -189,6 +189,16 @@ class EtcdSupervisor:
         if directory.exists():
             shutil.rmtree(directory)
             sync_directory(directory.parent)
+
+
+async def _wait_for_program() -> EtcdProgram:
+    """The package may have been upgraded since the last start. The node serves on while it is missing."""
+    while True:
+        try:
+            return await asyncio.to_thread(find_etcd)
+        except ConfigurationError as error:
+            _logger.error("etcd_cannot_run", cause=str(error))
+            await asyncio.sleep(_MAX_BACKOFF_S)
 
 
 async def _wait_for_first(*awaitables: Any) -> Any:
