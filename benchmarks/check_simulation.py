@@ -15,7 +15,6 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from fedkin.simulation.burst.checks import MAX_OMITTED_WEIGHT
 from fedkin.simulation.simulator import StoreResult, SyncRecord
 
 
@@ -31,7 +30,7 @@ def find_violations(syncs: list[SyncRecord], stores: list[StoreResult]) -> Itera
         if sync.error:
             yield f"{sync.client_id} failed in round {sync.round_index}: {sync.error}"
             continue
-        if sync.omitted_weight > MAX_OMITTED_WEIGHT:
+        if sync.omitted_weight > 0:
             yield f"version {sync.version} of {sync.client_id} has omitted_weight {sync.omitted_weight:.2f}"
         if sync.receipt.client_id != sync.client_id:
             yield f"{sync.client_id} got the receipt of {sync.receipt.client_id}"

@@ -18,17 +18,27 @@ import click
 import msgspec
 
 from faults.history import load_history
+from faults.injector import IsolatedInjector
 from faults.report import Report, create_report, format_report
-from faults.runner import run_faults
-from faults.schedule import generate_episodes
+from faults.runner import LAUNCHER, run_faults
+from faults.schedule import DISK_FAULTS, NETWORK_FAULTS, generate_episodes
 from faults.traffic import TrafficSettings, open_traffic, verify_durability
-from fedkin.client.admin import AdminClient
+from fedkin.cli.bench_options import add_load_options, list_failing_nodes
+from fedkin.client.admin import AdminClient, load_admin_file
 from fedkin.protocol.errors import FedkinError
+from fedkin.protocol.messages import FederationSettings
+from fedkin.simulation.burst import report as burst_report
+from fedkin.simulation.burst.runner import BurstRunner, Fault
+from fedkin.simulation.burst.target import enroll_fleet
+from fedkin.simulation.burst.workload import Partition, Workload
+from fedkin.testing import LocalCluster
 
 SUITE_SYNC_COUNTS = {3: 95_000, 5: 65_000, 9: 40_000}
 """By node count. A sync costs more CPU on more nodes."""
 SUITE_DURATION_S = 900
 LATE_SYNC_STATUS = 3
+BURST_FAULTS = (*NETWORK_FAULTS, *DISK_FAULTS, "wipe", "throttle_cpu", "throttle_link", "throttle_disk")
+BURST_DISK_SIZE_BYTES = 32 * 2**30
 _COMMAND = (sys.executable, "-m", "faults")
 _ISOLATION_VARIABLE = "FEDKIN_FAULTS_PARENT_NAMESPACE"
 _EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
@@ -149,6 +159,39 @@ def run_suite(output_directory: Path, seed: int) -> None:
         click.echo(directory.with_suffix(".json").read_text())
     statuses = {process.returncode for process in processes.values()}
     sys.exit(1 if statuses - {0, LATE_SYNC_STATUS} else max(statuses))
+
+
+@main.command("burst")
+@click.argument("output_directory", type=click.Path(path_type=Path))
+@click.option("--fault", "fault_name", required=True, type=click.Choice(BURST_FAULTS))
+@add_load_options
+def run_burst(
+    output_directory: Path,
+    fault_name: str,
+    process_count: int,
+    node_count: int,
+    tls: bool,
+    fault_node: int,
+    fault_count: int,
+    fault_start_s: float | None,
+    fault_duration_s: float | None,
+    **workload_fields: Any,
+) -> None:
+    """Run the load of `fedkin bench burst` with a fault that needs root."""
+    workload, nodes = Workload(**workload_fields), list_failing_nodes(fault_node, fault_count, node_count)
+    _enter_namespaces()
+    directory = _create_output_directory(output_directory)
+    with LocalCluster(node_count, directory=directory, tls=tls, node_command=LAUNCHER) as cluster:
+        injector = IsolatedInjector(cluster, workload.seed, BURST_DISK_SIZE_BYTES)
+        target = load_admin_file(cluster.admin_path)
+        enroll_fleet(target, workload, Partition(), FederationSettings())
+        with BurstRunner(target, workload, Partition(), process_count) as runner:
+            runner.preload_clients()
+            context = getattr(injector, fault_name)(nodes)
+            fault = Fault(f"{fault_name} nodes {nodes}", context, fault_start_s, fault_duration_s)
+            report = burst_report.create_report(runner.run_burst(fault=fault))
+    click.echo(burst_report.format_report(report))
+    sys.exit(not report.is_successful)
 
 
 @main.command("load")

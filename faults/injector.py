@@ -7,7 +7,6 @@ import random
 import shutil
 import signal
 import ssl
-import threading
 import time
 import urllib.request
 from collections.abc import Iterator
@@ -18,10 +17,14 @@ from faults.disk import LoopDisk, run_command
 from faults.launcher import get_clock_offset_path
 from faults.network import CLIENTS, Link, Network
 from fedkin.testing.local_cluster import LocalCluster
+from fedkin.testing.node_faults import kill_nodes, pause_nodes, start_nodes, throttle_nodes, throttle_resource
 from fedkin.testing.node_process import wait_until
 
 DISK_SIZE_BYTES = 4 * 2**30
 FLIPPED_BITS_PER_SEGMENT = 15
+DISK_THROTTLE_PERIOD_S = 0.1
+THROTTLED_LINK_MBIT_PER_S = 400
+"""A quarter of the 200 MB/s that the machines of journal/roofline.md send."""
 
 
 class Injector:
@@ -48,27 +51,21 @@ class Injector:
                     return config.node_index
         return None
 
-    @contextmanager
-    def kill(self, nodes: list[int]) -> Iterator[None]:
-        for index in nodes:
-            self.cluster.kill_node(index)
-        yield
-        self._start_nodes(nodes)
+    def kill(self, nodes: list[int]) -> AbstractContextManager[None]:
+        return kill_nodes(self.cluster, nodes)
 
     @contextmanager
     def terminate(self, nodes: list[int]) -> Iterator[None]:
         for index in nodes:
             self.cluster.stop_node(index)
         yield
-        self._start_nodes(nodes)
+        start_nodes(self.cluster, nodes)
 
-    @contextmanager
-    def pause(self, nodes: list[int]) -> Iterator[None]:
-        for index in nodes:
-            self.cluster.pause_node(index)
-        yield
-        for index in nodes:
-            self.cluster.resume_node(index)
+    def pause(self, nodes: list[int]) -> AbstractContextManager[None]:
+        return pause_nodes(self.cluster, nodes)
+
+    def throttle_cpu(self, nodes: list[int]) -> AbstractContextManager[None]:
+        return throttle_nodes(self.cluster, nodes)
 
     def pause_server(self, nodes: list[int]) -> AbstractContextManager[None]:
         return _pause_processes([self.cluster.get_node_pid(index) for index in nodes])
@@ -146,11 +143,6 @@ class Injector:
         for path in paths:
             path.write_text("0")
 
-    def _start_nodes(self, nodes: list[int]) -> None:
-        for index in nodes:
-            if not self.cluster.is_node_running(index):
-                self.cluster.start_node(index, wait=False)
-
     def _get_etcd_pid(self, node_index: int) -> int:
         return wait_until(lambda: self.cluster.get_etcd_pid(node_index), f"node {node_index} runs etcd")
 
@@ -161,13 +153,13 @@ class Injector:
 class IsolatedInjector(Injector):
     """Adds disk and network faults. The process must be root in its own network and mount namespaces."""
 
-    def __init__(self, cluster: LocalCluster, seed: int) -> None:
+    def __init__(self, cluster: LocalCluster, seed: int, disk_size_bytes: int = DISK_SIZE_BYTES) -> None:
         super().__init__(cluster, seed)
         self._nodes = list(range(len(cluster.configs)))
         with self.kill(self._nodes):
             self._network = Network(cluster.configs[0].members)
             self._disks = [
-                LoopDisk(config.data_path, config.data_path.with_suffix(".image"), DISK_SIZE_BYTES)
+                LoopDisk(config.data_path, config.data_path.with_suffix(".image"), disk_size_bytes)
                 for config in cluster.configs
             ]
         cluster.wait_until_ready()
@@ -194,7 +186,7 @@ class IsolatedInjector(Injector):
         with self._fill_disks(nodes, 0):
             yield
         time.sleep(1)
-        self._start_nodes(nodes)
+        start_nodes(self.cluster, nodes)
 
     @contextmanager
     def freeze_disk(self, nodes: list[int]) -> Iterator[None]:
@@ -204,23 +196,16 @@ class IsolatedInjector(Injector):
                 stack.callback(self._disks[index].unfreeze)
             yield
 
-    @contextmanager
-    def slow_disk(self, nodes: list[int]) -> Iterator[None]:
-        """Let the disks write only for a few milliseconds in every 300."""
-        stop_event = threading.Event()
+    def slow_disk(self, nodes: list[int]) -> AbstractContextManager[None]:
+        """Let the disks write only for 5 ms in every 305."""
+        return throttle_resource(lambda: self.freeze_disk(nodes), 0.305, 5 / 305)
 
-        def throttle_disks() -> None:
-            while not stop_event.wait(0.005):
-                with self.freeze_disk(nodes):
-                    stop_event.wait(0.3)
+    def throttle_disk(self, nodes: list[int]) -> AbstractContextManager[None]:
+        """Let the disks write for a quarter of the time."""
+        return throttle_resource(lambda: self.freeze_disk(nodes), DISK_THROTTLE_PERIOD_S)
 
-        thread = threading.Thread(target=throttle_disks)
-        thread.start()
-        try:
-            yield
-        finally:
-            stop_event.set()
-            thread.join()
+    def throttle_link(self, nodes: list[int]) -> AbstractContextManager[None]:
+        return self._network.limit_rates(nodes, THROTTLED_LINK_MBIT_PER_S)
 
     def partition(self, nodes: list[int]) -> AbstractContextManager[None]:
         """Separate the nodes from the other nodes. Clients reach both sides."""

@@ -25,6 +25,7 @@ def _get_mark(source: int, target: int) -> int:
 class Network:
     def __init__(self, members: list[Member]) -> None:
         self._table_numbers = itertools.count()
+        self._node_count = len(members)
         rules = []
         for target, member in enumerate(members):
             rules.append(f"tcp dport {member.http_port} ct mark set {_get_mark(CLIENTS, target)}")
@@ -42,15 +43,40 @@ class Network:
         """
         rules = []
         for source, target in links:
-            rules.append(f"ct direction original ct mark {_get_mark(source, target)} drop")
-            if not keep_replies:
-                rules.append(f"ct direction reply ct mark {_get_mark(target, source)} drop")
+            rules += [f"{match} drop" for match in _match_packets(source, target)[: 1 if keep_replies else 2]]
         table_name = f"partition{next(self._table_numbers)}"
         _create_table(table_name, "input", rules)
         try:
             yield
         finally:
             run_command("nft", "delete", "table", "ip", table_name)
+
+    @contextlib.contextmanager
+    def limit_rates(self, nodes: list[int], mbit_per_s: int) -> Iterator[None]:
+        """Limit what each node sends, and what it receives, to `mbit_per_s`. Needs iproute2."""
+        commands, rules = ["qdisc add dev lo root handle 1: htb"], []
+        limits = f"rate {mbit_per_s}mbit quantum 65536 burst 256k cburst 256k"
+        for node, is_sending in itertools.product(nodes, (True, False)):
+            class_id = f"1:{1 + 2 * node + is_sending:x}"
+            commands.append(f"class add dev lo parent 1: classid {class_id} htb {limits}")
+            for other in {*range(self._node_count), CLIENTS} - {node}:
+                source, target = (node, other) if is_sending else (other, node)
+                rules += [f"{match} meta priority set {class_id}" for match in _match_packets(source, target)]
+        run_command("tc", "-batch", "-", input_text="\n".join([*commands, ""]))
+        _create_table("rates", "postrouting", rules)
+        try:
+            yield
+        finally:
+            run_command("nft", "delete", "table", "ip", "rates")
+            run_command("tc", "qdisc", "del", "dev", "lo", "root")
+
+
+def _match_packets(source: int, target: int) -> list[str]:
+    """Match the packets from `source` to `target`: on connections that it opened, then on the others."""
+    return [
+        f"ct direction original ct mark {_get_mark(source, target)}",
+        f"ct direction reply ct mark {_get_mark(target, source)}",
+    ]
 
 
 def _create_table(name: str, hook: str, rules: list[str]) -> None:

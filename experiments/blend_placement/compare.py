@@ -125,6 +125,12 @@ def format_row(placement: str, fleet: str, report: Report) -> str:
     return f"| {' | '.join(cells)} |"
 
 
+@contextlib.contextmanager
+def kill_process(process):
+    process.kill()
+    yield
+
+
 @click.command(context_settings={"show_default": True})
 @click.option("--nodes", "node_count", default=5)
 @click.option("--clients", "client_count", default=1000)
@@ -150,7 +156,7 @@ def main(node_count: int, placements: Sequence[str], fleets: Sequence[str], **wo
         ):
             for _ in range(2):  # The second pass fills the caches with each client's final neighbors.
                 runner.preload_clients()
-            for fault in (None, Fault("kill", first_node.kill)):
+            for fault in (None, Fault("kill", kill_process(first_node))):
                 click.echo(format_row(placement, fleet, create_report(runner.run_burst(fault=fault))))
 
 

@@ -3,37 +3,30 @@
 import contextlib
 import signal
 import time
-from collections.abc import Callable
 from pathlib import Path
-from typing import IO, Any, TypeVar, get_args
+from typing import IO, Any
 
 import click
 import msgspec
 
+from fedkin.cli.bench_options import add_load_options, list_failing_nodes
 from fedkin.cli.parameter_types import EXISTING_FILE, POSITIVE_INTEGER
 from fedkin.client.admin import load_admin_file
 from fedkin.protocol.messages import FederationSettings
-from fedkin.protocol.schema import MAX_PAYLOAD_BYTES
-from fedkin.simulation.burst.local_faults import FaultKind, create_fault, recover_node
 from fedkin.simulation.burst.report import create_report, format_report
 from fedkin.simulation.burst.results import RunResult, merge_results
-from fedkin.simulation.burst.runner import BurstRunner
+from fedkin.simulation.burst.runner import BurstRunner, Fault
 from fedkin.simulation.burst.target import enroll_fleet
-from fedkin.simulation.burst.workload import FleetKind, Partition, Workload
+from fedkin.simulation.burst.workload import Partition, Workload
 from fedkin.testing.local_cluster import LocalCluster
+from fedkin.testing.node_faults import kill_nodes, pause_nodes, throttle_nodes
+from fedkin.testing.node_process import wait_until
 
-F = TypeVar("F", bound=Callable[..., None])
-
-_DEFAULTS = Workload()
-_SHARE = click.FloatRange(0, 1)
-_SECONDS = click.FloatRange(0, 1e9, min_open=True)
+RECOVERY_TIMEOUT_S = 600.0
+_FAULTS = {"kill": kill_nodes, "pause": pause_nodes, "throttle": throttle_nodes}
 _json_option = click.option(
     "--json", "json_file", type=click.File("wb", lazy=False), help="Write each report as one line of JSON."
 )
-
-
-def _workload_option(flag: str, field: str, help_text: str, **options: Any) -> Callable[[F], F]:
-    return click.option(flag, field, default=getattr(_DEFAULTS, field), help=help_text, **options)
 
 
 @click.group(context_settings={"show_default": True})
@@ -42,40 +35,16 @@ def command() -> None:
 
 
 @command.command("burst")
-@_workload_option("--clients", "client_count", "Enrolled clients.", type=POSITIVE_INTEGER)
-@_workload_option(
-    "--parameters",
-    "parameter_count",
-    "float32 values per model.",
-    type=click.IntRange(1, MAX_PAYLOAD_BYTES // 4),
-)
-@_workload_option("--syncs", "sync_count", "Syncs in the burst, over all shards.", type=POSITIVE_INTEGER)
-@_workload_option("--duration", "duration_s", "Seconds in which the syncs arrive.", type=_SECONDS)
-@_workload_option(
-    "--concurrency",
-    "concurrency",
-    "Keep this many syncs in progress instead (saturation).",
-    type=POSITIVE_INTEGER,
-)
-@_workload_option("--front-share", "front_share", "Syncs in four fronts at 9 x the mean rate.", type=_SHARE)
-@_workload_option("--retry-share", "retry_share", "Repeated uploads per sync.", type=_SHARE)
-@_workload_option("--read-share", "read_share", "Model reads per sync.", type=_SHARE)
-@_workload_option("--slow-link-share", "slow_link_share", "Clients on 1 to 3 Mbit/s links.", type=_SHARE)
-@_workload_option(
-    "--fleet", "fleet", "How clients resemble each other.", type=click.Choice(get_args(FleetKind))
-)
-@_workload_option("--hub", "has_hub", "Make one client every client's nearest neighbor.", is_flag=True)
-@_workload_option("--keep-alive", "keep_alive", "Reuse connections between syncs.", is_flag=True)
-@_workload_option("--timeout", "timeout_s", "The clients' timeout_s.", type=_SECONDS)
-@_workload_option("--seed", "seed", "Seed of the fleet and the schedule.", type=click.IntRange(0, 2**32))
+@add_load_options
 @click.option("--admin-file", type=EXISTING_FILE, help="Load this cluster instead of starting a local one.")
-@click.option("--nodes", "node_count", default=5, type=POSITIVE_INTEGER, help="Size of the local cluster.")
-@click.option("--tls", is_flag=True, help="Use TLS in the local cluster.")
 @click.option("--directory", type=click.Path(file_okay=False), help="Keep the local cluster's files here.")
 @click.option(
-    "--fault", "fault_kind", type=click.Choice(get_args(FaultKind)), help="Fail a node at the peak."
+    "--fault",
+    "fault_kind",
+    type=click.Choice(list(_FAULTS)),
+    help="Fail nodes. throttle leaves them a quarter of the time.",
 )
-@click.option("--fault-node", default=0, type=click.IntRange(min=0), help="Index of the failing local node.")
+@click.option("--cache-bytes", type=POSITIVE_INTEGER, help="The local nodes' cache_bytes.")
 @click.option(
     "--upload-retention",
     "upload_retention_s",
@@ -87,7 +56,6 @@ def command() -> None:
 @click.option(
     "--repeats", "repeat_count", default=1, type=click.IntRange(min=0), help="Bursts; 0 only preloads."
 )
-@click.option("--processes", "process_count", default=3, type=POSITIVE_INTEGER, help="Generator processes.")
 @click.option(
     "--shard", nargs=2, type=int, default=(0, 1), metavar="INDEX COUNT", help="This machine's part."
 )
@@ -101,8 +69,12 @@ def run_burst(
     node_count: int,
     tls: bool,
     directory: str | None,
-    fault_kind: FaultKind | None,
+    fault_kind: str | None,
     fault_node: int,
+    fault_count: int,
+    fault_start_s: float | None,
+    fault_duration_s: float | None,
+    cache_bytes: int | None,
     upload_retention_s: float,
     preload: bool,
     repeat_count: int,
@@ -119,10 +91,13 @@ def run_burst(
     bench-*. The exit status is 1 if an operation failed or an answer was wrong.
     """
     workload, partition = Workload(**workload_fields), Partition(*shard)
-    if admin_file and (fault_kind or tls or directory):
-        raise click.UsageError("--fault, --tls and --directory need a local cluster, so omit --admin-file")
-    if fault_kind and (workload.concurrency or fault_node >= node_count):
-        raise click.UsageError(f"--fault needs a --fault-node below {node_count} and no --concurrency")
+    if admin_file and (fault_kind or tls or directory or cache_bytes):
+        raise click.UsageError(
+            "--fault, --tls, --cache-bytes and --directory need a local cluster, so omit --admin-file"
+        )
+    failing_nodes = list_failing_nodes(fault_node, fault_count, node_count)
+    if fault_kind and workload.concurrency and fault_start_s is None:
+        raise click.UsageError("--concurrency has no peak, so --fault needs --fault-at")
     if repeat_count > 1 and (start_time or results_file):
         raise click.UsageError("--start-at and --results describe one burst, so omit --repeats")
     signal.signal(
@@ -131,7 +106,10 @@ def run_burst(
     is_successful = True
     with contextlib.ExitStack() as stack:
         if admin_file is None:
-            cluster = stack.enter_context(LocalCluster(node_count, directory=directory, tls=tls))
+            settings = {"cache_bytes": cache_bytes} if cache_bytes else {}
+            cluster = stack.enter_context(
+                LocalCluster(node_count, directory=directory, tls=tls, node_settings=settings)
+            )
             admin_file = cluster.admin_path
         target = load_admin_file(admin_file)
         runner = stack.enter_context(BurstRunner(target, workload, partition, process_count))
@@ -144,16 +122,16 @@ def run_burst(
             runner.preload_clients()
             click.echo(f"preloaded in {time.monotonic() - preload_start:.1f} s", err=True)
         for repeat in range(repeat_count):
-            if fault_kind and repeat:
-                recover_node(cluster, fault_kind, fault_node)
+            fault = None
+            if fault_kind:
+                wait_until(lambda: _are_all_ready(cluster), "every node is ready", RECOVERY_TIMEOUT_S)
+                context = _FAULTS[fault_kind](cluster, failing_nodes)
+                fault = Fault(f"{fault_kind} nodes {failing_nodes}", context, fault_start_s, fault_duration_s)
             click.echo(f"burst {repeat + 1} of {repeat_count}", err=True)
-            fault = create_fault(cluster, fault_kind, fault_node) if fault_kind else None
             result = runner.run_burst(start_time, fault)
             if results_file:
                 results_file.write(msgspec.json.encode(result))
             is_successful &= _print_report(result, json_file)
-        if fault_kind == "pause":
-            cluster.resume_node(fault_node)
     click.get_current_context().exit(0 if is_successful else 1)
 
 
@@ -169,6 +147,10 @@ def merge_shards(paths: tuple[Path, ...], json_file: IO[bytes] | None) -> None:
         except msgspec.DecodeError as error:
             raise click.ClickException(f"{path} is not a --results file: {error}") from error
     click.get_current_context().exit(0 if _print_report(merge_results(results), json_file) else 1)
+
+
+def _are_all_ready(cluster: LocalCluster) -> bool:
+    return all(node.state == "ready" for node in cluster.admin.get_cluster_status().nodes)
 
 
 def _print_report(result: RunResult, json_file: IO[bytes] | None) -> bool:

@@ -9,8 +9,8 @@ from fedkin.protocol.schema import compute_digest
 from fedkin.simulation.burst.fleet import SyntheticFleet
 from fedkin.simulation.burst.workload import get_client_index
 
-MAX_OMITTED_WEIGHT = 0.1
-"""A sync is complete only if its model holds at least 90% of the intended neighbor weight."""
+SAMPLED_POSITION_COUNT = 64
+"""Every model is compared with its lineage at this many evenly spaced positions, so in every node's slice."""
 
 
 class AnswerChecker:
@@ -40,6 +40,10 @@ class AnswerChecker:
             self.violations.append(f"{subject} has weights that sum to {total}")
         elif model.lineage[0].client_id != client_id:
             self.violations.append(f"{subject} does not list its own upload first")
+        stride = max(1, len(model.parameters["weights"]) // SAMPLED_POSITION_COUNT)
+        self._compare_blend(
+            subject, model, slice(int.from_bytes(model.digest.encode()) % stride, None, stride)
+        )
 
     def check_receipt(self, client_id: str, sequence: int, digest: str, model: Model) -> None:
         subject = f"{client_id} sequence {sequence}"
@@ -53,14 +57,25 @@ class AnswerChecker:
             self.violations.append(f"{subject} got a model that is older than the upload")
 
     def recompute_model(self, client_id: str, model: Model) -> None:
-        """Regenerate every input of `model` and compare their weighted sum, computed by NumPy, with it."""
+        """Regenerate every input of `model`, and compare its digests and all of its values."""
         subject = f"{client_id} version {model.version}"
-        actual = model.parameters["weights"]
-        expected = np.zeros(len(actual))
         for entry in model.lineage:
             payload = self._fleet.generate_payload(get_client_index(entry.client_id), entry.sequence)
             if compute_digest(payload) != entry.digest:
                 self.violations.append(f"{subject} lists a wrong digest for {entry.client_id}")
-            expected += entry.weight * payload.view(np.float32).astype(np.float64)
-        if not np.allclose(actual, expected, rtol=1e-6, atol=1e-6 * np.abs(expected).max()):
+        self._compare_blend(subject, model, slice(None))
+
+    def _compare_blend(self, subject: str, model: Model, positions: slice) -> None:
+        if not model.lineage:
+            return
+        inputs = [
+            self._fleet.generate_values(get_client_index(entry.client_id), entry.sequence, positions)
+            for entry in model.lineage
+        ]
+        # einsum, unlike dot, starts no BLAS threads.
+        expected = np.einsum("i,ij", [entry.weight for entry in model.lineage], np.array(inputs))
+        if (
+            not np.abs(model.parameters["weights"][positions] - expected).max()
+            <= 2e-6 * np.abs(expected).max()
+        ):
             self.violations.append(f"{subject} differs from the weighted sum of its lineage")

@@ -46,17 +46,24 @@ class SyntheticFleet:
         self.schema = Schema.from_parameters(self.initial_parameters)
 
     def generate_payload(self, client_index: int, sequence: int) -> Bytes:
+        return self.generate_values(client_index, sequence).view(np.uint8)
+
+    def generate_values(
+        self, client_index: int, sequence: int, positions: slice = slice(None)
+    ) -> NDArray[np.float32]:
+        """Return the parameters of an upload at `positions`."""
+
+        def get_window(pool: NDArray[np.float32], offset: int) -> NDArray[np.float32]:
+            return pool[offset : offset + self._workload.parameter_count][positions]
+
         window = (client_index * 104_729 + sequence * 7_919) % _SEQUENCE_WINDOW_COUNT
-        noise = self._get_window(self._sequence_pool, window)
+        noise = get_window(self._sequence_pool, window)
         if self._workload.has_hub and client_index == HUB_INDEX:
-            return (noise * np.float32(0.1)).view(np.uint8)
-        values = noise + self._get_window(self._client_pool, client_index)
+            return noise * np.float32(0.1)
+        values = noise + get_window(self._client_pool, client_index)
         if self._workload.fleet == "clustered":
-            values += self._get_window(self._position_pool, self.groups[client_index])
+            values += get_window(self._position_pool, self.groups[client_index])
         elif self._workload.fleet == "continuous":
             for axis, coordinate in enumerate(self.coordinates[client_index]):
-                values += coordinate * self._get_window(self._position_pool, axis)
-        return values.view(np.uint8)
-
-    def _get_window(self, pool: NDArray[np.float32], offset: int) -> NDArray[np.float32]:
-        return pool[offset : offset + self._workload.parameter_count]
+                values += coordinate * get_window(self._position_pool, axis)
+        return values

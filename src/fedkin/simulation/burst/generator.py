@@ -2,6 +2,8 @@
 
 import asyncio
 import gc
+import math
+import random
 import time
 from collections.abc import Iterator, Sequence
 
@@ -11,7 +13,7 @@ from fedkin.client.model import Model, parse_model
 from fedkin.client.transport import Request, Response, Transport
 from fedkin.protocol.errors import FedkinError, UnavailableError
 from fedkin.protocol.schema import compute_digest
-from fedkin.simulation.burst.checks import MAX_OMITTED_WEIGHT, AnswerChecker
+from fedkin.simulation.burst.checks import AnswerChecker
 from fedkin.simulation.burst.fleet import SyntheticFleet
 from fedkin.simulation.burst.results import Measurements, Sample
 from fedkin.simulation.burst.slow_link import SlowLinkTransport, run_proxies
@@ -37,7 +39,8 @@ class LoadGenerator:
         self._sequences: dict[int, int] = {}
         self._proxies: dict[str, str] = {}
         self._kept_models: list[tuple[str, Model]] = []
-        self._keep_interval = -(-len(operations) // RECOMPUTED_MODEL_COUNT)
+        self._model_count = 0
+        self._random = random.Random(workload.seed)
         self._start_time = 0.0
         self._has_failure = False
 
@@ -75,34 +78,47 @@ class LoadGenerator:
         return time.monotonic() - self._start_time
 
     async def _run_closed_loop(self, operations: Iterator[Operation], stops_on_failure: bool) -> None:
+        time_limit_s = self._workload.time_limit_s or math.inf
         for operation in operations:
-            if stops_on_failure and self._has_failure:
+            if (stops_on_failure and self._has_failure) or self._get_time() > time_limit_s:
                 return
             await self._run_operation(operation._replace(time_s=self._get_time()))
 
-    async def _run_operation(self, operation: Operation) -> None:
+    async def _run_operation(self, operation: Operation, sequence: int | None = None) -> None:
+        """Record one sample. `sequence` names the upload that a `storm_retry` repeats."""
         # The event loop's timers have a resolution of 1 ms and can fire early.
         now = self._get_time()
         sample = Sample(operation.kind, operation.has_slow_link, min(operation.time_s, now), now)
-        is_kept = len(self._samples) % self._keep_interval == 0
         self._samples.append(sample)
         transport = self._create_transport(operation)
+        own_sequence = 0
         try:
-            model = await self._request_model(transport, operation, sample)
+            model = await self._request_model(transport, operation, sample, sequence)
         except FedkinError as error:
             sample.error = f"{type(error).__name__}: {error}"[:500]
             self._has_failure = True
         else:
+            own_sequence = model.lineage[0].sequence if model.lineage else 0
             hub_id = get_client_id(HUB_INDEX)
             sample.input_count = len(model.lineage)
             sample.has_hub_input = any(entry.client_id == hub_id for entry in model.lineage)
-            if model.omitted_weight > MAX_OMITTED_WEIGHT:
-                sample.error = f"IncompleteModel: omitted_weight is {model.omitted_weight:.2f}"
-            if is_kept:
-                self._kept_models.append((get_client_id(operation.client_index), model))
+            if model.omitted_weight > 0:
+                sample.error = f"IncompleteModel: omitted_weight is {model.omitted_weight:.3g}"
+            self._keep_model(get_client_id(operation.client_index), model)
         sample.finished_s = self._get_time()
         sample.attempt_count = transport.attempt_count
         await transport.close()
+        if operation.kind == "storm_read" and own_sequence:
+            retry = operation._replace(time_s=self._get_time(), kind="storm_retry")
+            await self._run_operation(retry, own_sequence)
+
+    def _keep_model(self, client_id: str, model: Model) -> None:
+        """Keep a uniform sample of the models (reservoir sampling)."""
+        self._model_count += 1
+        if len(self._kept_models) < RECOMPUTED_MODEL_COUNT:
+            self._kept_models.append((client_id, model))
+        elif (index := self._random.randrange(self._model_count)) < RECOMPUTED_MODEL_COUNT:
+            self._kept_models[index] = (client_id, model)
 
     def _create_transport(self, operation: Operation) -> Transport:
         """Every operation starts without knowledge of failed nodes, like a store that calls rarely."""
@@ -119,12 +135,14 @@ class LoadGenerator:
             transport.set_proxies(self._proxies)
         return transport
 
-    async def _request_model(self, transport: Transport, operation: Operation, sample: Sample) -> Model:
+    async def _request_model(
+        self, transport: Transport, operation: Operation, sample: Sample, sequence: int | None
+    ) -> Model:
         client_id = get_client_id(operation.client_index)
         path = f"/v1/federations/{self._workload.federation}/clients/{client_id}"
-        if operation.kind == "read":
+        if operation.kind in ("read", "storm_read"):
             return await self._send_request(transport, client_id, Request("GET", f"{path}/model"), sample)
-        sequence = self._choose_sequence(operation)
+        sequence = sequence or self._choose_sequence(operation)
         payload = self._fleet.generate_payload(operation.client_index, sequence)
         request = Request(
             "PUT", f"{path}/uploads/{sequence}?return=model", (self._fleet.schema.header, payload)

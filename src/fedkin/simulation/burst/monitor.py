@@ -1,16 +1,17 @@
 """Reads the nodes' resource counters from /metrics."""
 
 import asyncio
+import ssl
 from collections.abc import Sequence
 
+import aiohttp
 from prometheus_client.parser import text_string_to_metric_families
 
 from fedkin.client.admin import AdminFile
-from fedkin.client.transport import Request, Transport
-from fedkin.protocol.errors import FedkinError
 from fedkin.simulation.burst.results import NodeUsage
 
 SCRAPE_TIMEOUT_S = 2.0
+QUORUM_POLL_INTERVAL_S = 0.1
 _COUNTER_FIELDS = {
     "fedkin_node_cpu_seconds_total": "cpu_s",
     "fedkin_etcd_cpu_seconds_total": "etcd_cpu_s",
@@ -24,23 +25,39 @@ class ClusterMonitor:
     """Sums the increases of counters between scrapes, across restarts of a node."""
 
     def __init__(self, target: AdminFile) -> None:
-        self._target = target
+        self._tls = ssl.create_default_context(cadata=target.ca_certificate)
         self._previous: dict[str, dict[str, float]] = {}
         self.nodes: Sequence[NodeUsage] = [NodeUsage(endpoint.rstrip("/")) for endpoint in target.endpoints]
 
     async def scrape_nodes(self) -> None:
         await asyncio.gather(*map(self._scrape_node, self.nodes))
 
-    async def _scrape_node(self, node: NodeUsage) -> None:
-        transport = Transport(
-            [node.endpoint], self._target.admin_token, self._target.ca_certificate, keep_alive=False
-        )
+    async def wait_for_quorum(self) -> None:
+        """Return as soon as any node reports a quorum."""
+
+        async def poll_node(node: NodeUsage) -> None:
+            while True:
+                await self._scrape_node(node)
+                if node.is_reachable and node.has_quorum:
+                    return
+                await asyncio.sleep(QUORUM_POLL_INTERVAL_S)
+
+        polls = [asyncio.create_task(poll_node(node)) for node in self.nodes]
         try:
-            async with asyncio.timeout(SCRAPE_TIMEOUT_S):
-                text = await transport.send(
-                    Request("GET", "/metrics"), lambda response: response.body.decode()
-                )
-        except (FedkinError, TimeoutError):
+            await next(asyncio.as_completed(polls))
+        finally:
+            for poll in polls:
+                poll.cancel()
+
+    async def _scrape_node(self, node: NodeUsage) -> None:
+        try:
+            async with (
+                asyncio.timeout(SCRAPE_TIMEOUT_S),
+                aiohttp.ClientSession() as session,
+                session.get(f"{node.endpoint}/metrics", ssl=self._tls, raise_for_status=True) as response,
+            ):
+                text = await response.text()
+        except (aiohttp.ClientError, OSError):
             node.is_reachable = False
             return
         values = {
@@ -54,5 +71,5 @@ class ClusterMonitor:
         for name, field in _COUNTER_FIELDS.items():
             setattr(node, field, getattr(node, field) + values[name] - previous.get(name, 0.0))
         node.resident_bytes = max(node.resident_bytes, values["fedkin_node_memory_bytes"])
-        node.is_reachable = True
+        node.is_reachable, node.has_quorum = True, bool(values["fedkin_has_quorum"])
         self._previous[node.endpoint] = values

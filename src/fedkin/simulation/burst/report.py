@@ -8,7 +8,8 @@ import msgspec
 import numpy as np
 
 from fedkin.simulation.burst.results import RunResult, Sample
-from fedkin.simulation.burst.workload import Workload
+from fedkin.simulation.burst.timeline import Interval, create_timeline, format_timeline
+from fedkin.simulation.burst.workload import SYNC_KINDS, Workload
 
 MAX_LISTED_PROBLEMS = 5
 
@@ -39,6 +40,10 @@ class Report(msgspec.Struct, kw_only=True):
     workload: Workload
     fault: str | None
     latencies: dict[str, LatencySummary]
+    timeline: list[Interval]
+    quorum_time_s: float | None
+    max_ms_after_quorum: float | None
+    """The longest that a sync took from `quorum_time_s`, or from its arrival if that was later."""
     elapsed_s: float
     syncs_per_s: float
     attempts_per_operation: float
@@ -74,7 +79,7 @@ def create_report(result: RunResult) -> Report:
     for sample in ordered:
         group_name = f"{sample.kind}_slow_link" if sample.has_slow_link else sample.kind
         groups.setdefault(group_name, []).append(sample)
-    syncs = [sample for sample in samples if sample.kind == "sync" and sample.error is None]
+    syncs = [sample for sample in samples if sample.kind in SYNC_KINDS and sample.error is None]
     sync_count, sample_count = max(1, len(syncs)), max(1, len(samples))
     errors = [sample.error for sample in samples if sample.error]
     elapsed_s = max((sample.finished_s for sample in samples), default=0.0)
@@ -86,6 +91,9 @@ def create_report(result: RunResult) -> Report:
         workload=result.workload,
         fault=result.fault,
         latencies={name: _summarize_latency(group) for name, group in groups.items()},
+        timeline=create_timeline(samples),
+        quorum_time_s=result.quorum_time_s,
+        max_ms_after_quorum=_find_max_ms_after(samples, result.quorum_time_s),
         elapsed_s=elapsed_s,
         syncs_per_s=len(syncs) / elapsed_s if syncs else 0.0,
         attempts_per_operation=sum(sample.attempt_count for sample in samples) / sample_count,
@@ -125,6 +133,13 @@ def format_report(report: Report) -> str:
         f"{row.p50_ms:>10.1f}{row.p99_ms:>10.1f}{row.max_ms:>10.1f}"
         for name, row in report.latencies.items()
     ]
+    if report.fault or report.workload.storm_share or report.workload.surge_syncs_per_s:
+        lines += ["", *format_timeline(report.timeline)]
+    if report.quorum_time_s is not None:
+        lines.append(
+            f"after the fault: a quorum at {report.quorum_time_s:.1f} s, from which the longest sync took "
+            f"{report.max_ms_after_quorum:.0f} ms"
+        )
     if report.nodes:
         lines += ["", f"{'node':<32}{'answered':>10}{'CPU s':>9}{'sent MB':>10}{'RSS MB':>9}"]
         lines += [
@@ -139,7 +154,7 @@ def format_report(report: Report) -> str:
             f"server time per sync: {report.mean_server_duration_ms:.1f} ms (mean, after the last body byte)",
             f"bytes per sync: {report.client_bytes_per_sync:,.0f} with clients, "
             f"{report.peer_bytes_per_sync:,.0f} between nodes "
-            f"({report.peer_bytes_per_sync / payload_bytes:.2f} x the model, without etcd)",
+            f"({report.peer_bytes_per_sync / payload_bytes:.2f} x the float32 model, without etcd)",
         ]
     hub = f", hub in {report.hub_share:.0%}" if report.workload.has_hub else ""
     lines += [
@@ -152,6 +167,13 @@ def format_report(report: Report) -> str:
     ]
     lines += [f"failed: {count} x {name}" for name, count in report.error_counts.items()]
     return "\n".join(lines + report.problems)
+
+
+def _find_max_ms_after(samples: Sequence[Sample], time_s: float | None) -> float | None:
+    if time_s is None:
+        return None
+    syncs = [sample for sample in samples if sample.kind in SYNC_KINDS]
+    return 1000 * max([0.0, *(sample.finished_s - max(sample.scheduled_s, time_s) for sample in syncs)])
 
 
 def _summarize_latency(samples: Sequence[Sample]) -> LatencySummary:

@@ -46,12 +46,13 @@ class NodeUsage(msgspec.Struct):
 
     endpoint: str
     cpu_s: float = 0.0
-    """CPU time of the node, its workers and its etcd."""
+    """CPU time of the node and its etcd."""
     etcd_cpu_s: float = 0.0
     peer_sent_bytes: float = 0.0
     sync_duration_s: float = 0.0
     sync_count: float = 0.0
     resident_bytes: float = 0.0
+    has_quorum: bool = False
     is_reachable: bool = False
     """Whether the node answered the last scrape. If not, its counters end at an earlier one."""
 
@@ -64,6 +65,8 @@ class RunResult(msgspec.Struct, kw_only=True):
     start_time: float
     """Unix time of the start of the schedule."""
     fault: str | None
+    quorum_time_s: float | None = None
+    """When a node first reported a quorum after the fault had ended."""
     nodes: list[NodeUsage]
     measurements: Measurements
 

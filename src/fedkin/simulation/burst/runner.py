@@ -1,6 +1,7 @@
 """Runs a workload with several generator processes while it monitors the cluster."""
 
 import asyncio
+import contextlib
 import functools
 import multiprocessing
 import os
@@ -15,6 +16,7 @@ from multiprocessing.connection import Connection
 from typing import Any, Self, TypeAlias
 
 import msgspec
+import uvloop
 
 from fedkin.client.admin import AdminFile
 from fedkin.protocol.errors import ConfigurationError, UnavailableError
@@ -26,8 +28,9 @@ from fedkin.simulation.burst.workload import Operation, Partition, Workload, cre
 
 GeneratorFactory: TypeAlias = Callable[[AdminFile, Workload, SyntheticFleet, list[Operation]], LoadGenerator]
 
-PRELOAD_CONCURRENCY = 120
+PRELOAD_CONCURRENCY_PER_NODE = 48
 SCRAPE_INTERVAL_S = 10.0
+QUORUM_TIMEOUT_S = 120.0
 START_DELAY_S = 0.5
 """The first scrape happens this long before the start, and one more this long before a fault."""
 
@@ -35,7 +38,12 @@ START_DELAY_S = 0.5
 @dataclass(frozen=True)
 class Fault:
     description: str
-    inject: Callable[[], None]
+    context: contextlib.AbstractContextManager[object]
+    """Entering it injects the fault, and leaving it heals the fault."""
+    start_s: float | None = None
+    """By default the workload's peak."""
+    duration_s: float | None = None
+    """By default until the burst has ended."""
 
 
 class BurstRunner:
@@ -84,12 +92,19 @@ class BurstRunner:
         if problems:
             raise UnavailableError(f"the preload had {len(problems)} failures; the first is {problems[0]}")
 
-    def run_burst(self, start_time: float | None = None, fault: Fault | None = None) -> RunResult:
-        """Run the workload from the Unix time `start_time`, or at once, and inject `fault` at its peak."""
-        return asyncio.run(self._run_burst(start_time, fault))
+    def set_workload(self, workload: Workload) -> None:
+        """Change the load of later bursts. `workload` must have the same fleet."""
+        self._workload = workload
 
-    async def _run_burst(self, start_time: float | None, fault: Fault | None) -> RunResult:
-        await self._collect_measurements("prepare_burst")
+    def run_burst(self, start_time: float | None = None, fault: Fault | None = None) -> RunResult:
+        """Run the workload from the Unix time `start_time`, or at once, and inject `fault` meanwhile."""
+        with contextlib.ExitStack() as fault_stack:
+            return asyncio.run(self._run_burst(start_time, fault, fault_stack))
+
+    async def _run_burst(
+        self, start_time: float | None, fault: Fault | None, fault_stack: contextlib.ExitStack
+    ) -> RunResult:
+        await self._collect_measurements("prepare_burst", self._workload)
         if start_time is None:
             start_time = time.time() + 2 * START_DELAY_S
         elif start_time < time.time():
@@ -98,8 +113,9 @@ class BurstRunner:
         is_monitoring = self._shard.index == 0
         async with asyncio.TaskGroup() as tasks:
             scraper = tasks.create_task(_scrape_periodically(monitor, start_time)) if is_monitoring else None
-            if fault is not None:
-                tasks.create_task(_inject_fault(monitor, fault, start_time + self._workload.peak_time_s))
+            injection = fault and tasks.create_task(
+                self._inject_fault(monitor, fault, fault_stack, start_time)
+            )
             measurements = await self._collect_measurements("run_burst", start_time)
             if scraper is not None:
                 scraper.cancel()
@@ -111,9 +127,29 @@ class BurstRunner:
             shard_count=self._shard.count,
             start_time=start_time,
             fault=fault.description if fault else None,
+            quorum_time_s=injection.result() if injection else None,
             nodes=list(monitor.nodes) if is_monitoring else [],
             measurements=measurements,
         )
+
+    async def _inject_fault(
+        self, monitor: ClusterMonitor, fault: Fault, fault_stack: contextlib.ExitStack, start_time: float
+    ) -> float | None:
+        """Return `RunResult.quorum_time_s`."""
+        fault_time = start_time + (self._workload.peak_time_s if fault.start_s is None else fault.start_s)
+        await asyncio.sleep(fault_time - START_DELAY_S - time.time())
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(monitor.scrape_nodes())
+            await asyncio.sleep(fault_time - time.time())
+            await asyncio.to_thread(fault_stack.enter_context, fault.context)
+        if fault.duration_s is None:
+            return None
+        await asyncio.sleep(fault_time + fault.duration_s - time.time())
+        await asyncio.to_thread(fault_stack.close)
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(monitor.wait_for_quorum(), QUORUM_TIMEOUT_S)
+            return time.time() - start_time
+        return None
 
     async def _collect_measurements(self, method_name: str, *arguments: Any) -> Measurements:
         """Call a method of `_Worker` in every process and merge the results."""
@@ -132,14 +168,6 @@ async def _scrape_periodically(monitor: ClusterMonitor, start_time: float) -> No
         await asyncio.sleep(SCRAPE_INTERVAL_S)
 
 
-async def _inject_fault(monitor: ClusterMonitor, fault: Fault, fault_time: float) -> None:
-    await asyncio.sleep(fault_time - START_DELAY_S - time.time())
-    scrape = asyncio.create_task(monitor.scrape_nodes())
-    await asyncio.sleep(fault_time - time.time())
-    await asyncio.to_thread(fault.inject)
-    await scrape
-
-
 class _Worker:
     """The state of one generator process."""
 
@@ -153,14 +181,17 @@ class _Worker:
         self._fleet = SyntheticFleet(workload)
 
     def preload_clients(self) -> Measurements:
-        workload = msgspec.structs.replace(self._workload, keep_alive=True)
+        workload = msgspec.structs.replace(self._workload, keep_alive=True, time_limit_s=None)
         clients = self._partition.list_clients(workload.client_count)
         operations = [Operation(0.0, "sync", client_index) for client_index in clients]
         generator = self._create_generator(self._target, workload, self._fleet, operations)
-        concurrency = max(1, self._partition.divide_total(PRELOAD_CONCURRENCY))
-        return asyncio.run(generator.run(time.time(), concurrency, stops_on_failure=True))
+        concurrency = max(
+            1, self._partition.divide_total(PRELOAD_CONCURRENCY_PER_NODE * len(self._target.endpoints))
+        )
+        return uvloop.run(generator.run(time.time(), concurrency, stops_on_failure=True))
 
-    def prepare_burst(self) -> Measurements:
+    def prepare_burst(self, workload: Workload) -> Measurements:
+        self._workload = workload
         operations = create_schedule(self._workload, self._partition)
         self._generator = self._create_generator(self._target, self._workload, self._fleet, operations)
         return Measurements()
@@ -168,7 +199,7 @@ class _Worker:
     def run_burst(self, start_time: float) -> Measurements:
         concurrency = self._workload.concurrency
         own_concurrency = None if concurrency is None else max(1, self._partition.divide_total(concurrency))
-        return asyncio.run(self._generator.run(start_time, own_concurrency))
+        return uvloop.run(self._generator.run(start_time, own_concurrency))
 
     def recompute_models(self) -> Measurements:
         return self._generator.recompute_models()

@@ -2,6 +2,8 @@
 
 import hmac
 
+from msgspec.structs import asdict
+
 from fedkin.client.admin import AdminClient, AdminFile
 from fedkin.client.credentials import Credentials
 from fedkin.protocol.messages import FederationSettings
@@ -26,6 +28,11 @@ def enroll_fleet(
         )
         for index in shard.list_clients(workload.client_count)
     ]
+    # A cluster of an earlier release refuses the names of newer settings, so defaults are not sent.
+    defaults = FederationSettings()
+    changed_settings = {
+        name: value for name, value in asdict(settings).items() if value != getattr(defaults, name)
+    }
     with AdminClient(target.endpoints, target.admin_token, target.ca_certificate) as admin:
-        admin.create_federation(federation, SyntheticFleet(workload).initial_parameters, settings)
+        admin.create_federation(federation, SyntheticFleet(workload).initial_parameters, changed_settings)
         admin.register_credentials(federation, credentials)

@@ -9,7 +9,8 @@ import numpy as np
 from fedkin.protocol.errors import ConfigurationError
 
 FleetKind = Literal["clustered", "continuous", "alike"]
-OperationKind = Literal["sync", "retry", "read", "hub_sync"]
+OperationKind = Literal["sync", "retry", "read", "hub_sync", "surge_sync", "storm_read", "storm_retry"]
+SYNC_KINDS = frozenset({"sync", "surge_sync"})
 
 FRONT_COUNT = 4
 FRONT_RATE_FACTOR = 9
@@ -27,11 +28,19 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     duration_s: float = 120.0
     concurrency: int | None = None
     """If set, this many syncs are always in progress (a closed loop) and there is no schedule."""
+    time_limit_s: float | None = None
+    """If set, a closed loop starts no sync after this time."""
     front_share: float = 0.3
     """The fraction of syncs that arrive in clock-triggered fronts. The others arrive uniformly."""
     retry_share: float = 0.02
     read_share: float = 0.1
     slow_link_share: float = 0.0
+    storm_share: float = 0.0
+    """The fraction of clients that, from the peak on, read their model and repeat their last upload."""
+    storm_duration_s: float = 5.0
+    surge_syncs_per_s: float = 0.0
+    """The rate of further syncs, which arrive uniformly from the peak on."""
+    surge_duration_s: float = 60.0
     fleet: FleetKind = "clustered"
     has_hub: bool = False
     keep_alive: bool = False
@@ -42,6 +51,10 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
         for name, value in msgspec.structs.asdict(self).items():
             if isinstance(value, float) and not math.isfinite(value):
                 raise ConfigurationError(f"{name} is {value}, expected a finite number")
+        if self.concurrency is not None and (self.storm_share or self.surge_syncs_per_s):
+            raise ConfigurationError("a storm or a surge needs a schedule, so concurrency must not be set")
+        if self.concurrency is None and self.time_limit_s is not None:
+            raise ConfigurationError("time_limit_s applies to a closed loop, so concurrency must be set")
 
     @property
     def federation(self) -> str:
@@ -111,6 +124,16 @@ def create_schedule(workload: Workload, partition: Partition) -> list[Operation]
         syncs = generator.choice(sync_count, round(share * sync_count), p=popularity / popularity.sum())
         delays = generator.uniform(0, min(MAX_REPEAT_DELAY_S, workload.duration_s / 4), len(syncs))
         batches[kind] = ((times[syncs] + delays).tolist(), clients[syncs].tolist())
+    peak_time_s = workload.peak_time_s
+    storm_clients = generator.permutation(workload.client_count)[
+        : round(workload.storm_share * workload.client_count)
+    ]
+    storm_times = generator.uniform(0, workload.storm_duration_s, len(storm_clients))
+    batches["storm_read"] = ((peak_time_s + storm_times).tolist(), storm_clients.tolist())
+    surge_count = round(workload.surge_syncs_per_s * workload.surge_duration_s)
+    surge_times = np.sort(generator.uniform(0, workload.surge_duration_s, surge_count))
+    surge_clients = np.resize(generator.permutation(workload.client_count), surge_count)
+    batches["surge_sync"] = ((peak_time_s + surge_times).tolist(), surge_clients.tolist())
     if workload.has_hub:
         hub_times = times[::HUB_SYNC_INTERVAL].tolist()
         batches["hub_sync"] = (hub_times, [HUB_INDEX] * len(hub_times))
