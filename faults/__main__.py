@@ -12,7 +12,7 @@ import subprocess
 import sys
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, get_args
 
 import click
 import msgspec
@@ -27,6 +27,7 @@ from fedkin.cli.bench_options import add_load_options, list_failing_nodes
 from fedkin.client.admin import AdminClient, load_admin_file
 from fedkin.protocol.errors import FedkinError
 from fedkin.protocol.messages import FederationSettings
+from fedkin.protocol.schema import Encoding
 from fedkin.simulation.burst import report as burst_report
 from fedkin.simulation.burst.runner import BurstRunner, Fault
 from fedkin.simulation.burst.target import enroll_fleet
@@ -55,7 +56,10 @@ def _add_traffic_options(function: Callable[..., None]) -> Callable[..., None]:
         )
 
     for field in reversed(fields):
-        click.option(f"--{field.name.replace('_', '-')}", default=field.default)(call_with_settings)
+        option_type = click.Choice(choices) if (choices := get_args(field.type)) else None
+        click.option(f"--{field.name.replace('_', '-')}", default=field.default, type=option_type)(
+            call_with_settings
+        )
     return call_with_settings
 
 
@@ -134,7 +138,8 @@ def run_local(
 @main.command("suite")
 @click.argument("output_directory", type=click.Path(path_type=Path))
 @click.option("--seed", default=1)
-def run_suite(output_directory: Path, seed: int) -> None:
+@click.option("--encoding", default="float32", type=click.Choice(get_args(Encoding)))
+def run_suite(output_directory: Path, seed: int, encoding: Encoding) -> None:
     """Run at least 210 faults and 200,000 syncs on clusters of 3, 5 and 9 nodes in parallel. Needs root."""
     output_directory = _create_output_directory(output_directory)
     processes = {}
@@ -143,6 +148,7 @@ def run_suite(output_directory: Path, seed: int) -> None:
         options = [
             f"--nodes={node_count}",
             "--faults=70",
+            f"--encoding={encoding}",
             f"--syncs={sync_count}",
             f"--syncs-per-s={1.3 * sync_count / SUITE_DURATION_S:.0f}",
             f"--seed={100 * seed + node_count}",

@@ -36,6 +36,8 @@ _RESPONSIVE_FAULTS = frozenset(
 # Rounding each element to float32 changes a projection by a normal error whose standard deviation is below
 # 2**-24 times the norm, so this tolerance is more than 16 standard deviations.
 PROJECTION_TOLERANCE = 2**-20
+# Stochastic rounding of a model changes its projection by a standard deviation of at most half `step_norm`.
+STEP_TOLERANCE = 4
 
 UploadKey = tuple[str, int | None]
 
@@ -219,6 +221,8 @@ def _check_lineage(index: _Index) -> Iterator[str]:
     for operation, model in index.models:
         if operation.received and operation.received.digest != model.digest:
             yield f"{_describe(operation)} returned digest {operation.received.digest}, not {model.digest}"
+        if operation.reference_digest not in (None, model.digest):
+            yield f"{_describe(operation)} has digest {model.digest}, expected {operation.reference_digest}"
         if model.version == 0:
             continue
         weights = [entry.weight for entry in model.lineage]
@@ -233,7 +237,9 @@ def _check_lineage(index: _Index) -> Iterator[str]:
             projection += entry.weight * next(item.sent.projection for item in attempts if item.sent)
         else:
             received = operation.received
-            if received and not abs(received.projection - projection) <= PROJECTION_TOLERANCE * received.norm:
+            if received and not abs(received.projection - projection) <= (
+                PROJECTION_TOLERANCE * received.norm + STEP_TOLERANCE * received.step_norm
+            ):
                 yield f"{_describe(operation)} has projection {received.projection}, expected {projection}"
 
 
@@ -323,6 +329,10 @@ def _check_only_parameters(index: _Index) -> Iterator[str]:
 
 
 def _check_no_global_model(index: _Index) -> Iterator[str]:
+    for operation in index.operations:
+        received = operation.received if operation.kind == "get_initial_model" else None
+        if received and received.digest != index.history.header.initial_digest:
+            yield f"{_describe(operation)} returned digest {received.digest}, not the initial parameters"
     for operation, model in index.models:
         if model.version == 0 and (model.lineage or model.digest != index.history.header.initial_digest):
             yield f"{_describe(operation)} returned a version 0 that differs from the initial parameters"

@@ -19,7 +19,9 @@ NOT_SENT = "not_sent"
 NO_RESPONSE = "no_response"
 """The `error` of a request that may have been sent and got no complete response."""
 
-OperationKind = Literal["upload", "sync", "get_model", "get_status", "get_lineage", "get_upload"]
+OperationKind = Literal[
+    "upload", "sync", "get_model", "get_status", "get_lineage", "get_upload", "get_initial_model"
+]
 
 
 class Fingerprint(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -28,6 +30,8 @@ class Fingerprint(msgspec.Struct, frozen=True, array_like=True, gc=False):
     digest: str
     projection: float
     norm: float
+    step_norm: float = 0.0
+    """The norm of the quantization steps of all values, or 0 if the payload is not encoded."""
 
 
 class Header(msgspec.Struct, frozen=True, tag=True, kw_only=True):
@@ -60,6 +64,8 @@ class Operation(msgspec.Struct, tag=True, kw_only=True, omit_defaults=True, gc=F
     model: ModelInfo | None = None
     is_stale: bool = False
     received: Fingerprint | None = None
+    reference_digest: str | None = None
+    """The digest of the reference blend of an encoded model's lineage, if the recorder had all inputs."""
     status: ClientStatus | None = None
     is_final: bool = False
     """Whether the request was sent after the traffic and the faults had ended."""

@@ -16,11 +16,11 @@ from fedkin.protocol.schema import MAX_PAYLOAD_BYTES
 LOST_RESPONSE_FRACTION = 0.02
 _PATH_PATTERN = re.compile(
     r"/v1/federations/[^/]+/clients/(?P<client_id>[^/]+)"
-    r"(?:/uploads/(?P<sequence>\d+)|/models/(?P<version>\d+)/lineage|(?P<model>/model))?"
+    r"(?:/uploads/(?P<sequence>\d+)|/models/(?P<version>\d+)/lineage|(?P<model>/model)|(?P<initial>/initial-model))?"
 )
 _NECESSARY_FIELDS = frozenset(
     {"authorization", "content-length", "content-type", "expect", "host", "return", "min_version"}
-    | {"fedkin-digest", "if-none-match", "prefer"}
+    | {"accept", "fedkin-digest", "if-none-match", "prefer"}
 )
 
 
@@ -72,6 +72,8 @@ async def _parse_request(http_request: web.Request, recorder: Recorder) -> Reque
     kind: OperationKind
     if body:
         kind = "sync" if http_request.query.get("return") == "model" else "upload"
+    elif match["initial"]:
+        kind = "get_initial_model"
     elif match["sequence"]:
         kind = "get_upload"
     else:

@@ -2,18 +2,23 @@
 
 import ssl
 import time
+from collections import OrderedDict
 from typing import Self
 
 import aiohttp
 import msgspec
 
 from faults.history import NO_RESPONSE, NOT_SENT, HistoryWriter, Operation, OperationKind
-from faults.workload import Workload
+from faults.workload import Workload, get_payload
 from fedkin.protocol.messages import ClientStatus, ErrorBody, ModelEnvelope, ModelInfo, Receipt
-from fedkin.protocol.schema import METADATA_KEY
+from fedkin.protocol.reference_blend import blend_payloads
+from fedkin.protocol.schema import METADATA_KEY, Bytes, compute_digest
 
 REQUEST_TIMEOUT_S = 15.0
 INVALID_RESPONSE = "invalid_response"
+KEPT_PAYLOAD_COUNT = 20_000
+MAX_RECOMPUTED_PAYLOAD_BYTES = 16 * 2**10
+"""The reference blend of larger payloads would delay the traffic."""
 
 
 class Request(msgspec.Struct, frozen=True):
@@ -35,6 +40,7 @@ class Request(msgspec.Struct, frozen=True):
             "get_model": "/model" if self.version is None else f"/model?min_version={self.version}",
             "get_lineage": f"/models/{self.version}/lineage",
             "get_status": "",
+            "get_initial_model": "/initial-model",
         }[self.kind]
 
 
@@ -58,6 +64,7 @@ class Recorder:
         self.writer = writer
         self.is_final = False
         self.synced_uploads: set[tuple[str, int]] = set()
+        self._sent_payloads: OrderedDict[str, Bytes] = OrderedDict()
         connector = aiohttp.TCPConnector(
             limit=0, keepalive_timeout=2, ssl=ssl.create_default_context(cadata=ca_certificate)
         )
@@ -86,6 +93,8 @@ class Recorder:
             error=NO_RESPONSE,
             is_final=self.is_final,
         )
+        if request.body and operation.sent:
+            self._keep_payload(operation.sent.digest, get_payload(request.body))
         response = Response(operation)
         federation = self.writer.header.federation
         try:
@@ -124,6 +133,21 @@ class Recorder:
         except (aiohttp.ClientError, TimeoutError):
             return 502
 
+    def _keep_payload(self, digest: str, payload: Bytes) -> None:
+        """The rounding of an encoded model hides small errors from its projection, so it is recomputed."""
+        if self.workload.schema.encoding != "float32" and len(payload) <= MAX_RECOMPUTED_PAYLOAD_BYTES:
+            self._sent_payloads[digest] = payload
+            if len(self._sent_payloads) > KEPT_PAYLOAD_COUNT:
+                self._sent_payloads.popitem(last=False)
+
+    def _compute_reference_digest(self, model: ModelInfo) -> str | None:
+        if not model.lineage or any(entry.digest not in self._sent_payloads for entry in model.lineage):
+            return None
+        payloads = [self._sent_payloads[entry.digest] for entry in model.lineage]
+        return compute_digest(
+            blend_payloads(self.workload.schema, payloads, [entry.weight for entry in model.lineage])
+        )
+
     def _parse_response(self, response: Response) -> None:
         operation, body = response.operation, response.body
         if response.http_status not in (200, 201):
@@ -145,6 +169,7 @@ class Recorder:
             envelope = msgspec.json.decode(header["__metadata__"][METADATA_KEY], type=ModelEnvelope)
             operation.model, operation.is_stale = envelope.model, envelope.is_stale
             operation.receipt = envelope.receipt
+            operation.reference_digest = self._compute_reference_digest(envelope.model)
             if envelope.receipt:
                 self.synced_uploads.add((envelope.receipt.client_id, envelope.receipt.sequence))
 

@@ -20,6 +20,7 @@ from fedkin.client.admin import AdminClient
 from fedkin.client.audit import iterate_fragment_reports
 from fedkin.client.credentials import Credentials
 from fedkin.protocol.messages import FederationSettings
+from fedkin.protocol.schema import Encoding
 
 FAULTY_CLIENT_INTERVAL_S = 3.0
 READ_BACK_CONCURRENCY = 32
@@ -32,6 +33,7 @@ class TrafficSettings(msgspec.Struct, frozen=True, kw_only=True):
     client_count: int = 200
     syncs_per_s: float = 100.0
     parameter_count: int = 2048
+    encoding: Encoding = "float32"
     neighbor_count: int = 8
     upload_retention_s: float = 20.0
     history_retention_s: float = 300.0
@@ -125,8 +127,9 @@ class Traffic:
 @contextlib.asynccontextmanager
 async def open_traffic(admin: AdminClient, settings: TrafficSettings, path: Path) -> AsyncIterator[Traffic]:
     """Create the federation, enroll the clients, and record their history in the new file `path`."""
-    workload = Workload(settings.parameter_count)
+    workload = Workload(settings.parameter_count, settings.encoding)
     federation_settings = FederationSettings(
+        encoding=settings.encoding,
         neighbor_count=settings.neighbor_count,
         upload_retention_s=settings.upload_retention_s,
         history_retention_s=settings.history_retention_s,

@@ -166,6 +166,11 @@ BROKEN_EVENTS: dict[str, list[Event]] = {
     "lineage: other weights": read_changed_model(
         lambda model: replace(model, lineage=[create_entry("a3", 0.501), create_entry("b1", 0.499)])
     ),
+    "lineage: other reference blend": [create_operation("get_model", reference_digest="other", **VERSION_2)],
+    "lineage: error above the rounding": [
+        create_operation("get_model", **VERSION_2 | {"received": Fingerprint("a2+b1", 3.5, 1, 0.1)})
+    ],
+    "no_global_model: changed initial model": [create_operation("get_initial_model", received=OTHER_BYTES)],
     "lineage: unlisted input": read_changed_model(lambda model: replace(model, lineage=model.lineage[:1])),
     "lineage: input from the future": [
         create_operation("get_model", **create_model(3, "a3")),

@@ -4,6 +4,7 @@ import itertools
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from faults.injector import Injector, IsolatedInjector
 from faults.report import format_report
@@ -29,9 +30,17 @@ EPISODES = {
 }
 
 
+@pytest.mark.parametrize("encoding", ["float32", "int8"])
 @pytest.mark.parametrize("name", EPISODES)
-def test_promises_hold_under_faults(name: str, tmp_path: Path) -> None:
-    report = run_faults(tmp_path, 3, EPISODES[name], SETTINGS, tls=name == "disks", min_sync_count=200)
+def test_promises_hold_under_faults(name: str, encoding: str, tmp_path: Path) -> None:
+    report = run_faults(
+        tmp_path,
+        3,
+        EPISODES[name],
+        replace(SETTINGS, encoding=encoding),
+        tls=name == "disks",
+        min_sync_count=200,
+    )
     assert not report.violations, format_report(report)
     assert report.fault_count == sum(len(episode.faults) for episode in EPISODES[name])
     assert report.read_back_count >= SETTINGS.client_count // 2

@@ -17,6 +17,8 @@ from fedkin.protocol.messages import LineageEntry, Receipt
 from fedkin.protocol.schema import compute_digest
 from fedkin.simulation.burst.checks import AnswerChecker
 from fedkin.simulation.burst.fleet import SyntheticFleet
+from fedkin.simulation.burst.results import Sample
+from fedkin.simulation.burst.timeline import Interval, create_timeline
 from fedkin.simulation.burst.workload import HUB_INDEX, Partition, Workload, create_schedule, get_client_id
 from fedkin.testing import LocalCluster
 
@@ -72,8 +74,9 @@ def test_nearest_neighbors_follow_the_fleet_structure():
     assert np.linalg.norm(fleet.coordinates[nearest] - fleet.coordinates, axis=1).mean() < 0.2
 
 
-def test_checker_reports_each_kind_of_wrong_answer():
-    fleet = SyntheticFleet(Workload(client_count=3, parameter_count=100))
+@pytest.mark.parametrize("encoding", ["float32", "int8"])
+def test_checker_reports_each_kind_of_wrong_answer(encoding):
+    fleet = SyntheticFleet(Workload(client_count=3, parameter_count=100, encoding=encoding))
     payloads = [fleet.generate_payload(index, 5) for index in range(3)]
     weights = [0.5, 0.3, 0.2]
     lineage = [
@@ -82,7 +85,7 @@ def test_checker_reports_each_kind_of_wrong_answer():
     blended = blend_parameters(fleet.schema, payloads, weights)
     digest = lineage[0].digest
     correct = Model(
-        fleet.schema.unpack(blended), 2, "a", False, lineage, 0.0, Receipt("store-0", 5, 9, digest)
+        fleet.schema.decode(blended), 2, "a", False, lineage, 0.0, Receipt("store-0", 5, 9, digest)
     )
 
     def list_violations(**changes):
@@ -100,7 +103,8 @@ def test_checker_reports_each_kind_of_wrong_answer():
     assert "own upload first" in list_violations(lineage=lineage[::-1])
     assert "two round ids" in list_violations(receipt=Receipt("store-0", 5, 10, digest))
     assert "got the receipt" in list_violations(receipt=Receipt("store-0", 5, 9, "other"))
-    assert "differs from the weighted sum" in list_violations(parameters=fleet.schema.unpack(payloads[0]))
+    assert "differs from the weighted sum" in list_violations(parameters=fleet.schema.decode(payloads[0]))
+    assert "at sampled positions" in list_violations(parameters=fleet.schema.decode(payloads[1]))
     old_lineage = [LineageEntry("store-0", 4, 9, digest, 0.5), *lineage[1:]]
     assert "older than the upload" in list_violations(lineage=old_lineage)
     assert "wrong digest" in list_violations(lineage=old_lineage)
@@ -117,6 +121,34 @@ def test_burst_completes_over_tls_and_slow_links_with_a_node_killed(tmp_path):
     assert report["recomputed_count"] > 0
     assert report["server_cpu_ms_per_sync"] > 0
     assert report["peer_bytes_per_sync"] > 0
+
+
+def test_encoded_burst_completes_with_a_storm_a_surge_and_a_restart_of_all_nodes(tmp_path):
+    load = ["--encoding=int8", "--storm-share=0.5", "--storm-duration=1", "--surge=20", "--surge-duration=1"]
+    fault = ["--nodes=1", "--fault=kill", "--fault-duration=0", "--timeout=120"]
+    process = run_bench("burst", *SMALL_LOAD, *load, *fault, "--json", tmp_path / "report")
+    assert process.returncode == 0, process.stdout + process.stderr
+    report = json.loads((tmp_path / "report").read_text())
+    counts = {kind: row["completed_count"] for kind, row in report["latencies"].items()}
+    assert counts == {
+        "sync": 60,
+        "read": 6,
+        "retry": 1,
+        "storm_read": 20,
+        "storm_retry": 20,
+        "surge_sync": 20,
+    }
+    assert report["quorum_time_s"] > 0.75
+    assert report["nodes"][0]["is_reachable"]
+
+
+def test_timeline_counts_goodput_by_completion_and_latency_by_arrival():
+    samples = [
+        Sample("sync", False, 0.5, 0.5, 2.5),
+        Sample("surge_sync", False, 1.0, 1.0, 1.5, "IncompleteModel"),
+        Sample("read", False, 0.0, 0.0, 9.0),
+    ]
+    assert create_timeline(samples) == [Interval(1, 0, 0, 2000), Interval(1, 0, 1, 500), Interval(0, 1, 0, 0)]
 
 
 def test_shards_load_an_existing_cluster_and_are_merged(tmp_path):
@@ -151,6 +183,8 @@ def test_sigterm_stops_the_generators_and_deletes_the_local_cluster(tmp_path):
     [
         (["burst", "--shard", "2", "2"], "shard index 2 is outside 0 to 1"),
         (["burst", "--fault=kill", "--fault-node=5"], "--fault-node below 5"),
+        (["burst", "--fault=kill", "--concurrency=4"], "--fault needs --fault-at"),
+        (["burst", "--surge=10", "--concurrency=4"], "needs a schedule"),
         (["burst", "--duration=nan"], "duration_s is nan"),
         (["burst", "--admin-file", __file__, "--tls"], "need a local cluster"),
         (["merge", __file__], "is not a --results file"),

@@ -6,7 +6,7 @@ from typing import Any, TypeVar, get_args
 import click
 
 from fedkin.cli.parameter_types import POSITIVE_INTEGER
-from fedkin.protocol.schema import MAX_PAYLOAD_BYTES
+from fedkin.protocol.schema import MAX_PAYLOAD_BYTES, Encoding
 from fedkin.simulation.burst.workload import FleetKind, Workload
 
 F = TypeVar("F", bound=Callable[..., None])
@@ -28,6 +28,9 @@ _OPTIONS = [
         "parameter_count",
         "float32 values per model.",
         type=click.IntRange(1, MAX_PAYLOAD_BYTES // 4),
+    ),
+    _workload_option(
+        "--encoding", "encoding", "The federation's encoding.", type=click.Choice(get_args(Encoding))
     ),
     _workload_option("--syncs", "sync_count", "Syncs in the burst, over all shards.", type=POSITIVE_INTEGER),
     _workload_option("--duration", "duration_s", "Seconds in which the syncs arrive.", type=_SECONDS),

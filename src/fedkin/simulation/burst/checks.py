@@ -1,10 +1,12 @@
 """Checks of the models that a load generator receives."""
 
 import math
+import zlib
 
 import numpy as np
 
 from fedkin.client.model import Model
+from fedkin.protocol.reference_blend import blend_payloads
 from fedkin.protocol.schema import compute_digest
 from fedkin.simulation.burst.fleet import SyntheticFleet
 from fedkin.simulation.burst.workload import get_client_index
@@ -40,10 +42,8 @@ class AnswerChecker:
             self.violations.append(f"{subject} has weights that sum to {total}")
         elif model.lineage[0].client_id != client_id:
             self.violations.append(f"{subject} does not list its own upload first")
-        stride = max(1, len(model.parameters["weights"]) // SAMPLED_POSITION_COUNT)
-        self._compare_blend(
-            subject, model, slice(int.from_bytes(model.digest.encode()) % stride, None, stride)
-        )
+        elif not self._matches_sampled_blend(model):
+            self.violations.append(f"{subject} differs from its lineage at sampled positions")
 
     def check_receipt(self, client_id: str, sequence: int, digest: str, model: Model) -> None:
         subject = f"{client_id} sequence {sequence}"
@@ -57,25 +57,31 @@ class AnswerChecker:
             self.violations.append(f"{subject} got a model that is older than the upload")
 
     def recompute_model(self, client_id: str, model: Model) -> None:
-        """Regenerate every input of `model`, and compare its digests and all of its values."""
-        subject = f"{client_id} version {model.version}"
-        for entry in model.lineage:
-            payload = self._fleet.generate_payload(get_client_index(entry.client_id), entry.sequence)
+        """Regenerate every input of `model`, and require their reference blend to equal it bit for bit."""
+        subject, schema = f"{client_id} version {model.version}", self._fleet.schema
+        payloads = [
+            self._fleet.generate_payload(get_client_index(entry.client_id), entry.sequence)
+            for entry in model.lineage
+        ]
+        for entry, payload in zip(model.lineage, payloads, strict=True):
             if compute_digest(payload) != entry.digest:
                 self.violations.append(f"{subject} lists a wrong digest for {entry.client_id}")
-        self._compare_blend(subject, model, slice(None))
+        if payloads:
+            expected = schema.decode(
+                blend_payloads(schema, payloads, [entry.weight for entry in model.lineage])
+            )
+            if not np.array_equal(model.parameters["weights"], expected["weights"]):
+                self.violations.append(f"{subject} differs from the weighted sum of its lineage")
 
-    def _compare_blend(self, subject: str, model: Model, positions: slice) -> None:
-        if not model.lineage:
-            return
+    def _matches_sampled_blend(self, model: Model) -> bool:
+        actual = model.parameters["weights"]
+        stride = max(1, len(actual) // SAMPLED_POSITION_COUNT)
+        positions = slice(zlib.crc32(model.digest.encode()) % stride, None, stride)
         inputs = [
             self._fleet.generate_values(get_client_index(entry.client_id), entry.sequence, positions)
             for entry in model.lineage
         ]
         # einsum, unlike dot, starts no BLAS threads.
         expected = np.einsum("i,ij", [entry.weight for entry in model.lineage], np.array(inputs))
-        if (
-            not np.abs(model.parameters["weights"][positions] - expected).max()
-            <= 2e-6 * np.abs(expected).max()
-        ):
-            self.violations.append(f"{subject} differs from the weighted sum of its lineage")
+        tolerance = 1e-6 * np.abs(expected).max() + self._fleet.max_encoding_error
+        return bool(np.abs(actual[positions] - expected).max() <= tolerance)

@@ -10,8 +10,9 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
+from fedkin.protocol.int8 import MAX_LEVEL, create_schema
 from fedkin.protocol.schema import Bytes, Schema
-from fedkin.simulation.burst.workload import HUB_INDEX, Workload
+from fedkin.simulation.burst.workload import HUB_INDEX, Workload, get_client_id
 
 GROUP_COUNT = 24
 _SEQUENCE_WINDOW_COUNT = 1_000_003
@@ -43,10 +44,19 @@ class SyntheticFleet:
         self.groups = generator.choice(GROUP_COUNT, client_count, p=group_shares / group_shares.sum())
         self.coordinates = generator.uniform(-1, 1, (client_count, 2)).astype(np.float32)
         self.initial_parameters = {"weights": np.zeros(size, np.float32)}
-        self.schema = Schema.from_parameters(self.initial_parameters)
+        declared = Schema.from_parameters(self.initial_parameters)
+        self.schema = create_schema(workload.encoding, declared, declared.pack(self.initial_parameters))
+        pools = [self._client_pool, self._sequence_pool, self._position_pool]
+        pools += [self._position_pool] * (workload.fleet == "continuous")
+        max_step = 2 * sum(float(np.abs(pool).max()) for pool in pools) / MAX_LEVEL
+        self.max_encoding_error = 2 * max_step if workload.encoding == "int8" else 0.0
+        """How far the rounding of the uploads and of the model can move one value of a model."""
 
     def generate_payload(self, client_index: int, sequence: int) -> Bytes:
-        return self.generate_values(client_index, sequence).view(np.uint8)
+        values = self.generate_values(client_index, sequence)
+        if self._workload.encoding == "float32":
+            return values.view(np.uint8)  # `encode` would copy and validate them.
+        return self.schema.encode({"weights": values}, get_client_id(client_index), sequence)
 
     def generate_values(
         self, client_index: int, sequence: int, positions: slice = slice(None)

@@ -141,7 +141,8 @@ class LoadGenerator:
         client_id = get_client_id(operation.client_index)
         path = f"/v1/federations/{self._workload.federation}/clients/{client_id}"
         if operation.kind in ("read", "storm_read"):
-            return await self._send_request(transport, client_id, Request("GET", f"{path}/model"), sample)
+            read = Request("GET", f"{path}/model", accepts_encoded=self._workload.encoding != "float32")
+            return await self._send_request(transport, client_id, read, sample)
         sequence = sequence or self._choose_sequence(operation)
         payload = self._fleet.generate_payload(operation.client_index, sequence)
         request = Request(

@@ -1,17 +1,19 @@
 """Reads the nodes' resource counters from /metrics."""
 
 import asyncio
-import ssl
 from collections.abc import Sequence
 
-import aiohttp
 from prometheus_client.parser import text_string_to_metric_families
 
 from fedkin.client.admin import AdminFile
+from fedkin.client.transport import Request, Transport
+from fedkin.protocol.errors import FedkinError
 from fedkin.simulation.burst.results import NodeUsage
 
 SCRAPE_TIMEOUT_S = 2.0
 QUORUM_POLL_INTERVAL_S = 0.1
+QUORUM_SCRAPE_TIMEOUT_S = 0.5
+"""Short, so that the transport's backoff does not delay the detection."""
 _COUNTER_FIELDS = {
     "fedkin_node_cpu_seconds_total": "cpu_s",
     "fedkin_etcd_cpu_seconds_total": "etcd_cpu_s",
@@ -25,7 +27,7 @@ class ClusterMonitor:
     """Sums the increases of counters between scrapes, across restarts of a node."""
 
     def __init__(self, target: AdminFile) -> None:
-        self._tls = ssl.create_default_context(cadata=target.ca_certificate)
+        self._target = target
         self._previous: dict[str, dict[str, float]] = {}
         self.nodes: Sequence[NodeUsage] = [NodeUsage(endpoint.rstrip("/")) for endpoint in target.endpoints]
 
@@ -37,7 +39,7 @@ class ClusterMonitor:
 
         async def poll_node(node: NodeUsage) -> None:
             while True:
-                await self._scrape_node(node)
+                await self._scrape_node(node, QUORUM_SCRAPE_TIMEOUT_S)
                 if node.is_reachable and node.has_quorum:
                     return
                 await asyncio.sleep(QUORUM_POLL_INTERVAL_S)
@@ -49,15 +51,16 @@ class ClusterMonitor:
             for poll in polls:
                 poll.cancel()
 
-    async def _scrape_node(self, node: NodeUsage) -> None:
+    async def _scrape_node(self, node: NodeUsage, timeout_s: float = SCRAPE_TIMEOUT_S) -> None:
+        transport = Transport(
+            [node.endpoint], self._target.admin_token, self._target.ca_certificate, keep_alive=False
+        )
         try:
-            async with (
-                asyncio.timeout(SCRAPE_TIMEOUT_S),
-                aiohttp.ClientSession() as session,
-                session.get(f"{node.endpoint}/metrics", ssl=self._tls, raise_for_status=True) as response,
-            ):
-                text = await response.text()
-        except (aiohttp.ClientError, OSError):
+            async with asyncio.timeout(timeout_s):
+                text = await transport.send(
+                    Request("GET", "/metrics"), lambda response: response.body.decode()
+                )
+        except (FedkinError, TimeoutError):
             node.is_reachable = False
             return
         values = {

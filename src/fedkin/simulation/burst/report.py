@@ -160,8 +160,8 @@ def format_report(report: Report) -> str:
     lines += [
         f"throughput: {report.syncs_per_s:.1f} syncs/s over {report.elapsed_s:.1f} s, "
         f"{report.attempts_per_operation:.3f} attempts per operation, fault: {report.fault or 'none'}",
-        f"models: {report.mean_input_count:.1f} inputs on average{hub}; {report.recomputed_count} recomputed "
-        f"from their lineages; {report.violation_count} wrong answers",
+        f"{report.workload.encoding} models: {report.mean_input_count:.1f} inputs on average{hub}; "
+        f"{report.recomputed_count} recomputed from their lineages; {report.violation_count} wrong answers",
         f"generator: {report.generator_cpu_ms_per_operation:.2f} ms CPU per operation, "
         f"p99 start delay {report.generator_delay_p99_ms:.1f} ms",
     ]

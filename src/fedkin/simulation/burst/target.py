@@ -2,13 +2,17 @@
 
 import hmac
 
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from fedkin.client.admin import AdminClient, AdminFile
 from fedkin.client.credentials import Credentials
 from fedkin.protocol.messages import FederationSettings
 from fedkin.simulation.burst.fleet import SyntheticFleet
 from fedkin.simulation.burst.workload import Partition, Workload, get_client_id
+
+
+class _SparseSettings(FederationSettings, frozen=True, omit_defaults=True):
+    """A cluster of an earlier release refuses the names of newer settings, so defaults are not sent."""
 
 
 def derive_token(target: AdminFile, federation: str, client_index: int) -> str:
@@ -28,11 +32,7 @@ def enroll_fleet(
         )
         for index in shard.list_clients(workload.client_count)
     ]
-    # A cluster of an earlier release refuses the names of newer settings, so defaults are not sent.
-    defaults = FederationSettings()
-    changed_settings = {
-        name: value for name, value in asdict(settings).items() if value != getattr(defaults, name)
-    }
+    settings = replace(_SparseSettings(**asdict(settings)), encoding=workload.encoding)
     with AdminClient(target.endpoints, target.admin_token, target.ca_certificate) as admin:
-        admin.create_federation(federation, SyntheticFleet(workload).initial_parameters, changed_settings)
+        admin.create_federation(federation, SyntheticFleet(workload).initial_parameters, settings)
         admin.register_credentials(federation, credentials)

@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 
 from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.schema import Encoding
 
 FleetKind = Literal["clustered", "continuous", "alike"]
 OperationKind = Literal["sync", "retry", "read", "hub_sync", "surge_sync", "storm_read", "storm_retry"]
@@ -24,6 +25,7 @@ HUB_SYNC_INTERVAL = 50
 class Workload(msgspec.Struct, frozen=True, kw_only=True):
     client_count: int = 12_000
     parameter_count: int = 200_000
+    encoding: Encoding = "float32"
     sync_count: int = 8_000
     duration_s: float = 120.0
     concurrency: int | None = None
@@ -60,7 +62,7 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     def federation(self) -> str:
         """A name that covers everything the uploads depend on, so that equal fleets share a preload."""
         fleet = f"{self.fleet}-hub" if self.has_hub else self.fleet
-        return f"bench-{fleet}-{self.client_count}x{self.parameter_count}-{self.seed}"
+        return f"bench-{fleet}-{self.client_count}x{self.parameter_count}-{self.encoding}-{self.seed}"
 
     @property
     def peak_time_s(self) -> float:
