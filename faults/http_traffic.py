@@ -3,11 +3,17 @@
 import asyncio
 import random
 import time
+from collections import deque
 from collections.abc import Awaitable, Callable
+
+from msgspec.structs import replace
 
 from faults.checker import RETRYABLE_ERRORS, STALL_TIMEOUT_S
 from faults.history import Completion, Operation, OperationKind
 from faults.recorder import REQUEST_TIMEOUT_S, Recorder, Request
+from faults.workload import get_payload
+from fedkin.protocol.messages import format_etag
+from fedkin.protocol.schema import compute_digest
 
 HEDGE_DELAY_S = 1.0
 MAX_BACKOFF_S = 0.2
@@ -20,7 +26,10 @@ class HttpClient:
         self._recorder = recorder
         self._token = token
         self._random = random.Random(f"{seed}/{client_id}")
+        # A separate generator, so that the use of optional headers changes no other choice of a seed.
+        self._variation_random = random.Random(f"{seed}/{client_id}/headers")
         self._versions = [0]
+        self._etags: deque[str] = deque(maxlen=2)
         self._node_count = len(recorder.endpoints)
 
     async def write_once(self) -> None:
@@ -50,7 +59,10 @@ class HttpClient:
         ]
         if len(self._versions) > 1:
             requests.append(self.create_read("get_lineage", version=self._random.choice(self._versions[1:])))
-        await self._send(self._random.choice(requests))
+        request = self._random.choice(requests)
+        if request.kind == "get_model" and self._etags and self._variation_random.random() < 0.5:
+            request = replace(request, headers={"if-none-match": self._variation_random.choice(self._etags)})
+        await self._send(request)
 
     async def sync(self) -> None:
         start_s = time.time()
@@ -108,6 +120,7 @@ class HttpClient:
         operation = (await self._recorder.send_request(node_index, request, timeout_s)).operation
         if operation.model and operation.model.version > self._versions[-1]:
             self._versions.append(operation.model.version)
+            self._etags.append(format_etag(operation.model.version, operation.model.digest))
         return operation
 
     async def _upload_then_read(self) -> None:
@@ -134,4 +147,9 @@ class HttpClient:
     async def _retry_old_upload(self) -> None:
         if self.sequence:
             sequence = self._random.randint(1, self.sequence)
-            await self._send(self._create_upload("sync", sequence, variant=self._random.randrange(2)))
+            request = self._create_upload("sync", sequence, variant=self._random.randrange(2))
+            if request.body and self._variation_random.random() < 0.5:
+                request = replace(
+                    request, headers={"fedkin-digest": compute_digest(get_payload(request.body))}
+                )
+            await self._send(request)

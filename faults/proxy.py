@@ -16,8 +16,10 @@ from fedkin.protocol.schema import MAX_PAYLOAD_BYTES
 LOST_RESPONSE_FRACTION = 0.02
 _PATH_PATTERN = re.compile(
     r"/v1/federations/[^/]+/clients/(?P<client_id>[^/]+)"
-    r"(?:/uploads/(?P<sequence>\d+)|/models/(?P<version>\d+)/lineage|(?P<model>/model)|(?P<initial>/initial-model))?"
+    r"(?:/uploads/(?P<sequence>\d+)|/models/(?P<version>\d+)/lineage|"
+    r"(?P<model>/model)|(?P<initial>/initial-model))?"
 )
+_FORWARDED_HEADERS = ("fedkin-digest", "if-none-match")
 _NECESSARY_FIELDS = frozenset(
     {"authorization", "content-length", "content-type", "expect", "host", "return", "min_version"}
     | {"accept", "fedkin-digest", "if-none-match", "prefer"}
@@ -45,7 +47,7 @@ async def run_proxy(recorder: Recorder, seed: int) -> AsyncIterator[list[str]]:
         headers = {
             name: re.sub(r"https?://[^,\s]+", lambda match: proxy_endpoints[match[0]], value)
             for name, value in response.headers.items()
-            if name.startswith("fedkin-") or name in ("content-type", "retry-after")
+            if name.startswith("fedkin-") or name in ("content-type", "etag", "retry-after")
         }
         return web.Response(status=response.http_status, headers=headers, body=response.body)
 
@@ -89,5 +91,8 @@ async def _parse_request(http_request: web.Request, recorder: Recorder) -> Reque
         sequence=int(match["sequence"]) if match["sequence"] else None,
         version=int(version) if version else None,
         body=body,
+        headers={
+            name: http_request.headers[name] for name in _FORWARDED_HEADERS if name in http_request.headers
+        },
         extra_fields=tuple(sorted(fields - _NECESSARY_FIELDS)),
     )

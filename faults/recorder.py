@@ -2,7 +2,7 @@
 
 import ssl
 import time
-from collections import OrderedDict
+from collections import OrderedDict, defaultdict
 from typing import Self
 
 import aiohttp
@@ -10,7 +10,7 @@ import msgspec
 
 from faults.history import NO_RESPONSE, NOT_SENT, HistoryWriter, Operation, OperationKind
 from faults.workload import Workload, get_payload
-from fedkin.protocol.messages import ClientStatus, ErrorBody, ModelEnvelope, ModelInfo, Receipt
+from fedkin.protocol.messages import ClientStatus, ErrorBody, ModelEnvelope, ModelInfo, Receipt, format_etag
 from fedkin.protocol.reference_blend import blend_payloads
 from fedkin.protocol.schema import METADATA_KEY, Bytes, compute_digest
 
@@ -29,6 +29,7 @@ class Request(msgspec.Struct, frozen=True):
     version: int | None = None
     body: bytes | None = None
     extra_fields: tuple[str, ...] = ()
+    headers: dict[str, str] = {}
 
     @property
     def path(self) -> str:
@@ -65,6 +66,7 @@ class Recorder:
         self.is_final = False
         self.synced_uploads: set[tuple[str, int]] = set()
         self._sent_payloads: OrderedDict[str, Bytes] = OrderedDict()
+        self._models_by_etag: dict[str, dict[str, ModelInfo]] = defaultdict(dict)
         connector = aiohttp.TCPConnector(
             limit=0, keepalive_timeout=2, ssl=ssl.create_default_context(cadata=ca_certificate)
         )
@@ -103,13 +105,14 @@ class Recorder:
                 f"{self.endpoints[node_index]}/v1/federations/{federation}"
                 f"/clients/{request.client_id}{request.path}",
                 data=request.body,
-                headers={"Authorization": f"Bearer {request.token}"},
+                headers={"Authorization": f"Bearer {request.token}", **request.headers},
+                expect100="fedkin-digest" in request.headers,
                 timeout=aiohttp.ClientTimeout(total=timeout_s),
             ) as http_response:
                 response.body = await http_response.read()
             response.http_status = http_response.status
             response.headers = {name.lower(): value for name, value in http_response.headers.items()}
-            self._parse_response(response)
+            self._parse_response(request, response)
         except aiohttp.ClientConnectorError as error:
             operation.error, operation.message = NOT_SENT, repr(error.os_error)
         except (aiohttp.ClientError, TimeoutError) as error:
@@ -148,8 +151,13 @@ class Recorder:
             blend_payloads(self.workload.schema, payloads, [entry.weight for entry in model.lineage])
         )
 
-    def _parse_response(self, response: Response) -> None:
+    def _parse_response(self, request: Request, response: Response) -> None:
         operation, body = response.operation, response.body
+        if response.http_status == 304:
+            # The node claims that this model is current, which the checker treats as if it had been sent.
+            operation.model = self._models_by_etag[operation.client_id][request.headers["if-none-match"]]
+            operation.error, operation.is_stale = None, response.headers.get("fedkin-stale") == "true"
+            return
         if response.http_status not in (200, 201):
             error = msgspec.json.decode(body, type=ErrorBody)
             operation.error, operation.message = error.code, error.message
@@ -169,6 +177,8 @@ class Recorder:
             envelope = msgspec.json.decode(header["__metadata__"][METADATA_KEY], type=ModelEnvelope)
             operation.model, operation.is_stale = envelope.model, envelope.is_stale
             operation.receipt = envelope.receipt
+            models = self._models_by_etag[operation.client_id]
+            models[format_etag(envelope.model.version, envelope.model.digest)] = envelope.model
             operation.reference_digest = self._compute_reference_digest(envelope.model)
             if envelope.receipt:
                 self.synced_uploads.add((envelope.receipt.client_id, envelope.receipt.sequence))

@@ -36,11 +36,26 @@ def install_flower(environment_directory: Path) -> Path:
     python = environment_directory / "bin" / "python"
     if not python.exists():
         subprocess.run([sys.executable, "-m", "venv", environment_directory], check=True)
-    subprocess.run([python, "-m", "pip", "install", "-q", "-r", DIRECTORY / "requirements.txt"], check=True)
+    subprocess.run(
+        [
+            python,
+            "-m",
+            "pip",
+            "install",
+            "-q",
+            "-r",
+            DIRECTORY / "requirements.txt",
+            "-e",
+            DIRECTORY.parents[1],
+        ],
+        check=True,
+    )
     return python
 
 
-def measure_flower(python: Path, client_count: int, parameter_count: int, repeat_count: int) -> list[tuple]:
+def measure_flower(
+    python: Path, encoding: str, client_count: int, parameter_count: int, repeat_count: int
+) -> list[tuple]:
     """Return (CPU ms per sync, syncs per second) of each round after the warm-up."""
     with contextlib.ExitStack() as stack:
         port = stack.enter_context(reserve_port()).getsockname()[1]
@@ -48,7 +63,7 @@ def measure_flower(python: Path, client_count: int, parameter_count: int, repeat
         environment["FLWR_HOME"] = stack.enter_context(tempfile.TemporaryDirectory())
 
         def start_script(name: str, *arguments: int) -> subprocess.Popen:
-            command = [python, DIRECTORY / name, *map(str, (port, *arguments))]
+            command = [python, DIRECTORY / name, *map(str, (port, encoding, *arguments))]
             process = stack.enter_context(subprocess.Popen(command, env=environment, stdout=subprocess.PIPE))
             stack.callback(process.kill)
             return process
@@ -65,12 +80,13 @@ def measure_flower(python: Path, client_count: int, parameter_count: int, repeat
 
 
 def measure_fedkin(
-    node_count: int, client_count: int, parameter_count: int, repeat_count: int
+    node_count: int, encoding: str, client_count: int, parameter_count: int, repeat_count: int
 ) -> list[tuple]:
     """The same figures for passes in which every client syncs once, after as many warm-up passes."""
     with tempfile.NamedTemporaryFile() as file:
         options = {
             "--nodes": node_count,
+            "--encoding": encoding,
             "--clients": client_count,
             "--parameters": parameter_count,
             "--syncs": client_count,
@@ -90,21 +106,35 @@ def measure_fedkin(
 @click.option("--parameters", "parameter_count", default=200_000, type=click.IntRange(min=1000))
 @click.option("--repeats", "repeat_count", default=3, type=click.IntRange(min=1))
 @click.option("--flower-environment", default=".tools/flower", type=click.Path(path_type=Path))
-def main(flower_environment: Path, **sizes: int) -> None:
+@click.option("--flower-python", type=click.Path(exists=True), help="An interpreter that already has Flower.")
+@click.option("--encoding", default="float32", type=click.Choice(["float32", "int8"]))
+@click.option("--nodes", "node_counts", default=[1, 5], multiple=True, type=click.IntRange(1, 31))
+def main(
+    flower_environment: Path, flower_python: str | None, encoding: str, node_counts: list[int], **sizes: int
+) -> None:
     """Print a table of server CPU per sync. Flower's gRPC server accepts at most 1,000 clients."""
-    results = {"Flower": measure_flower(install_flower(flower_environment), **sizes)}
-    for node_count in (1, 5):
-        results[f"fedkin, N = {node_count}"] = measure_fedkin(node_count, **sizes)
-    flower_cpu_ms = statistics.median(cpu_ms for cpu_ms, _ in results["Flower"])
-    click.echo(
-        "| System | CPU ms per sync, median | Range | Ratio to Flower | Syncs/s |\n|---|---|---|---|---|"
-    )
+    python = Path(flower_python) if flower_python else install_flower(flower_environment)
+    results = {
+        f"Flower, {name}": measure_flower(python, name, **sizes) for name in sorted({"float32", encoding})
+    }
+    baselines_ms = {name: statistics.median(cpu_ms for cpu_ms, _ in rows) for name, rows in results.items()}
+    for node_count in node_counts:
+        results[f"fedkin, {encoding}, N = {node_count}"] = measure_fedkin(node_count, encoding, **sizes)
+    columns = [
+        "System",
+        "CPU ms per sync, median",
+        "Range",
+        *(f"Ratio to {name}" for name in baselines_ms),
+        "Syncs/s",
+    ]
+    click.echo(f"| {' | '.join(columns)} |\n{'|---' * len(columns)}|")
     for name, rows in results.items():
         cpu_ms, rates = zip(*rows, strict=True)
         median_ms = statistics.median(cpu_ms)
+        ratios = " | ".join(f"{median_ms / baseline_ms:.2f}" for baseline_ms in baselines_ms.values())
         click.echo(
             f"| {name} | {median_ms:.1f} | {min(cpu_ms):.1f} to {max(cpu_ms):.1f} | "
-            f"{median_ms / flower_cpu_ms:.2f} | {statistics.median(rates):.0f} |"
+            f"{ratios} | {statistics.median(rates):.0f} |"
         )
 
 

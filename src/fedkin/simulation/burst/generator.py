@@ -5,13 +5,16 @@ import gc
 import math
 import random
 import time
+import zlib
 from collections.abc import Iterator, Sequence
+from dataclasses import replace
 
 from fedkin.client.admin import AdminFile
 from fedkin.client.connections import SharedSession
 from fedkin.client.model import Model, parse_model
 from fedkin.client.transport import Request, Response, Transport
-from fedkin.protocol.errors import FedkinError, UnavailableError
+from fedkin.protocol.errors import FedkinError, ModelPendingError, UnavailableError
+from fedkin.protocol.messages import format_etag
 from fedkin.protocol.schema import compute_digest
 from fedkin.simulation.burst.checks import AnswerChecker
 from fedkin.simulation.burst.fleet import SyntheticFleet
@@ -35,6 +38,8 @@ class LoadGenerator:
         self._fleet = fleet
         self._operations = operations
         self._checker = AnswerChecker(fleet)
+        self.received_models: dict[str, Model] = {}
+        """Each client's latest model, without parameters and neighbors. The caller may set earlier ones."""
         self._samples: list[Sample] = []
         self._sequences: dict[int, int] = {}
         self._proxies: dict[str, str] = {}
@@ -104,7 +109,6 @@ class LoadGenerator:
             sample.has_hub_input = any(entry.client_id == hub_id for entry in model.lineage)
             if model.omitted_weight > 0:
                 sample.error = f"IncompleteModel: omitted_weight is {model.omitted_weight:.3g}"
-            self._keep_model(get_client_id(operation.client_index), model)
         sample.finished_s = self._get_time()
         sample.attempt_count = transport.attempt_count
         await transport.close()
@@ -113,7 +117,9 @@ class LoadGenerator:
             await self._run_operation(retry, own_sequence)
 
     def _keep_model(self, client_id: str, model: Model) -> None:
-        """Keep a uniform sample of the models (reservoir sampling)."""
+        """Keep a uniform sample of the models (reservoir sampling), and each client's latest version."""
+        if model.version == self._checker.get_version_floor(client_id):
+            self.received_models[client_id] = replace(model, parameters={}, lineage=model.lineage[:1])
         self._model_count += 1
         if len(self._kept_models) < RECOMPUTED_MODEL_COUNT:
             self._kept_models.append((client_id, model))
@@ -140,16 +146,30 @@ class LoadGenerator:
     ) -> Model:
         client_id = get_client_id(operation.client_index)
         path = f"/v1/federations/{self._workload.federation}/clients/{client_id}"
+        read = Request("GET", f"{path}/model", accepts_encoded=self._workload.encoding != "float32")
         if operation.kind in ("read", "storm_read"):
-            read = Request("GET", f"{path}/model", accepts_encoded=self._workload.encoding != "float32")
+            # Half of a storm's clients lost the answer to their last upload, and so lack the current model.
+            has_model = operation.kind == "read" or zlib.crc32(client_id.encode()) % 2 == 0
+            if has_model and (received := self.received_models.get(client_id)):
+                read.etag = format_etag(received.version, received.digest)
             return await self._send_request(transport, client_id, read, sample)
         sequence = sequence or self._choose_sequence(operation)
         payload = self._fleet.generate_payload(operation.client_index, sequence)
+        digest = compute_digest(payload)
         request = Request(
-            "PUT", f"{path}/uploads/{sequence}?return=model", (self._fleet.schema.header, payload)
+            "PUT",
+            f"{path}/uploads/{sequence}?return=model",
+            (self._fleet.schema.header, payload),
+            may_be_applied=operation.kind in ("retry", "storm_retry"),
+            digest=digest,
         )
-        model = await self._send_request(transport, client_id, request, sample)
-        self._checker.check_receipt(client_id, sequence, compute_digest(payload), model)
+        try:
+            model = await self._send_request(transport, client_id, request, sample)
+        except ModelPendingError as error:
+            model = replace(
+                await self._send_request(transport, client_id, read, sample), receipt=error.receipt
+            )
+        self._checker.check_receipt(client_id, sequence, digest, model)
         return model
 
     def _choose_sequence(self, operation: Operation) -> int:
@@ -162,18 +182,24 @@ class LoadGenerator:
     async def _send_request(
         self, transport: Transport, client_id: str, request: Request, sample: Sample
     ) -> Model:
+        received = self.received_models.get(client_id)
+
         def parse_response(response: Response) -> Model:
+            sample.endpoint = response.endpoint
+            sample.body_bytes = request.size_bytes + len(response.body)
+            if received and response.status == 304:
+                return received
             try:
                 model, _ = parse_model(response.body, client_id, self._fleet.schema)
             except UnavailableError as error:
                 # The transport retries, which would hide the wrong answer.
                 self._checker.violations.append(f"{client_id} at {response.endpoint}: {error}")
                 raise
-            sample.endpoint = response.endpoint
-            sample.body_bytes = request.size_bytes + len(response.body)
             return model
 
         version_floor = self._checker.get_version_floor(client_id)
         model = await transport.send(request, parse_response)
-        self._checker.check_model(client_id, model, version_floor)
+        if model is not received:
+            self._checker.check_model(client_id, model, version_floor)
+            self._keep_model(client_id, model)
         return model

@@ -19,6 +19,7 @@ import msgspec
 import uvloop
 
 from fedkin.client.admin import AdminFile
+from fedkin.client.model import Model
 from fedkin.protocol.errors import ConfigurationError, UnavailableError
 from fedkin.simulation.burst.fleet import SyntheticFleet
 from fedkin.simulation.burst.generator import LoadGenerator
@@ -179,12 +180,14 @@ class _Worker:
         self._partition = partition
         self._create_generator = create_generator
         self._fleet = SyntheticFleet(workload)
+        self._received_models: dict[str, Model] = {}
 
     def preload_clients(self) -> Measurements:
         workload = msgspec.structs.replace(self._workload, keep_alive=True, time_limit_s=None)
         clients = self._partition.list_clients(workload.client_count)
         operations = [Operation(0.0, "sync", client_index) for client_index in clients]
         generator = self._create_generator(self._target, workload, self._fleet, operations)
+        generator.received_models = self._received_models
         concurrency = max(
             1, self._partition.divide_total(PRELOAD_CONCURRENCY_PER_NODE * len(self._target.endpoints))
         )
@@ -194,6 +197,7 @@ class _Worker:
         self._workload = workload
         operations = create_schedule(self._workload, self._partition)
         self._generator = self._create_generator(self._target, self._workload, self._fleet, operations)
+        self._generator.received_models = self._received_models
         return Measurements()
 
     def run_burst(self, start_time: float) -> Measurements:
