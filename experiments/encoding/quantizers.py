@@ -18,7 +18,7 @@ class Design:
     model_bits: int = 8
     steps: str = "power"
     """`power` of two, or `exact`: the largest magnitude over the largest level."""
-    upload_rounding: str = "golden"
+    upload_rounding: str = "random"
     """`nearest`, `random`, `golden` (a fixed random offset plus a golden-ratio sequence) or `feedback`."""
     model_rounding: str = "random"
 

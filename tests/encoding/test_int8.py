@@ -159,13 +159,17 @@ def create_anchored_values(dtype=np.float32):
 
 
 @pytest.mark.parametrize("update_steps", [0.1, 0.002])
-def test_updates_below_one_step_add_up_in_every_parameter(update_steps):
-    parameters = {"w": create_anchored_values()}
-    schema, update = create_schema({"w": parameters["w"] * 0}), (parameters["w"] == 0) * np.float32(STEP)
-    for sequence in range(500):
-        parameters = round_trip(schema, {"w": parameters["w"] + update * update_steps}, sequence)
-    errors = parameters["w"][:, 1:] / STEP - 500 * update_steps
-    assert np.abs(errors).max() <= 2 and abs(errors.mean()) < 0.05
+@pytest.mark.parametrize("anchors", [[1.5], [0.8, 1.2]], ids=["constant step", "changing step"])
+def test_updates_below_one_step_add_up_without_bias(update_steps, anchors):
+    generator, values = np.random.default_rng(0), create_anchored_values()
+    schema, sync_count = create_schema({"w": values * 0}), round(min(20 / update_steps, 2000))
+    for sequence in range(sync_count):
+        values += update_steps * STEP
+        values[:, 0] = generator.choice(anchors, len(values))
+        values = round_trip(schema, {"w": values}, sequence)["w"]
+    progress, expected = values[:, 1:] / STEP, sync_count * update_steps
+    assert progress.mean() == pytest.approx(expected, rel=0.03)
+    assert progress.std() < 1.1 * expected**0.5
 
 
 def test_updates_below_one_step_survive_blends_with_constant_weights():

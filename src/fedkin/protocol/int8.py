@@ -50,8 +50,6 @@ INITIAL_DIGEST_KEY = "fedkin_initial_digest"
 
 _STEPS = np.ldexp(1.0, np.arange(MAX_EXPONENT + 1) - EXPONENT_BIAS).astype(np.float32)
 _INVERSE_STEPS = 2**DITHER_BITS / _STEPS
-_DITHER_INCREMENT = 40503
-"""2**16 over the golden ratio. Its multiples cover the range evenly, so small updates add up on time."""
 
 
 class EncodedTensor(NamedTuple):
@@ -159,13 +157,16 @@ class Int8Schema(Schema):
                 )
         exponents = compute_exponents(magnitudes)
         blocks[:, 0] = exponents
-        blocks[:, 1] = blake3.blake3(f"{client_id} {sequence}".encode()).digest(1)[0] & NONCE_MASK
+        nonce, start, phase = np.frombuffer(
+            blake3.blake3(f"{client_id} {sequence}".encode()).digest(6), "<u2"
+        )
+        blocks[:, 1] = nonce & NONCE_MASK
         differences *= _INVERSE_STEPS[exponents][:, None]
         if len(full_blocks := np.flatnonzero(magnitudes / _STEPS[exponents] > MAX_LEVEL)):
             limit = MAX_LEVEL << DITHER_BITS
             differences[full_blocks] = differences[full_blocks].clip(-limit, limit)
         levels = differences.astype(np.int32)
-        levels += self._create_dither(client_id, sequence).reshape(levels.shape)
+        levels += (self._random_numbers[start:][: levels.size] + phase).reshape(levels.shape)
         levels >>= DITHER_BITS
         for tensor in self.encoded_tensors:
             values = arrays[tensor.spec.name].reshape(-1)
@@ -241,14 +242,9 @@ class Int8Schema(Schema):
         is_exact = self._add_initial(tensor, differences.reshape(-1)[: len(values)], blocks) == values
         levels.reshape(-1)[tensor.values][is_exact] = nearest.reshape(-1)[: len(values)][is_exact]
 
-    def _create_dither(self, client_id: str, sequence: int) -> NDArray[np.uint16]:
-        """Return random offsets that are fixed for a client, advanced by `sequence` increments."""
-        start = int.from_bytes(blake3.blake3(client_id.encode()).digest(2), "little")
-        offsets = self._dither_offsets[start : start + self.block_count * VALUES_PER_BLOCK]
-        return offsets + np.uint16(sequence * _DITHER_INCREMENT % 2**DITHER_BITS)
-
     @functools.cached_property
-    def _dither_offsets(self) -> NDArray[np.uint16]:
+    def _random_numbers(self) -> NDArray[np.uint16]:
+        """A random range of these plus a random constant is a new dither, at no generator's cost."""
         count = self.block_count * VALUES_PER_BLOCK + 2**16
         return np.frombuffer(blake3.blake3(b"fedkin dither 1").digest(2 * count), np.uint16)
 
