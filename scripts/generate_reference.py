@@ -74,6 +74,7 @@ def format_settings(struct_type):
     rows = []
     for field in msgspec.structs.fields(struct_type):
         default = field.default_factory() if callable(field.default_factory) else field.default
+        default = None if default is msgspec.UNSET else default
         text = "required" if field.required else "unset" if default is None else f"`{json.dumps(default)}`"
         rows.append([f"`{field.name}`", text, descriptions.get(field.name, "")])
     return format_table(["Setting", "Default", "Meaning"], rows)

@@ -1,12 +1,15 @@
 """`fedkin store run` against a real node."""
 
 import datetime
+import errno
 import io
 import json
+import os
 import re
 import signal
 import subprocess
 import sys
+import time
 
 import numpy as np
 import polars as pl
@@ -20,6 +23,8 @@ from fedkin.forecast.agent import AgentSettings, Cycle, lock_agent
 from fedkin.forecast.catalog import FINGERPRINT_NAME, Catalog, read_catalog
 from fedkin.forecast.model import create_initial_parameters
 from fedkin.forecast.sales import read_sales
+from fedkin.protocol.errors import ConflictError
+from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.schema import Schema
 from fedkin.testing.node_process import wait_until
 from tests.client.fixtures import create_federation, single_node
@@ -51,6 +56,7 @@ class Store:
         pl.DataFrame({"product": PRODUCTS}).write_csv(directory / "catalog.csv")
 
     def run_command(self, *options, exit_code=0):
+        os.utime(self.directory / "sales.csv", (time.time() - 5,) * 2)  # Saves the wait for its writer.
         result = CliRunner().invoke(main, [*ARGUMENTS, "--once", *options], catch_exceptions=False)
         assert result.exit_code == exit_code, result.output
         return result.output
@@ -281,3 +287,132 @@ def test_sigint_ends_the_agent_without_an_exception_that_jax_could_swallow(store
             assert process.wait(timeout=60) == -signal.SIGINT
         finally:
             process.kill()
+
+
+def write_catalog(products, path="catalog.csv"):
+    pl.DataFrame({"product": products}).write_csv(path)
+
+
+def extend_catalog(federation, path="catalog.csv", exit_code=0):
+    admin_file = federation.cluster.directory / "admin.toml"
+    arguments = ["federation", "extend-catalog", federation.name, path, "--admin-file", str(admin_file)]
+    result = CliRunner().invoke(main, arguments, catch_exceptions=False)
+    assert result.exit_code == exit_code, result.output
+    return result.output
+
+
+def get_uploaded_catalog_size(federation, sequence, client_id):
+    upload = federation.get_upload(sequence, client_id)
+    size = int.from_bytes(upload[FINGERPRINT_NAME][:8].tobytes(), "little")
+    trained_rows = upload["demand1.embedding"].any(axis=1)
+    assert trained_rows[size - 1] and not trained_rows[size:].any()
+    return size
+
+
+def test_appended_products_are_shared_only_as_head_office_registered_them(store):
+    sales = create_sales()
+    new_sales = [sales.filter(product="item-8").with_columns(product=pl.lit(code)) for code in ("x", "y")]
+    pl.concat([sales, *new_sales]).write_csv("sales.csv")
+    write_catalog([*PRODUCTS, "x", "y"])
+    store.run_command()
+    assert get_uploaded_catalog_size(store.federation, 1, "a") == 12
+    assert any("2 products are not registered" in warning for warning in store.read_report()["warnings"])
+    assert store.read_forecast().filter(product="y")["units"].min() > 10
+
+    write_catalog([*PRODUCTS, "x"], "first.csv")
+    assert "Registered 1 new" in extend_catalog(store.federation, "first.csv")
+    assert "Registered 1 new" in extend_catalog(store.federation)
+    assert "Registered 0 new" in extend_catalog(store.federation)
+    store.run_command()
+    assert get_uploaded_catalog_size(store.federation, 2, "a") == 14
+    assert not any("catalog" in warning for warning in store.read_report()["warnings"])
+
+    save_credentials(store.federation.get_credentials("b"), store.directory / "b.toml")
+    write_catalog([*PRODUCTS, "y", "x"])
+    assert "does not begin with the 14 products" in extend_catalog(store.federation, exit_code=1)
+    store.run_command("--credentials", "b.toml")
+    assert get_uploaded_catalog_size(store.federation, 1, "b") == 12
+    store.run_command("--credentials", "b.toml", "--catalog", "first.csv")
+    assert get_uploaded_catalog_size(store.federation, 2, "b") == 13
+
+
+def test_second_extension_of_the_same_catalog_is_a_conflict(store):
+    admin, name = store.federation.cluster.admin, store.federation.name
+    admin.update_settings(name, {"catalog_fingerprints": ["a" * 80]})
+    with pytest.raises(ConflictError):
+        admin.update_settings(name, {"catalog_fingerprints": ["b" * 80]})
+    admin.update_settings(name, FederationSettings(neighbor_count=3))
+    assert store.federation.get_status().catalog_fingerprints == ("a" * 80,)
+
+
+def test_incomplete_export_keeps_the_forecast_and_is_not_uploaded(store):
+    store.run_command()
+    forecast = store.read_forecast()
+    create_sales().sort("product").head(120 * 6).write_csv("sales.csv")
+    assert "lacks the latest sales of 6 of 12 products" in store.run_command(exit_code=1)
+    assert "--accept-smaller-export" in store.run_command(exit_code=1)
+    assert store.read_forecast().equals(forecast) and store.federation.get_status().version == 1
+    store.run_command("--accept-smaller-export")
+    assert store.read_forecast().height == 14 * 6
+
+
+def test_credentials_for_a_new_federation_start_its_own_state(store, single_node, create_federation):
+    store.run_command()
+    write_catalog(PRODUCTS[::-1], "new.csv")
+    fingerprint = {FINGERPRINT_NAME: Catalog(PRODUCTS[::-1]).create_fingerprint()}
+    new_federation = create_federation(single_node, create_federation_parameters() | fingerprint)
+    save_credentials(new_federation.get_credentials("a"), store.directory / "new.toml")
+    options = ("--credentials", "new.toml", "--catalog", "new.csv", "--state-directory", "a.state")
+    assert f"federation {new_federation.name}: synced to version 1" in store.run_command(*options)
+    assert f"federation {store.federation.name}: synced to version 2" in store.run_command()
+
+
+@pytest.mark.parametrize("has_state", [False, True])
+def test_full_state_disk_gives_a_forecast_and_a_failure_status(store, monkeypatch, has_state):
+    def fail_in_state_directory(function):
+        def call_function(path, *arguments, **options):
+            if "a.state" in str(path) and not (has_state and str(path).endswith("lock")):
+                raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+            return function(path, *arguments, **options)
+
+        return call_function
+
+    if has_state:
+        store.run_command()
+        (store.directory / "forecast.csv").unlink()
+    else:
+        monkeypatch.setattr(os, "mkdir", fail_in_state_directory(os.mkdir))
+    monkeypatch.setattr(os, "open", fail_in_state_directory(os.open))
+    assert "No space left on device" in store.run_command(exit_code=1)
+    assert store.read_forecast().height == 14 * len(PRODUCTS)
+
+
+@pytest.mark.parametrize("method", ["get_model", "sync"])
+def test_forecast_is_written_while_a_request_is_unanswered(store, monkeypatch, method):
+    send_request = getattr(Client, method)
+
+    def send_after_the_forecast(*arguments):
+        wait_until((store.directory / "forecast.report.json").exists, "a forecast is written", 120)
+        assert store.read_report()["adopted_model"] == "trained"
+        return send_request(*arguments)
+
+    monkeypatch.setattr(Client, method, send_after_the_forecast)
+    assert "synced to version 1" in store.run_command()
+    assert store.read_report()["cloud_version"] == 1
+
+
+def test_running_week_is_forecast_and_the_headers_are_printed(store):
+    week_start = datetime.date.today() - datetime.timedelta(days=3)
+    sales = create_sales(40, 7, week_start).rename({"date": "Week start"})
+    is_running = pl.col("Week start") == week_start
+    sales.with_columns(pl.col("units") // (1 + 2 * is_running)).write_csv("sales.csv")
+    assert "date = 'Week start', product = 'product'" in store.run_command()
+    assert store.read_forecast()["date"].min() == week_start
+
+
+def test_second_location_is_refused_until_a_filter_selects_one(store):
+    sales = [create_sales().with_columns(Location=pl.lit(name)) for name in ("North", "South")]
+    pl.concat(sales).write_csv("sales.csv")
+    assert "--where 'Location=North'" in store.run_command(exit_code=1)
+    store.run_command("--where", "Location=North")
+    assert store.read_forecast().filter(product="item-8")["units"].median() == pytest.approx(40, rel=0.25)

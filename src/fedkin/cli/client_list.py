@@ -3,11 +3,11 @@
 import re
 from pathlib import Path
 
-import charset_normalizer
 import polars as pl
 
+from fedkin.forecast.headers import TableLayout
 from fedkin.forecast.sales import clean_codes
-from fedkin.forecast.tables import TableLayout, read_table
+from fedkin.forecast.tables import FileOptions, decode_text, read_table
 from fedkin.protocol.errors import ConfigurationError, InvalidRequestError
 from fedkin.protocol.names import validate_name
 
@@ -25,16 +25,16 @@ def read_client_ids(path: Path, column: str | None = None, *, has_header: bool =
 
 def _read_rows(path: Path, column: str | None) -> pl.DataFrame:
     try:
-        return read_table(path, TableLayout(["client_id"], [], {"client_id": column} if column else {})).cells
-    except ConfigurationError as table_error:
+        layout = TableLayout(["client_id"], [], {"client_id": column} if column else {})
+        table = read_table(path, layout, FileOptions())
+    except ConfigurationError:
         if column:
             raise
-        try:
-            rows = _read_lines(path)
-        except ConfigurationError:
-            raise table_error from None
+        rows = _read_lines(path)
         if rows["client_id"].str.contains(r"[,;\t|\x00]").any():
             raise
+    else:
+        return table.cells.select("row", client_id=str(table.choose_index("client_id"))).drop_nulls()
     # A line without digits above lines that all have some is more likely a header than an id.
     has_digits = rows["client_id"].str.contains(r"\d")
     if len(rows) > 1 and not has_digits[0] and has_digits[1:].all():
@@ -47,10 +47,8 @@ def _read_rows(path: Path, column: str | None) -> pl.DataFrame:
 
 def _read_lines(path: Path) -> pl.DataFrame:
     """Read one id per line, without empty lines and '#' comments."""
-    match = charset_normalizer.from_path(path, cp_isolation=["utf_8", "utf_16", "cp1252"], threshold=1).best()
-    if match is None:
-        raise ConfigurationError("the file is not text in UTF-8, UTF-16 or Windows-1252")
-    lines = [re.sub(r'^"(.*)"$', r"\1", line.strip().rstrip(",;")) for line in str(match).splitlines()]
+    text = decode_text(path.read_bytes(), None)  # Valid ids are ASCII.
+    lines = [re.sub(r'^"(.*)"$', r"\1", line.strip().rstrip(",;")) for line in text.splitlines()]
     rows = pl.DataFrame({"client_id": lines}, {"client_id": pl.String}).with_row_index("row", offset=1)
     return rows.filter((pl.col("client_id") != "") & ~pl.col("client_id").str.starts_with("#"))
 

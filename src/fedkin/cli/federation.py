@@ -1,10 +1,11 @@
 """`fedkin federation`: create, list, show, configure and delete federations. See also `transfer`."""
 
+import contextlib
 import functools
 import math
 import re
 import typing
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -14,10 +15,19 @@ import msgspec
 from fedkin.cli import transfer
 from fedkin.cli.admin_options import json_option, pass_admin_client, print_json, print_table
 from fedkin.cli.parameter_types import EXISTING_FILE
+from fedkin.cli.table_options import pass_catalog_options
 from fedkin.client.admin import AdminClient
 from fedkin.protocol.errors import ConfigurationError, InvalidUploadError
-from fedkin.protocol.messages import FederationInfo, FederationSettings, WeightingRule
+from fedkin.protocol.messages import (
+    MAX_CATALOG_FINGERPRINT_COUNT,
+    FederationInfo,
+    FederationSettings,
+    WeightingRule,
+)
 from fedkin.protocol.schema import MAX_PAYLOAD_BYTES, Encoding, Parameters, load_parameters
+
+if typing.TYPE_CHECKING:
+    from fedkin.forecast.catalog import Catalog
 
 _UNITS_S = {"d": 86_400, "h": 3600, "m": 60, "s": 1}
 
@@ -117,6 +127,7 @@ def _pass_settings(callback: Callable[..., None]) -> Callable[..., None]:
     help="How float tensors travel and are stored: as declared, or in a quarter of the bytes. It cannot be "
     "changed later. Default: float32.",
 )
+@pass_catalog_options
 @pass_admin_client
 @_pass_settings
 def create_federation(
@@ -127,10 +138,13 @@ def create_federation(
     catalog_file: Path | None,
     product_capacity: int | None,
     model_size: Any,
+    catalog_options: dict[str, Any],
 ) -> None:
     """Create a federation from --parameters or --catalog. Repeating the command changes nothing."""
     if catalog_file and not parameters_file:
-        parameters = _create_forecaster_parameters(catalog_file, product_capacity, model_size)
+        parameters = _create_forecaster_parameters(
+            catalog_file, catalog_options, product_capacity, model_size
+        )
     elif parameters_file and not (catalog_file or product_capacity or model_size):
         parameters = _read_parameters(parameters_file)
     else:
@@ -147,6 +161,34 @@ def configure_federation(admin: AdminClient, settings: dict[str, Any], name: str
     if not settings:
         raise click.UsageError("give at least one setting")
     _print_federation(admin.update_settings(name, settings))
+
+
+@command.command("extend-catalog")
+@click.argument("name")
+@click.argument("catalog_file", metavar="FILE", type=EXISTING_FILE)
+@pass_catalog_options
+@pass_admin_client
+def extend_catalog(
+    admin: AdminClient, name: str, catalog_file: Path, catalog_options: dict[str, Any]
+) -> None:
+    """Register the products that were appended to the catalog, so that stores share their parameters."""
+    with _require_forecaster():
+        from fedkin.forecast.catalog import FINGERPRINT_NAME, decode_fingerprint
+        from fedkin.forecast.model import get_product_capacity
+    catalog = _read_catalog(catalog_file, catalog_options)
+    parameters = admin.get_initial_parameters(name)
+    if FINGERPRINT_NAME not in parameters:
+        raise ConfigurationError(f"federation {name!r} was not created with --catalog")
+    fingerprints = admin.get_federation(name).settings.catalog_fingerprints or ()
+    latest = decode_fingerprint(fingerprints[-1]) if fingerprints else parameters[FINGERPRINT_NAME]
+    if added_count := len(catalog) - catalog.check_fingerprint(latest):
+        fingerprints = (*fingerprints, catalog.create_fingerprint().tobytes().hex())
+        admin.update_settings(name, {"catalog_fingerprints": fingerprints[-MAX_CATALOG_FINGERPRINT_COUNT:]})
+    click.echo(f"Registered {added_count:,} new products with federation {name}")
+    if len(catalog) > (capacity := get_product_capacity(parameters)):
+        click.echo(
+            f"Only the first {capacity:,} are shared: a larger --product-capacity needs a new federation"
+        )
 
 
 @command.command("delete")
@@ -208,16 +250,31 @@ def _read_parameters(path: Path) -> Parameters:
         raise ConfigurationError(f"{path}: {error}") from error
 
 
-def _create_forecaster_parameters(path: Path, product_capacity: int | None, model_size: Any) -> Parameters:
+@contextlib.contextmanager
+def _require_forecaster() -> Iterator[None]:
     try:
-        from fedkin.forecast.catalog import FINGERPRINT_NAME, read_catalog
-        from fedkin.forecast.model import create_initial_parameters
+        yield
     except ModuleNotFoundError as error:
         raise ConfigurationError(
-            f"--catalog needs the module {error.name!r}: install fedkin with the extra [all]"
+            f"a catalog needs the module {error.name!r}: install fedkin with the extra [all]"
         ) from error
-    catalog = read_catalog(path)
-    click.echo(f"Read {len(catalog):,} products from {path}")
+
+
+def _read_catalog(path: Path, options: dict[str, Any]) -> "Catalog":
+    from fedkin.forecast.catalog import read_catalog
+
+    catalog = read_catalog(path, **options)
+    click.echo(f"Read {len(catalog):,} products from {path}, under the header {catalog.header!r}")
+    return catalog
+
+
+def _create_forecaster_parameters(
+    path: Path, catalog_options: dict[str, Any], product_capacity: int | None, model_size: Any
+) -> Parameters:
+    with _require_forecaster():
+        from fedkin.forecast.catalog import FINGERPRINT_NAME
+        from fedkin.forecast.model import create_initial_parameters
+    catalog = _read_catalog(path, catalog_options)
     parameters = create_initial_parameters(len(catalog), product_capacity=product_capacity, size=model_size)
     return parameters | {FINGERPRINT_NAME: catalog.create_fingerprint()}
 
@@ -238,4 +295,5 @@ def _print_federation(federation: FederationInfo) -> None:
         f"{len(federation.tensors)} tensors, {federation.client_count:,} clients"
     )
     for name, value in msgspec.structs.asdict(federation.settings).items():
-        click.echo(f"  {name} = {value}")
+        if name != "catalog_fingerprints":
+            click.echo(f"  {name} = {value}")

@@ -1,6 +1,5 @@
 """`fedkin store`: the agent that runs in a store, and a check of its sales file."""
 
-import functools
 import logging
 import random
 import signal
@@ -13,60 +12,17 @@ import click
 import polars as pl
 
 from fedkin.cli.parameter_types import DIRECTORY_PATH, EXISTING_FILE, FILE_PATH
+from fedkin.cli.table_options import SalesReader, pass_catalog_options, pass_sales_reader
 from fedkin.forecast.catalog import normalize_code, read_catalog
-from fedkin.forecast.dates import DateOrder
-from fedkin.forecast.numbers import DecimalMark
-from fedkin.forecast.sales import OPTIONAL_COLUMNS, REQUIRED_COLUMNS, SalesTable, read_sales
+from fedkin.forecast.sales import SalesTable
 from fedkin.protocol.errors import FedkinError
 
 if TYPE_CHECKING:
     from fedkin.client.credentials import Credentials
     from fedkin.forecast.output import CycleReport
 
-SalesReader = Callable[[Path], SalesTable]
-
 INTERVAL_JITTER = 0.2
 _logger = logging.getLogger("fedkin.store")
-
-
-def _parse_headers(
-    context: click.Context, option: click.Parameter, values: tuple[str, ...]
-) -> dict[str, str]:
-    columns = (*REQUIRED_COLUMNS, *OPTIONAL_COLUMNS)
-    headers = {column: header for column, _, header in (value.partition("=") for value in values)}
-    if not all(column in columns and header for column, header in headers.items()):
-        raise click.BadParameter(f"expected COLUMN=HEADER with a COLUMN of {', '.join(columns)}")
-    return headers
-
-
-def _pass_sales_reader(function: Callable[..., None]) -> Callable[..., None]:
-    """Add the options for ambiguous files, and pass `read_sales` bound to them as `read_file`."""
-
-    @click.option("--date-order", type=click.Choice(["dmy", "mdy", "ymd"]), help="For dates like 01/02/2026.")
-    @click.option("--decimal-mark", type=click.Choice(["point", "comma"]), help="For numbers like 1,234.")
-    @click.option(
-        "--column",
-        "headers",
-        multiple=True,
-        metavar="COLUMN=HEADER",
-        callback=_parse_headers,
-        help="Name a column's header, as in units=Pieces. Repeatable.",
-    )
-    @click.option("--sheet", help="The Excel sheet, if several hold sales.")
-    @functools.wraps(function)
-    def run_command(
-        date_order: DateOrder | None,
-        decimal_mark: DecimalMark | None,
-        headers: dict[str, str],
-        sheet: str | None,
-        **arguments: Any,
-    ) -> None:
-        read_file = functools.partial(
-            read_sales, date_order=date_order, decimal_mark=decimal_mark, headers=headers, sheet=sheet
-        )
-        function(read_file=read_file, **arguments)
-
-    return run_command
 
 
 @click.group()
@@ -77,8 +33,11 @@ def command() -> None:
 @command.command("inspect")
 @click.argument("sales_path", metavar="FILE", type=EXISTING_FILE)
 @click.option("--catalog", "catalog_path", type=EXISTING_FILE, help="Also list the products that it lacks.")
-@_pass_sales_reader
-def inspect_sales(sales_path: Path, catalog_path: Path | None, read_file: SalesReader) -> None:
+@pass_sales_reader
+@pass_catalog_options
+def inspect_sales(
+    sales_path: Path, catalog_path: Path | None, read_file: SalesReader, catalog_options: dict[str, Any]
+) -> None:
     """Print what is read from a sales file, and which rows are left out."""
     table = read_file(sales_path)
     sales = table.rows.filter(pl.col("units").is_not_null())
@@ -95,15 +54,21 @@ def inspect_sales(sales_path: Path, catalog_path: Path | None, read_file: SalesR
         "rows on promotion": (sales["promotion"] > 0).sum(),
         "planned rows": table.rows.height - sales.height,
     }
+    if sales["in_stock"].count():
+        figures["rows out of stock"] = (~sales["in_stock"]).sum()
     if (store_count := sales["store"].drop_nulls().n_unique()) > 1:
         figures["stores"] = store_count
     if catalog_path is not None:
-        unlisted_products = read_catalog(catalog_path).find_unlisted_products(table)
+        catalog = read_catalog(catalog_path, table, **catalog_options)
+        figures["catalog"] = f"{len(catalog)} products under {catalog.header!r}"
+        unlisted_products = catalog.find_unlisted_products(table)
         figures["not in catalog"] = f"{len(unlisted_products)} {unlisted_products[:10] or ''}".strip()
+    click.echo(_describe_headers(table))
     for name, value in figures.items():
         click.echo(f"{name}: {value}")
-    click.echo(f"rows left out: {sum(issue.row_count for issue in table.left_out)}")
-    for issue in table.left_out:
+    issues = [*table.excluded, *table.left_out]
+    click.echo(f"rows left out: {sum(issue.row_count for issue in issues)}")
+    for issue in issues:
         click.echo(f"  {issue}")
     for issue in table.ignored_values:
         click.echo(f"values ignored: {issue}")
@@ -139,8 +104,14 @@ def inspect_sales(sales_path: Path, catalog_path: Path | None, read_file: SalesR
 @click.option(
     "--include-today", is_flag=True, help="Treat today's sales as complete: for a run after closing."
 )
+@click.option(
+    "--accept-smaller-export",
+    is_flag=True,
+    help="Use the sales although they lack some of the last export's.",
+)
 @click.option("--once", is_flag=True, help="Run one cycle and exit, as for cron.")
-@_pass_sales_reader
+@pass_sales_reader
+@pass_catalog_options
 def run_agent(
     credentials_path: Path,
     sales_path: Path,
@@ -150,16 +121,19 @@ def run_agent(
     horizon_days: int,
     interval_minutes: float,
     include_today: bool,
+    accept_smaller_export: bool,
     once: bool,
     read_file: SalesReader,
+    catalog_options: dict[str, Any],
 ) -> None:
     """Train on the sales, sync, and write a forecast. The files are read again in each cycle."""
     # JAX's garbage collection callback can swallow a KeyboardInterrupt. The agent may be killed at any point.
     previous_handler = signal.signal(signal.SIGINT, signal.SIG_DFL)
     click.get_current_context().call_on_close(lambda: signal.signal(signal.SIGINT, previous_handler))
     # Imported here, since JAX would add a second to `fedkin store inspect`.
-    from fedkin.client.client import Client
-    from fedkin.forecast.agent import AgentSettings, Cycle, lock_agent
+    from fedkin.client.credentials import load_credentials
+    from fedkin.forecast.agent import AgentSettings, Cycle, open_state
+    from fedkin.forecast.completeness import read_unchanged_file
 
     if output_path.exists() and any(map(output_path.samefile, (credentials_path, sales_path, catalog_path))):
         raise click.BadParameter(f"{output_path} is an input file", param_hint="--output")
@@ -167,15 +141,20 @@ def run_agent(
         raise click.BadParameter(f"{output_path} must end in .csv or .xlsx", param_hint="--output")
     logging.basicConfig(format="%(asctime)s %(levelname)s %(message)s")
     state_directory = state_directory or credentials_path.with_suffix(".state")
-    settings = AgentSettings(state_directory, output_path, horizon_days, include_today)
 
     def run_cycle() -> None:
-        with (
-            Client.from_credentials(credentials_path, state_directory) as client,
-            lock_agent(state_directory),
-        ):
-            cycle = Cycle(client, read_file(sales_path), read_catalog(catalog_path), settings)
-            _print_report(cycle.run(), output_path, client.credentials)
+        credentials = load_credentials(credentials_path)
+        with open_state(credentials, state_directory) as (directory, client):
+            sales = read_unchanged_file(sales_path, read_file)
+            catalog = read_catalog(catalog_path, sales, **catalog_options)
+            settings = AgentSettings(
+                directory, output_path, horizon_days, include_today, accept_smaller_export
+            )
+            cycle = Cycle(client, sales, catalog, settings)
+            _print_report(cycle.run(), output_path, credentials)
+        click.echo(f"  {_describe_headers(sales)}")
+        for issue in sales.excluded:
+            click.echo(f"  rows left out: {issue}")
         if cycle.permanent_error is not None:
             raise cycle.permanent_error
 
@@ -215,6 +194,10 @@ def _print_report(report: "CycleReport", output_path: Path, credentials: "Creden
             f"  backtest {backtest.first_date} to {backtest.last_date}: WAPE {backtest.wape:.1%}, "
             f"seasonal naive {backtest.seasonal_naive_wape:.1%}"
         )
+
+
+def _describe_headers(sales: SalesTable) -> str:
+    return "columns: " + ", ".join(f"{column} = {header!r}" for column, header in sales.headers.items())
 
 
 def _format_number(value: object) -> str:

@@ -125,6 +125,9 @@ class AdminClient:
     def get_federation(self, name: str) -> FederationInfo:
         return self._send(Request("GET", _get_path(name)), FederationInfo)
 
+    def get_initial_parameters(self, name: str) -> Parameters:
+        return load_parameters(bytes(self._fetch(Request("GET", f"{_get_path(name)}/parameters")).body))
+
     def list_federations(self) -> list[FederationInfo]:
         return self._send(Request("GET", "/v1/federations"), list[FederationInfo])
 

@@ -103,6 +103,12 @@ class AsyncClient:
             request, lambda response: decode_json(response.body, ModelInfo).lineage
         )
 
+    async def get_status(self) -> ClientStatus:
+        """Return this client's highest sequence and version in the cluster."""
+        return await self.transport.send(
+            Request("GET", self._path), lambda response: decode_json(response.body, ClientStatus)
+        )
+
     async def close(self) -> None:
         await self.transport.close()
 

@@ -13,7 +13,7 @@ from fedkin.client.credentials import Credentials, load_credentials
 from fedkin.client.event_loop import get_background_loop, run_blocking
 from fedkin.client.model import Model
 from fedkin.client.transport import DEFAULT_TIMEOUT_S
-from fedkin.protocol.messages import LineageEntry, Receipt
+from fedkin.protocol.messages import ClientStatus, LineageEntry, Receipt
 
 
 class Client:
@@ -57,6 +57,10 @@ class Client:
     def get_lineage(self, version: int) -> list[LineageEntry]:
         """Return the inputs of one version of this client's model."""
         return run_blocking(self._client.get_lineage(version))
+
+    def get_status(self) -> ClientStatus:
+        """Return this client's highest sequence and version in the cluster."""
+        return run_blocking(self._client.get_status())
 
     def close(self) -> None:
         run_blocking(self._client.close())

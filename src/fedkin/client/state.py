@@ -20,6 +20,14 @@ from fedkin.protocol.schema import Bytes, Schema, TensorSpec, compute_digest, vi
 STATE_PADDING_BYTES = 1024
 
 
+class ForeignStateError(ConfigurationError):
+    """The state directory belongs to another client, which is one of `federation`."""
+
+    def __init__(self, message: str, federation: str = "") -> None:
+        super().__init__(message)
+        self.federation = federation
+
+
 class ClientState(msgspec.Struct, frozen=True, kw_only=True):
     format_version: Literal[1, 2] = 1
     """2 with `initial_digest`, so that 0.1.0 does not send an encoded outbox as float tensors."""
@@ -193,9 +201,10 @@ class StateDirectory:
         state = max(states, key=lambda state: state.generation)
         expected = self._initial_state
         if (state.federation, state.client_id) != (expected.federation, expected.client_id):
-            raise ConfigurationError(
+            raise ForeignStateError(
                 f"state_directory {self.path} belongs to client {state.client_id!r} of federation "
-                f"{state.federation!r}, not to {expected.client_id!r} of {expected.federation!r}"
+                f"{state.federation!r}, not to {expected.client_id!r} of {expected.federation!r}",
+                state.federation,
             )
         return state
 

@@ -1,28 +1,37 @@
 """The store agent's cycle: train, sync, adopt the best model on held-out days, and forecast."""
 
+import concurrent.futures
 import dataclasses
 import datetime
-from collections.abc import Callable
-from contextlib import closing
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
+from typing import TypeVar
 
 import polars as pl
 
 from fedkin.client.client import Client
+from fedkin.client.credentials import Credentials
 from fedkin.client.model import Model
-from fedkin.forecast.agent_state import SavedModel, load_model, save_model
-from fedkin.forecast.catalog import FINGERPRINT_NAME, Catalog, normalize_code
+from fedkin.client.state import ForeignStateError
+from fedkin.forecast.agent_state import SavedModel, load_export_record, load_model, save_file, save_model
+from fedkin.forecast.catalog import FINGERPRINT_NAME, Catalog, decode_fingerprint, normalize_code
+from fedkin.forecast.completeness import ExportRecord, ExportSummary, exclude_running_period
 from fedkin.forecast.local_data import LocalData
 from fedkin.forecast.model import create_initial_parameters, get_product_capacity
 from fedkin.forecast.output import CycleReport, write_forecast
 from fedkin.forecast.sales import SalesTable
 from fedkin.protocol.errors import ConfigurationError, FedkinError
 from fedkin.protocol.file_lock import FileLock
-from fedkin.protocol.schema import Parameters
+from fedkin.protocol.schema import Bytes, Parameters
+
+T = TypeVar("T")
 
 MAX_START_ERROR_RATIO = 1.25
 """Training starts from the cloud model unless its error exceeds the adopted model's by this factor."""
 MAX_EXPORT_AGE_DAYS = 7
+MAX_FORECAST_DELAY_S = 2.0
+"""How long a request may take before a forecast is written without its answer."""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -31,6 +40,7 @@ class AgentSettings:
     output_path: Path
     horizon_days: int = 14
     includes_today: bool = False
+    accepts_smaller_export: bool = False
 
 
 @dataclasses.dataclass(frozen=True)
@@ -42,72 +52,151 @@ class Candidate:
 
 def lock_agent(state_directory: Path) -> closing[FileLock]:
     """Exclude other agents, such as the next cron job while a cycle is still running."""
-    try:
-        lock = FileLock.try_acquire(state_directory / "agent.lock")
-    except OSError as error:
-        raise ConfigurationError(f"cannot use state_directory {state_directory}: {error}") from error
+    lock = FileLock.try_acquire(state_directory / "agent.lock")
     if lock is None:
         raise ConfigurationError(f"another agent is running with state_directory {state_directory}")
     return closing(lock)
 
 
-class Cycle:
-    """One cycle. A failure of the cluster never prevents the forecast."""
+@contextmanager
+def open_state(credentials: Credentials, root: Path) -> Iterator[tuple[Path, Client | FedkinError]]:
+    """Lock `root`, and yield the federation's state directory and its client, or why there is no client.
 
-    def __init__(self, client: Client, sales: SalesTable, catalog: Catalog, settings: AgentSettings) -> None:
+    `root` holds the state of the first federation that used it. Each later one gets a subdirectory.
+    """
+    with ExitStack() as stack:
+        directory = root
+        client: Client | FedkinError
+        try:
+            try:
+                client = stack.enter_context(Client(credentials, directory))
+            except ForeignStateError as error:
+                if error.federation == credentials.federation:
+                    raise
+                directory = root / f"federation-{credentials.federation}"
+                client = stack.enter_context(Client(credentials, directory))
+        except ForeignStateError:
+            raise  # These are another store's credentials.
+        except FedkinError as error:
+            client = error
+        try:
+            stack.enter_context(lock_agent(root))
+        except OSError as error:
+            client = ConfigurationError(f"cannot use state_directory {root}: {error}")
+        yield directory, client
+
+
+class Cycle:
+    """One cycle. A failure of the cluster, the link or the state directory never prevents the forecast."""
+
+    def __init__(
+        self, client: Client | FedkinError, sales: SalesTable, catalog: Catalog, settings: AgentSettings
+    ) -> None:
+        sales.check_single_store()
         self._client = client
+        self._catalog_file = catalog
         self._catalog = catalog
+        """The first products of `_catalog_file`, as far as the federation has registered them."""
         self._settings = settings
         self._adopted_path = settings.state_directory / "adopted_model.msgpack"
         self._cloud_path = settings.state_directory / "cloud_model.msgpack"
-        self.data = LocalData(sales if settings.includes_today else _exclude_today(sales), catalog)
+        self._export_summary = ExportSummary.from_sales(sales)
+        self._sales = exclude_running_period(sales, datetime.date.today(), settings.includes_today)
+        self.data = LocalData(self._sales, catalog)
         self.candidates: dict[str, Candidate] = {}
         self._fingerprint: Parameters = {}
+        self._has_forecast = False
         self._warnings = [f"rows left out: {issue}" for issue in sales.left_out]
         self._warnings += [f"values ignored: {issue}" for issue in sales.ignored_values]
         self.permanent_error: FedkinError | None = None
-        """A cluster error that a later cycle will not overcome, such as a revoked token."""
+        """An error that a later cycle will not overcome, such as a revoked token or a full disk."""
 
     def run(self) -> CycleReport:
         self._load_candidate("previous", self._adopted_path)
         # The last sync returned the cloud model, so reading it again would only double the load.
         self._load_candidate("cloud", self._cloud_path)
+        self._check_export()
         if "cloud" not in self.candidates:
-            self._exchange_model("cloud", self._client.get_model)
+            self._exchange_model("cloud", Client.get_model)
+        if len(self._catalog) < len(self._catalog_file):
+            self._request_catalog_extension()
+        if "cloud" in self.candidates or "trained" not in self.candidates:
+            self._train_model()
+        if (trained := self.candidates.get("trained")) is None:
+            self._warnings.append("the history is too short to train on, so nothing was uploaded")
+        elif "cloud" in self.candidates:
+            self._exchange_model(
+                "blended", lambda client: client.sync(trained.parameters | self._fingerprint)
+            )
+        return self._write_forecast()
+
+    def _train_model(self) -> None:
         start = self._choose_start()
         if self.data.is_trainable:
             trained = self.data.train(start.parameters, seed=start.cloud_version or 0)
             self._add_candidate("trained", trained, start.cloud_version)
-            if "cloud" in self.candidates:
-                self._exchange_model("blended", lambda: self._client.sync(trained | self._fingerprint))
-        else:
-            self._warnings.append("the history is too short to train on, so nothing was uploaded")
+
+    def _write_forecast(self) -> CycleReport:
         name = min(self.candidates, key=lambda name: self.candidates[name].error)
-        adopted = self.candidates[name]
-        forecast = self.data.forecast(adopted.parameters, self._settings.horizon_days)
+        forecast = self.data.forecast(self.candidates[name].parameters, self._settings.horizon_days)
+        self._save_candidate(name, self._adopted_path)
         report = self._create_report(name, forecast)
         write_forecast(self._settings.output_path, forecast, report)
-        self._save_candidate(name, self._adopted_path)
+        self._has_forecast = True
         return report
+
+    def _check_export(self) -> None:
+        """Refuse an export that lacks sales of the last one, as one does whose writer has failed."""
+        path, summary = self._settings.state_directory / "export.msgpack", self._export_summary
+        record = None if self._settings.accepts_smaller_export else load_export_record(path)
+        loss = record.find_loss(summary) if record else None
+        with self._report_errors("not saved"):
+            save_file(
+                path, ExportRecord(record.accepted, summary) if record and loss else ExportRecord(summary)
+            )
+        if loss:
+            raise ConfigurationError(
+                f"the sales file is incomplete: it lacks {loss} of the previous export, so the last forecast "
+                "is kept. If the change is intended, run once with --accept-smaller-export"
+            )
 
     def _add_candidate(self, name: str, parameters: Parameters, cloud_version: int | None) -> None:
         if FINGERPRINT_NAME in parameters:
-            self._catalog.check_fingerprint(parameters[FINGERPRINT_NAME])
-            self._fingerprint = {FINGERPRINT_NAME: parameters[FINGERPRINT_NAME]}
+            self._use_fingerprint(parameters[FINGERPRINT_NAME])
             parameters = {name: tensor for name, tensor in parameters.items() if name != FINGERPRINT_NAME}
         self.candidates[name] = Candidate(
             parameters, cloud_version, self.data.compute_holdout_error(parameters)
         )
 
+    def _use_fingerprint(self, fingerprint: Bytes) -> None:
+        """Share the products that `fingerprint` covers, unless a longer one is known. Others stay local."""
+        count = self._catalog_file.check_fingerprint(fingerprint)
+        if self._fingerprint and count <= len(self._catalog):
+            return
+        if count != len(self._catalog):
+            catalog = Catalog(self._catalog_file.products[:count])
+            self.data, self._catalog = LocalData(self._sales, catalog), catalog
+            for name, candidate in list(self.candidates.items()):
+                self._add_candidate(name, candidate.parameters, candidate.cloud_version)
+        self._fingerprint = {FINGERPRINT_NAME: fingerprint}
+
+    def _request_catalog_extension(self) -> None:
+        with self._report_errors("catalog not checked"):
+            fingerprints = map(decode_fingerprint, self._call_cluster(Client.get_status).catalog_fingerprints)
+            if matches := [each for each in fingerprints if self._catalog_file.match_fingerprint(each)]:
+                self._use_fingerprint(matches[-1])
+
     def _load_candidate(self, name: str, path: Path) -> None:
         model = load_model(path)
         if model is None:
             return
-        for index, product in enumerate(model.products):
-            current = self._catalog.products[index] if index < len(self._catalog) else None
-            if current is None or normalize_code(current) != normalize_code(product):
+        if FINGERPRINT_NAME not in model.parameters:
+            products = list(map(normalize_code, self._catalog_file.products[: len(model.products)]))
+            if products != list(map(normalize_code, model.products)):
+                if model.cloud_version is None:
+                    return  # One cycle trains as good a model.
                 raise ConfigurationError(
-                    f"product {index + 1} of the catalog was {product!r} and is now {current!r}: "
+                    f"the catalog does not begin with the {len(model.products)} products of the last cycle: "
                     "a catalog may only grow at its end. Restore it, or if the earlier one was wrong, "
                     f"delete {self._settings.state_directory}"
                 )
@@ -116,18 +205,37 @@ class Cycle:
     def _save_candidate(self, name: str, path: Path) -> None:
         candidate = self.candidates[name]
         parameters = candidate.parameters | self._fingerprint
-        save_model(path, SavedModel(parameters, candidate.cloud_version, self._catalog.products))
+        with self._report_errors("not saved"):
+            save_model(path, SavedModel(parameters, candidate.cloud_version, self._catalog.products))
 
-    def _exchange_model(self, name: str, request_model: Callable[[], Model]) -> None:
+    def _exchange_model(self, name: str, request_model: Callable[[Client], Model]) -> None:
         """Add the cluster's answer as the candidate `name` and keep it for the next cycle."""
-        try:
-            model = request_model()
+        with self._report_errors("not synced"):
+            model = self._call_cluster(request_model)
             self._add_candidate(name, model.parameters, model.version)
-        except FedkinError as error:
-            self._warnings.append(f"not synced: {error}")
-            self.permanent_error = None if error.is_retryable else error
-        else:
             self._save_candidate(name, self._cloud_path)
+
+    def _call_cluster(self, request: Callable[[Client], T]) -> T:
+        """Return the answer. If it is late, first write the forecast that the store can make alone."""
+        if isinstance(self._client, FedkinError):
+            raise self._client
+        with concurrent.futures.ThreadPoolExecutor(1) as executor:
+            answer = executor.submit(request, self._client)
+            if concurrent.futures.wait([answer], MAX_FORECAST_DELAY_S).not_done and not self._has_forecast:
+                if "trained" not in self.candidates:
+                    self._train_model()
+                with suppress(ConfigurationError):  # The cycle's last write reports it.
+                    self._write_forecast()
+            return answer.result()
+
+    @contextmanager
+    def _report_errors(self, consequence: str) -> Iterator[None]:
+        try:
+            yield
+        except FedkinError as error:
+            self._warnings.append(f"{consequence}: {error}")
+            if not error.is_retryable:
+                self.permanent_error = self.permanent_error or error
 
     def _choose_start(self) -> Candidate:
         if not self.candidates:
@@ -142,18 +250,24 @@ class Cycle:
 
     def _create_report(self, adopted_name: str, forecast: pl.DataFrame) -> CycleReport:
         first_date, last_date = forecast["date"][0], forecast["date"][-1]
+        warnings = list(self._warnings)
+        if extra_count := len(self._catalog_file) - len(self._catalog):
+            warnings.append(
+                f"the catalog's last {extra_count} products are not registered with the federation, so "
+                "nothing about them is shared: head office must run 'fedkin federation extend-catalog'"
+            )
         if unlisted := self.data.unlisted_products:
-            self._warnings.append(
+            warnings.append(
                 f"{len(unlisted)} products are not in the catalog and are forecast from this store's sales "
                 f"alone, for example {unlisted[:5]}"
             )
         if len(self._catalog) > (capacity := get_product_capacity(self.candidates[adopted_name].parameters)):
-            self._warnings.append(
+            warnings.append(
                 f"the catalog has {len(self._catalog)} products but the model's product_capacity is "
                 f"{capacity}; the rest are forecast from this store's sales alone"
             )
         if (datetime.date.today() - first_date).days > MAX_EXPORT_AGE_DAYS:
-            self._warnings.append(f"the sales end before {first_date}, so the forecast starts in the past")
+            warnings.append(f"the sales end before {first_date}, so the forecast starts in the past")
         backtest = self.data.create_backtest(self.candidates[adopted_name].error)
         return CycleReport(
             created_at=datetime.datetime.now().astimezone(),
@@ -165,16 +279,8 @@ class Cycle:
             holdout_wapes={name: model.error for name, model in self.candidates.items() if backtest},
             backtest=backtest,
             cloud_version=blended.cloud_version if (blended := self.candidates.get("blended")) else None,
-            warnings=self._warnings,
+            warnings=warnings,
         )
-
-
-def _exclude_today(sales: SalesTable) -> SalesTable:
-    """Keep only the prices and promotions of today, whose sales so far would look like a drop in demand."""
-    is_complete = pl.col("date") < datetime.date.today()
-    if not sales.rows.select((is_complete & (pl.col("units") > 0)).any()).item():
-        return sales
-    return dataclasses.replace(sales, rows=sales.rows.with_columns(units=pl.when(is_complete).then("units")))
 
 
 def _have_same_shapes(first: Candidate, second: Candidate) -> bool:

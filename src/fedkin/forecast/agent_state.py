@@ -1,4 +1,4 @@
-"""What the store agent keeps between cycles: models, each with the catalog that it was trained with."""
+"""What the store agent keeps between cycles: models, each with its catalog, and the last export's summary."""
 
 import logging
 from dataclasses import dataclass
@@ -7,6 +7,7 @@ from typing import Literal
 
 import msgspec
 
+from fedkin.forecast.completeness import ExportRecord
 from fedkin.protocol.errors import ConfigurationError, InvalidUploadError
 from fedkin.protocol.files import remove_temporary_files, write_atomically
 from fedkin.protocol.schema import Parameters, Schema, compute_digest, load_parameters
@@ -38,6 +39,10 @@ def save_model(path: Path, model: SavedModel) -> None:
     schema = Schema.from_parameters(model.parameters)
     body = schema.header + schema.pack(model.parameters).tobytes()
     content = _SavedModelFile(model.cloud_version, model.products, body, compute_digest(body))
+    save_file(path, content)
+
+
+def save_file(path: Path, content: msgspec.Struct) -> None:
     try:
         remove_temporary_files(path.parent, path.name)
         write_atomically(path, msgspec.msgpack.encode(content))
@@ -61,4 +66,12 @@ def load_model(path: Path) -> SavedModel | None:
         return None
     except (OSError, ValueError, msgspec.DecodeError, InvalidUploadError) as error:
         _logger.warning("%s is unreadable and will be replaced: %s", path, error)
+        return None
+
+
+def load_export_record(path: Path) -> ExportRecord | None:
+    """Return None if the file is missing or unreadable. The next accepted export replaces it."""
+    try:
+        return msgspec.msgpack.decode(path.read_bytes(), type=ExportRecord)
+    except (OSError, ValueError, msgspec.DecodeError):
         return None

@@ -2,7 +2,7 @@
 
 import collections
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Self
 
@@ -10,22 +10,30 @@ import msgspec
 import numpy as np
 import polars as pl
 
+from fedkin.forecast.headers import TableLayout
 from fedkin.forecast.history import SalesHistory
 from fedkin.forecast.sales import SalesTable, clean_codes
-from fedkin.forecast.tables import TableLayout, read_table
+from fedkin.forecast.sales_cells import TOTAL_PATTERN
+from fedkin.forecast.tables import FileOptions, RowFilter, Table, check_decoded_codes, read_table
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.schema import Bytes, compute_digest
 
 FINGERPRINT_NAME = "catalog_fingerprint"
-"""An integer tensor of the federation's initial parameters: the same for all stores, and never blended."""
+"""An integer tensor of the federation's initial parameters, which is never blended.
+
+A store's model holds the fingerprint of the longest registered catalog that the store's own begins with.
+"""
 _COUNT_BYTES = 8
 
 
 class Catalog:
     """Product codes in a fixed order. A catalog may only grow at its end."""
 
-    def __init__(self, products: Iterable[str]) -> None:
+    def __init__(self, products: Iterable[str], total_labels: Iterable[str] = (), header: str = "") -> None:
         self.products = list(products)
+        self.total_labels = list(total_labels)
+        """The total rows of the file, which are not products."""
+        self.header = header
         self._indexes = {product: index for index, product in enumerate(self.products)}
         if len(self._indexes) < len(self.products):
             duplicate = collections.Counter(self.products).most_common(1)[0][0]
@@ -43,17 +51,27 @@ class Catalog:
 
     def create_fingerprint(self) -> Bytes:
         """Return the product count, followed by a digest of the codes in order."""
-        digest = compute_digest(msgspec.json.encode([normalize_code(product) for product in self.products]))
-        return np.frombuffer(len(self).to_bytes(_COUNT_BYTES, "little") + bytes.fromhex(digest), np.uint8)
+        return _create_fingerprint(self.products)
 
-    def check_fingerprint(self, fingerprint: Bytes) -> None:
-        """Raise `ConfigurationError` unless this catalog begins with the one of `fingerprint`."""
+    def match_fingerprint(self, fingerprint: Bytes) -> int | None:
+        """Return the product count of `fingerprint` if this catalog begins with those products, else None."""
         count = int.from_bytes(fingerprint[:_COUNT_BYTES].tobytes(), "little")
-        if not np.array_equal(Catalog(self.products[:count]).create_fingerprint(), fingerprint):
+        # A fingerprint of release 0.1.0 counts the file's total row as its last product.
+        for labels in ([], self.total_labels[-1:]):
+            products = self.products[: count - len(labels)]
+            if np.array_equal(_create_fingerprint(products + labels), fingerprint):
+                return len(products)
+        return None
+
+    def check_fingerprint(self, fingerprint: Bytes) -> int:
+        """Return the count of `match_fingerprint`. Raises `ConfigurationError` if there is none."""
+        if (count := self.match_fingerprint(fingerprint)) is None:
+            count = int.from_bytes(fingerprint[:_COUNT_BYTES].tobytes(), "little")
             raise ConfigurationError(
-                f"the catalog does not begin with the {count} products of the federation in their order: "
-                "get the current catalog from head office, and do not sort it"
+                f"the catalog does not begin with the {count} products of the federation in their order, and "
+                "a catalog may only grow at its end: get the current one from head office, and do not sort it"
             )
+        return count
 
     def find_index(self, product: str) -> int | None:
         """Match exactly, or else without letter case and leading zeros if that fits only one product."""
@@ -86,12 +104,52 @@ def normalize_code(product: str) -> str:
     return product.casefold().lstrip("0")
 
 
-def read_catalog(path: str | os.PathLike[str]) -> Catalog:
-    """Read the `product` column of a CSV, Excel or Parquet file."""
+def decode_fingerprint(text: str) -> Bytes:
+    """Return the tensor of an entry of the federation setting `catalog_fingerprints`."""
+    return np.frombuffer(bytes.fromhex(text), np.uint8)
+
+
+def _create_fingerprint(products: Sequence[str]) -> Bytes:
+    digest = compute_digest(msgspec.json.encode([normalize_code(product) for product in products]))
+    return np.frombuffer(len(products).to_bytes(_COUNT_BYTES, "little") + bytes.fromhex(digest), np.uint8)
+
+
+def read_catalog(
+    path: str | os.PathLike[str],
+    sales: SalesTable | None = None,
+    *,
+    header: str | None = None,
+    sheet: str | None = None,
+    encoding: str | None = None,
+    filters: Sequence[RowFilter] = (),
+) -> Catalog:
+    """Read the `product` column of a CSV, Excel or Parquet file.
+
+    If several headers compete and only one has codes that occur in `sales`, that one is read.
+    """
+    layout = TableLayout(["product"], [], {"product": header} if header else {}, "--catalog-")
+    options = FileOptions(sheet, encoding, filters)
     try:
-        cells = read_table(Path(path), TableLayout(["product"], [], {})).cells
-        if cells.is_empty():
+        table = read_table(Path(path), layout, options)
+        index = _choose_product_index(table, sales)
+        check_decoded_codes(table.cells[str(index)], table, options)
+        codes = clean_codes(table.cells[str(index)].filter(table.create_row_mask(filters)).drop_nulls())
+        # A single label between products keeps its row, since removing it would move the rows below.
+        is_total = codes.str.contains(TOTAL_PATTERN)
+        is_total &= (codes.is_duplicated() | is_total.reverse().cum_min().reverse()) & (len(codes) > 1)
+        if is_total.all():
             raise ConfigurationError("there are no products below the header")
-        return Catalog(clean_codes(cells["product"]))
+        return Catalog(codes.filter(~is_total), codes.filter(is_total), table.header.cells[index])
     except ConfigurationError as error:
         raise ConfigurationError(f"catalog {path}: {error}") from error
+
+
+def _choose_product_index(table: Table, sales: SalesTable | None) -> int:
+    indexes = table.find_candidates("product")
+    if sales is not None and len(indexes) > 1:
+        sold_codes = set(map(normalize_code, sales.rows["product"].unique()))
+        codes = {index: clean_codes(table.cells[str(index)].drop_nulls()) for index in indexes}
+        indexes = [index for index in indexes if not sold_codes.isdisjoint(map(normalize_code, codes[index]))]
+    index = indexes[0] if len(indexes) == 1 else table.choose_index("product")
+    assert index is not None
+    return index

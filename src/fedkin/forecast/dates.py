@@ -3,6 +3,7 @@
 import datetime
 import re
 import unicodedata
+import zoneinfo
 from collections.abc import Iterable
 from typing import Literal, TypeAlias
 
@@ -12,29 +13,103 @@ from fedkin.protocol.errors import ConfigurationError
 
 DateOrder: TypeAlias = Literal["dmy", "mdy", "ymd"]
 
-# English, German, French, Spanish and Dutch, without accents.
+_ORDERS: tuple[DateOrder, ...] = ("dmy", "mdy", "ymd")
+# English, German, French, Spanish, Dutch, Italian and Portuguese, without accents.
 _MONTH_PREFIXES = (
-    "jan|ene", "feb|fev", "mar|mrz|maa|mrt", "apr|avr|abr", "may|mai|mei", "jun|juin",
-    "jul|juil", "aug|aou|ago", "sep", "oct|okt", "nov", "dec|dez|dic",
+    "jan|ene|gen", "feb|fev", "mar|mrz|maa|mrt", "apr|avr|abr", "may|mai|mei|mag", "jun|juin|giu",
+    "jul|juil|lug", "aug|aou|ago", "sep|set", "oct|okt|ott|out", "nov", "dec|dez|dic",
 )  # fmt: skip
 _TIME_PATTERN = (
-    r"(?i)(T|,?\s+(at\s+)?)\d{1,2}:\d{2}(:\d{2}([.,]\d+)?)?"
-    r"\s*([AP]\.?M\.?)?\s*(Z|UTC|GMT|[+-]\d{2}:?(\d{2})?)?$"
+    r"(?:T|(?:^|,?\s+)(?:at\s+)?)(?<hour>\d{1,2}):(?<minute>\d{2})(?::\d{2}(?:[.,]\d+)?)?"
+    r"(?:\s*(?<half>[AaPp])\.?\s?[Mm]\b\.?)?"
+    r"(?:\s*(?<zone>(?:UTC|GMT)?[+-]\d{2}:?(?:\d{2})?|[A-Za-z]{1,5}\b))?(?:\s*[(\[].*[)\]])?"
+)
+_UTC_PATTERN = r"(?i)^(Z|UTC|GMT|(UTC|GMT)?[+-]00:?(00)?)$"
+_WEEK_WORD = r"(?:w|wk|week|kw|cw|woche|s|sem|semaine|semana)\.? ?"
+_WEEK_PATTERNS = (
+    rf"(?P<year>\d{{4}})[-/,. ]*{_WEEK_WORD}(?P<week>\d\d?)",
+    rf"{_WEEK_WORD}(?P<week>\d\d?)[-/,. ]+(?P<year>\d{{4}})",
 )
 _EXCEL_EPOCH = datetime.date(1899, 12, 30)
 _MIN_YEAR, _MAX_YEAR = 1970, 2099
 
 
-def parse_dates(cells: pl.Series, row_numbers: pl.Series, date_order: DateOrder | None) -> pl.Series:
-    """Return the date of each cell as written, ignoring any time of day, or null if it has none."""
-    distinct_cells = cells.unique()
-    texts = cells.replace(distinct_cells, distinct_cells.str.replace(_TIME_PATTERN, ""))
+def parse_dates(
+    cells: pl.Series,
+    row_numbers: pl.Series,
+    date_order: DateOrder | None,
+    time_zone: str | None = None,
+    *,
+    is_utc: bool = False,
+) -> pl.Series:
+    """Return the date of each cell, or null if it has none. A week or a range gives its first day.
+
+    A time with a UTC offset is converted to `time_zone`, and any other is local already. Times in UTC
+    require `time_zone`. `is_utc` declares that times without an offset are in UTC.
+    """
+    frame = pl.DataFrame({"cell": cells, "row": row_numbers})
+    distinct = frame.unique("cell", keep="first", maintain_order=True)
+    timestamps = _expand_timestamps(distinct["cell"])
+    texts = timestamps.str.replace(_TIME_PATTERN, "")
     distinct_texts = texts.drop_nulls().unique(maintain_order=True).to_list()
-    orders: list[DateOrder] = [date_order] if date_order else ["dmy", "mdy", "ymd"]
-    readings = {order: {text: _parse_date(text, order) for text in distinct_texts} for order in orders}
-    if date_order is None:
-        date_order = _choose_order(readings, texts, row_numbers)
-    return texts.replace_strict(readings[date_order], default=None, return_dtype=pl.Date).cast(pl.Date)
+    orders = [date_order] if date_order else _ORDERS
+    readings = {order: {text: _parse_period(text, order) for text in distinct_texts} for order in orders}
+    date_order = date_order or _choose_order(readings, texts, distinct["row"])
+    dates = texts.replace_strict(readings[date_order], default=None, return_dtype=pl.Date).cast(pl.Date)
+    if time_zone or is_utc or timestamps.str.contains(r"(?i):\d.*(Z|UTC|GMT|[+-]00)").any():
+        dates = _convert_to_local_dates(distinct.with_columns(date=dates), timestamps, time_zone, is_utc)
+    return cells.replace_strict(distinct["cell"], dates, default=None, return_dtype=pl.Date).cast(pl.Date)
+
+
+def is_date(text: str) -> bool:
+    """Return whether `text` is a date, week or range in some order of day and month."""
+    text = re.sub(r"[T ]00:00:00\S*$", "", text)
+    return any(_parse_period(text, order) for order in _ORDERS)
+
+
+def name_numbered_weeks(cells: pl.Series) -> pl.Series:
+    """Rewrite `202602`, `2026-02` and `02/2026`, which are weeks only under such a header, as ISO weeks."""
+    cells = cells.str.replace(r"^(\d{4})[-/. ]?(\d\d?)$", "${1}-W${2}")
+    return cells.str.replace(r"^(\d\d?)[-/. ](\d{4})$", "${2}-W${1}")
+
+
+def _expand_timestamps(cells: pl.Series) -> pl.Series:
+    """Rewrite Unix times in seconds or milliseconds, and `20260314T090500`, with separators."""
+    seconds = cells.str.extract(r"^(1[0-8]\d{8})(\d{3}|\.\d+)?$").cast(pl.Int64)
+    unix_times = (seconds * 1000).cast(pl.Datetime("ms")).dt.to_string("%Y-%m-%dT%H:%M:%SZ")
+    return unix_times.fill_null(cells.str.replace(r"^(\d{8})[T ]?(\d\d)(\d\d)(\d\d)", "${1}T${2}:${3}:${4}"))
+
+
+def _convert_to_local_dates(
+    frame: pl.DataFrame, timestamps: pl.Series, time_zone: str | None, is_utc: bool
+) -> pl.Series:
+    zone, half, hour = pl.col("zone"), pl.col("half").str.to_lowercase(), pl.col("hour").cast(pl.Int64)
+    hour = pl.when(half.is_null()).then(hour).otherwise(hour % 12 + 12 * (half == "p"))
+    zone = zone.fill_null("Z") if is_utc else zone
+    digits = zone.str.replace_all(r"\D", "").str.pad_end(4, "0").cast(pl.Int64)
+    offset = (digits // 100 * 60 + digits % 100) * pl.when(zone.str.contains("-")).then(-1).otherwise(1)
+    frame = frame.hstack(timestamps.str.extract_groups(_TIME_PATTERN).struct.unnest()).with_columns(
+        minutes=hour * 60 + pl.col("minute").cast(pl.Int64),
+        offset=pl.when(zone.str.contains(_UTC_PATTERN) | zone.str.contains(r"\d")).then(offset),
+        zone=zone,
+    )
+    times = frame.filter(pl.col("date").is_not_null() & pl.col("minutes").is_not_null())
+    utc_times = times.filter(pl.col("offset") == 0)
+    if not times["minutes"].max():
+        return frame["date"]  # Dates that a database has written as midnight.
+    if time_zone is None:
+        # Beside other zones, offset 0 is the local time of a winter in London or Lisbon.
+        if utc_times.height and utc_times.height == times["zone"].count():
+            raise ConfigurationError(
+                f"{utc_times['cell'][0]!r} in row {utc_times['row'][0]} is in UTC, where the store's date "
+                "may differ: pass --time-zone with the store's zone, such as America/Chicago or UTC"
+            )
+        return frame["date"]
+    if time_zone not in zoneinfo.available_timezones():
+        raise ConfigurationError(f"time zone {time_zone!r} is not an IANA name such as Europe/Berlin")
+    instant = pl.col("date").cast(pl.Datetime) + pl.duration(minutes=pl.col("minutes") - pl.col("offset"))
+    local_date = instant.dt.replace_time_zone("UTC").dt.convert_time_zone(time_zone).dt.date()
+    return frame.select(local_date.fill_null(pl.col("date"))).to_series()
 
 
 def _choose_order(
@@ -70,25 +145,53 @@ def _get_span_days(dates: Iterable[datetime.date | None]) -> int:
     return max(ordinals, default=0) - min(ordinals, default=0)
 
 
-def _parse_date(text: str, order: DateOrder) -> datetime.date | None:
-    text = unicodedata.normalize("NFKD", text[:60]).lower().lstrip("'")
+def _parse_period(text: str, order: DateOrder) -> datetime.date | None:
+    """Return the first day of a date, an ISO week, or a range of at most seven days."""
+    text = unicodedata.normalize("NFKD", text[:80]).lower().lstrip("'").strip()
     text = "".join(character for character in text if not unicodedata.combining(character))
+    if "total" in text:
+        return None
+    if week := next(filter(None, (re.fullmatch(pattern, text) for pattern in _WEEK_PATTERNS)), None):
+        try:
+            return datetime.date.fromisocalendar(int(week["year"]), int(week["week"]), 1)
+        except ValueError:
+            return None
+    if date := _parse_date(text, order):
+        return date
+    for separator in re.finditer(r"[-\u2013\u2014~]| to | bis | au ", text):
+        start_text, end_text = text[: separator.start()].strip(), text[separator.end() :].strip()
+        if end := _parse_date(end_text, order):
+            starts = [end - datetime.timedelta(days=day_count) for day_count in range(6, -1, -1)]
+            if start := _parse_date(start_text, order):
+                return start if start in starts else None
+            # The start omits its year or month, as in 'Jan 5 - Jan 11, 2026'.
+            numbers = [int(number) for number in re.findall(r"\d+", start_text)]
+            return (
+                next((start for start in starts if start.day in numbers), None) if len(numbers) < 3 else None
+            )
+    return None
+
+
+def _parse_date(text: str, order: DateOrder) -> datetime.date | None:
     if match := re.fullmatch(r"([2-7]\d{4})([.,]\d+)?", text):
         return _EXCEL_EPOCH + datetime.timedelta(days=int(match[1]))
-    if match := re.fullmatch(r"(\d{4})(\d\d)(\d\d)(\.0)?", text):
+    if match := re.fullmatch(r"((?:19|20)\d\d)([01]\d)(\d\d)(\.0)?", text):
         return _create_date(match[1], match[2], match[3])
     numbers = re.findall(r"\d+", text)
-    words = re.findall(r"[a-z]+", text)
     months = [
-        str(index + 1)
-        for word in words
+        (str(index + 1), word.start())
+        for word in re.finditer(r"[a-z]+", text)
         for index, prefixes in enumerate(_MONTH_PREFIXES)
-        if re.match(prefixes, word)
+        if re.match(prefixes, word[0])
     ]
     if len(numbers) == 2 and months:
-        day, year = reversed(numbers) if len(numbers[0]) == 4 else numbers
-        return _create_date(year, months[-1], day)  # An earlier match is a weekday: mardi, martes, maandag.
-    if len(numbers) != 3 or "total" in words:
+        month, month_start = months[-1]  # An earlier match is a weekday: mardi, martes, maandag.
+        can_start_with_year = len(numbers[0]) == len(numbers[1]) == 2 and text.index(numbers[0]) < month_start
+        is_year_first = len(numbers[0]) == 4 or (order == "ymd" and can_start_with_year)
+        day, year = reversed(numbers) if is_year_first else numbers
+        return _create_date(year, month, day)
+    # Letters before or between the numbers make them something else, as in 'FY2026 P03 W2'.
+    if len(numbers) != 3 or re.search(r"[a-z]\d|\d.*[a-z].*\d", text):
         return None
     if len(numbers[0]) == 4:
         order = "ymd"

@@ -2,22 +2,34 @@
 
 import datetime
 import os
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
 import polars as pl
 
 from fedkin.forecast.dates import DateOrder, parse_dates
-from fedkin.forecast.numbers import DecimalMark, parse_flags, parse_numbers
-from fedkin.forecast.tables import Table, TableLayout, read_table
+from fedkin.forecast.headers import TableLayout, normalize_header
+from fedkin.forecast.numbers import MONEY_PATTERN, DecimalMark, parse_flags, parse_numbers
+from fedkin.forecast.sales_cells import STATUS_COLUMNS, TOTAL_PATTERN, TOTAL_WORDS, arrange_cells
+from fedkin.forecast.tables import FileOptions, RowFilter, check_decoded_codes, read_table
+from fedkin.forecast.transactions import classify_rows
 from fedkin.protocol.errors import ConfigurationError
 
 REQUIRED_COLUMNS = ("date", "product", "units")
-OPTIONAL_COLUMNS = ("price", "promotion", "store", "in_stock", "out_of_stock")
+OPTIONAL_COLUMNS = (
+    "price", "promotion", "store", "in_stock", "out_of_stock", "year", "month", "unit_of_measure",
+    *STATUS_COLUMNS,
+)  # fmt: skip
 MAX_UNITS = 1e9
 """A larger value is a barcode that was scanned into the quantity field."""
+MIN_OUTLIER_UNITS = 10_000
+MIN_OUTLIER_RATIO = 1000
+"""From `MIN_OUTLIER_UNITS`, this multiple of the product's median is a shorter barcode or an item code."""
 MAX_LEFT_OUT_FRACTION = 0.5
+
+_Check = tuple[str, str, pl.Expr]
+"""The reason to leave rows out, the column with their text, and their condition."""
 
 
 @dataclass(frozen=True)
@@ -45,11 +57,24 @@ class SalesTable:
     left_out: list[RowIssue] = field(default_factory=list)
     ignored_values: list[RowIssue] = field(default_factory=list)
     """Optional cells that were unreadable, in rows that were kept."""
+    excluded: list[RowIssue] = field(default_factory=list)
+    """Rows that are readable but are not sales: void ones, and those that a row filter drops."""
+    headers: dict[str, str] = field(default_factory=dict)
+    """The header that each column was read from."""
+    exported_on: datetime.date | None = None
 
     def split_by_store(self) -> dict[str, "SalesTable"]:
         """Return each store's rows. Rows without a store have the key ''."""
         partitions = self.rows.partition_by("store", as_dict=True)
         return {str(store or ""): SalesTable(rows) for (store,), rows in partitions.items()}
+
+    def check_single_store(self) -> None:
+        if len(stores := self.rows["store"].drop_nulls().unique().sort()) > 1:
+            header = self.headers.get("store", "store")
+            raise ConfigurationError(
+                f"the sales file has {len(stores)} stores, expected the rows of one: select one, as with "
+                f"--where {header + '=' + stores[0]!r}, or sum them with --column store="
+            )
 
 
 def read_sales(
@@ -59,13 +84,43 @@ def read_sales(
     decimal_mark: DecimalMark | None = None,
     headers: Mapping[str, str] | None = None,
     sheet: str | None = None,
+    encoding: str | None = None,
+    filters: Sequence[RowFilter] = (),
+    time_zone: str | None = None,
+    has_row_per_unit: bool = False,
+    negates_units: bool = False,
 ) -> SalesTable:
     """Read a CSV (also gzipped), Excel or Parquet file. Raises `ConfigurationError` if it is ambiguous."""
+    required_columns = ("date", "product") if has_row_per_unit else REQUIRED_COLUMNS
+    layout = TableLayout(required_columns, OPTIONAL_COLUMNS, headers or {})
+    options = FileOptions(sheet, encoding, filters)
     try:
-        table = read_table(Path(path), TableLayout(REQUIRED_COLUMNS, OPTIONAL_COLUMNS, headers or {}, sheet))
-        return _convert_cells(table, date_order, decimal_mark)
+        table = read_table(Path(path), layout, options)
+        if table.cells.is_empty():
+            raise ConfigurationError("there are no rows below the header")
+        check_decoded_codes(table.cells[str(table.choose_index("product"))], table, options)
+        cells, headers = arrange_cells(table, options)
+        cells, excluded = _exclude_rows(cells, headers, filters)
+        default_mark: DecimalMark | None = "point" if table.has_typed_numbers else None
+        units, prices = parse_numbers(cells, ("units", "price"), decimal_mark, default_mark)
+        if "units" not in layout.headers:
+            _check_not_money(cells["units"], units, headers["units"])
+        is_utc = "utc" in headers["date"].lower()
+        dates = parse_dates(cells["date"], cells["row"], date_order, time_zone, is_utc=is_utc)
+        rows = _create_rows(cells, dates, -units if negates_units else units, prices)
+        rows, left_out = _remove_invalid_rows(rows)
+        _check_units(rows, headers, negates_units)
     except ConfigurationError as error:
         raise ConfigurationError(f"sales file {path}: {error}") from error
+    unreadable_prices = rows.filter(pl.col("price_text").is_not_null() & pl.col("price").is_null())
+    return SalesTable(
+        rows.select("store", "date", "product", "units", "price", "promotion", "in_stock").sort(pl.all()),
+        left_out,
+        _describe_rows(unreadable_prices, "an unreadable price", "price_text"),
+        excluded,
+        headers,
+        table.modified_on,
+    )
 
 
 def clean_codes(codes: pl.Series) -> pl.Series:
@@ -75,64 +130,140 @@ def clean_codes(codes: pl.Series) -> pl.Series:
     return codes.replace(distinct_codes, cleaned_codes.str.normalize("NFC"))
 
 
-def _convert_cells(
-    table: Table, date_order: DateOrder | None, decimal_mark: DecimalMark | None
-) -> SalesTable:
-    cells = table.cells
-    if cells.is_empty():
-        raise ConfigurationError("there are no rows below the header")
-    units, prices = parse_numbers(
-        cells, ("units", "price"), decimal_mark, "point" if table.has_typed_numbers else None
+def _exclude_rows(
+    cells: pl.DataFrame, headers: Mapping[str, str], filters: Sequence[RowFilter]
+) -> tuple[pl.DataFrame, list[RowIssue]]:
+    cells, unselected = _remove_rows(
+        cells, [("a value that --where drops", "product", ~pl.col("is_selected"))]
     )
+    cells = classify_rows(cells, headers, {normalize_header(each.header) for each in filters})
+    cells, void = _remove_rows(cells, [("a void status", "void_text", pl.col("void_text").is_not_null())])
+    if cells.is_empty():
+        raise ConfigurationError(
+            f"no row is a sale: {'; '.join(map(str, unselected + void)) or 'all are empty'}"
+        )
+    return cells, unselected + void
+
+
+def _check_not_money(texts: pl.Series, units: pl.Series, header: str) -> None:
+    """Refuse revenue in place of units. Under the header 'sales', fractions are cents."""
+    has_currency = pl.concat([pl.Series([header]), texts.unique()]).str.contains(MONEY_PATTERN).any()
+    if has_currency or (normalize_header(header) == "sales" and (units % 1 != 0).any()):
+        raise ConfigurationError(
+            f"the values under {header!r} look like money, not units: pass --column units=HEADER with the "
+            "header of the quantity, which may be this one"
+        )
+
+
+def _create_rows(cells: pl.DataFrame, dates: pl.Series, units: pl.Series, prices: pl.Series) -> pl.DataFrame:
     rows = cells.select(
         "row",
+        "unit_of_measure",
         pl.col("date", "product", "units", "price").name.suffix("_text"),
         store=clean_codes(cells["store"]),
-        date=parse_dates(cells["date"], cells["row"], date_order),
+        date=dates,
         product=clean_codes(cells["product"]),
-        units=units,
+        units=pl.when("is_return").then(-units.abs()).otherwise(units),
         price=prices,
-        promotion=parse_flags(cells["promotion"]),
+        promotion=parse_flags(cells["promotion"]).abs(),
         in_stock=(parse_flags(cells["in_stock"]) > 0).fill_null(parse_flags(cells["out_of_stock"]) == 0),
     )
-    rows, left_out = _remove_invalid_rows(rows)
-    if rows["units"].count() == 0 or rows.height < (1 - MAX_LEFT_OUT_FRACTION) * cells.height:
-        causes = "; ".join(map(str, left_out))
-        raise ConfigurationError(
-            f"only {rows['units'].count()} of {cells.height} rows are usable sales: {causes}"
-        )
-    unreadable_prices = rows.filter(pl.col("price_text").is_not_null() & pl.col("price").is_null())
-    return SalesTable(
-        rows.select("store", "date", "product", "units", "price", "promotion", "in_stock").sort(pl.all()),
-        left_out,
-        _describe_rows(unreadable_prices, "an unreadable price", "price_text"),
+    if not rows["in_stock"].count():
+        return rows
+    in_stock, sold = pl.col("in_stock"), pl.col("units")
+    # A product that sells without ever being in stock shows its stock at the time of the export.
+    is_snapshot = (~in_stock.any() & (sold > 0).any() & in_stock.is_not_null().all()).over("store", "product")
+    is_unavailable = (
+        ~in_stock & pl.col("units_text").is_null() & (pl.col("date") <= pl.col("date").filter(sold > 0).max())
+    )
+    return rows.with_columns(
+        in_stock=pl.when(~is_snapshot).then(in_stock), units=pl.when(is_unavailable).then(0.0).otherwise(sold)
     )
 
 
-def _remove_invalid_rows(rows: pl.DataFrame) -> tuple[pl.DataFrame, list[RowIssue]]:
+def _remove_invalid_rows(all_rows: pl.DataFrame) -> tuple[pl.DataFrame, list[RowIssue]]:
     date, product, units = pl.col("date"), pl.col("product"), pl.col("units")
     tomorrow = datetime.date.today() + datetime.timedelta(days=1)  # The export's time zone may be ahead.
     is_plan = date > date.filter(units > 0).max()
-    is_subtotal = product.str.contains(r"(?i)^(sub|grand )?totals?:?$") & (product.n_unique() > 1)
-    is_rounded = product.str.contains(r"^\d[.,]\d+[eE]\+\d+$")
+    codes = all_rows["product"].unique()
+    rounded_codes = codes.filter(codes.str.contains(r"^\d[.,]\d+[eE]\+\d+$")).to_list()
     checks = (
         ("no date", "date_text", pl.col("date_text").is_null()),
         ("an unreadable date", "date_text", date.is_null()),
         ("no product", "product_text", product.is_null()),
-        ("a subtotal in place of a product", "product_text", is_subtotal),
-        ("a product code that a spreadsheet rounded", "product_text", is_rounded),
+        ("a subtotal in place of a product", "product_text", _find_subtotals(all_rows, codes)),
+        ("a product code that a spreadsheet rounded", "product_text", product.is_in(rounded_codes)),
         ("unreadable units", "units_text", units.is_null() & pl.col("units_text").is_not_null()),
         (f"more than {MAX_UNITS:,.0f} units", "units_text", units.abs() > MAX_UNITS),
+        (f"over {MIN_OUTLIER_RATIO:,} times the usual units", "units_text", _find_outliers(all_rows)),
         ("sales in the future", "date_text", (units != 0) & (date > tomorrow)),
         ("no units", "units_text", units.is_null() & ~is_plan.fill_null(False)),
     )
-    left_out = []
-    for reason, column, condition in checks:
-        is_invalid = rows.select(condition.fill_null(False)).to_series()
-        if is_invalid.any():
-            left_out += _describe_rows(rows.filter(is_invalid), reason, column)
-            rows = rows.filter(~is_invalid)
+    rows, left_out = _remove_rows(all_rows, checks)
+    if rows["units"].count() == 0 or rows.height < (1 - MAX_LEFT_OUT_FRACTION) * all_rows.height:
+        causes = "; ".join(map(str, left_out))
+        raise ConfigurationError(
+            f"only {rows['units'].count()} of {all_rows.height} rows are usable sales: {causes}"
+        )
     return rows, left_out
+
+
+def _find_subtotals(rows: pl.DataFrame, codes: pl.Series) -> pl.Expr:
+    """Return the condition for rows that sum others.
+
+    'Bakery Total' and 'Colgate Total' differ only in whether the units are the sum of the rows above.
+    """
+    product, stores = pl.col("product"), rows["store"].drop_nulls().unique()
+    labels = codes.filter(codes.str.contains(TOTAL_PATTERN)).to_list() if len(codes) > 1 else []
+    store_labels = stores.filter(stores.str.contains(TOTAL_PATTERN)).to_list() if len(stores) > 1 else []
+    is_named = codes.str.contains(rf"(?i)^(?:{TOTAL_WORDS})[ :]|[ :-](?:{TOTAL_WORDS}):?$")
+    if candidates := codes.filter(is_named).to_list():
+        is_total = product.is_in([*labels, *candidates]) | product.is_null()
+        group = is_total.shift(fill_value=False).cum_sum()
+        units = pl.when(~is_total).then("units").otherwise(0)
+        is_sum = pl.any_horizontal(
+            (units.sum().over(key) - pl.col("units")).abs() < 1e-6 for key in (["group"], ["group", "date"])
+        )
+        sums = rows.with_columns(group=group).with_columns(is_sum=is_sum).filter(product.is_in(candidates))
+        labels += sums.filter(pl.col("is_sum").all().over("product"))["product"].unique().to_list()
+    return product.is_in(labels) | pl.col("store").is_in(store_labels)
+
+
+def _find_outliers(rows: pl.DataFrame) -> pl.Expr:
+    size = pl.col("units").abs()
+    if not rows.select((size >= MIN_OUTLIER_UNITS).any()).item():
+        return pl.lit(False)
+    sizes = size.filter(size > 0)
+    product_size = pl.when(sizes.len() > 2).then(sizes.quantile(0.5, "lower")).over("store", "product")
+    usual_size = product_size.fill_null(sizes.quantile(0.5, "lower"))
+    return (size >= MIN_OUTLIER_UNITS) & (size > MIN_OUTLIER_RATIO * usual_size)
+
+
+def _check_units(rows: pl.DataFrame, headers: Mapping[str, str], negates_units: bool) -> None:
+    if (total := rows["units"].sum()) < 0:
+        advice = "omit --negate-units" if negates_units else "pass --negate-units if sales are negative"
+        raise ConfigurationError(f"the units under {headers['units']!r} sum to {total:g}: {advice}")
+    if "unit_of_measure" not in headers:
+        return
+    measure = pl.col("unit_of_measure").str.to_lowercase()
+    mixed = rows.select("product", measure).drop_nulls().unique(maintain_order=True)
+    if (mixed := mixed.filter(pl.col("product").is_duplicated())).height:
+        product, header = mixed["product"][0], headers["unit_of_measure"]
+        raise ConfigurationError(
+            f"product {product!r} is counted in {mixed.filter(product=product)['unit_of_measure'].to_list()} "
+            f"under {header!r}: pass --column units=HEADER for a quantity in one unit with --column "
+            f"unit_of_measure=, or drop rows with --where {header + '!=VALUE'!r}"
+        )
+
+
+def _remove_rows(rows: pl.DataFrame, checks: Iterable[_Check]) -> tuple[pl.DataFrame, list[RowIssue]]:
+    issues = []
+    for reason, column, condition in checks:
+        condition = condition.fill_null(False)
+        if rows.select(condition.any()).item():
+            issues += _describe_rows(rows.filter(condition), reason, column)
+            rows = rows.filter(~condition)
+    return rows, issues
 
 
 def _describe_rows(rows: pl.DataFrame, reason: str, column: str) -> list[RowIssue]:

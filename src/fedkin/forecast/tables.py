@@ -1,128 +1,140 @@
 """Finds a table in a CSV, Excel or Parquet file and returns its known columns as text."""
 
+import codecs
 import csv
+import datetime
 import gzip
 import io
 import itertools
 import re
-import unicodedata
 import zlib
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-import charset_normalizer
 import fastexcel
 import polars as pl
+import webencodings
 
+from fedkin.forecast.headers import Cells, Header, TableLayout, find_cells
 from fedkin.protocol.errors import ConfigurationError
 
 MAX_FILE_BYTES = 2**30
 MAX_TITLE_ROW_COUNT = 100
-
-COLUMN_ALIASES = {
-    "date": "date, sales date, sale date, business date, transaction date, order date, invoice date, datum, "
-    "fecha, data, day, timestamp, datetime, week start, week ending, week",
-    "product": "product id, product code, product number, product no, sku, item id, item code, item number, "
-    "item no, item nbr, article number, artikelnummer, product, item, article, artikel, produkt, produit, "
-    "producto, upc, ean, gtin, barcode, plu",
-    "units": "units, units sold, unit sales, quantity, quantity sold, qty, qty sold, menge, anzahl, "
-    "quantite, cantidad, aantal, sold, sales",
-    "price": "price, unit price, selling price, sell price, sale price, preis, prix, precio, prijs",
-    "promotion": "promotion, promo, on promotion, on promo, is promo, promo flag, deal, aktion",
-    "in_stock": "in stock, is in stock, available",
-    "out_of_stock": "out of stock, stockout, oos",
-    "client_id": "client id, store id, store number, store no, store nbr, store code, shop id, client, "
-    "store, shop, filiale, id",
-    "store": "store, store id, store number, store nbr, shop, shop id, filiale",
-}
-"""Accepted headers. If a file has several for one column, the first in this order is used."""
+_READ_ERRORS = (OSError, EOFError, zlib.error, csv.Error, pl.exceptions.PolarsError, fastexcel.FastExcelError)
 
 
 @dataclass(frozen=True)
-class TableLayout:
-    required_columns: Sequence[str]
-    optional_columns: Sequence[str]
-    headers: Mapping[str, str]
-    """The header of a column, where it is not one of `COLUMN_ALIASES`."""
+class RowFilter:
+    """Keeps the rows whose cell under `header` is `value`, or with `is_negated` the others."""
+
+    header: str
+    value: str
+    is_negated: bool = False
+
+
+@dataclass(frozen=True)
+class FileOptions:
     sheet: str | None = None
-
-    def match_header(self, cells: Sequence[str | None]) -> dict[str, int]:
-        """Return the index in `cells` of each column that they name."""
-        keys = [_normalize_header(cell or "") for cell in cells]
-        indexes = {}
-        for column in (*self.required_columns, *self.optional_columns):
-            aliases = [self.headers[column]] if column in self.headers else COLUMN_ALIASES[column].split(",")
-            if key := next((key for key in map(_normalize_header, aliases) if key in keys), None):
-                indexes[column] = keys.index(key)
-        return indexes
-
-    def find_header(self, rows: Iterable[Sequence[str | None]]) -> tuple[int, dict[str, int]] | None:
-        """Return the index of the first row that names all required columns, and the columns' indexes."""
-        for row_index, cells in enumerate(rows):
-            indexes = self.match_header(cells)
-            if indexes.keys() >= {*self.required_columns, *self.headers}:
-                keys = [_normalize_header(cell or "") for cell in cells]
-                for column, index in indexes.items():
-                    if keys.count(keys[index]) > 1:
-                        raise ConfigurationError(
-                            f"row {row_index + 1} has several headers like {cells[index]!r}: "
-                            f"rename all but the one that holds the column {column!r}"
-                        )
-                return row_index, indexes
-        return None
-
-    def create_header_error(self, rows: Iterable[Sequence[str | None]]) -> ConfigurationError:
-        closest = max(rows, key=lambda cells: (len(self.match_header(cells)), any(cells)), default=[])
-        if not any(closest):
-            return ConfigurationError("the file is empty")
-        missing = sorted({*self.required_columns, *self.headers} - self.match_header(closest).keys())
-        return ConfigurationError(
-            f"no header names the column {' or '.join(missing)}; the closest row is "
-            f"{[cell[:40] for cell in closest if cell][:20]}. Rename the header to {missing[0]!r}"
-            + (f", or pass --column {missing[0]}=HEADER" if self.optional_columns else "")
-        )
+    encoding: str | None = None
+    """The encoding of a text file without a byte order mark. None means UTF-8."""
+    filters: Sequence[RowFilter] = ()
+    """Values to keep under one header are alternatives. All other filters must hold together."""
 
 
 @dataclass(frozen=True)
 class Table:
     cells: pl.DataFrame
-    """`row` (the 1-based row number in the file) and the layout's columns as stripped text, null if empty."""
+    """`row` (the 1-based row number in the file), and stripped text or null by the header's index."""
+    header: Header
+    layout: TableLayout
     has_typed_numbers: bool
     """Whether the format stores numbers in binary, so that their text here has a decimal point."""
+    modified_on: datetime.date
+
+    def find_candidates(self, column: str) -> list[int]:
+        """Return the header indexes that compete for `column`, without empty columns and duplicates."""
+        indexes = self.header.candidates.get(column, [])
+        distinct_indexes: list[int] = []
+        for index in indexes:
+            values = self.cells[str(index)]
+            if values.count() and not any(
+                values.equals(self.cells[str(other)]) for other in distinct_indexes
+            ):
+                distinct_indexes.append(index)
+        return distinct_indexes or indexes[:1]
+
+    def choose_index(self, column: str) -> int | None:
+        """Return the header index of `column`, or None if it is absent. Raises if several compete."""
+        indexes = self.find_candidates(column)
+        if len(indexes) > 1:
+            names = [self.header.cells[index] for index in indexes]
+            assignment = f"{column}=" if self.layout.optional_columns else ""
+            options = (f"{self.layout.option_prefix}column {assignment + name!r}" for name in names)
+            raise ConfigurationError(
+                f"row {self.header.row_index + 1} has several headers like {names[0]!r} that could hold the "
+                f"column {column!r}: "
+                + (f"pass {' or '.join(options)}" if len(set(names)) == len(names) else "rename all but one")
+            )
+        return indexes[0] if indexes else None
+
+    def create_row_mask(self, filters: Sequence[RowFilter]) -> pl.Series:
+        """Return whether each row passes `filters`, which ignore letter case."""
+        mask = pl.repeat(True, self.cells.height, eager=True)
+        values: dict[tuple[int, bool], list[str]] = {}
+        for each in filters:
+            index = find_cells(self.header.cells, each.header)[0]
+            values.setdefault((index, each.is_negated), []).append(each.value.strip().lower())
+        for (index, is_negated), texts in values.items():
+            mask &= self.cells[str(index)].fill_null("").str.to_lowercase().is_in(texts) != is_negated
+        return mask
 
 
-def read_table(path: Path, layout: TableLayout) -> Table:
+def read_table(path: Path, layout: TableLayout, options: FileOptions) -> Table:
     """Read a file, whose format is recognized by its content. Empty rows and repeated headers are dropped."""
     try:
+        modified_on = datetime.date.fromtimestamp(path.stat().st_mtime)
         content = _read_content(path)
         is_parquet, is_excel = content.startswith(b"PAR1"), content.startswith((b"PK\3\4", b"\xd0\xcf\x11"))
         read_cells = _read_parquet if is_parquet else _read_excel if is_excel else _read_csv
-        cells = read_cells(content, layout)
-    except (
-        OSError,
-        EOFError,
-        zlib.error,
-        csv.Error,
-        pl.exceptions.PolarsError,
-        fastexcel.FastExcelError,
-    ) as error:
-        raise ConfigurationError(f"the file is unreadable: {str(error).splitlines()[0][:300]}") from error
-    columns = [column for column in cells.columns if column != "row"]
-    cells = cells.with_columns(
-        pl.col(columns).str.strip_chars().str.strip_chars("\u200b\ufeff\x1a").replace("", None)
-    )
-    is_header = pl.all_horizontal(pl.col(columns).eq_missing(pl.col(columns).first()))
-    cells = cells.filter(~is_header & pl.any_horizontal(pl.col(columns).is_not_null()))
-    absent_columns = [column for column in layout.optional_columns if column not in columns]
-    cells = cells.with_columns(pl.lit(None, pl.String).alias(column) for column in absent_columns)
-    return Table(cells, has_typed_numbers=is_parquet or is_excel)
+        header, cells = read_cells(content, layout, options)
+    except BaseException as error:
+        # Each Rust extension has its own class PanicException, which is not an Exception.
+        if not isinstance(error, _READ_ERRORS) and type(error).__name__ != "PanicException":
+            raise
+        cause = str(error).partition("\n")[0][:300]
+        raise ConfigurationError(f"the file is unreadable: {cause}") from error
+    texts = pl.exclude("row")
+    cells = cells.with_row_index("row", offset=header.row_index + 1)
+    cells = cells.with_columns(texts.str.strip_chars().str.strip_chars("\u200b\ufeff\x1a").replace("", None))
+    is_header = pl.all_horizontal(texts.eq_missing(texts.first()))
+    cells = cells.filter(~is_header & pl.any_horizontal(texts.is_not_null()))
+    return Table(cells, header, layout, is_parquet or is_excel, modified_on)
 
 
-def _normalize_header(header: str) -> str:
-    """Drop case, accents, punctuation and a trailing unit such as '(EUR)'."""
-    header = re.sub(r"\s*[(\[].*[)\]]\s*$", "", header[:200])
-    return "".join(filter(str.isalnum, unicodedata.normalize("NFKD", header).casefold()))
+def decode_text(content: bytes, encoding: str | None) -> str:
+    """Decode by the byte order mark, or else by `encoding`. An invalid byte becomes U+FFFD."""
+    try:
+        "".encode(encoding := encoding or "utf-8")
+        codec = webencodings.Encoding(encoding, codecs.lookup(encoding))
+        return str(webencodings.decode(content, codec)[0])
+    except (LookupError, UnicodeError) as error:
+        raise ConfigurationError(f"encoding {encoding!r} is not a text encoding such as cp1252") from error
+
+
+def check_decoded_codes(codes: pl.Series, table: Table, options: FileOptions) -> None:
+    """Refuse `codes` of another encoding. A few truncated characters among valid ones are accepted."""
+    distinct_codes = codes.unique()
+    invalid_count = distinct_codes.str.count_matches("\ufffd").sum()
+    if invalid_count and options.encoding is None:
+        valid_count = distinct_codes.str.count_matches(r"[^\x00-\x7f\ufffd]").sum()
+        if valid_count < invalid_count:
+            index = codes.str.contains("\ufffd").arg_true()[0]
+            raise ConfigurationError(
+                f"{codes[index][:60]!r} in row {table.cells['row'][index]} is not UTF-8: pass "
+                f"{table.layout.option_prefix}encoding with the file's encoding, such as cp1252 (Western "
+                "European Windows), cp1250 (Central European), or utf-8 if only this character is damaged"
+            )
 
 
 def _read_content(path: Path) -> bytes:
@@ -134,89 +146,101 @@ def _read_content(path: Path) -> bytes:
     return content
 
 
-def _select_columns(frame: pl.DataFrame, indexes: Mapping[str, int], header_row: int) -> pl.DataFrame:
-    """Return the columns at `indexes` with row numbers. The first row of `frame` is the header."""
-    columns = (pl.nth(index).alias(column) for column, index in indexes.items())
-    return frame.select(columns).with_row_index("row", offset=header_row)
+def _get_used_indexes(header: Header, options: FileOptions) -> list[int]:
+    indexes = {*itertools.chain(*header.candidates.values()), *header.date_indexes}
+    for each in options.filters:
+        if len(matches := find_cells(header.cells, each.header)) != 1:
+            raise ConfigurationError(
+                f"the row filter's header {each.header!r} must match exactly one of {header.cells[:100]}"
+            )
+        indexes.update(matches)
+    return sorted(indexes)
 
 
-def _read_parquet(content: bytes, layout: TableLayout) -> pl.DataFrame:
+# Each reader returns a frame whose first row is the header, with the used indexes as column names.
+
+
+def _read_parquet(content: bytes, layout: TableLayout, options: FileOptions) -> tuple[Header, pl.DataFrame]:
     names = list(pl.read_parquet_schema(io.BytesIO(content)))
     if (header := layout.find_header([names])) is None:
         raise layout.create_header_error([names])
-    frame = pl.read_parquet(content, columns=[names[index] for index in header[1].values()])
-    frame = frame.select(
-        pl.col(names[index]).cast(pl.String).alias(name) for name, index in header[1].items()
-    )
-    return pl.concat([pl.DataFrame({name: [name] for name in frame.columns}), frame]).with_row_index("row")
+    used_names = {str(index): names[index] for index in _get_used_indexes(header, options)}
+    frame = pl.read_parquet(content, columns=list(used_names.values()))
+    frame = pl.DataFrame({index: frame[name].cast(pl.String) for index, name in used_names.items()})
+    return header, pl.concat([pl.DataFrame([used_names]), frame])
 
 
-def _read_excel(content: bytes, layout: TableLayout) -> pl.DataFrame:
+def _read_excel(content: bytes, layout: TableLayout, options: FileOptions) -> tuple[Header, pl.DataFrame]:
     workbook = fastexcel.read_excel(content)
-    if layout.sheet is not None and layout.sheet not in workbook.sheet_names:
-        raise ConfigurationError(f"sheet {layout.sheet!r} is not one of {workbook.sheet_names}")
+    if options.sheet is not None and options.sheet not in workbook.sheet_names:
+        raise ConfigurationError(f"sheet {options.sheet!r} is not one of {workbook.sheet_names}")
     tables = {}
-    first_rows: list[Sequence[str | None]] = []
-    for name in workbook.sheet_names if layout.sheet is None else [layout.sheet]:
+    first_rows: list[Cells] = []
+    for name in workbook.sheet_names if options.sheet is None else [options.sheet]:
         frame = workbook.load_sheet(name, header_row=None, skip_rows=0, dtypes="string").to_polars()
         rows = frame.head(MAX_TITLE_ROW_COUNT).rows()
         first_rows += rows
         if header := layout.find_header(rows):
-            tables[name] = _select_columns(frame.slice(header[0]), header[1], header[0] + 1)
+            tables[name] = header, frame.slice(header.row_index)
+    # A sheet with a column per date beside a plain one is a pivot table of it.
+    tables = {name: table for name, table in tables.items() if not table[0].date_indexes} or tables
     if not tables:
         raise layout.create_header_error(first_rows)
     if len(tables) > 1:
         raise ConfigurationError(
-            f"the sheets {list(tables)} all have the columns {list(layout.required_columns)}: keep one"
-            + (", or choose one with --sheet" if layout.optional_columns else "")
+            f"the sheets {list(tables)} all have the columns {list(layout.required_columns)}: keep one, "
+            f"or choose one with {layout.option_prefix}sheet"
         )
-    return next(iter(tables.values()))
+    ((header, frame),) = tables.values()
+    return header, frame.select(pl.nth(i).alias(str(i)) for i in _get_used_indexes(header, options))
 
 
-def _read_csv(content: bytes, layout: TableLayout) -> pl.DataFrame:
-    match = charset_normalizer.from_bytes(
-        content, cp_isolation=["utf_8", "utf_16", "cp1252"], threshold=1
-    ).best()
-    if match is None:
-        raise ConfigurationError("the file is not Excel, Parquet, or text in UTF-8, UTF-16 or Windows-1252")
-    text = str(match).replace("\r\n", "\n").replace("\r", "\n")
-    first_lines = text[: 2**20].split("\n")[:MAX_TITLE_ROW_COUNT]
-    candidates = {
-        delimiter: [
-            next(csv.reader([line[:65536]], delimiter=delimiter, skipinitialspace=True))
-            for line in first_lines
-        ]
-        for delimiter in ",;\t|"
-    }
+def _read_csv(content: bytes, layout: TableLayout, options: FileOptions) -> tuple[Header, pl.DataFrame]:
+    text = decode_text(content, options.encoding).replace("\r\n", "\n").replace("\r", "\n")
+    first_lines = text[: 2**20].split("\n", MAX_TITLE_ROW_COUNT)[:MAX_TITLE_ROW_COUNT]
+    candidates = {delimiter: [_split_line(line, delimiter) for line in first_lines] for delimiter in ",;\t|"}
     headers = {
         delimiter: header for delimiter, rows in candidates.items() if (header := layout.find_header(rows))
     }
     if not headers:
         raise layout.create_header_error(itertools.chain(*candidates.values()))
-    delimiter = min(headers, key=lambda delimiter: headers[delimiter][0])
-    row_index, indexes = headers[delimiter]
-    header_cells = candidates[delimiter][row_index]
+    delimiter, header = min(headers.items(), key=lambda item: item[1].row_index)
+    _check_last_line(text, delimiter, header, layout)
     # One column more than the header has receives the cells of rows that are too long.
-    names = [str(index) for index in range(len(header_cells) + 1)]
-    body = text.split("\n", row_index)[-1]
-    body = _repair_quotes(body, delimiter, row_index + 1) if '"' in body else body
+    names = [str(index) for index in range(len(header.cells) + 1)]
+    text = text.split("\n", header.row_index)[-1]
+    text = _repair_quotes(text, delimiter, header.row_index + 1) if '"' in text else text
     frame = pl.read_csv(
-        f"{delimiter.join(names)}\n{body}".encode(),
+        f"{delimiter.join(names)}\n{text}".encode(),
         separator=delimiter,
         infer_schema=False,
         truncate_ragged_lines=True,
-        columns=sorted({*indexes.values(), len(header_cells)}),
+        columns=[*_get_used_indexes(header, options), len(header.cells)],
     )
-    long_rows = frame.with_row_index("row", offset=row_index + 1).filter(
-        pl.col(names[-1]).str.strip_chars() != ""
-    )
-    if long_rows.height:
+    long_indexes = (frame[names[-1]].str.strip_chars() != "").arg_true()
+    if len(long_indexes):
         raise ConfigurationError(
-            f"row {long_rows['row'][0]} has more cells than the header's {len(header_cells)}: "
-            f"a value that contains {delimiter!r} must be in double quotes"
+            f"row {header.row_index + 1 + long_indexes[0]} has more cells than the header's "
+            f"{len(header.cells)}: a value that contains {delimiter!r} must be in double quotes"
         )
-    selected = {column: frame.get_column_index(str(index)) for column, index in indexes.items()}
-    return _select_columns(frame, selected, row_index + 1)
+    return header, frame.drop(names[-1])
+
+
+def _split_line(line: str, delimiter: str) -> list[str]:
+    return next(csv.reader([line[:65536]], delimiter=delimiter, skipinitialspace=True))
+
+
+def _check_last_line(text: str, delimiter: str, header: Header, layout: TableLayout) -> None:
+    """Refuse a file that ends in a row before its required cells. A footer begins unlike the rows."""
+    *lines, last_line = text[-65536:].split("\n")
+    indexes = [
+        header.candidates[column][0] for column in layout.required_columns if column in header.candidates
+    ]
+    cells = _split_line(last_line.removesuffix(delimiter), delimiter)
+    if cells and len(cells) <= max(indexes) and any(line.startswith(last_line[:4]) for line in lines[1:]):
+        raise ConfigurationError(
+            f"the file ends in the middle of the row {last_line[:60]!r}: the export is incomplete"
+        )
 
 
 def _repair_quotes(body: str, delimiter: str, first_row: int) -> str:

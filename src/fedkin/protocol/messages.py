@@ -2,13 +2,18 @@
 
 from typing import Annotated, Literal
 
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 from fedkin.protocol.schema import Encoding, TensorSpec
 
 WeightingRule = Literal["adaptive", "fedamp", "fedaghn"]
 Phase = Literal["active", "importing", "suspended", "paused", "moved"]
 """Only an active federation serves clients. It is suspended after a restore, and paused during a move."""
+
+MAX_CATALOG_FINGERPRINT_COUNT = 8
+CatalogFingerprints = Annotated[
+    tuple[Annotated[str, Meta(pattern="^[0-9a-f]{80}$")], ...], Meta(max_length=MAX_CATALOG_FINGERPRINT_COUNT)
+]
 
 
 class FederationSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -20,6 +25,8 @@ class FederationSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     history_retention_s: Annotated[float, Meta(ge=0, le=1e10)] = 90 * 24 * 3600.0
     encoding: Encoding = "float32"
     """How float tensors travel and are stored: as declared, or in 8 bits. Fixed at creation."""
+    catalog_fingerprints: CatalogFingerprints | UnsetType = UNSET
+    """The latest catalogs that `fedkin federation extend-catalog` registered, oldest first."""
 
 
 class FederationInfo(Struct, frozen=True):
@@ -95,6 +102,8 @@ class ClientStatus(Struct, frozen=True, omit_defaults=True):
     version: int
     restored_sequence: int | None = None
     """During that time, the highest sequence in the backup."""
+    catalog_fingerprints: CatalogFingerprints = ()
+    """The federation setting of that name."""
 
 
 class ErrorBody(Struct, frozen=True, omit_defaults=True):

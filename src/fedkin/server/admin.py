@@ -23,7 +23,7 @@ from fedkin.ledger.state_machine import Verdict
 from fedkin.protocol.admin import RestoreGap, RestoreReport
 from fedkin.protocol.errors import ConflictError, InvalidRequestError, NotFoundError, UnavailableError
 from fedkin.protocol.int8 import create_schema
-from fedkin.protocol.messages import FederationInfo, FederationSettings
+from fedkin.protocol.messages import MAX_CATALOG_FINGERPRINT_COUNT, FederationInfo, FederationSettings
 from fedkin.protocol.names import validate_name
 from fedkin.protocol.schema import Buffer, Bytes, Schema, compute_digest, load_parameters
 from fedkin.protocol.transfer import PhaseChange, PhaseStatus
@@ -103,6 +103,11 @@ class AdminService:
     async def get_federation(self, name: str) -> FederationInfo:
         return _describe_federation(await self.read_federation(name))
 
+    async def get_initial_parameters(self, name: str) -> bytes:
+        """Return a safetensors file."""
+        definition = (await self._read_federation(name)).definition
+        return Schema(definition.tensors).header + definition.initial_payload
+
     async def update_settings(
         self, name: str, change: Callable[[FederationSettings], FederationSettings]
     ) -> FederationInfo:
@@ -115,6 +120,7 @@ class AdminService:
                 f"encoding is fixed at creation: federation {name!r} has {federation.settings.encoding!r}. "
                 f"Create another federation to use {settings.encoding!r}"
             )
+        _check_catalog_extension(federation.settings, settings)
         await self._commit(SettingsRecord(name, federation.settings_generation, settings))
         return _describe_federation(federation)
 
@@ -246,6 +252,13 @@ def _parse_initial_parameters(body: Buffer) -> tuple[Schema, Bytes, str]:
     payload = schema.pack(parameters)
     schema.check_finite(payload)
     return schema, payload, compute_digest(payload)
+
+
+def _check_catalog_extension(current: FederationSettings, changed: FederationSettings) -> None:
+    """Refuse all but appending one fingerprint, so that two extensions of one catalog cannot both succeed."""
+    old, new = current.catalog_fingerprints or (), changed.catalog_fingerprints or ()
+    if new not in (old, (*old, *new[-1:])[-MAX_CATALOG_FINGERPRINT_COUNT:]):
+        raise ConflictError("catalog_fingerprints must be the current entries and at most one more")
 
 
 def _describe_federation(federation: Federation) -> FederationInfo:

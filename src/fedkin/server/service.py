@@ -4,6 +4,8 @@ import asyncio
 import math
 import time
 
+import msgspec
+
 from fedkin.attention import Sketch
 from fedkin.cluster.peer_calls import retrieve_exception
 from fedkin.ledger.records import UploadRecord
@@ -87,8 +89,9 @@ class SyncService:
 
     async def get_client_status(self, caller: Caller) -> ClientStatus:
         await self._context.ledger.wait_until_current()
-        _, client = get_client(self._context, caller)
-        return client.get_status()
+        runtime, client = get_client(self._context, caller)
+        fingerprints = runtime.federation.settings.catalog_fingerprints or ()
+        return msgspec.structs.replace(client.get_status(), catalog_fingerprints=fingerprints)
 
     async def get_upload(self, caller: Caller, sequence: int) -> Bytes:
         await self._context.ledger.wait_until_current()

@@ -19,7 +19,7 @@ from fedkin.protocol.messages import ClusterStatus, FederationInfo, FederationSe
 from fedkin.protocol.names import validate_name
 from fedkin.protocol.schema import MAX_PAYLOAD_BYTES
 from fedkin.server.http.client_routes import CLIENT_PATH
-from fedkin.server.http.exchange import Request, Response, create_json_response, decode_json
+from fedkin.server.http.exchange import SAFETENSORS_TYPE, Request, Response, create_json_response, decode_json
 from fedkin.server.http.routing import route
 from fedkin.server.node import Node
 
@@ -60,6 +60,12 @@ class AdminRoutes:
         federation = await self._node.admin.get_federation(request.get_name("federation"))
         return create_json_response(_describe_federation(request, federation))
 
+    @route("GET", FEDERATION_PATH + "/parameters", "admin", bytes)
+    async def get_initial_parameters(self, request: Request) -> Response:
+        """Get a federation's initial parameters."""
+        body = await self._node.admin.get_initial_parameters(request.get_name("federation"))
+        return Response(body, SAFETENSORS_TYPE)
+
     @route("DELETE", FEDERATION_PATH, "admin", None, query=("confirm",))
     async def delete_federation(self, request: Request) -> Response:
         """Delete a federation with its clients, uploads and history. Its name can never be used again."""
@@ -77,7 +83,7 @@ class AdminRoutes:
         changes = decode_json("body", await request.receive_body(None, MAX_SETTINGS_BYTES), dict[str, Any])
 
         def apply_changes(settings: FederationSettings) -> FederationSettings:
-            current = msgspec.structs.asdict(settings)
+            current = msgspec.to_builtins(settings)
             if changes.get("weighting_rule", current["weighting_rule"]) != current["weighting_rule"]:
                 current["rule_parameters"] = {}
             return decode_json("body", msgspec.json.encode(current | changes), FederationSettings)

@@ -1,0 +1,99 @@
+"""Arranges the cells of a sales table as one row per date and product, whatever its layout."""
+
+import polars as pl
+
+from fedkin.forecast.dates import name_numbered_weeks
+from fedkin.forecast.headers import is_week_header, normalize_header
+from fedkin.forecast.tables import FileOptions, Table
+from fedkin.protocol.errors import ConfigurationError
+
+TOTAL_WORDS = (
+    r"(?:(?:sub|grand|day|daily|week|weekly|report|overall)[ -]?)?tota(?:ls?|le|al)"
+    r"|sum|(?:zwischen|gesamt|tages)?summe|gesamt|(?:gesamt)?ergebnis|(?:overall )?result|sous-total"
+)
+TOTAL_PATTERN = rf"(?i)^[*= ]*(?:{TOTAL_WORDS})[*=: ]*$"
+"""A cell that is only the label of a total."""
+STATUS_COLUMNS = ("status", "transaction_type", "voided", "returned")
+_MIN_GROUPED_FRACTION = 0.2
+_MIN_DISTINCT_FRACTION = 0.9
+
+
+def arrange_cells(table: Table, options: FileOptions) -> tuple[pl.DataFrame, dict[str, str]]:
+    """Return `row`, `is_selected` by the filters and each of the layout's columns, and the header of each."""
+    columns = dict.fromkeys([*table.layout.required_columns, *table.layout.optional_columns, "units"])
+    indexes = {column: index for column in columns if (index := table.choose_index(column)) is not None}
+    headers = {column: table.header.cells[index] for column, index in indexes.items()}
+    date_columns = [str(index) for index in table.header.date_indexes]
+    cells = table.cells.select(
+        "row",
+        *date_columns,
+        *(pl.col(str(index)).alias(column) for column, index in indexes.items()),
+        *(pl.lit(None, pl.String).alias(column) for column in columns if column not in indexes),
+        is_selected=table.create_row_mask(options.filters),
+    )
+    if date_columns:
+        first_date, last_date = (table.header.cells[table.header.date_indexes[end]] for end in (0, -1))
+        headers = {"date": f"{first_date} to {last_date}", "units": "a column per date"} | headers
+        return _unpivot_dates(cells, table), headers
+    if "units" not in indexes:
+        cells = cells.with_columns(units=pl.lit("1"))
+        headers["units"] = "a row per unit"
+    if normalize_header(headers["product"]).startswith("lineitem"):
+        # Shopify states an order's status on its first line only.
+        order = pl.any_horizontal(pl.col(STATUS_COLUMNS).is_not_null()).cum_sum()
+        cells = cells.with_columns(pl.col(STATUS_COLUMNS).first().over(order))
+    cells = _fill_groups(_fill_groups(cells, "date", "product"), "product", "date")
+    return _join_date_parts(cells, headers), headers
+
+
+def _unpivot_dates(cells: pl.DataFrame, table: Table) -> pl.DataFrame:
+    dates = {str(index): table.header.cells[index] for index in table.header.date_indexes}
+    products = cells.filter("is_selected", ~pl.col("product").str.contains(TOTAL_PATTERN))
+    repeated = products.filter(~pl.struct("store", "product").is_first_distinct())
+    if repeated.height:
+        raise ConfigurationError(
+            f"the file has a column per date, and row {repeated['row'][0]} repeats the product "
+            f"{repeated['product'][0]!r}: pass --where HEADER=VALUE to select the rows with units"
+        )
+    cells = cells.drop("date", "units")
+    other_columns = [column for column in cells.columns if column not in dates]
+    cells = cells.unpivot(list(dates), index=other_columns, variable_name="date", value_name="units")
+    is_empty = pl.col("units").is_null() | pl.col("units").is_in(["-", "\u2013"])
+    return cells.filter(~is_empty).with_columns(pl.col("date").replace_strict(dates))
+
+
+def _fill_groups(cells: pl.DataFrame, group_column: str, member_column: str) -> pl.DataFrame:
+    """Repeat a value that a grouped report, or a merged cell, states only at the start of its group.
+
+    A subtotal row repeats the previous row's member or has none, so it is not filled.
+    """
+    if cells[group_column].null_count() < _MIN_GROUPED_FRACTION * cells.height:
+        return cells
+    group, member = pl.col(group_column), pl.col(member_column)
+    is_member = group.is_null() & member.is_not_null() & member.ne_missing(member.shift())
+    starts = cells.filter(group.is_not_null()).select("store", group_column)
+    if (
+        cells.select(is_member.mean()).item() < _MIN_GROUPED_FRACTION
+        or starts.n_unique() < _MIN_DISTINCT_FRACTION * starts.height
+    ):
+        return cells
+    is_heading = member.is_null() & pl.col("units").is_null()
+    filled = pl.when(is_member).then(group.forward_fill()).otherwise(group)
+    return cells.with_columns(filled.alias(group_column)).filter(~is_heading)
+
+
+def _join_date_parts(cells: pl.DataFrame, headers: dict[str, str]) -> pl.DataFrame:
+    """Complete week and day numbers from the columns `year` and `month`. Drops unused ones from `headers`."""
+    is_week = is_week_header(headers["date"])
+    if is_week:
+        cells = cells.with_columns(name_numbered_weeks(cells["date"]))
+    parts = ["year"] if is_week else ["year", "month"]
+    number = pl.col("date").str.extract(r"^(?:\p{L}+\.? ?)?(\d\d?)$")
+    if not all(part in headers for part in parts) or not cells.select(number.count()).item():
+        parts = []
+    for part in {"year", "month"}.difference(parts):
+        headers.pop(part, None)
+    if not parts:
+        return cells
+    date = pl.concat_str(*parts, number, separator="-W" if is_week else "-")
+    return cells.with_columns(date=pl.coalesce(date, "date"))
