@@ -49,7 +49,7 @@ def pass_sales_reader(function: Command) -> Command:
     """Add the options for ambiguous files, and pass `read_sales` bound to them as `read_file`."""
     names = (
         "date_order", "decimal_mark", "headers", "sheet", "encoding", "filters", "time_zone",
-        "has_row_per_unit", "negates_units",
+        "has_row_per_unit", "has_column_per_product", "negates_units",
     )  # fmt: skip
 
     @click.option("--date-order", type=click.Choice(["dmy", "mdy", "ymd"]), help="For dates like 01/02/2026.")
@@ -76,6 +76,9 @@ def pass_sales_reader(function: Command) -> Command:
         "--time-zone", metavar="NAME", help="The store's zone, such as Europe/Berlin, for UTC times."
     )
     @click.option("--row-per-unit", "has_row_per_unit", is_flag=True, help="Count each row as one unit.")
+    @click.option(
+        "--column-per-product", "has_column_per_product", is_flag=True, help="The headers are products."
+    )
     @click.option("--negate-units", "negates_units", is_flag=True, help="Sales are negative in the file.")
     @functools.wraps(function)
     def run_command(**arguments: Any) -> None:

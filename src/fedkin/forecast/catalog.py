@@ -132,7 +132,7 @@ def read_catalog(
     try:
         table = read_table(Path(path), layout, options)
         index = _choose_product_index(table, sales)
-        check_decoded_codes(table.cells[str(index)], table, options)
+        check_decoded_codes(table.cells[str(index)], table.cells["row"], layout, options)
         codes = clean_codes(table.cells[str(index)].filter(table.create_row_mask(filters)).drop_nulls())
         # A single label between products keeps its row, since removing it would move the rows below.
         is_total = codes.str.contains(TOTAL_PATTERN)

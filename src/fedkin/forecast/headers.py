@@ -58,6 +58,7 @@ WEEK_START_PATTERN = r"start|begin|commenc"
 WEEK_END_PATTERN = r"end(ing|date)?$|^we$"
 _WEEK_PATTERN = r"week|^kw$|woche|semaine|semana"
 _RECEIPT_KEYS = r"time|(transaction|receipt|ticket|order)(id|no|number)?"
+_ROW_KEY_COLUMNS = ("date", "year", "month", "store")
 _MAX_LISTED_HEADER_COUNT = 100
 
 Cells = Sequence[str | None]
@@ -69,8 +70,10 @@ class Header:
     cells: list[str]
     candidates: dict[str, list[int]]
     """For each column that the table has, the indexes of the cells that compete for it."""
-    date_indexes: list[int]
-    """The cells that are dates, if the table has a column per date."""
+    pivot_column: str | None = None
+    """'date' or 'product', if the table has a column of units for each of its values."""
+    pivot_indexes: Sequence[int] = ()
+    """The cells that are those values."""
 
 
 @dataclass(frozen=True)
@@ -81,6 +84,7 @@ class TableLayout:
     """The header of a column, in place of its `COLUMN_ALIASES`. An empty header ignores the column."""
     option_prefix: str = "--"
     """What the command's options for this file begin with, for error messages."""
+    has_column_per_product: bool = False
 
     def match_header(self, cells: Cells) -> dict[str, list[int]]:
         """Return the indexes of the cells that name each column."""
@@ -103,17 +107,24 @@ class TableLayout:
             cells = [(cell or "").strip() for cell in row]
             candidates = self.match_header(cells)
             missing = self._find_missing_columns(candidates)
+            if not missing and self.has_column_per_product:
+                candidates = {
+                    column: candidates[column] for column in candidates if column in _ROW_KEY_COLUMNS
+                }
+                used_indexes = set().union(*candidates.values())
+                indexes = [index for index, cell in enumerate(cells) if cell and index not in used_indexes]
+                return Header(row_index, cells, candidates, "product", indexes)
             if not missing:
-                return Header(row_index, cells, candidates, [])
+                return Header(row_index, cells, candidates)
             if implied_header or not missing <= {"date", "units"} - self.headers.keys():
                 continue
             if "date" in missing:
                 date_indexes = [index for index, cell in enumerate(cells) if is_date(cell)]
                 if len(date_indexes) > 1:
                     candidates.pop("units", None)  # The row's total.
-                    implied_header = Header(row_index, cells, candidates, date_indexes)
+                    implied_header = Header(row_index, cells, candidates, "date", date_indexes)
             elif _is_receipt_log(cells, candidates):
-                implied_header = Header(row_index, cells, candidates, [])
+                implied_header = Header(row_index, cells, candidates)
         return implied_header
 
     def create_header_error(self, rows: Iterable[Cells]) -> ConfigurationError:
@@ -129,6 +140,8 @@ class TableLayout:
         advice = f"pass {prefix}column {f'{missing[0]}=' if self.optional_columns else ''}HEADER"
         if missing == ["units"]:
             advice += ", or pass --row-per-unit if each row is one unit"
+        if missing == ["product", "units"]:
+            advice += ", or pass --column-per-product if the other headers are products"
         if re.search("[\ufffd\0]", "".join(cell or "" for cell in closest)):
             advice += f". If the file is not Excel, Parquet, or text in UTF-8, pass {prefix}encoding NAME"
         return ConfigurationError(

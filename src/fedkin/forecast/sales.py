@@ -88,18 +88,19 @@ def read_sales(
     filters: Sequence[RowFilter] = (),
     time_zone: str | None = None,
     has_row_per_unit: bool = False,
+    has_column_per_product: bool = False,
     negates_units: bool = False,
 ) -> SalesTable:
     """Read a CSV (also gzipped), Excel or Parquet file. Raises `ConfigurationError` if it is ambiguous."""
-    required_columns = ("date", "product") if has_row_per_unit else REQUIRED_COLUMNS
-    layout = TableLayout(required_columns, OPTIONAL_COLUMNS, headers or {})
+    required_columns = REQUIRED_COLUMNS[: 1 if has_column_per_product else 2 if has_row_per_unit else 3]
+    layout = TableLayout(required_columns, OPTIONAL_COLUMNS, headers or {}, "--", has_column_per_product)
     options = FileOptions(sheet, encoding, filters)
     try:
         table = read_table(Path(path), layout, options)
         if table.cells.is_empty():
             raise ConfigurationError("there are no rows below the header")
-        check_decoded_codes(table.cells[str(table.choose_index("product"))], table, options)
         cells, headers = arrange_cells(table, options)
+        check_decoded_codes(cells["product"], cells["row"], layout, options)
         cells, excluded = _exclude_rows(cells, headers, filters)
         default_mark: DecimalMark | None = "point" if table.has_typed_numbers else None
         units, prices = parse_numbers(cells, ("units", "price"), decimal_mark, default_mark)

@@ -20,21 +20,19 @@ _MIN_DISTINCT_FRACTION = 0.9
 
 def arrange_cells(table: Table, options: FileOptions) -> tuple[pl.DataFrame, dict[str, str]]:
     """Return `row`, `is_selected` by the filters and each of the layout's columns, and the header of each."""
-    columns = dict.fromkeys([*table.layout.required_columns, *table.layout.optional_columns, "units"])
+    columns = ("date", "product", "units", *table.layout.optional_columns)
     indexes = {column: index for column in columns if (index := table.choose_index(column)) is not None}
     headers = {column: table.header.cells[index] for column, index in indexes.items()}
-    date_columns = [str(index) for index in table.header.date_indexes]
     cells = table.cells.select(
         "row",
-        *date_columns,
+        *map(str, table.header.pivot_indexes),
         *(pl.col(str(index)).alias(column) for column, index in indexes.items()),
         *(pl.lit(None, pl.String).alias(column) for column in columns if column not in indexes),
         is_selected=table.create_row_mask(options.filters),
     )
-    if date_columns:
-        first_date, last_date = (table.header.cells[table.header.date_indexes[end]] for end in (0, -1))
-        headers = {"date": f"{first_date} to {last_date}", "units": "a column per date"} | headers
-        return _unpivot_dates(cells, table), headers
+    if pivot_column := table.header.pivot_column:
+        headers |= {pivot_column: f"{len(table.header.pivot_indexes)} headers", "units": "the cells below"}
+        return _join_date_parts(_unpivot_cells(cells, table, pivot_column), headers), headers
     if "units" not in indexes:
         cells = cells.with_columns(units=pl.lit("1"))
         headers["units"] = "a row per unit"
@@ -46,8 +44,8 @@ def arrange_cells(table: Table, options: FileOptions) -> tuple[pl.DataFrame, dic
     return _join_date_parts(cells, headers), headers
 
 
-def _unpivot_dates(cells: pl.DataFrame, table: Table) -> pl.DataFrame:
-    dates = {str(index): table.header.cells[index] for index in table.header.date_indexes}
+def _unpivot_cells(cells: pl.DataFrame, table: Table, pivot_column: str) -> pl.DataFrame:
+    values = {str(index): table.header.cells[index] for index in table.header.pivot_indexes}
     products = cells.filter("is_selected", ~pl.col("product").str.contains(TOTAL_PATTERN))
     repeated = products.filter(~pl.struct("store", "product").is_first_distinct())
     if repeated.height:
@@ -55,11 +53,11 @@ def _unpivot_dates(cells: pl.DataFrame, table: Table) -> pl.DataFrame:
             f"the file has a column per date, and row {repeated['row'][0]} repeats the product "
             f"{repeated['product'][0]!r}: pass --where HEADER=VALUE to select the rows with units"
         )
-    cells = cells.drop("date", "units")
-    other_columns = [column for column in cells.columns if column not in dates]
-    cells = cells.unpivot(list(dates), index=other_columns, variable_name="date", value_name="units")
+    cells = cells.drop(pivot_column, "units")
+    other_columns = [column for column in cells.columns if column not in values]
+    cells = cells.unpivot(list(values), index=other_columns, variable_name=pivot_column, value_name="units")
     is_empty = pl.col("units").is_null() | pl.col("units").is_in(["-", "\u2013"])
-    return cells.filter(~is_empty).with_columns(pl.col("date").replace_strict(dates))
+    return cells.filter(~is_empty).with_columns(pl.col(pivot_column).replace_strict(values))
 
 
 def _fill_groups(cells: pl.DataFrame, group_column: str, member_column: str) -> pl.DataFrame:

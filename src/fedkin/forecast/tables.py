@@ -16,12 +16,12 @@ import fastexcel
 import polars as pl
 import webencodings
 
+from fedkin.forecast.child_process import run_parser
 from fedkin.forecast.headers import Cells, Header, TableLayout, find_cells
 from fedkin.protocol.errors import ConfigurationError
 
 MAX_FILE_BYTES = 2**30
 MAX_TITLE_ROW_COUNT = 100
-_READ_ERRORS = (OSError, EOFError, zlib.error, csv.Error, pl.exceptions.PolarsError, fastexcel.FastExcelError)
 
 
 @dataclass(frozen=True)
@@ -96,12 +96,11 @@ def read_table(path: Path, layout: TableLayout, options: FileOptions) -> Table:
         modified_on = datetime.date.fromtimestamp(path.stat().st_mtime)
         content = _read_content(path)
         is_parquet, is_excel = content.startswith(b"PAR1"), content.startswith((b"PK\3\4", b"\xd0\xcf\x11"))
-        read_cells = _read_parquet if is_parquet else _read_excel if is_excel else _read_csv
-        header, cells = read_cells(content, layout, options)
-    except BaseException as error:
-        # Each Rust extension has its own class PanicException, which is not an Exception.
-        if not isinstance(error, _READ_ERRORS) and type(error).__name__ != "PanicException":
-            raise
+        if is_parquet or is_excel:
+            header, cells = run_parser(_read_parquet if is_parquet else _read_excel, content, layout, options)
+        else:
+            header, cells = _read_csv(content, layout, options)
+    except (OSError, EOFError, zlib.error, pl.exceptions.PolarsError) as error:
         cause = str(error).partition("\n")[0][:300]
         raise ConfigurationError(f"the file is unreadable: {cause}") from error
     texts = pl.exclude("row")
@@ -122,7 +121,9 @@ def decode_text(content: bytes, encoding: str | None) -> str:
         raise ConfigurationError(f"encoding {encoding!r} is not a text encoding such as cp1252") from error
 
 
-def check_decoded_codes(codes: pl.Series, table: Table, options: FileOptions) -> None:
+def check_decoded_codes(
+    codes: pl.Series, row_numbers: pl.Series, layout: TableLayout, options: FileOptions
+) -> None:
     """Refuse `codes` of another encoding. A few truncated characters among valid ones are accepted."""
     distinct_codes = codes.unique()
     invalid_count = distinct_codes.str.count_matches("\ufffd").sum()
@@ -131,8 +132,8 @@ def check_decoded_codes(codes: pl.Series, table: Table, options: FileOptions) ->
         if valid_count < invalid_count:
             index = codes.str.contains("\ufffd").arg_true()[0]
             raise ConfigurationError(
-                f"{codes[index][:60]!r} in row {table.cells['row'][index]} is not UTF-8: pass "
-                f"{table.layout.option_prefix}encoding with the file's encoding, such as cp1252 (Western "
+                f"{codes[index][:60]!r} in row {row_numbers[index]} is not UTF-8: pass "
+                f"{layout.option_prefix}encoding with the file's encoding, such as cp1252 (Western "
                 "European Windows), cp1250 (Central European), or utf-8 if only this character is damaged"
             )
 
@@ -147,7 +148,7 @@ def _read_content(path: Path) -> bytes:
 
 
 def _get_used_indexes(header: Header, options: FileOptions) -> list[int]:
-    indexes = {*itertools.chain(*header.candidates.values()), *header.date_indexes}
+    indexes = {*itertools.chain(*header.candidates.values()), *header.pivot_indexes}
     for each in options.filters:
         if len(matches := find_cells(header.cells, each.header)) != 1:
             raise ConfigurationError(
@@ -183,7 +184,7 @@ def _read_excel(content: bytes, layout: TableLayout, options: FileOptions) -> tu
         if header := layout.find_header(rows):
             tables[name] = header, frame.slice(header.row_index)
     # A sheet with a column per date beside a plain one is a pivot table of it.
-    tables = {name: table for name, table in tables.items() if not table[0].date_indexes} or tables
+    tables = {name: table for name, table in tables.items() if not table[0].pivot_indexes} or tables
     if not tables:
         raise layout.create_header_error(first_rows)
     if len(tables) > 1:
@@ -197,8 +198,12 @@ def _read_excel(content: bytes, layout: TableLayout, options: FileOptions) -> tu
 
 def _read_csv(content: bytes, layout: TableLayout, options: FileOptions) -> tuple[Header, pl.DataFrame]:
     text = decode_text(content, options.encoding).replace("\r\n", "\n").replace("\r", "\n")
-    first_lines = text[: 2**20].split("\n", MAX_TITLE_ROW_COUNT)[:MAX_TITLE_ROW_COUNT]
-    candidates = {delimiter: [_split_line(line, delimiter) for line in first_lines] for delimiter in ",;\t|"}
+    lines = text[: 2**20].split("\n", MAX_TITLE_ROW_COUNT)[:MAX_TITLE_ROW_COUNT]
+    # Each line is tried as a row's first, so an unclosed quote in a title does not hide the header.
+    candidates = {
+        delimiter: [_split_row(lines[start : start + 20], delimiter) for start in range(len(lines))]
+        for delimiter in ",;\t|"
+    }
     headers = {
         delimiter: header for delimiter, rows in candidates.items() if (header := layout.find_header(rows))
     }
@@ -226,8 +231,13 @@ def _read_csv(content: bytes, layout: TableLayout, options: FileOptions) -> tupl
     return header, frame.drop(names[-1])
 
 
-def _split_line(line: str, delimiter: str) -> list[str]:
-    return next(csv.reader([line[:65536]], delimiter=delimiter, skipinitialspace=True))
+def _split_row(lines: Sequence[str], delimiter: str) -> list[str]:
+    """Return the first row, which spans several lines if a quoted cell does."""
+    texts = (line + "\n" for line in lines)
+    try:
+        return next(csv.reader(texts, delimiter=delimiter, skipinitialspace=True))
+    except csv.Error:  # A cell exceeds the module's size limit.
+        return []
 
 
 def _check_last_line(text: str, delimiter: str, header: Header, layout: TableLayout) -> None:
@@ -236,7 +246,7 @@ def _check_last_line(text: str, delimiter: str, header: Header, layout: TableLay
     indexes = [
         header.candidates[column][0] for column in layout.required_columns if column in header.candidates
     ]
-    cells = _split_line(last_line.removesuffix(delimiter), delimiter)
+    cells = _split_row([last_line.removesuffix(delimiter)], delimiter)
     if cells and len(cells) <= max(indexes) and any(line.startswith(last_line[:4]) for line in lines[1:]):
         raise ConfigurationError(
             f"the file ends in the middle of the row {last_line[:60]!r}: the export is incomplete"
