@@ -118,6 +118,21 @@ EXPORTS = {
         2024-03-25,K1,2
         2024-03-25,Grocery Total,2
         2024-03-25,Summe,6""",
+    "subtotals above their rows": """
+        Date,SKU,Qty
+        2024-03-18,Total Grocery,4
+        2024-03-18,K1,3
+        2024-03-18,K2,1
+        2024-03-18,*,4
+        2024-03-25,Total Grocery,2
+        2024-03-25,K1,2
+        2024-03-25,All products,2""",
+    "shelves and categories": """
+        Date,Store,Location,Category,SKU,Qty
+        2024-03-18,7,Aisle 1,Tea,K1,3
+        2024-03-18,7,Aisle 2,Waste,K2,1
+        2024-03-25,7,Aisle 1,Tea,K1,2
+        2024-03-25,7,Aisle 1,Tea,K1,-""",
     "total of the stores": """
         Store,Date,SKU,Qty
         7,2024-03-18,K1,3
@@ -165,8 +180,8 @@ def test_export_gives_the_totals_of_a_plain_file(write_export, name):
 @pytest.mark.parametrize(
     ("content", "expected_error", "options", "expected_line"),
     [
-        ("Date,SKU,Sales,Count\n2024-03-18,K1,$9,3", "like money", "--column units=Count", "total units: 3"),
-        ("Date,SKU,Sales\n2024-03-18,K1,2.5", "like money", "--column units=Sales", "total units: 2.5"),
+        ("Date,SKU,Sales,N\n2024-03-18,K1,$9,3", "like money", "--column units=N", "total units: 3"),
+        ("Date,SKU,Sales\n2024-03-18,K1,2.55", "like money", "--column units=Sales", "total units: 2.55"),
         ("Date,SKU,Sales (EUR),N\n2024-03-18,K1,9,3", "like money", "--column units=N", "total units: 3"),
         (
             "Date,Product ID,SKU,Qty\n2024-03-18,5,K1,3",
@@ -194,6 +209,29 @@ def test_export_gives_the_totals_of_a_plain_file(write_export, name):
         ),
         ("Date,SKU,Qty\n2024-03-18,K1,-3\n2024-03-19,K1,1", "sum to -2", "--negate-units", "total units: 2"),
         ("Date,SKU,Note\n2024-03-18,K1,x\n2024-03-18,K1,y", "units", "--row-per-unit", "total units: 2"),
+        ("Date,SKU,Sales,Pieces\n2024-03-18,K1,9,3", "several", "--column units=Pieces", "total units: 3"),
+        ("Date,SKU,Sales,N\n2024-03-18,K1,9.00,3", "like money", "--column units=N", "total units: 3"),
+        *(
+            (
+                f"Date,Store,SKU,Qty,{header}\n2024-03-18,7,K1,3,{kept}\n2024-03-18,7,K1,4,{dropped}",
+                header,
+                f"--where {header}={kept}",
+                "total units: 3",
+            )
+            for header, kept, dropped in [
+                ("State", "completed", "cancelled"),
+                ("Version", "Actual", "Budget"),
+                ("Category", "Tea", "Subtotal"),
+                ("Location", "North", "South"),
+                ("Type", "S", "R"),
+            ]
+        ),
+        (
+            "Date,Time,Time Zone,SKU,Qty\n2024-03-19,02:00:00,UTC,K1,3",
+            "is in UTC",
+            "--time-zone America/Chicago",
+            "date range: 2024-03-18 to 2024-03-18",
+        ),
         ("Date,K1,K2\n2024-03-18,1,2", "product", "--column-per-product", "total units: 3"),
         (
             "Date,SKU,Qty,UoM\n2024-03-18,K1,3,EA\n2024-03-19,K1,1,CASE",
@@ -252,6 +290,26 @@ def test_local_times_need_no_time_zone_in_a_british_winter(write_export):
     assert "not an IANA name" in inspect_file(path, "--time-zone Mars").output
 
 
+@pytest.mark.parametrize(
+    "content",
+    [
+        "SKU,2024-03-18,,2024-03-19,\n,Sales,Qty,Sales,Qty\nK1,9,1,18,2",
+        "SKU,2024-03-18 Qty,2024-03-18 Sales\nK1,1,9",
+        "SKU,2024-03-18,2024-03-19,2024-W12\nK1,1,2,3",
+    ],
+)
+def test_several_columns_for_one_date_are_refused(write_export, content):
+    with pytest.raises(ConfigurationError, match="several columns for one date"):
+        read_sales(write_export(content))
+
+
+def test_sales_header_holds_weights_or_on_request_money(write_export):
+    path = write_export("Date,SKU,Sales\n2024-03-18,K1,1.125\n2024-03-19,K1,0.25\n2024-03-20,K1,2")
+    assert read_sales(path).rows["units"].sum() == 3.375
+    path = write_export("Date,SKU,Sales\n2024-03-18,K1,$1.25")
+    assert read_sales(path, accepts_money=True).rows["units"].sum() == 1.25
+
+
 def test_products_named_total_are_kept(write_export):
     rows = (f"2024-03-{day},K1,4\n2024-03-{day},Paste Total,{day - 14}\n" for day in range(18, 22))
     table = read_sales(write_export("Date,Item,Qty\n" + "".join(rows)))
@@ -265,6 +323,7 @@ def test_products_named_total_are_kept(write_export):
         "Mar 18 - Mar 24, 2024", "18-24 Mar 2024", "18/03/2024 to 20/03/2024", "Mar 18 2024 11:15:00 PM PST",
         "Mon Mar 18 23:15:00 CET 2024", "Mon Mar 18 2024 23:15:00 GMT-0700 (Pacific Daylight Time)",
         "18.03.2024 23:15 Uhr", "20240318231500", "18 de marzo de 2024", "W/C 18/03/2024", "Mo, 18.03.2024",
+        "18032024", "18MAR2024:23:15:00", "18-MAR-2024 11.15.00.000000 PM",
     ],
 )  # fmt: skip
 def test_date_spelling(text):

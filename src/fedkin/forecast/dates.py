@@ -74,9 +74,10 @@ def name_numbered_weeks(cells: pl.Series) -> pl.Series:
 
 
 def _expand_timestamps(cells: pl.Series) -> pl.Series:
-    """Rewrite Unix times in seconds or milliseconds, and `20260314T090500`, with separators."""
+    """Rewrite Unix times in seconds or milliseconds, `20260314T090500` and `9.05.00` with colons."""
     seconds = cells.str.extract(r"^(1[0-8]\d{8})(\d{3}|\.\d+)?$").cast(pl.Int64)
     unix_times = (seconds * 1000).cast(pl.Datetime("ms")).dt.to_string("%Y-%m-%dT%H:%M:%SZ")
+    cells = cells.str.replace(r"^(\d\S{4,8}\d\d)[ :](\d\d?)[.:](\d\d)(?:[.:](\d\d))", "${1} ${2}:${3}:${4}")
     return unix_times.fill_null(cells.str.replace(r"^(\d{8})[T ]?(\d\d)(\d\d)(\d\d)", "${1}T${2}:${3}:${4}"))
 
 
@@ -177,7 +178,8 @@ def _parse_date(text: str, order: DateOrder) -> datetime.date | None:
         return _EXCEL_EPOCH + datetime.timedelta(days=int(match[1]))
     if match := re.fullmatch(r"((?:19|20)\d\d)([01]\d)(\d\d)(\.0)?", text):
         return _create_date(match[1], match[2], match[3])
-    numbers = re.findall(r"\d+", text)
+    compact = re.fullmatch(r"(\d\d)(\d\d)(\d\d|\d{4})", text)
+    numbers = list(compact.groups()) if compact else re.findall(r"\d+", text)
     months = [
         (str(index + 1), word.start())
         for word in re.finditer(r"[a-z]+", text)

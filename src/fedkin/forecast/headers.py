@@ -13,7 +13,8 @@ COLUMN_ALIASES = {
     "date": "date, sales date, sale date, business date, business day, trading date, transaction date, "
     "txn date, order date, invoice date, posting date, billing date, receipt date, datum, belegdatum, "
     "verkaufsdatum, fecha, data; timestamp, datetime, created at, created date, sold at, date sold, "
-    "calendar day, date of sale; week start, week starting, week beginning, week commencing, "
+    "calendar day, date of sale, purchase date, date utc, timestamp utc, created at utc; "
+    "week start, week starting, week beginning, week commencing, "
     "week start date; week ending, week end, week ending date, week end date, w/e; "
     "day, tag, jour, dia; week, iso week, year week, week number, week no, calendar week, kw, "
     "kalenderwoche, woche, semaine, semana; time",
@@ -32,20 +33,22 @@ COLUMN_ALIASES = {
     "order qty, quantity purchased, total quantity, sum of quantity, sum of qty, sum of units, stuck; sales",
     "price": "unit price, price per unit, einzelpreis, prix unitaire, precio unitario; "
     "price, preis, prix, precio, prijs, preco, prezzo; "
-    "selling price, sell price, sale price, sales price, item price, lineitem price",
+    "selling price, sell price, sale price, sales price, lineitem price",
     "promotion": "promotion, promo, on promotion, on promo, is promo, promo flag; deal, aktion",
     "in_stock": "in stock, is in stock, stock status; available, is available, availability",
     "out_of_stock": "out of stock, is out of stock, stockout, oos, sold out",
     "store": "store id, store number, store no, store nbr, store code, shop id; store, shop, filiale; "
     "store name, shop name, branch, branch id, branch code, outlet, outlet id, tienda, magasin; "
     "location, location id, location code, location name, pos location, pos location name, site, site id, "
-    "plant, werk, standort",
+    "plant, werk, standort, warehouse",
     "year": "year, iso year, jahr, annee, ano",
     "month": "month, monat, mois, mes",
+    "time": "time, time utc, uhrzeit",
+    "time_zone": "time zone, tz",
     "status": "financial status, order status, transaction status, receipt status, payment status, "
     "sale status, line status; status",
     "transaction_type": "transaction type, receipt type, event type, document type, entry type, line type, "
-    "movement type, sale type, belegart, vorgang; type",
+    "movement type, sale type, trans type, txn type, belegart, buchungsart, bewegungsart, vorgang; type",
     "voided": "void, voided, is void, is voided, cancelled, canceled, is cancelled, is canceled, "
     "cancelled at, canceled at, voided at, storno, storniert",
     "returned": "is return, is refund, return flag, refund flag",
@@ -57,6 +60,11 @@ COLUMN_ALIASES = {
 WEEK_START_PATTERN = r"start|begin|commenc"
 WEEK_END_PATTERN = r"end(ing|date)?$|^we$"
 _WEEK_PATTERN = r"week|^kw$|woche|semaine|semana"
+_LABEL_PATTERN = (
+    r"(status|state|type|typ|kind|action|reason|version|scenario|measure|metric|category|group|department"
+    r"|level|description|name)$"
+)
+_COUNT_PATTERN = r"qty|quantit|sold|pieces|pcs|units|volume|^count$"
 _RECEIPT_KEYS = r"time|(transaction|receipt|ticket|order)(id|no|number)?"
 _ROW_KEY_COLUMNS = ("date", "year", "month", "store")
 _MAX_LISTED_HEADER_COUNT = 100
@@ -74,6 +82,16 @@ class Header:
     """'date' or 'product', if the table has a column of units for each of its values."""
     pivot_indexes: Sequence[int] = ()
     """The cells that are those values."""
+
+    def find_label_indexes(self) -> list[int]:
+        """Return the unused cells whose columns may name a location or a kind of row."""
+        used_indexes = set(self.pivot_indexes).union(*self.candidates.values())
+        return [
+            index
+            for index, cell in enumerate(self.cells)
+            if index not in used_indexes
+            and (is_store_header(cell) or re.search(_LABEL_PATTERN, normalize_header(cell)))
+        ]
 
 
 @dataclass(frozen=True)
@@ -98,6 +116,13 @@ class TableLayout:
             ranks = {} if column in self.headers else _get_alias_ranks(column)
             if (best_rank := min((ranks[key] for key in keys if key in ranks), default=None)) is not None:
                 candidates[column] = [index for index, key in enumerate(keys) if ranks.get(key) == best_rank]
+        if "units" not in self.headers and [keys[index] for index in candidates.get("units", [])] == [
+            "sales"
+        ]:
+            # 'Sales' is as often money, so any header that resembles a count competes with it.
+            used_indexes = set().union(*candidates.values())
+            counts = (index for index, key in enumerate(keys) if re.search(_COUNT_PATTERN, key))
+            candidates["units"] += [index for index in counts if index not in used_indexes]
         return candidates
 
     def find_header(self, rows: Sequence[Cells]) -> Header | None:
@@ -140,6 +165,8 @@ class TableLayout:
         advice = f"pass {prefix}column {f'{missing[0]}=' if self.optional_columns else ''}HEADER"
         if missing == ["units"]:
             advice += ", or pass --row-per-unit if each row is one unit"
+        if missing == ["date", "units"]:
+            advice += ". With a column per day or week, each header must be a whole date, with its year"
         if missing == ["product", "units"]:
             advice += ", or pass --column-per-product if the other headers are products"
         if re.search("[\ufffd\0]", "".join(cell or "" for cell in closest)):
@@ -173,6 +200,10 @@ def is_week_header(header: str) -> bool:
     return bool(re.search(_WEEK_PATTERN, normalize_header(header)))
 
 
+def is_store_header(header: str) -> bool:
+    return normalize_header(header) in _get_alias_ranks("store")
+
+
 @functools.cache
 def _get_alias_ranks(column: str) -> dict[str, int]:
     ranks = enumerate(COLUMN_ALIASES[column].split(";"))
@@ -183,4 +214,6 @@ def _is_receipt_log(cells: Sequence[str], candidates: Mapping[str, list[int]]) -
     """Return whether the rows are lines of receipts, and no unknown header could hold their units."""
     known_indexes = {index for indexes in candidates.values() for index in indexes}
     other_keys = [normalize_header(cell) for index, cell in enumerate(cells) if index not in known_indexes]
-    return bool(other_keys) and all(re.fullmatch(_RECEIPT_KEYS, key) for key in other_keys)
+    return (bool(other_keys) or "time" in candidates) and all(
+        re.fullmatch(_RECEIPT_KEYS, key) for key in other_keys
+    )

@@ -37,7 +37,7 @@ _MISSING_FLAGS = (
     "(blank)",
 )
 _FALSE_FLAG_PATTERN = (
-    r"^(false|f|n|off|falsch|faux|falso|onwaar|nein|nee|nej|nie|n\u00e3o"
+    r"^(false|f|n|off|nil|falsch|faux|falso|onwaar|nein|nee|nej|nie|n\u00e3o"
     r"|(regular|normal|standard|full|base|list)([ _-]?pric(e|ing)| sale)?"
     r"|(no|not|non|none|kein|keine|nicht|ohne|without|sans|pas|aucune?|sin|sem|geen)([ _-]\D.*|promo.*)?"
     r"|out[ _-]?of[ _-]?stock|out|oos|sold[ _-]?out|unavailable|\(none\))$"
@@ -102,6 +102,7 @@ def _read_distinct_values(cells: pl.Series, decoration_pattern: str) -> pl.DataF
         .str.replace_all(_SPACING_PATTERN, "")
         .str.replace("[\u2212\u2013]", "-")
         .str.replace_all(decoration_pattern, "${1}${2}")
+        .str.replace(r"^-$", "0")  # Accounting formats write zero as a dash.
         .str.replace(r"^\((.*)\)$", "-$1")
         .str.replace(r"^(.*\d)-$", "-$1")
     )

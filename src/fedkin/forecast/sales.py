@@ -11,15 +11,22 @@ import polars as pl
 from fedkin.forecast.dates import DateOrder, parse_dates
 from fedkin.forecast.headers import TableLayout, normalize_header
 from fedkin.forecast.numbers import MONEY_PATTERN, DecimalMark, parse_flags, parse_numbers
-from fedkin.forecast.sales_cells import STATUS_COLUMNS, TOTAL_PATTERN, TOTAL_WORDS, arrange_cells
-from fedkin.forecast.tables import FileOptions, RowFilter, check_decoded_codes, read_table
-from fedkin.forecast.transactions import classify_rows
+from fedkin.forecast.sales_cells import (
+    SEVERAL_COLUMNS_MESSAGE,
+    STATUS_COLUMNS,
+    TOTAL_PATTERN,
+    TOTAL_WORDS,
+    arrange_cells,
+    get_label_headers,
+)
+from fedkin.forecast.tables import FileOptions, RowFilter, Table, check_decoded_codes, read_table
+from fedkin.forecast.transactions import check_labels, classify_rows
 from fedkin.protocol.errors import ConfigurationError
 
 REQUIRED_COLUMNS = ("date", "product", "units")
 OPTIONAL_COLUMNS = (
-    "price", "promotion", "store", "in_stock", "out_of_stock", "year", "month", "unit_of_measure",
-    *STATUS_COLUMNS,
+    "price", "promotion", "store", "in_stock", "out_of_stock", "year", "month", "time", "time_zone",
+    "unit_of_measure", *STATUS_COLUMNS,
 )  # fmt: skip
 MAX_UNITS = 1e9
 """A larger value is a barcode that was scanned into the quantity field."""
@@ -90,6 +97,7 @@ def read_sales(
     has_row_per_unit: bool = False,
     has_column_per_product: bool = False,
     negates_units: bool = False,
+    accepts_money: bool = False,
 ) -> SalesTable:
     """Read a CSV (also gzipped), Excel or Parquet file. Raises `ConfigurationError` if it is ambiguous."""
     required_columns = REQUIRED_COLUMNS[: 1 if has_column_per_product else 2 if has_row_per_unit else 3]
@@ -101,13 +109,18 @@ def read_sales(
             raise ConfigurationError("there are no rows below the header")
         cells, headers = arrange_cells(table, options)
         check_decoded_codes(cells["product"], cells["row"], layout, options)
-        cells, excluded = _exclude_rows(cells, headers, filters)
+        cells, excluded = _exclude_rows(cells, table, headers, filters)
         default_mark: DecimalMark | None = "point" if table.has_typed_numbers else None
         units, prices = parse_numbers(cells, ("units", "price"), decimal_mark, default_mark)
-        if "units" not in layout.headers:
-            _check_not_money(cells["units"], units, headers["units"])
+        if "units" not in layout.headers and not accepts_money:
+            _check_not_money(cells["units"], headers["units"])
         is_utc = "utc" in headers["date"].lower()
         dates = parse_dates(cells["date"], cells["row"], date_order, time_zone, is_utc=is_utc)
+        if (
+            table.header.pivot_column == "date"
+            and cells.select("row", dates).drop_nulls().is_duplicated().any()
+        ):
+            raise ConfigurationError(SEVERAL_COLUMNS_MESSAGE)
         rows = _create_rows(cells, dates, -units if negates_units else units, prices)
         rows, left_out = _remove_invalid_rows(rows)
         _check_units(rows, headers, negates_units)
@@ -132,24 +145,32 @@ def clean_codes(codes: pl.Series) -> pl.Series:
 
 
 def _exclude_rows(
-    cells: pl.DataFrame, headers: Mapping[str, str], filters: Sequence[RowFilter]
+    cells: pl.DataFrame, table: Table, headers: Mapping[str, str], filters: Sequence[RowFilter]
 ) -> tuple[pl.DataFrame, list[RowIssue]]:
     cells, unselected = _remove_rows(
         cells, [("a value that --where drops", "product", ~pl.col("is_selected"))]
     )
-    cells = classify_rows(cells, headers, {normalize_header(each.header) for each in filters})
+    filtered_headers = {normalize_header(each.header) for each in filters}
+    cells = classify_rows(cells, headers, filtered_headers)
     cells, void = _remove_rows(cells, [("a void status", "void_text", pl.col("void_text").is_not_null())])
     if cells.is_empty():
         raise ConfigurationError(
             f"no row is a sale: {'; '.join(map(str, unselected + void)) or 'all are empty'}"
         )
-    return cells, unselected + void
+    labels = get_label_headers(table)
+    unfiltered = {
+        name: header for name, header in labels.items() if normalize_header(header) not in filtered_headers
+    }
+    check_labels(cells.filter(~pl.col("is_return")), unfiltered, table.layout.headers)
+    return cells.drop(labels), unselected + void
 
 
-def _check_not_money(texts: pl.Series, units: pl.Series, header: str) -> None:
-    """Refuse revenue in place of units. Under the header 'sales', fractions are cents."""
-    has_currency = pl.concat([pl.Series([header]), texts.unique()]).str.contains(MONEY_PATTERN).any()
-    if has_currency or (normalize_header(header) == "sales" and (units % 1 != 0).any()):
+def _check_not_money(texts: pl.Series, header: str) -> None:
+    """Refuse revenue in place of units. Under the header 'sales', two decimals and never more are cents."""
+    texts = texts.drop_nulls().unique()
+    has_currency = pl.concat([pl.Series([header]), texts]).str.contains(MONEY_PATTERN).any()
+    decimal_count = texts.str.extract(r"[.,](\d+)$").str.len_bytes().max()
+    if has_currency or (normalize_header(header) == "sales" and decimal_count == 2):
         raise ConfigurationError(
             f"the values under {header!r} look like money, not units: pass --column units=HEADER with the "
             "header of the quantity, which may be this one"
@@ -188,11 +209,12 @@ def _remove_invalid_rows(all_rows: pl.DataFrame) -> tuple[pl.DataFrame, list[Row
     is_plan = date > date.filter(units > 0).max()
     codes = all_rows["product"].unique()
     rounded_codes = codes.filter(codes.str.contains(r"^\d[.,]\d+[eE]\+\d+$")).to_list()
+    is_subtotal = _find_subtotals(all_rows, codes)
     checks = (
         ("no date", "date_text", pl.col("date_text").is_null()),
         ("an unreadable date", "date_text", date.is_null()),
         ("no product", "product_text", product.is_null()),
-        ("a subtotal in place of a product", "product_text", _find_subtotals(all_rows, codes)),
+        ("a subtotal in place of a product", "product_text", is_subtotal),
         ("a product code that a spreadsheet rounded", "product_text", product.is_in(rounded_codes)),
         ("unreadable units", "units_text", units.is_null() & pl.col("units_text").is_not_null()),
         (f"more than {MAX_UNITS:,.0f} units", "units_text", units.abs() > MAX_UNITS),
@@ -201,7 +223,8 @@ def _remove_invalid_rows(all_rows: pl.DataFrame) -> tuple[pl.DataFrame, list[Row
         ("no units", "units_text", units.is_null() & ~is_plan.fill_null(False)),
     )
     rows, left_out = _remove_rows(all_rows, checks)
-    if rows["units"].count() == 0 or rows.height < (1 - MAX_LEFT_OUT_FRACTION) * all_rows.height:
+    row_count = all_rows.height - all_rows.select(is_subtotal.sum()).item()
+    if rows["units"].count() == 0 or rows.height < (1 - MAX_LEFT_OUT_FRACTION) * row_count:
         causes = "; ".join(map(str, left_out))
         raise ConfigurationError(
             f"only {rows['units'].count()} of {all_rows.height} rows are usable sales: {causes}"
@@ -212,7 +235,7 @@ def _remove_invalid_rows(all_rows: pl.DataFrame) -> tuple[pl.DataFrame, list[Row
 def _find_subtotals(rows: pl.DataFrame, codes: pl.Series) -> pl.Expr:
     """Return the condition for rows that sum others.
 
-    'Bakery Total' and 'Colgate Total' differ only in whether the units are the sum of the rows above.
+    'Bakery Total' and 'Colgate Total' differ only in whether the units are the sum of the adjacent rows.
     """
     product, stores = pl.col("product"), rows["store"].drop_nulls().unique()
     labels = codes.filter(codes.str.contains(TOTAL_PATTERN)).to_list() if len(codes) > 1 else []
@@ -220,12 +243,13 @@ def _find_subtotals(rows: pl.DataFrame, codes: pl.Series) -> pl.Expr:
     is_named = codes.str.contains(rf"(?i)^(?:{TOTAL_WORDS})[ :]|[ :-](?:{TOTAL_WORDS}):?$")
     if candidates := codes.filter(is_named).to_list():
         is_total = product.is_in([*labels, *candidates]) | product.is_null()
-        group = is_total.shift(fill_value=False).cum_sum()
+        rows = rows.with_columns(above=is_total.shift(fill_value=False).cum_sum(), below=is_total.cum_sum())
         units = pl.when(~is_total).then("units").otherwise(0)
+        groups = (["above"], ["above", "date"], ["below"], ["below", "date"], ["store", "date"])
         is_sum = pl.any_horizontal(
-            (units.sum().over(key) - pl.col("units")).abs() < 1e-6 for key in (["group"], ["group", "date"])
+            (units.sum().over(group) - pl.col("units")).abs() < 1e-6 for group in groups
         )
-        sums = rows.with_columns(group=group).with_columns(is_sum=is_sum).filter(product.is_in(candidates))
+        sums = rows.with_columns(is_sum=is_sum).filter(product.is_in(candidates))
         labels += sums.filter(pl.col("is_sum").all().over("product"))["product"].unique().to_list()
     return product.is_in(labels) | pl.col("store").is_in(store_labels)
 

@@ -10,16 +10,18 @@ from fedkin.protocol.errors import ConfigurationError
 TOTAL_WORDS = (
     r"(?:(?:sub|grand|day|daily|week|weekly|report|overall)[ -]?)?tota(?:ls?|le|al)"
     r"|sum|(?:zwischen|gesamt|tages)?summe|gesamt|(?:gesamt)?ergebnis|(?:overall )?result|sous-total"
+    r"|all (?:products|items|stores|locations)"
 )
-TOTAL_PATTERN = rf"(?i)^[*= ]*(?:{TOTAL_WORDS})[*=: ]*$"
+TOTAL_PATTERN = rf"(?i)^[*= ]*(?:{TOTAL_WORDS}|\*)[*=: ]*$"
 """A cell that is only the label of a total."""
 STATUS_COLUMNS = ("status", "transaction_type", "voided", "returned")
+SEVERAL_COLUMNS_MESSAGE = "the file has several columns for one date: keep only those with units"
 _MIN_GROUPED_FRACTION = 0.2
 _MIN_DISTINCT_FRACTION = 0.9
 
 
 def arrange_cells(table: Table, options: FileOptions) -> tuple[pl.DataFrame, dict[str, str]]:
-    """Return `row`, `is_selected` by the filters and each of the layout's columns, and the header of each."""
+    """Return `row`, `is_selected` by the filters, the label columns and the layout's, and their headers."""
     columns = ("date", "product", "units", *table.layout.optional_columns)
     indexes = {column: index for column in columns if (index := table.choose_index(column)) is not None}
     headers = {column: table.header.cells[index] for column, index in indexes.items()}
@@ -28,8 +30,10 @@ def arrange_cells(table: Table, options: FileOptions) -> tuple[pl.DataFrame, dic
         *map(str, table.header.pivot_indexes),
         *(pl.col(str(index)).alias(column) for column, index in indexes.items()),
         *(pl.lit(None, pl.String).alias(column) for column in columns if column not in indexes),
+        *(pl.col(name) for name in get_label_headers(table)),
         is_selected=table.create_row_mask(options.filters),
     )
+    cells = _join_utc_times(cells, headers)
     if pivot_column := table.header.pivot_column:
         headers |= {pivot_column: f"{len(table.header.pivot_indexes)} headers", "units": "the cells below"}
         return _join_date_parts(_unpivot_cells(cells, table, pivot_column), headers), headers
@@ -44,8 +48,16 @@ def arrange_cells(table: Table, options: FileOptions) -> tuple[pl.DataFrame, dic
     return _join_date_parts(cells, headers), headers
 
 
+def get_label_headers(table: Table) -> dict[str, str]:
+    """Return the header of each unused column that may name a location or a kind of row, by column name."""
+    return {str(index): table.header.cells[index] for index in table.header.find_label_indexes()}
+
+
 def _unpivot_cells(cells: pl.DataFrame, table: Table, pivot_column: str) -> pl.DataFrame:
     values = {str(index): table.header.cells[index] for index in table.header.pivot_indexes}
+    spanned_cells = table.header.cells[table.header.pivot_indexes[0] : table.header.pivot_indexes[-1]]
+    if pivot_column == "date" and "" in spanned_cells:
+        raise ConfigurationError(SEVERAL_COLUMNS_MESSAGE)
     products = cells.filter("is_selected", ~pl.col("product").str.contains(TOTAL_PATTERN))
     repeated = products.filter(~pl.struct("store", "product").is_first_distinct())
     if repeated.height:
@@ -78,6 +90,20 @@ def _fill_groups(cells: pl.DataFrame, group_column: str, member_column: str) -> 
     is_heading = member.is_null() & pl.col("units").is_null()
     filled = pl.when(is_member).then(group.forward_fill()).otherwise(group)
     return cells.with_columns(filled.alias(group_column)).filter(~is_heading)
+
+
+def _join_utc_times(cells: pl.DataFrame, headers: dict[str, str]) -> pl.DataFrame:
+    """Append the column `time` to the dates if it is in UTC. Otherwise it is unused, and leaves `headers`."""
+    is_utc = (
+        "utc" in headers.get("time", "").lower() or cells["time_zone"].is_in(["UTC", "GMT", "Etc/UTC"]).any()
+    )
+    if is_utc and headers.get("time") not in (None, headers.get("date")):
+        timestamp = pl.concat_str("date", pl.col("time").str.strip_suffix("Z"), pl.lit("UTC"), separator=" ")
+        cells = cells.with_columns(date=pl.coalesce(timestamp, "date"))
+    else:
+        headers.pop("time", None)
+        headers.pop("time_zone", None)
+    return cells.drop("time", "time_zone")
 
 
 def _join_date_parts(cells: pl.DataFrame, headers: dict[str, str]) -> pl.DataFrame:

@@ -147,8 +147,10 @@ def _read_content(path: Path) -> bytes:
     return content
 
 
-def _get_used_indexes(header: Header, options: FileOptions) -> list[int]:
+def _get_used_indexes(header: Header, layout: TableLayout, options: FileOptions) -> list[int]:
     indexes = {*itertools.chain(*header.candidates.values()), *header.pivot_indexes}
+    if "status" in layout.optional_columns:
+        indexes.update(header.find_label_indexes())
     for each in options.filters:
         if len(matches := find_cells(header.cells, each.header)) != 1:
             raise ConfigurationError(
@@ -165,7 +167,7 @@ def _read_parquet(content: bytes, layout: TableLayout, options: FileOptions) -> 
     names = list(pl.read_parquet_schema(io.BytesIO(content)))
     if (header := layout.find_header([names])) is None:
         raise layout.create_header_error([names])
-    used_names = {str(index): names[index] for index in _get_used_indexes(header, options)}
+    used_names = {str(index): names[index] for index in _get_used_indexes(header, layout, options)}
     frame = pl.read_parquet(content, columns=list(used_names.values()))
     frame = pl.DataFrame({index: frame[name].cast(pl.String) for index, name in used_names.items()})
     return header, pl.concat([pl.DataFrame([used_names]), frame])
@@ -193,7 +195,7 @@ def _read_excel(content: bytes, layout: TableLayout, options: FileOptions) -> tu
             f"or choose one with {layout.option_prefix}sheet"
         )
     ((header, frame),) = tables.values()
-    return header, frame.select(pl.nth(i).alias(str(i)) for i in _get_used_indexes(header, options))
+    return header, frame.select(pl.nth(i).alias(str(i)) for i in _get_used_indexes(header, layout, options))
 
 
 def _read_csv(content: bytes, layout: TableLayout, options: FileOptions) -> tuple[Header, pl.DataFrame]:
@@ -220,7 +222,7 @@ def _read_csv(content: bytes, layout: TableLayout, options: FileOptions) -> tupl
         separator=delimiter,
         infer_schema=False,
         truncate_ragged_lines=True,
-        columns=[*_get_used_indexes(header, options), len(header.cells)],
+        columns=[*_get_used_indexes(header, layout, options), len(header.cells)],
     )
     long_indexes = (frame[names[-1]].str.strip_chars() != "").arg_true()
     if len(long_indexes):
