@@ -47,6 +47,9 @@ def parse_dates(
     A time with a UTC offset is converted to `time_zone`, and any other is local already. Times in UTC
     require `time_zone`. `is_utc` declares that times without an offset are in UTC.
     """
+    if not is_utc and cells.head(100).str.contains(":").any():
+        # Dropping plain local times first leaves a few hundred distinct cells of millions.
+        cells = cells.str.replace(r"[T ]\d\d?:\d\d(:\d\d(\.\d+)?)?( [AP]M)?$", "")
     frame = pl.DataFrame({"cell": cells, "row": row_numbers})
     distinct = frame.unique("cell", keep="first", maintain_order=True)
     timestamps = _expand_timestamps(distinct["cell"])

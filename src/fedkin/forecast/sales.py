@@ -122,6 +122,8 @@ def read_sales(
         ):
             raise ConfigurationError(SEVERAL_COLUMNS_MESSAGE)
         rows = _create_rows(cells, dates, -units if negates_units else units, prices)
+        exported_on = table.modified_on
+        del table, cells, dates, units, prices  # Lowers the peak memory of the sort.
         rows, left_out = _remove_invalid_rows(rows)
         _check_units(rows, headers, negates_units)
     except ConfigurationError as error:
@@ -133,7 +135,7 @@ def read_sales(
         _describe_rows(unreadable_prices, "an unreadable price", "price_text"),
         excluded,
         headers,
-        table.modified_on,
+        exported_on,
     )
 
 

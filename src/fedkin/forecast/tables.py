@@ -99,15 +99,21 @@ def read_table(path: Path, layout: TableLayout, options: FileOptions) -> Table:
         if is_parquet or is_excel:
             header, cells = run_parser(_read_parquet if is_parquet else _read_excel, content, layout, options)
         else:
-            header, cells = _read_csv(content, layout, options)
+            header, delimiter, content = _prepare_csv(content, layout, options)
+            cells = _read_csv(content, delimiter, header, _get_used_indexes(header, layout, options))
+        del content
     except (OSError, EOFError, zlib.error, pl.exceptions.PolarsError) as error:
         cause = str(error).partition("\n")[0][:300]
         raise ConfigurationError(f"the file is unreadable: {cause}") from error
     texts = pl.exclude("row")
     cells = cells.with_row_index("row", offset=header.row_index + 1)
-    cells = cells.with_columns(texts.str.strip_chars().str.strip_chars("\u200b\ufeff\x1a").replace("", None))
+    for column in cells.columns[1:]:  # One at a time, to limit the peak memory.
+        if cells[column].str.contains(r"^$|^[\s\u200b\ufeff\x1a]|[\s\u200b\ufeff\x1a]$").any():
+            stripped = pl.col(column).str.strip_chars().str.strip_chars("\u200b\ufeff\x1a")
+            cells = cells.with_columns(stripped.replace("", None))
     is_header = pl.all_horizontal(texts.eq_missing(texts.first()))
-    cells = cells.filter(~is_header & pl.any_horizontal(texts.is_not_null()))
+    is_kept = cells.select(~is_header & pl.any_horizontal(texts.is_not_null())).to_series()
+    cells = cells.slice(1) if is_kept.slice(1).all() else cells.filter(is_kept)  # A slice copies nothing.
     return Table(cells, header, layout, is_parquet or is_excel, modified_on)
 
 
@@ -198,7 +204,8 @@ def _read_excel(content: bytes, layout: TableLayout, options: FileOptions) -> tu
     return header, frame.select(pl.nth(i).alias(str(i)) for i in _get_used_indexes(header, layout, options))
 
 
-def _read_csv(content: bytes, layout: TableLayout, options: FileOptions) -> tuple[Header, pl.DataFrame]:
+def _prepare_csv(content: bytes, layout: TableLayout, options: FileOptions) -> tuple[Header, str, bytes]:
+    """Return the header, the delimiter, and well-formed UTF-8 with the indexes in a row above the header."""
     text = decode_text(content, options.encoding).replace("\r\n", "\n").replace("\r", "\n")
     lines = text[: 2**20].split("\n", MAX_TITLE_ROW_COUNT)[:MAX_TITLE_ROW_COUNT]
     # Each line is tried as a row's first, so an unclosed quote in a title does not hide the header.
@@ -217,20 +224,25 @@ def _read_csv(content: bytes, layout: TableLayout, options: FileOptions) -> tupl
     names = [str(index) for index in range(len(header.cells) + 1)]
     text = text.split("\n", header.row_index)[-1]
     text = _repair_quotes(text, delimiter, header.row_index + 1) if '"' in text else text
+    text = f"{delimiter.join(names)}\n{text}"
+    return header, delimiter, text.encode()
+
+
+def _read_csv(content: bytes, delimiter: str, header: Header, indexes: Sequence[int]) -> pl.DataFrame:
     frame = pl.read_csv(
-        f"{delimiter.join(names)}\n{text}".encode(),
+        content,
         separator=delimiter,
         infer_schema=False,
         truncate_ragged_lines=True,
-        columns=[*_get_used_indexes(header, layout, options), len(header.cells)],
+        columns=[*indexes, len(header.cells)],
     )
-    long_indexes = (frame[names[-1]].str.strip_chars() != "").arg_true()
+    long_indexes = (frame.drop_in_place(str(len(header.cells))).str.strip_chars() != "").arg_true()
     if len(long_indexes):
         raise ConfigurationError(
             f"row {header.row_index + 1 + long_indexes[0]} has more cells than the header's "
             f"{len(header.cells)}: a value that contains {delimiter!r} must be in double quotes"
         )
-    return header, frame.drop(names[-1])
+    return frame
 
 
 def _split_row(lines: Sequence[str], delimiter: str) -> list[str]:
