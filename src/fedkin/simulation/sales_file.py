@@ -45,7 +45,7 @@ def create_sales_task(
 def _load_stores(
     path: Path, history_days: int | None, store_count: int | None, date_order: DateOrder | None
 ) -> tuple[list[Store], int]:
-    table = read_sales(path, date_order)
+    table = read_sales(path, date_order, accepts_money=True)  # The error measures have no unit.
     for issue in table.left_out:
         _logger.warning("%s: rows left out: %s", path, issue)
     store_tables = table.split_by_store()
