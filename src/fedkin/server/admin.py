@@ -105,7 +105,7 @@ class AdminService:
 
     async def get_initial_parameters(self, name: str) -> bytes:
         """Return a safetensors file."""
-        definition = (await self._read_federation(name)).definition
+        definition = (await self.read_federation(name)).definition
         return Schema(definition.tensors).header + definition.initial_payload
 
     async def update_settings(
