@@ -165,7 +165,7 @@ class Attempt:
             remaining_bytes -= len(chunk)
             self.may_be_applied = remaining_bytes == 0  # A node discards a truncated body.
             self._record_progress()
-            connection.transport.write(chunk)
+            connection.write(chunk)
         return True
 
     def _split_body(self) -> Iterator[memoryview]:

@@ -114,32 +114,27 @@ def _get_key(endpoint: Endpoint) -> Hashable:
 
 async def _connect(endpoint: Endpoint) -> Connection:
     address = parse_url(endpoint.url)
-    if endpoint.proxy is None:
-        return await _open_connection(address, endpoint.tls)
-    proxy = parse_url(endpoint.proxy)
-    connection = await _open_connection(proxy, create_tls_context(None) if proxy.scheme == "https" else None)
-    if endpoint.tls is None:
-        return connection
+    proxy = parse_url(endpoint.proxy) if endpoint.proxy else None
+    proxy_tls = create_tls_context(None) if proxy and proxy.scheme == "https" else None
+    connection = await _open_connection(proxy or address, proxy_tls)
     try:
-        authorization = endpoint.proxy_authorization
-        headers = {"Proxy-Authorization": authorization} if authorization else {}
-        response = connection.start_request(
-            format_head("CONNECT", address.authority, address.authority, headers)
-        )
-        await connection.wait_until(lambda response: bool(response.status))
-        if response.status >= 300:
-            raise UnavailableError(f"the HTTPS proxy answered HTTP {response.status}")
-        connection.finish_request()
-        transport = await asyncio.get_running_loop().start_tls(
-            connection.transport, connection, endpoint.tls, server_hostname=address.host
-        )
-        if transport is None:
-            raise ConnectionError("the proxy closed the tunnel")
+        if endpoint.tls and endpoint.proxy:
+            await _open_tunnel(connection, address, endpoint.proxy_authorization)
+        if endpoint.tls:
+            await connection.start_tls(endpoint.tls, address.host)
     except BaseException:
         connection.close()
         raise
-    connection.connection_made(transport)
     return connection
+
+
+async def _open_tunnel(connection: Connection, address: Address, authorization: str | None) -> None:
+    headers = {"Proxy-Authorization": authorization} if authorization else {}
+    response = connection.start_request(format_head("CONNECT", address.authority, address.authority, headers))
+    await connection.wait_until(lambda response: bool(response.status))
+    if response.status >= 300:
+        raise UnavailableError(f"the HTTPS proxy answered HTTP {response.status}")
+    connection.finish_request()
 
 
 async def _open_connection(address: Address, tls: ssl.SSLContext | None) -> Connection:

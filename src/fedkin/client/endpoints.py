@@ -43,6 +43,8 @@ class Endpoint:
     proxy_authorization: str | None = field(default=None, repr=False)
     avoid_until: float = 0.0
     """Monotonic time until which other endpoints are preferred."""
+    queue_delay_s: float = 0.0
+    """The shortest queue in the cluster, according to the last probe of this endpoint."""
 
     def avoid(self) -> None:
         self.avoid_until = time.monotonic() + AVOID_DURATION_S

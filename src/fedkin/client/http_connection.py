@@ -1,11 +1,14 @@
-"""One HTTP/1.1 connection of a client. asyncio does TLS and llhttp the framing.
+"""One HTTP/1.1 connection of a client. OpenSSL encrypts, and llhttp frames the responses.
 
 A general HTTP client hides what the retry logic must know: whether a request has left, and whether it was
 repeated. It also costs more CPU than the rest of a sync. See journal/client-transport.md.
 """
 
 import asyncio
+import ssl
+import threading
 from collections.abc import Callable, Iterator, Mapping
+from contextlib import suppress
 from typing import cast
 
 import httptools
@@ -14,7 +17,17 @@ from fedkin.protocol.schema import MAX_PAYLOAD_BYTES
 
 MAX_HEAD_BYTES = 256 * 2**10
 MAX_RESPONSE_BYTES = 4 * MAX_PAYLOAD_BYTES
-_READ_BYTES = 16 * 2**10
+
+
+class _ReadBuffers(threading.local):
+    """The connections of a thread share these, since each read is consumed before the next."""
+
+    def __init__(self) -> None:
+        self.ciphertext = memoryview(bytearray(256 * 2**10))
+        self.plaintext = memoryview(bytearray(16 * 2**10))
+
+
+_buffers = _ReadBuffers()
 
 
 class Headers(Mapping[str, str]):
@@ -109,8 +122,9 @@ class Connection(asyncio.BufferedProtocol):
     def __init__(self) -> None:
         self.response: IncomingResponse | None = None
         self._on_progress: Callable[[], None] | None = None
-        self._buffer = memoryview(bytearray(_READ_BYTES))
-        self._is_reading_body = False
+        self._tls: ssl.SSLObject | None = None
+        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self._is_in_handshake = False
         self._is_writable = True
         self._error: Exception | None = None
         self._waiter: asyncio.Future[None] | None = None
@@ -119,11 +133,26 @@ class Connection(asyncio.BufferedProtocol):
     def is_open(self) -> bool:
         return self._error is None and not self.transport.is_closing()
 
+    async def start_tls(self, context: ssl.SSLContext, host: str) -> None:
+        """asyncio's TLS would allocate 256 KiB for each connection and copy each byte twice more."""
+        self._tls = context.wrap_bio(self._incoming, self._outgoing, server_hostname=host)
+        self._is_in_handshake = True
+        self._decrypt(self._tls)
+        while self._is_in_handshake:
+            await self._wait_for_event()
+
+    def write(self, data: bytes | memoryview) -> None:
+        if not self.is_open:
+            raise ConnectionError(str(self._error or "the server closed the connection"))
+        if self._tls:
+            self._tls.write(data)
+            data = self._outgoing.read()
+        self.transport.write(data)
+
     def start_request(self, head: bytes, on_progress: Callable[[], None] | None = None) -> IncomingResponse:
         """Send `head`. `on_progress` is called whenever a part of the response arrives."""
-        self._check_open()
         self.response, self._on_progress = IncomingResponse(), on_progress
-        self.transport.write(head)
+        self.write(head)
         return self.response
 
     def finish_request(self) -> None:
@@ -138,10 +167,7 @@ class Connection(asyncio.BufferedProtocol):
     async def wait_until(self, condition: Callable[[IncomingResponse], bool]) -> None:
         assert self.response is not None
         while not condition(self.response):
-            if self._error is not None:
-                raise ConnectionError(str(self._error))
-            self._waiter = asyncio.get_running_loop().create_future()
-            await self._waiter
+            await self._wait_for_event()
 
     def close(self) -> None:
         """Close at once. Unsent bytes are dropped, so that a cancelled body stays incomplete."""
@@ -158,23 +184,18 @@ class Connection(asyncio.BufferedProtocol):
         self._wake_waiter()
 
     def get_buffer(self, size_hint: int) -> memoryview:
-        unfilled_body = self.response.get_unfilled_body() if self.response else None
-        self._is_reading_body = bool(unfilled_body)
-        return unfilled_body or self._buffer
+        return _buffers.ciphertext if self._tls else self._get_plaintext_buffer()
 
     def buffer_updated(self, size_bytes: int) -> None:
         try:
-            if self.response is None:
-                raise ConnectionError("the server sent data without a request")
-            if self._is_reading_body:
-                self.response.advance_body(size_bytes)
+            if self._tls:
+                self._incoming.write(_buffers.ciphertext[:size_bytes])
+                self._decrypt(self._tls)
             else:
-                self.response.parse(self._buffer[:size_bytes])
-        except ConnectionError as error:
-            self._error = error
+                self._consume_plaintext(size_bytes)
+        except OSError as error:
+            self._error = error.with_traceback(None)
             self.transport.abort()
-        if self._on_progress:
-            self._on_progress()
         self._wake_waiter()
 
     def pause_writing(self) -> None:
@@ -184,9 +205,38 @@ class Connection(asyncio.BufferedProtocol):
         self._is_writable = True
         self._wake_waiter()
 
-    def _check_open(self) -> None:
-        if not self.is_open:
-            raise ConnectionError(str(self._error or "the server closed the connection"))
+    def _decrypt(self, tls: ssl.SSLObject) -> None:
+        with suppress(ssl.SSLWantReadError):
+            if self._is_in_handshake:
+                tls.do_handshake()
+                self._is_in_handshake = False
+            while self._incoming.pending or tls.pending():
+                buffer = self._get_plaintext_buffer()
+                if not (size_bytes := cast(int, tls.read(len(buffer), cast(bytearray, buffer)))):
+                    self.transport.close()
+                    return
+                self._consume_plaintext(size_bytes)
+        if self._outgoing.pending:
+            self.transport.write(self._outgoing.read())
+
+    def _get_plaintext_buffer(self) -> memoryview:
+        return (self.response and self.response.get_unfilled_body()) or _buffers.plaintext
+
+    def _consume_plaintext(self, size_bytes: int) -> None:
+        if self.response is None:
+            raise ConnectionError("the server sent data without a request")
+        if self.response.get_unfilled_body():
+            self.response.advance_body(size_bytes)
+        else:
+            self.response.parse(_buffers.plaintext[:size_bytes])
+        if self._on_progress:
+            self._on_progress()
+
+    async def _wait_for_event(self) -> None:
+        if self._error is not None:
+            raise self._error if isinstance(self._error, OSError) else ConnectionError(str(self._error))
+        self._waiter = asyncio.get_running_loop().create_future()
+        await self._waiter
 
     def _wake_waiter(self) -> None:
         if self._waiter is not None and not self._waiter.done():

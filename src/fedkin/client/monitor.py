@@ -11,6 +11,7 @@ import collections
 import itertools
 import time
 from collections.abc import Sequence
+from contextlib import suppress
 
 from fedkin.client.attempt import Attempt
 from fedkin.client.connections import ConnectionPool
@@ -27,6 +28,7 @@ FIRST_WAVE_SIZES = (1, 1, 3)
 """Each first probe of a node is a TLS handshake, so the waves start small. The fourth probes all the rest."""
 ACCEPT_TIMEOUT_S = 1.5
 PROBE_TIMEOUT_S = 5.0
+DECLINED_QUEUE_DELAY_S = 2.0
 
 
 async def probe_endpoint(pool: ConnectionPool, endpoint: Endpoint) -> bool | None:
@@ -40,9 +42,12 @@ async def probe_endpoint(pool: ConnectionPool, endpoint: Endpoint) -> bool | Non
             finally:
                 pool.release(endpoint, connection)
     except OverloadedError:
+        endpoint.queue_delay_s = max(endpoint.queue_delay_s, DECLINED_QUEUE_DELAY_S)
         return True
     except (UnavailableError, OSError):
         return None
+    with suppress(ValueError):
+        endpoint.queue_delay_s = float(response.headers.get("fedkin-queue-delay", 0))
     return response.status < 500
 
 
@@ -50,6 +55,8 @@ def get_probe_delay_s(attempt: Attempt, silence_s: float) -> float:
     """Return the time until the next probe. It grows with the wait so far and with the load."""
     if silence_s > 0:
         interval_s = max(MIN_PROBE_INTERVAL_S, min(MAX_PROBE_INTERVAL_S, silence_s / 2))
+        # Leaving a node sooner than any other could answer gains little, and probes slow a busy cluster.
+        interval_s = max(interval_s, min(PROBE_TIMEOUT_S, attempt.endpoint.queue_delay_s))
     else:
         interval_s = FIRST_PROBE_DELAY_S if attempt.is_accepted or attempt.has_handshake else RACE_DELAYS_S[0]
     return interval_s + 2 * attempt.response_time_s

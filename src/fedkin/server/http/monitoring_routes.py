@@ -37,7 +37,8 @@ class MonitoringRoutes:
     async def check_serving(self, request: Request) -> Response:
         """Answer 200 if the node has joined, has caught up and sees a quorum; else 503."""
         if self._node.is_serving:
-            return Response(b"serving\n", TEXT_TYPE)
+            delay_s = min(self._node.get_queue_delays_s().values(), default=0.0)
+            return Response(b"serving\n", TEXT_TYPE, headers=[("fedkin-queue-delay", f"{delay_s:.2f}")])
         return Response(b"not serving\n", TEXT_TYPE, 503)
 
     @route("GET", "/metrics", "public", TEXT_TYPE)
