@@ -11,7 +11,7 @@ export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/etcd/usr/bin:$(PATH)
 # The tests start hundreds of processes, each of which would compile the package again.
 unexport PYTHONDONTWRITEBYTECODE
 
-.PHONY: demo test lint install lock
+.PHONY: demo test test-lowest lint install lock
 
 # Without etcd the demo runs one node and says so.
 demo: $(INSTALLED)
@@ -21,6 +21,16 @@ demo: $(INSTALLED)
 test: install
 	-scripts/unpack_tool.sh chromium
 	if [ -f .tools/chromium/environment ]; then . .tools/chromium/environment; fi; .venv/bin/pytest $(PYTEST_ARGS)
+
+# Needs uv. It runs the tests with the lowest versions that pyproject.toml permits.
+test-lowest:
+	scripts/unpack_tool.sh etcd
+	uv venv --quiet --clear --python $(PYTHON) .tools/lowest
+	uv pip compile --quiet --python .tools/lowest/bin/python --resolution lowest-direct --extra all \
+		--output-file .tools/lowest/versions.txt pyproject.toml
+	uv pip install --quiet --python .tools/lowest/bin/python --requirement .tools/lowest/versions.txt \
+		--group dev --editable .
+	.tools/lowest/bin/pytest $(PYTEST_ARGS)
 
 lint: $(INSTALLED)
 	.venv/bin/ruff check .
