@@ -36,6 +36,9 @@ STALL_TIMEOUT_S = 10.0
 OUTAGE_SILENCE_S = 1.5
 """A search for a ready endpoint that takes this long is reported as an outage."""
 MIN_LINK_BYTES_PER_S = 32_000
+NARROW_LINK_BYTES_PER_S = 6_000
+NARROW_LINK_BODY_BYTES = 256 * 2**10
+"""A body of this size, such as 200,000 parameters in `int8`, gets the time that it needs over 64 kbit/s."""
 
 _jitter = random.SystemRandom()  # Independent of `random.seed` and of forks, so that clients spread out.
 
@@ -202,7 +205,11 @@ class Call(Generic[T]):
 
     async def _monitor_attempt(self, attempt: Attempt) -> Endpoint | None:
         # Socket buffers and proxies hide the progress of a body, so allow for all of it on a slow link.
-        stall_timeout_s = STALL_TIMEOUT_S + self._request.size_bytes / MIN_LINK_BYTES_PER_S
+        size_bytes = self._request.size_bytes
+        stall_timeout_s = STALL_TIMEOUT_S + max(
+            size_bytes / MIN_LINK_BYTES_PER_S,
+            min(size_bytes, NARROW_LINK_BODY_BYTES) / NARROW_LINK_BYTES_PER_S,
+        )
         probed_at = ready_at = attempt.started_at
         while True:
             delay_s = get_probe_delay_s(attempt, probed_at - attempt.progressed_at)
