@@ -178,6 +178,18 @@ def test_federation_from_a_catalog_has_one_embedding_row_per_product(cluster, ru
     assert embedding.shape[0] == 9
 
 
+def test_encoding_defaults_to_int8_only_for_a_catalog(run_command, tmp_path):
+    (tmp_path / "catalog.csv").write_text("SKU\n001\n002\n")
+    (tmp_path / "own.safetensors").write_bytes(create_body(size=10))
+    for options, expected in [
+        ("--catalog catalog.csv", "int8"),
+        ("--catalog catalog.csv --encoding float32", "float32"),
+        ("--parameters own.safetensors", "float32"),
+        ("--parameters own.safetensors --encoding int8", "int8"),
+    ]:
+        assert f"encoding = {expected}" in run_command(f"federation create {create_name('f')} {options}")
+
+
 def test_enroll_refuses_a_list_that_is_given_as_a_client_id(run_command, federation, tmp_path):
     (tmp_path / "stores.csv").write_text("client_id\na\n")
     assert "--list stores.csv" in run_command(f"client enroll {federation} stores.csv", exit_code=2)

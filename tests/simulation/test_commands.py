@@ -8,6 +8,7 @@ from click.testing import CliRunner
 
 from fedkin.cli import main
 from fedkin.simulation.evaluation.aggregator import ServerAggregator
+from fedkin.simulation.evaluation.encoded_aggregator import EncodedAggregator
 from fedkin.simulation.evaluation.runner import run_rounds
 from fedkin.simulation.evaluation.task import Fleet
 from fedkin.simulation.retail import create_retail_task
@@ -31,11 +32,18 @@ def read_records(directory, pattern):
     ]
 
 
-def test_cluster_simulation_agrees_with_the_offline_evaluation(cluster, tmp_path):
-    result = run_simulation(cluster, tmp_path, "--federation agree --stores 10 --rounds 5 --concurrency 1")
+@pytest.mark.parametrize(
+    ("encoding", "aggregator_type"), [("float32", ServerAggregator), ("int8", EncodedAggregator)]
+)
+def test_cluster_simulation_agrees_with_the_offline_evaluation(cluster, tmp_path, encoding, aggregator_type):
+    result = run_simulation(
+        cluster,
+        tmp_path,
+        f"--federation {encoding} --encoding {encoding} --stores 10 --rounds 5 --concurrency 1",
+    )
     assert result.exit_code == 0, result.output
-    expected = run_rounds(ServerAggregator(Fleet(create_retail_task(0, 10), 0, 5))).client_errors
-    errors = [record["wape"] for record in read_records(tmp_path, "agree/stores-0.jsonl")]
+    expected = run_rounds(aggregator_type(Fleet(create_retail_task(0, 10), 0, 5))).client_errors
+    errors = [record["wape"] for record in read_records(tmp_path, f"{encoding}/stores-0.jsonl")]
     np.testing.assert_allclose(errors, expected, rtol=0.01)
 
 

@@ -52,6 +52,14 @@ def test_command_writes_tables_plots_and_json(tmp_path):
         assert (tmp_path / name).read_bytes().startswith(b"\x89PNG")
 
 
+def test_command_reports_the_cost_of_the_encoding(tmp_path):
+    arguments = ["--fleet", "small-fleet", "--method", "fedkin", "--method", "fedkin_int8", "--rounds", "6"]
+    result = CliRunner().invoke(main, ["evaluate", *arguments, "--output-directory", str(tmp_path)])
+    methods = json.loads((tmp_path / "results.json").read_text())["fleets"]["small-fleet"]
+    change = methods["fedkin_int8"]["runs"][0]["error"] / methods["fedkin"]["runs"][0]["error"] - 1
+    assert 0 < abs(change) < 0.01 and f"{change:+.2%}" in result.output
+
+
 def test_sales_options_need_a_sales_file():
     result = CliRunner().invoke(main, ["evaluate", "--history-days", "30"])
     assert result.exit_code == 2 and "need --sales" in result.output

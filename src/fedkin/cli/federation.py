@@ -125,7 +125,7 @@ def _pass_settings(callback: Callable[..., None]) -> Callable[..., None]:
     "--encoding",
     type=click.Choice(typing.get_args(Encoding)),
     help="How float tensors travel and are stored: as declared, or in a quarter of the bytes. It cannot be "
-    "changed later. Default: float32.",
+    "changed later. Default: int8 with --catalog, else float32.",
 )
 @pass_catalog_options
 @pass_admin_client
@@ -145,6 +145,7 @@ def create_federation(
         parameters = _create_forecaster_parameters(
             catalog_file, catalog_options, product_capacity, model_size
         )
+        settings.setdefault("encoding", "int8")
     elif parameters_file and not (catalog_file or product_capacity or model_size):
         parameters = _read_parameters(parameters_file)
     else:

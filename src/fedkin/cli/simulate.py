@@ -19,7 +19,9 @@ from fedkin.client.admin import AdminClient
 from fedkin.forecast.dates import DateOrder
 from fedkin.forecast.model import ModelSize
 from fedkin.protocol.errors import ConfigurationError, ConflictError
+from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.names import validate_name
+from fedkin.protocol.schema import Encoding
 from fedkin.simulation.evaluation.task import Fleet
 from fedkin.simulation.retail import DEFAULT_PRODUCT_COUNT, DEFAULT_STORE_COUNT, create_retail_task
 from fedkin.simulation.sales_file import create_sales_task
@@ -52,6 +54,7 @@ from fedkin.simulation.stores import StoreTask
 )
 @click.option("--history-days", type=POSITIVE_INTEGER, help="With --sales: train on only this many days.")
 @click.option("--date-order", type=click.Choice(typing.get_args(DateOrder)), help="With --sales.")
+@click.option("--encoding", type=click.Choice(typing.get_args(Encoding)), default="int8")
 @click.option("--compare-local", is_flag=True, help="Also train each store alone, and report that error.")
 @click.option("--shard-index", type=click.IntRange(min=0), default=0)
 @click.option("--shard-count", type=POSITIVE_INTEGER, default=1, help="Processes that share the fleet.")
@@ -77,6 +80,7 @@ def command(
     sales_path: Path | None,
     history_days: int | None,
     date_order: DateOrder | None,
+    encoding: Encoding,
     compare_local: bool,
     shard_index: int,
     shard_count: int,
@@ -118,7 +122,7 @@ def command(
     store_indexes = range(shard_index, task.client_count, shard_count)
     client_ids = [task.get_store(index).client_id for index in store_indexes]
     try:
-        admin.create_federation(federation, task.initial_parameters)
+        admin.create_federation(federation, task.initial_parameters, FederationSettings(encoding=encoding))
         credentials = dict(zip(store_indexes, admin.enroll_clients(federation, client_ids), strict=True))
     except ConflictError as error:
         raise ConfigurationError(f"{error}; a simulation needs an unused --federation name") from error

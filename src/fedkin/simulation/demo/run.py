@@ -80,7 +80,7 @@ def _train_on_cluster(
             "etcd is not installed: starting 1 node with an embedded ledger, not 3 replicated nodes."
         )
     with LocalCluster(node_count) as cluster, tempfile.TemporaryDirectory(prefix="fedkin-demo-") as directory:
-        cluster.create_federation(_FEDERATION, task.initial_parameters)
+        cluster.create_federation(_FEDERATION, task.initial_parameters, encoding="int8")
         client_ids = [task.get_store(index).client_id for index in range(task.client_count)]
         credentials = dict(enumerate(cluster.create_credentials(_FEDERATION, client_ids)))
         simulator = Simulator(task, credentials, Path(directory), records.append)
