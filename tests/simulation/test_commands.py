@@ -42,7 +42,10 @@ def test_cluster_simulation_agrees_with_the_offline_evaluation(cluster, tmp_path
         f"--federation {encoding} --encoding {encoding} --stores 10 --rounds 5 --concurrency 1",
     )
     assert result.exit_code == 0, result.output
-    expected = run_rounds(aggregator_type(Fleet(create_retail_task(0, 10), 0, 5))).client_errors
+    task = create_retail_task(0, 10)
+    aggregator = aggregator_type(Fleet(task, 0, 5))
+    aggregator.client_ids = [task.get_store(index).client_id for index in range(10)]
+    expected = run_rounds(aggregator).client_errors
     errors = [record["wape"] for record in read_records(tmp_path, f"{encoding}/stores-0.jsonl")]
     np.testing.assert_allclose(errors, expected, rtol=0.01)
 
