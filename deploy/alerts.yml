@@ -80,13 +80,6 @@ groups:
         annotations:
           summary: Nodes have been refusing requests for longer than a burst lasts.
 
-      - alert: FedkinNeighborsOmitted
-        expr: sum(rate(fedkin_omitted_inputs_total[15m])) > sum(rate(fedkin_sync_duration_seconds_count[15m]))
-        for: 15m
-        labels: {severity: ticket}
-        annotations:
-          summary: Models lack more than one intended neighbor on average.
-
       - alert: FedkinModelsIsolated
         expr: min by (federation) (fedkin_model_signal{signal="self_weight", quantile="0.5"}) > 0.95
         for: 6h
@@ -100,3 +93,22 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Requests keep arriving with wrong or revoked tokens.
+
+      - alert: FedkinLostUploads
+        expr: max(fedkin_lost_uploads) > 0
+        labels: {severity: page}
+        annotations:
+          summary: Acknowledged uploads are unrecoverable. "fedkin audit uploads" lists them.
+
+      - alert: FedkinSlowNode
+        expr: avg_over_time(fedkin_node_slow[10m]) > 0.5
+        labels: {severity: ticket}
+        annotations:
+          summary: "The other nodes skip {{ $labels.instance }} because it answers late."
+
+      - alert: FedkinCacheTooSmall
+        expr: fedkin_cache_shortfall_bytes > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot cache all its slices. Raise cache_bytes."

@@ -7,7 +7,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedkin.cluster.frames import FrameError, FrameKind, FrameParser, allocate_private, encode_frame
+from fedkin.cluster.frames import FrameError, FrameKind, FrameParser, allocate_attachment, encode_frame
 from fedkin.cluster.peers import Heartbeat
 from fedkin.cluster.transport import OutboundConnection
 
@@ -63,11 +63,11 @@ def test_oversized_frame_is_rejected_from_its_header():
         parse_stream(header, [100], [])
 
 
-async def test_connection_keeps_no_attachment_of_a_delivered_or_incomplete_frame():
+async def test_connection_keeps_no_attachment_of_a_delivered_or_incomplete_frame(monkeypatch):
     references = []
 
     def allocate(size_bytes):
-        array = allocate_private(size_bytes)
+        array = allocate_attachment(size_bytes)
         references.append(weakref.ref(array))
         return array
 
@@ -78,7 +78,8 @@ async def test_connection_keeps_no_attachment_of_a_delivered_or_incomplete_frame
         connection.get_buffer(-1)[:size_bytes] = stream[:size_bytes]
         connection.buffer_updated(size_bytes)
 
-    connection = OutboundConnection(b"secret", allocate)
+    monkeypatch.setattr("fedkin.cluster.frames.allocate_attachment", allocate)
+    connection = OutboundConnection(b"secret")
     connection.connection_made(Mock())
     receive_reply(1, missing_byte_count=0)
     assert [reference() is None for reference in references] == [True, True]

@@ -8,21 +8,22 @@ from fedkin.cli import main
 from fedkin.ledger import state_machine
 from fedkin.protocol.errors import UploadRefusedError
 from fedkin.server import service
-from fedkin.server.slices import handler
+from fedkin.server.slices import holder
+from fedkin.server.sync import coordinator
 from fedkin.storage.fragments import FragmentStore
 
 
 def acknowledge_before_write() -> None:
-    write = FragmentStore.write
+    write = FragmentStore.write_all
 
-    def write_later(store: FragmentStore, key: bytes, buffers: list, **options: bool) -> asyncio.Future[None]:
+    def write_later(store: FragmentStore, fragments: dict, **options: bool) -> asyncio.Future[None]:
         loop = asyncio.get_running_loop()
-        loop.call_later(600, lambda: write(store, key, buffers, **options))
+        loop.call_later(600, lambda: write(store, fragments, **options))
         future = loop.create_future()
         future.set_result(None)
         return future
 
-    FragmentStore.write = write_later
+    FragmentStore.write_all = write_later
 
 
 def acknowledge_before_sync() -> None:
@@ -37,7 +38,8 @@ def acknowledge_before_sync() -> None:
 
 
 def skip_deduplication() -> None:
-    state_machine.contains_sequence = service.contains_sequence = lambda boundaries, sequence: False
+    for module in (state_machine, service, coordinator):
+        module.contains_sequence = lambda boundaries, sequence: False
 
 
 def refuse_after_commit() -> None:
@@ -55,12 +57,12 @@ def refuse_after_commit() -> None:
 
 
 def blend_with_equal_weights() -> None:
-    blend_range = handler.blend_range
+    blend_rows = holder.blend_rows
 
-    def blend_equally(schema: object, start: int, inputs: list, weights: list[float], output: object) -> None:
-        blend_range(schema, start, inputs, [1 / len(weights)] * len(weights), output)
+    def blend_equally(schema, start, size_bytes, addresses, weights, counts, outputs) -> None:
+        blend_rows(schema, start, size_bytes, addresses, (weights > 0) / counts[:, None], counts, outputs)
 
-    handler.blend_range = blend_equally
+    holder.blend_rows = blend_equally
 
 
 if __name__ == "__main__":

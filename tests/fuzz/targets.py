@@ -31,7 +31,7 @@ from fedkin.protocol.reference_blend import blend_payloads
 from fedkin.protocol.schema import Schema, compute_digest
 from fedkin.server.admin import _parse_initial_parameters
 from fedkin.server.federations import FederationRuntime
-from fedkin.server.slices.messages import SliceRequest
+from fedkin.server.slices.messages import BlendSlices, ReadParts, StoreParts
 from fedkin.storage.segments import HEADER_BYTES, Segment
 from tests.ledger.records import LedgerDriver, create_blend
 
@@ -39,7 +39,9 @@ PARAMETERS = {"w": np.ones((2, 3), np.float32), "h": np.ones(2, np.float16), "n"
 SCHEMA = Schema.from_parameters(PARAMETERS)
 PAYLOAD = SCHEMA.pack(PARAMETERS).tobytes()
 REQUESTS = [
-    SliceRequest("f", bytes(16), [0, 1], 1, [0], b"inputs", 1.5),
+    StoreParts([bytes(16)], [0, 1]),
+    BlendSlices("f", [0], 1.5, msgspec.Raw(b"\x90")),
+    ReadParts(bytes(16), [0, 34], True),
     ExchangeDiskVersions([(1, 2), (3, 4)], {0: EtcdVersion(3, 4)}, False),
     ReadSnapshot(1, "id", 0),
 ]
@@ -67,7 +69,7 @@ def check_peer_stream(data):
 
     async def serve_stream():
         handlers = {type(request).__name__: (type(request), handle_request) for request in REQUESTS}
-        connection, transport = InboundConnection(b"secret", handlers, set()), Mock()
+        connection, transport = InboundConnection(b"secret", handlers), Mock()
         transport.is_closing.return_value, transport.get_write_buffer_size.return_value = False, 0
         connection.connection_made(transport)
         protocol = Mock(
@@ -142,7 +144,7 @@ def check_initial_parameters(data):
     (record,) = decode_entry(encode_entry(b"", [encode_record(record)])).records
     definition = FederationDefinition("f", record.tensors, digest, payload.tobytes())
     runtime = FederationRuntime(Federation(definition, record.settings), 3)
-    assert np.isfinite(runtime.layout.sketcher.compute_sketch(runtime.schema.parse_body(data))).all()
+    assert np.isfinite(runtime.attention.sketcher.compute_sketch(runtime.schema.parse_body(data))).all()
     assert _parse_initial_parameters(schema.create_header(b"{}") + payload.tobytes())[2] == digest
 
 

@@ -133,9 +133,17 @@ def test_wiped_node_serves_first_and_counts_as_failed_until_it_has_the_history()
         def send_sync(sequence):
             return client.send("PUT", f"/uploads/{sequence}?return=model", create_body(sequence, 10))
 
+        def is_serving():
+            with contextlib.suppress(OSError):
+                return RawClient(cluster).send("GET", "/servingz").status == 200
+
+        def start_node():
+            cluster.start_node(0, wait=False)
+            wait_until(is_serving, "the node serves", 120)
+
         def wipe_until_snapshot():
             cluster.wipe_node(0)
-            cluster.start_node(0)
+            start_node()
             return "snapshot_installed" in cluster.get_log_path(0).read_text()
 
         def get_state():
@@ -158,8 +166,9 @@ def test_wiped_node_serves_first_and_counts_as_failed_until_it_has_the_history()
             for path in ("/uploads/1", "/models/1/lineage"):
                 wait_until(lambda path=path: b"still copying" in client.send("GET", path).body, "it refuses")
             wait_until(lambda: get_state() == "repairing", "it counts as failed")
+            assert not cluster.is_node_ready(0)
             cluster.kill_node(0)
-            cluster.start_node(0)
+            start_node()
 
         flip_last_bit(paths[0], "uploads", "upload_id = 1")
         wait_until(lambda: get_state() == "ready", "it has copied the history")

@@ -153,8 +153,8 @@ def test_sequence_set_is_bounded_and_forgets_nothing(sequences):
 
 
 def test_entry_of_another_format_version_is_rejected():
-    with pytest.raises(ValueError, match="2"):
-        decode_entry(msgspec.msgpack.encode((2, b"", [])))
+    with pytest.raises(ValueError, match="3"):
+        decode_entry(msgspec.msgpack.encode((3, b"", [])))
 
 
 @settings(derandomize=True, deadline=None, max_examples=500)

@@ -1,16 +1,18 @@
 """Requests to a node that has lost its quorum or has missed a record."""
 
 import asyncio
+import itertools
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
 
-from fedkin.protocol.errors import AuthenticationError, NotFoundError, OutcomeUnknownError
+from fedkin.protocol.errors import AuthenticationError, ModelPendingError, NotFoundError
 from fedkin.server.authentication import Caller, get_client
 from fedkin.server.federations import FederationRegistry
 from fedkin.server.service import SyncService
 from fedkin.testing import LocalCluster
+from fedkin.testing.node_process import wait_until
 from tests.http.raw_client import RawClient, create_body, create_parameters
 
 MAX_REFUSAL_S = 5
@@ -28,23 +30,32 @@ def test_node_without_a_quorum_returns_no_receipt_to_a_token_that_may_be_revoked
         client.send("PUT", "/uploads/1", body).assert_error(504, "outcome_unknown")
 
 
-async def test_sync_that_waits_for_its_model_is_answered_when_the_quorum_is_lost():
-    context = SimpleNamespace(
-        config=SimpleNamespace(node_count=3),
-        has_peer_quorum=False,
-        ledger=SimpleNamespace(
-            wait_until_current=AsyncMock(), appender=SimpleNamespace(get_stall_duration_s=lambda: 0.0)
-        ),
-        peers=SimpleNamespace(get_serving_nodes=dict),
-    )
-    service = SyncService(context, SimpleNamespace(process_count=1))
-    service._ingest = AsyncMock(return_value=(SimpleNamespace(round_id=7), None))
-    has_blend_slot = asyncio.Event()
-    service._models.read_current_model = lambda caller: has_blend_slot.wait()
+def test_node_without_a_quorum_shows_no_digest_or_round_id_and_stops_serving_stale_models():
+    with LocalCluster(3, node_settings={"max_stale_read_s": 10}) as cluster:
+        cluster.create_federation("f", create_parameters(size=4))
+        client = RawClient.enroll(cluster, "f")
+        body = create_body(1.0, size=4)
+        assert client.send("PUT", "/uploads/1?return=model", body).status == 200
+        digest = client.send("PUT", "/uploads/1", body).json["digest"]
+        cluster.kill_node(1)
+        cluster.kill_node(2)
+        assert client.send("GET", "/model?min_version=1").status == 200
+        for path, value in itertools.product(["/uploads/1", "/uploads/1?return=model"], [1.0, 2.0]):
+            response = client.send("PUT", path, create_body(value, size=4))
+            response.assert_error(504, "outcome_unknown")
+            assert digest.encode() not in response.body
+            assert b"round" not in response.body
+        wait_until(lambda: client.send("GET", "/model?min_version=1").status == 503, "stale reads end")
 
-    with pytest.raises(OutcomeUnknownError, match=r"round 7.*no quorum"):
-        await asyncio.wait_for(service.sync(None, 1, b""), MAX_REFUSAL_S)
-    has_blend_slot.set()
+
+async def test_sync_that_waits_for_its_model_is_answered_within_the_deadline():
+    models = SimpleNamespace(read_current_model=lambda caller: asyncio.Event().wait())
+    service = SyncService(None, None, models, None)
+    service._ingest = AsyncMock(return_value=(SimpleNamespace(round_id=7), None))
+    with pytest.raises(ModelPendingError, match="round 7"):
+        await asyncio.wait_for(
+            service.sync(Caller("f", "store", None, 1, waited_s=2), 1, b""), MAX_REFUSAL_S - 2
+        )
 
 
 @pytest.mark.parametrize(("generation", "error_type"), [(1, AuthenticationError), (None, NotFoundError)])

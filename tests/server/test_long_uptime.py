@@ -1,6 +1,5 @@
 """Conditions that only a node with a long uptime or a large model meets."""
 
-import asyncio
 import tracemalloc
 from types import SimpleNamespace
 
@@ -8,7 +7,6 @@ import numpy as np
 
 from fedkin.ledger.records import create_attempt_id
 from fedkin.server.maintenance.collection import find_garbage
-from fedkin.server.sync.batch_gate import BatchGate
 from fedkin.storage.fragments import FragmentStore
 from fedkin.storage.index import FragmentIndex
 from fedkin.storage.segments import ENTRY_DTYPE
@@ -38,27 +36,3 @@ async def test_garbage_is_found_without_an_object_for_every_fragment(tmp_path):
     await fragments.close()
     assert sorted(garbage) == sorted([*attempt_ids[:2], orphan_id])
     assert peak_bytes < 64 * len(entries)
-
-
-async def test_gate_admits_requests_in_order_and_within_its_limit_of_slots():
-    gate, active_slots, order = BatchGate(12), [], []
-
-    async def hold_slots(index, slot_count):
-        async with gate.acquire(slot_count):
-            order.append(index)
-            active_slots.append(min(slot_count, 12))
-            for _ in range(index % 3 + 1):
-                assert sum(active_slots) <= 12
-                await asyncio.sleep(0)
-            active_slots.remove(min(slot_count, 12))
-
-    slot_counts = np.random.default_rng(0).choice([1, 1, 1, 1, 2, 5, 7, 12, 13], 300).tolist()
-    tasks = [asyncio.create_task(hold_slots(*arguments)) for arguments in enumerate(slot_counts)]
-    for task in tasks[20::7]:
-        await asyncio.sleep(0)
-        task.cancel()
-    async with asyncio.timeout(60):
-        await asyncio.wait(tasks)
-        async with gate.acquire(12):
-            assert order == sorted(order)
-    assert {task.exception() for task in tasks if not task.cancelled()} == {None}

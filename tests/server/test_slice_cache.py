@@ -1,63 +1,94 @@
+from types import SimpleNamespace
+
 import numpy as np
-import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
 
 from fedkin.server.slices import cache as slice_cache
 from fedkin.server.slices.cache import SliceCache
-from fedkin.server.sync.blend_plan import BlendPlan
+
+SLICE_SIZE = 10
 
 
-def put_latest(cache, attempt_id, displaced_attempt_id=None):
-    cache.put_slice(attempt_id, 0, np.zeros(10, np.uint8), is_committed=False)
-    cache.mark_latest(attempt_id, displaced_attempt_id)
+def create_cache(max_bytes, slice_indexes=(0,)):
+    cache = SliceCache(max_bytes, 3)
+    cache.assign_slices(slice_indexes)
+    return cache
 
 
-def test_bound_evicts_the_least_recently_used():
-    cache = SliceCache(20)
-    put_latest(cache, b"a")
-    put_latest(cache, b"b")
-    cache.get_slices([b"a"], 0)
-    put_latest(cache, b"c")
-    assert [cache.has_slice(key, 0) for key in (b"a", b"b", b"c")] == [True, False, True]
-    assert cache.size_bytes == 20
+def put_latest(cache, attempt_id, slice_indexes=(0,)):
+    for slice_index in slice_indexes:
+        cache.put_slice(slice_index, attempt_id, np.zeros(SLICE_SIZE, np.uint8))
+    cache.add_latest(SimpleNamespace(attempt_id=attempt_id), SLICE_SIZE)
+
+
+def evict_transient_slices(cache, monkeypatch):
+    monkeypatch.setattr(slice_cache, "TRANSIENT_LIFETIME_S", -1)
+    cache.evict_slices()
 
 
 def test_only_latest_uploads_stay_forever(monkeypatch):
-    cache = SliceCache(1000)
+    cache = create_cache(1000)
     put_latest(cache, b"displaced")
-    put_latest(cache, b"latest", b"displaced")
-    cache.put_slice(b"uncommitted", 0, np.zeros(10, np.uint8), is_committed=False)
+    put_latest(cache, b"latest")
+    cache.remove_latest(b"displaced")
+    cache.put_slice(0, b"uncommitted", np.zeros(SLICE_SIZE, np.uint8))
+    cache.evict_slices()
     assert cache.size_bytes == 30
-    monkeypatch.setattr(slice_cache.time, "monotonic", lambda: float("inf"))
-    cache.evict_slices()
-    assert cache.size_bytes == 10
-    assert cache.has_slice(b"latest", 0)
+    evict_transient_slices(cache, monkeypatch)
+    assert (cache.size_bytes, list(cache.tables[0])) == (10, [b"latest"])
 
 
-def test_new_slice_survives_a_commit_that_is_applied_ten_seconds_late(monkeypatch):
-    cache = SliceCache(1000)
-    cache.put_slice(b"new", 0, np.zeros(10, np.uint8), is_committed=False)
-    cache.put_slice(b"displaced", 0, np.zeros(10, np.uint8), is_committed=True)
-    later_s = slice_cache.time.monotonic() + 10
-    monkeypatch.setattr(slice_cache.time, "monotonic", lambda: later_s)
-    cache.evict_slices()
-    assert [cache.has_slice(key, 0) for key in (b"new", b"displaced")] == [True, False]
+def test_cache_of_half_the_working_set_keeps_the_first_slice_whole(monkeypatch):
+    cache = create_cache(1500, [1, 0, 2])
+    for index in range(100):
+        put_latest(cache, bytes([index]), range(3))
+        cache.assign_slices([1, 0, 2])
+        for key in cache.take_missing(100):
+            cache.put_slice(*key, np.zeros(SLICE_SIZE, np.uint8))
+    evict_transient_slices(cache, monkeypatch)
+    assert list(map(len, cache.tables)) == [0, 100, 0]
+    assert cache.get_warm_slices() == (1,)
+    assert cache.required_bytes > 3000
 
 
-def test_displaced_slices_stay_for_retries_up_to_a_quarter_of_the_latest(monkeypatch):
-    cache = SliceCache(1000)
-    for index in range(8):
+def test_cached_slices_stay_warm_after_a_reset():
+    cache = create_cache(2**20, [0, 2])
+    for index in range(100):
         put_latest(cache, bytes([index]))
-    for index in range(5):
-        put_latest(cache, bytes([index, 2]), bytes([index]))
-    assert cache.size_bytes == 130
-    later_s = slice_cache.time.monotonic() + 10
-    monkeypatch.setattr(slice_cache.time, "monotonic", lambda: later_s)
-    cache.evict_slices()
-    assert [cache.has_slice(bytes([index]), 0) for index in range(5)] == [False, False, False, True, True]
+    cache.reset_latest((SimpleNamespace(attempt_id=bytes([index])), SLICE_SIZE) for index in range(1, 100))
+    assert cache.get_warm_slices() == (0,)
 
 
-def test_omitted_weight_accumulates_as_a_fraction_of_the_intended_neighbor_weight():
-    plan = BlendPlan(["a", "b", "c"], [0.5, 0.25, 0.15, 0.1]).omit_inputs({1}).omit_inputs({2})
-    assert plan.neighbors == ["b"]
-    assert plan.weights == pytest.approx([0.5 / 0.65, 0.15 / 0.65])
-    assert plan.omitted_weight == pytest.approx(0.7)
+def test_slices_that_cannot_be_loaded_do_not_block_the_others():
+    cache = create_cache(1000)
+    for index in range(4):
+        put_latest(cache, bytes([index]), ())
+    assert len(cache.take_missing(2).keys() | cache.take_missing(2).keys()) == 4
+
+
+_ids = st.sampled_from([bytes([index]) for index in range(8)])
+_operations = st.one_of(
+    st.tuples(st.just("put"), st.integers(0, 2), _ids),
+    st.tuples(st.sampled_from(["add", "remove"]), _ids),
+    st.tuples(st.just("assign"), st.lists(st.integers(0, 2), min_size=1, unique=True)),
+)
+
+
+@settings(derandomize=True, deadline=None, max_examples=300)
+@given(st.integers(1, 300), st.lists(_operations, max_size=80))
+def test_size_is_exact_and_within_the_bound(max_bytes, operations):
+    cache, latest_ids = create_cache(max_bytes), set()
+    for name, *arguments in operations:
+        if name == "put":
+            cache.put_slice(*arguments, np.zeros(SLICE_SIZE, np.uint8))
+        elif name == "add" and arguments[0] not in latest_ids:
+            put_latest(cache, arguments[0], ())
+            latest_ids.add(arguments[0])
+        elif name == "remove":
+            cache.remove_latest(arguments[0])
+            latest_ids.discard(arguments[0])
+        elif name == "assign":
+            cache.assign_slices(arguments[0])
+        assert cache.size_bytes == SLICE_SIZE * sum(map(len, cache.tables)) <= max_bytes
+        assert {attempt_id for _, attempt_id in cache.take_missing(8)} <= latest_ids

@@ -7,6 +7,7 @@ import ml_dtypes
 import numpy as np
 import pytest
 
+from fedkin.ledger.placement import get_chain
 from fedkin.protocol.errors import ConflictError, ExpiredError, NotFoundError
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
@@ -56,9 +57,9 @@ class Fleet:
         return [client.get_model().digest for client in self.clients.values()]
 
 
-@pytest.fixture(scope="module", params=[0, 2], ids="{}-workers".format)
-def cluster(request):
-    with LocalCluster(3, node_settings={"worker_count": request.param}) as cluster:
+@pytest.fixture(scope="module")
+def cluster():
+    with LocalCluster(3) as cluster:
         yield cluster
 
 
@@ -118,8 +119,8 @@ def test_slice_is_decoded_when_its_owner_and_standby_are_both_lost():
     with LocalCluster(7) as cluster:
         fleet = Fleet(cluster, "f")
         expected_digests = [model.digest for model in fleet.sync_all()]
-        cluster.kill_node(1)
-        cluster.kill_node(2)
+        for node_index in get_chain(7, 1)[:2]:
+            cluster.kill_node(node_index)
         assert fleet.read_digests() == expected_digests
         assert all(len(model.lineage) > 1 and model.omitted_weight == 0 for model in fleet.sync_all())
 

@@ -16,7 +16,7 @@ async def list_trimmed_positions(monkeypatch, first_status, interval_count):
         position = statuses.get(1, PeerStatus()).synced_position + 1
         if position > interval_count:
             raise TimeoutError
-        statuses[1] = statuses[2] = PeerStatus(is_serving=True, is_ready=True, synced_position=position)
+        statuses[1] = statuses[2] = PeerStatus(is_serving=True, has_quorum=True, synced_position=position)
 
     async def trim(position):
         positions.append(position)
@@ -37,7 +37,7 @@ async def list_trimmed_positions(monkeypatch, first_status, interval_count):
 
 
 async def test_next_node_trims_if_the_first_cannot_reach_the_log(monkeypatch):
-    assert await list_trimmed_positions(monkeypatch, PeerStatus(is_serving=True, is_ready=True), 30) == []
+    assert await list_trimmed_positions(monkeypatch, PeerStatus(is_serving=True, has_quorum=True), 30) == []
     assert await list_trimmed_positions(monkeypatch, PeerStatus(is_serving=True), 30) == list(range(1, 20))
 
 

@@ -81,8 +81,3 @@ def test_fragments_do_not_depend_on_the_number_of_library_calls(monkeypatch, max
     expected = [b"".join(fragment) for fragment in code.encode(payload)]
     monkeypatch.setattr("fedkin.storage.erasure._MAX_CALL_BYTES", max_call_bytes)
     assert [b"".join(fragment) for fragment in code.encode(payload)] == expected
-
-
-def test_full_copies_share_one_buffer_for_each_slice():
-    fragments = ErasureCode(1000, 3, 1).encode(bytes(1000))
-    assert all(fragments[node][1] is fragments[node - 1][0] for node in range(3))

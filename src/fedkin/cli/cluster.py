@@ -172,7 +172,11 @@ def run_local_cluster(node_count: int | None, directory: Path, port: int, tls: b
 @json_option
 @pass_admin_client
 def show_status(admin: AdminClient, as_json: bool) -> None:
-    """Show each node's state, and how many more nodes can be lost. Exits with 1 without a quorum."""
+    """Show each node's state, and how many more nodes can be lost.
+
+    Exits with 0 only if every node is ready, so that it is safe to take one down. Exits with 1 without a
+    quorum, with 3 while a node is not ready, and with 4 while uploads are unrecoverable.
+    """
     status = admin.get_cluster_status()
     if as_json:
         print_json(status)
@@ -180,6 +184,10 @@ def show_status(admin: AdminClient, as_json: bool) -> None:
         _print_status(status)
     if not status.has_quorum:
         raise SystemExit(1)
+    if any(node.state != "ready" for node in status.nodes):
+        raise SystemExit(3)
+    if any(node.lost_upload_count for node in status.nodes):
+        raise SystemExit(4)
 
 
 def _parse_address(address: str) -> Member:
@@ -210,11 +218,16 @@ def _print_status(status: ClusterStatus) -> None:
     rows = []
     for node in status.nodes:
         figures = [node.applied_position, node.repair_backlog, f"{node.fragment_bytes / 1e6:,.1f} MB"]
+        state = f"{node.state}, slow" if node.is_slow else node.state
         rows.append(
-            [node.index, node.endpoint, node.state, *(["-"] * 3 if node.state == "unreachable" else figures)]
+            [node.index, node.endpoint, state, *(["-"] * 3 if node.state == "unreachable" else figures)]
         )
     print_table(["Node", "Endpoint", "State", "Position", "Repair backlog", "Fragments"], rows)
     if status.has_quorum:
         click.echo(f"\nQuorum: yes. Further nodes that can be lost now: {status.tolerable_failure_count}.")
     else:
         click.echo("\nQuorum: NO. Uploads are refused until a majority of the nodes is reachable.")
+    if lost_count := max(node.lost_upload_count for node in status.nodes):
+        click.echo(
+            f"LOST: at least {lost_count:,} uploads are unrecoverable. 'fedkin audit uploads' lists them."
+        )

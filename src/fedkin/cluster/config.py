@@ -3,7 +3,7 @@
 import ipaddress
 import socket
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
 import msgspec
 
@@ -11,7 +11,6 @@ from fedkin.protocol.errors import ConfigurationError
 
 MAX_NODE_COUNT = 31
 _MAX_BYTES = 2**62
-_MAX_DEFAULT_WORKER_COUNT = 4
 
 Host = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9:][A-Za-z0-9.:_-]*\Z", max_length=253)]
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
@@ -57,11 +56,10 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     public_endpoint: Annotated[str, msgspec.Meta(pattern=r"^https?://[][A-Za-z0-9.:_-]+\Z")] | None = None
     """The URL of a load balancer. Clients are then told this endpoint instead of the nodes' own."""
     tls: TlsFiles | None = None
-    worker_count: Annotated[int, msgspec.Meta(ge=0, le=32)] | None = None
-    """Processes that transfer and blend parameters. They raise throughput, and also the CPU time of a sync.
-    The default is half of the cores, up to 4. It is 0 below 4 cores and in a one-node cluster."""
     cache_bytes: PositiveBytes | None = None
-    """Limit of the slice cache. The default is half of the machine's memory."""
+    """Limit of the cached slices and models. The default is half of the machine's memory."""
+    max_stale_read_s: Annotated[float, msgspec.Meta(ge=0)] = 60.0
+    """Time without a quorum after which the node serves no stale model. It may have missed a revocation."""
     disk_reserve_bytes: Annotated[int, msgspec.Meta(ge=0, le=_MAX_BYTES)] = 2**30
     """Free space below which the node stores no new upload."""
     max_fragment_bytes: PositiveBytes | None = None
@@ -126,11 +124,6 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         return f"{self.url_scheme}://{member.get_address(member.etcd_peer_port)}"
 
 
-def choose_worker_count(node_count: int, core_count: int) -> int:
-    """Return the default `worker_count`. journal/worker-processes.md has the gain of each count."""
-    return min(core_count // 2, _MAX_DEFAULT_WORKER_COUNT) if node_count > 1 and core_count >= 4 else 0
-
-
 def format_address(host: str, port: int) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
@@ -163,10 +156,15 @@ def _resolves_to_loopback(host: str) -> bool:
         return False
 
 
+def migrate_fields(fields: dict[str, Any]) -> dict[str, Any]:
+    """Drop `worker_count`, which files of release 0.1.0 can have."""
+    return {name: value for name, value in fields.items() if name != "worker_count"}
+
+
 def load_config(path: Path) -> NodeConfig:
     """Read a node's configuration and make its paths absolute."""
     try:
-        config = msgspec.toml.decode(path.read_text("utf-8-sig"), type=NodeConfig)
+        config = msgspec.convert(migrate_fields(msgspec.toml.decode(path.read_text("utf-8-sig"))), NodeConfig)
     except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
         raise ConfigurationError(
             f"cannot load the node configuration {path} (expected a node.toml from 'fedkin cluster'): {error}"

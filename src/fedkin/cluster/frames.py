@@ -8,21 +8,17 @@ import struct
 from collections.abc import Callable, Generator, Sequence
 from enum import IntEnum
 from operator import attrgetter
-from typing import NamedTuple, TypeAlias
+from typing import NamedTuple
 
 import numpy as np
 
 from fedkin.protocol.schema import MAX_PAYLOAD_BYTES, Buffer, Bytes, view_bytes
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
 MAX_FRAME_BYTES = 3 * MAX_PAYLOAD_BYTES
 _PREFIX = struct.Struct("<BBHIQ")  # version, kind, attachment count, message size, call id
 _READ_AHEAD_BYTES = 8192
 _get_memoryview = attrgetter("data")
-
-# A list of buffers is sent as one attachment, their concatenation.
-Attachment: TypeAlias = Buffer | list[Buffer]
-Allocator: TypeAlias = Callable[[int], Bytes]
 
 
 class FrameKind(IntEnum):
@@ -42,38 +38,23 @@ class FrameError(Exception):
     """The byte stream is not a valid frame. The connection must be closed."""
 
 
-def allocate_private(size_bytes: int) -> Bytes:
+def allocate_attachment(size_bytes: int) -> Bytes:
     return np.empty(size_bytes, np.uint8)
 
 
-def join_buffers(buffers: Sequence[Buffer], allocate: Allocator) -> Bytes:
-    arrays = list(map(view_bytes, buffers))
-    joined = allocate(sum(map(len, arrays)))
-    return np.concatenate(arrays, out=joined) if arrays else joined
-
-
 def encode_frame(
-    kind: FrameKind, call_id: int, message: bytes, attachments: Sequence[Attachment] = ()
+    kind: FrameKind, call_id: int, message: bytes, attachments: Sequence[Buffer] = ()
 ) -> list[bytes | memoryview]:
-    sizes = []
-    views: list[bytes | memoryview] = []
-    for attachment in attachments:
-        parts = attachment if isinstance(attachment, list) else [attachment]
-        part_views = [part.data if isinstance(part, np.ndarray) else memoryview(part) for part in parts]
-        sizes.append(sum(view.nbytes for view in part_views))
-        views += part_views
-    prefix = _PREFIX.pack(PROTOCOL_VERSION, kind, len(sizes), len(message), call_id)
-    return [prefix + struct.pack(f"<{len(sizes)}I", *sizes) + message, *views]
+    views = [view_bytes(attachment).data for attachment in attachments]
+    prefix = _PREFIX.pack(PROTOCOL_VERSION, kind, len(views), len(message), call_id)
+    return [prefix + struct.pack(f"<{len(views)}I", *map(len, views)) + message, *views]
 
 
 class FrameParser:
     """Incremental parser with the `get_buffer` and `buffer_updated` of `asyncio.BufferedProtocol`."""
 
-    def __init__(
-        self, on_frame: Callable[[Frame], None], max_frame_bytes: int, allocate: Allocator = allocate_private
-    ) -> None:
+    def __init__(self, on_frame: Callable[[Frame], None], max_frame_bytes: int) -> None:
         self.max_frame_bytes = max_frame_bytes
-        self._allocate = allocate
         self._on_frame = on_frame
         self._read_ahead = memoryview(bytearray(_READ_AHEAD_BYTES))
         self._targets = self._generate_targets()
@@ -116,7 +97,7 @@ class FrameParser:
             yield memoryview(header)
             sizes = struct.unpack_from(f"<{attachment_count}I", header)
             self._check_size(len(header) + sum(sizes))
-            attachments = list(map(self._allocate, sizes))
+            attachments = list(map(allocate_attachment, sizes))
             yield from map(_get_memoryview, attachments)
             self._on_frame(Frame(FrameKind(kind), call_id, header[4 * attachment_count :], attachments))
             del attachments  # An idle connection would keep them in memory.

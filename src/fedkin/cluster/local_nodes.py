@@ -12,7 +12,7 @@ from typing import Any, Self
 
 import psutil
 
-from fedkin.cluster.config import Member, NodeConfig, choose_worker_count
+from fedkin.cluster.config import Member, NodeConfig
 from fedkin.cluster.etcd_version import find_etcd
 from fedkin.cluster.membership_state import write_bootstrap_marker
 from fedkin.cluster.node_process import LOOPBACK_HOST, NodeProcess, check_ports, reserve_port, wait_until
@@ -186,7 +186,6 @@ class LocalNodes:
         divisor = max(1, self.node_count)
         defaults = {
             "cache_bytes": psutil.virtual_memory().total // (2 * divisor),
-            "worker_count": choose_worker_count(self.node_count, len(os.sched_getaffinity(0)) // divisor),
         }
         self._files.create(members, tls=tls, node_settings={**defaults, **node_settings})
         configs = self._files.load_configs()

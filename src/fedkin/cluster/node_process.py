@@ -56,7 +56,7 @@ def check_ports(members: Iterable[Member]) -> None:
 
 
 class NodeProcess:
-    """A node, its workers and its etcd, in one process group. All die with their starting process."""
+    """A node and its etcd, in one process group. All die with their starting process."""
 
     def __init__(self, command: list[str], log_path: Path) -> None:
         with log_path.open("ab") as log_file:
@@ -76,11 +76,6 @@ class NodeProcess:
 
     def get_etcd_pid(self) -> int | None:
         return next((child.pid for child in self._get_children() if _is_running(child, "etcd")), None)
-
-    def get_worker_pids(self) -> list[int]:
-        """Workers are forks, so they have the node's process name."""
-        name = psutil.Process(self.pid).name()
-        return [child.pid for child in self._get_children() if _is_running(child, name)]
 
     def send_signal(self, signal_number: int) -> None:
         """Signal all processes of the node."""

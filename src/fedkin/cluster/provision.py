@@ -8,7 +8,7 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from fedkin.cluster.config import Host, Member, NodeConfig, load_config
+from fedkin.cluster.config import Host, Member, NodeConfig, load_config, migrate_fields
 from fedkin.cluster.tls import KeyPair, create_authority, get_host_names, issue_certificate
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.files import create_directory, write_atomically
@@ -87,7 +87,9 @@ class ClusterDirectory:
     def update_settings(self, node_settings: Mapping[str, Any]) -> None:
         """Change `NodeConfig` fields in every node's file."""
         paths = [self.get_config_path(config.node_index) for config in self.load_configs()]
-        for config in [_convert_config({**_read_toml(path), **node_settings}) for path in paths]:
+        for config in [
+            _convert_config({**migrate_fields(_read_toml(path)), **node_settings}) for path in paths
+        ]:
             self._write_config(config)
 
     def renew_certificates(self, extra_names: Sequence[str] = ()) -> None:

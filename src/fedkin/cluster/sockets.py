@@ -29,13 +29,11 @@ def create_peer_listener(host: str, port: int) -> socket.socket:
     return listener
 
 
-async def connect_to_peer(host: str, port: int, route: int) -> socket.socket:
-    """Connect and send the one-byte `route`, by which the peer chooses a process before TLS starts."""
+async def connect_to_peer(host: str, port: int) -> socket.socket:
     transport, _ = await asyncio.get_running_loop().create_connection(asyncio.Protocol, host, port)
     try:
         connection: socket.socket = transport.get_extra_info("socket").dup()
     finally:
         transport.close()
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _PEER_TIMEOUT_MS)
-    connection.send(bytes([route]))
     return connection

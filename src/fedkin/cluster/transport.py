@@ -3,6 +3,8 @@
 import asyncio
 import hmac
 import itertools
+import socket
+import ssl
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, TypeAlias, cast
 
@@ -12,24 +14,21 @@ from prometheus_client import Counter
 
 from fedkin.cluster.frames import (
     MAX_FRAME_BYTES,
-    Allocator,
-    Attachment,
     Frame,
     FrameError,
     FrameKind,
     FrameParser,
-    allocate_private,
     encode_frame,
 )
 from fedkin.protocol.errors import FedkinError
-from fedkin.protocol.schema import Bytes
+from fedkin.protocol.schema import Buffer, Bytes
 
 MAX_WRITE_BUFFER_BYTES = 512 * 2**20
 MAX_CONCURRENT_REQUESTS = 4096
 HANDSHAKE_TIMEOUT_S = 5.0
 _MAX_HANDSHAKE_BYTES = 256
 
-Handler: TypeAlias = Callable[[Any, list[Bytes]], Awaitable[tuple[Any, Sequence[Attachment]]]]
+Handler: TypeAlias = Callable[[Any, list[Bytes]], Awaitable[tuple[Any, Sequence[Buffer]]]]
 Handlers: TypeAlias = dict[str, tuple[type[msgspec.Struct], Handler]]
 
 SENT_BYTES = Counter("fedkin_peer_sent_bytes", "Bytes sent to other nodes, without etcd's traffic.")
@@ -43,7 +42,7 @@ class PeerError(Exception):
 
 async def run_handler(
     handler: Handler, request: msgspec.Struct, attachments: list[Bytes]
-) -> tuple[Any, Sequence[Attachment]]:
+) -> tuple[Any, Sequence[Buffer]]:
     """Run `handler` and report each of its failures as `PeerError`."""
     try:
         return await handler(request, attachments)
@@ -55,12 +54,23 @@ async def run_handler(
 
 
 class _Connection(asyncio.BufferedProtocol):
-    def __init__(self, max_frame_bytes: int, allocate: Allocator) -> None:
+    def __init__(self, max_frame_bytes: int) -> None:
         self.is_open = False
         self.closed = asyncio.Event()
         self._loop = asyncio.get_running_loop()
-        self._parser = FrameParser(self._receive_frame, max_frame_bytes, allocate)
+        self._parser = FrameParser(self._receive_frame, max_frame_bytes)
         self._unsent_parts: list[bytes | memoryview] = []
+
+    async def open(
+        self, connection: socket.socket, context: ssl.SSLContext | None, host: str | None = None
+    ) -> None:
+        """Take ownership of a connected socket. `host` is the server's name, or None on the server."""
+        if host:
+            await self._loop.create_connection(
+                lambda: self, sock=connection, ssl=context, server_hostname=host if context else None
+            )
+        else:
+            await self._loop.connect_accepted_socket(lambda: self, connection, ssl=context)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -84,11 +94,12 @@ class _Connection(asyncio.BufferedProtocol):
             self.close()
 
     def close(self) -> None:
-        self.is_open = False
-        self._transport.abort()
+        if self.is_open:
+            self.is_open = False
+            self._transport.abort()
 
     def _send_frame(
-        self, kind: FrameKind, call_id: int, message: bytes, attachments: Sequence[Attachment] = ()
+        self, kind: FrameKind, call_id: int, message: bytes, attachments: Sequence[Buffer] = ()
     ) -> None:
         if not self._unsent_parts:
             self._loop.call_soon(self._write_frames)
@@ -110,8 +121,8 @@ class _Connection(asyncio.BufferedProtocol):
 class OutboundConnection(_Connection):
     """Sends requests to one peer. Its first frame is the handshake, which proves membership."""
 
-    def __init__(self, handshake: bytes, allocate: Allocator) -> None:
-        super().__init__(MAX_FRAME_BYTES, allocate)
+    def __init__(self, handshake: bytes) -> None:
+        super().__init__(MAX_FRAME_BYTES)
         self._handshake = handshake
         self._call_ids = itertools.count(1)
         self._calls: dict[int, tuple[asyncio.Future[Any], Any]] = {}
@@ -128,7 +139,7 @@ class OutboundConnection(_Connection):
         self._calls.clear()
 
     def start_call(
-        self, request: msgspec.Struct, reply_type: Any, attachments: Sequence[Attachment]
+        self, request: msgspec.Struct, reply_type: Any, attachments: Sequence[Buffer]
     ) -> asyncio.Future[Any]:
         future = self._loop.create_future()
         call_id = next(self._call_ids)
@@ -155,37 +166,19 @@ class OutboundConnection(_Connection):
 class InboundConnection(_Connection):
     """Serves the requests of one peer, after it has sent `expected_handshake`."""
 
-    def __init__(
-        self,
-        expected_handshake: bytes,
-        handlers: Handlers,
-        open_connections: set["InboundConnection"],
-        allocate: Allocator = allocate_private,
-    ) -> None:
-        super().__init__(_MAX_HANDSHAKE_BYTES, allocate)
+    def __init__(self, expected_handshake: bytes, handlers: Handlers) -> None:
+        super().__init__(_MAX_HANDSHAKE_BYTES)
+        self.authenticated = asyncio.Event()
         self._expected_handshake = expected_handshake
         self._handlers = handlers
-        self._open_connections = open_connections
-        self._is_authenticated = False
         self._tasks: set[asyncio.Task[None]] = set()
 
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        super().connection_made(transport)
-        self._open_connections.add(self)
-        self._handshake_timer = self._loop.call_later(HANDSHAKE_TIMEOUT_S, self.close)
-
-    def connection_lost(self, exc: Exception | None) -> None:
-        super().connection_lost(exc)
-        self._open_connections.discard(self)
-        self._handshake_timer.cancel()
-
     def _receive_frame(self, frame: Frame) -> None:
-        if not self._is_authenticated:
+        if not self.authenticated.is_set():
             if not hmac.compare_digest(frame.message, self._expected_handshake):
                 raise FrameError("the peer has another cluster_id, peer_secret or member list")
-            self._is_authenticated = True
+            self.authenticated.set()
             self._parser.max_frame_bytes = MAX_FRAME_BYTES
-            self._handshake_timer.cancel()
         elif len(self._tasks) >= MAX_CONCURRENT_REQUESTS:
             self._send_frame(FrameKind.ERROR, frame.call_id, b"too many concurrent requests")
         else:

@@ -3,8 +3,9 @@
 import asyncio
 import secrets
 from collections import deque
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Sequence
+from itertools import islice
+from typing import NamedTuple
 
 from prometheus_client import Histogram
 
@@ -15,13 +16,10 @@ from fedkin.protocol.errors import InvalidRequestError, OutcomeUnknownError, Una
 
 COMMIT_TIMEOUT_S = 2.5
 MAX_BATCH_BYTES = MAX_ENTRY_BYTES - 1024
-MAX_QUEUED_RECORDS = 8192
+MAX_QUEUED_COMMITS = 8192
 # A proposal sent to a failed leader is lost without an error, so an entry is appended again this soon.
 _FIRST_APPEND_TIMEOUT_S = 0.3
 _APPEND_TIMEOUT_GROWTH = 1.2
-# An entry costs every etcd member a sync, whatever its size. A busy node therefore waits for more records.
-_LINGER_PER_PRODUCER_S = 0.001
-_MAX_LINGER_S = 0.1
 
 _BATCH_SIZE = Histogram(
     "fedkin_ledger_batch_records",
@@ -30,31 +28,39 @@ _BATCH_SIZE = Histogram(
 )
 
 
+class _Commit(NamedTuple):
+    records: list[bytes]
+    size_bytes: int
+    deadline: float
+    outcomes: asyncio.Future[list[Outcome]]
+
+
 class Appender:
+    """Has one entry in progress. The commits that arrive meanwhile share the next one."""
+
     def __init__(self, log: Log) -> None:
         self._log = log
-        self._queue: deque[tuple[bytes, float, asyncio.Future[Outcome]]] = deque()
-        self._queue_changed = asyncio.Event()
-        self._producer_count = 0
+        self._queue: deque[_Commit] = deque()
+        self._has_commits = asyncio.Event()
         self._unconfirmed_since: float | None = None
-        self._pending_batches: dict[bytes, asyncio.Future[list[Outcome]]] = {}
+        self._batch_id = b""
+        self._batch: list[_Commit] = []
 
-    async def commit(self, record: Record) -> Outcome:
-        """Return the outcome of `record` once this node has applied it.
+    async def commit(self, records: Sequence[Record]) -> list[Outcome]:
+        """Append `records` in one entry, and return their outcomes once this node has applied it.
 
-        Raises `UnavailableError` if it was never sent, and `OutcomeUnknownError` if it may still commit.
+        Raises `UnavailableError` if they were never sent, and `OutcomeUnknownError` if they may still commit.
         """
-        data = encode_record(record)
-        if len(data) > MAX_BATCH_BYTES:
-            raise InvalidRequestError(f"record has {len(data)} bytes; the limit is {MAX_BATCH_BYTES}")
-        if len(self._queue) >= MAX_QUEUED_RECORDS:
-            raise UnavailableError(f"{len(self._queue)} records are waiting for the ledger")
+        encoded = list(map(encode_record, records))
+        if (size_bytes := sum(map(len, encoded))) > MAX_BATCH_BYTES:
+            raise InvalidRequestError(f"record has {size_bytes} bytes; the limit is {MAX_BATCH_BYTES}")
+        if len(self._queue) >= MAX_QUEUED_COMMITS:
+            raise UnavailableError(f"{len(self._queue)} commits are waiting for the ledger")
         loop = asyncio.get_running_loop()
-        future: asyncio.Future[Outcome] = loop.create_future()
-        self._queue.append((data, loop.time() + COMMIT_TIMEOUT_S, future))
-        if len(self._queue) == 1 or self._is_batch_complete():
-            self._queue_changed.set()
-        return await future
+        commit = _Commit(encoded, size_bytes, loop.time() + COMMIT_TIMEOUT_S, loop.create_future())
+        self._queue.append(commit)
+        self._has_commits.set()
+        return await commit.outcomes
 
     def get_stall_duration_s(self) -> float:
         """Return how long this node has been appending without seeing one of its entries applied."""
@@ -62,79 +68,55 @@ class Appender:
             return 0.0
         return asyncio.get_running_loop().time() - self._unconfirmed_since
 
-    @contextmanager
-    def expect_record(self) -> Iterator[None]:
-        """Announce a request that will soon commit a record, so that a batch may wait for it."""
-        self._producer_count += 1
-        try:
-            yield
-        finally:
-            self._producer_count -= 1
-
     def resolve_batch(self, batch_id: bytes, outcomes: list[Outcome]) -> None:
-        if future := self._pending_batches.pop(batch_id, None):
-            self._unconfirmed_since = None
-            future.set_result(outcomes)
+        if batch_id != self._batch_id:
+            return
+        self._unconfirmed_since = None
+        remaining = iter(outcomes)
+        for commit in self._batch:
+            commit_outcomes = list(islice(remaining, len(commit.records)))
+            if not commit.outcomes.done():
+                commit.outcomes.set_result(commit_outcomes)
 
     async def run(self) -> None:
-        while True:
+        while await self._has_commits.wait():
+            self._batch_id, self._batch, size_bytes = secrets.token_bytes(12), [], 0
+            while self._queue and (size_bytes := size_bytes + self._queue[0].size_bytes) <= MAX_BATCH_BYTES:
+                if not (commit := self._queue.popleft()).outcomes.done():
+                    self._batch.append(commit)
+            if self._batch:
+                await self._append_batch()
             if not self._queue:
-                self._queue_changed.clear()
-                await self._queue_changed.wait()
-            if not self._is_batch_complete():
-                self._queue_changed.clear()
-                linger_s = min(self._producer_count * _LINGER_PER_PRODUCER_S, _MAX_LINGER_S)
-                with suppress(TimeoutError):
-                    async with asyncio.timeout(linger_s):
-                        await self._queue_changed.wait()
-            await self._commit_batch()
+                self._has_commits.clear()
 
-    def _is_batch_complete(self) -> bool:
-        return 2 * len(self._queue) >= self._producer_count
-
-    async def _commit_batch(self) -> None:
-        deadline = self._queue[0][1]
-        records, futures, size_bytes = [], [], 0
-        while self._queue and (size_bytes := size_bytes + len(self._queue[0][0])) <= MAX_BATCH_BYTES:
-            data, _, future = self._queue.popleft()
-            records.append(data)
-            futures.append(future)
-        _BATCH_SIZE.observe(len(records))
-        batch_id = secrets.token_bytes(12)
-        applied = self._pending_batches[batch_id] = asyncio.get_running_loop().create_future()
-        was_sent = await self._append_until_applied(encode_entry(batch_id, records), applied, deadline)
-        self._pending_batches.pop(batch_id, None)
-        for index, future in enumerate(futures):
-            if future.done():
-                continue
-            if applied.done():
-                future.set_result(applied.result()[index])
-            elif was_sent:
-                future.set_exception(
-                    OutcomeUnknownError(f"the ledger did not confirm the record within {COMMIT_TIMEOUT_S} s")
-                )
-            else:
-                future.set_exception(UnavailableError("the ledger has no quorum"))
-
-    async def _append_until_applied(
-        self, entry: bytes, applied: asyncio.Future[list[Outcome]], deadline: float
-    ) -> bool:
-        """Return whether any attempt may have reached the log."""
+    async def _append_batch(self) -> None:
+        """Repeat the entry until it is applied. Each commit fails at its own deadline."""
         loop = asyncio.get_running_loop()
         self._unconfirmed_since = self._unconfirmed_since or loop.time()
-        was_sent = False
+        records = [record for commit in self._batch for record in commit.records]
+        _BATCH_SIZE.observe(len(records))
+        entry = encode_entry(self._batch_id, records)
+        was_sent = is_committed = False
         timeout_s = _FIRST_APPEND_TIMEOUT_S
-        while not applied.done() and (remaining_s := deadline - loop.time()) > 0:
-            try:
-                await self._log.append(entry, min(timeout_s, remaining_s))
-            except LogUnavailableError:
-                await asyncio.sleep(RETRY_DELAY_S)
-            except LogTimeoutError:
-                was_sent = True
-                timeout_s *= _APPEND_TIMEOUT_GROWTH
-                await asyncio.sleep(RETRY_DELAY_S)
+        while oldest := next((commit for commit in self._batch if not commit.outcomes.done()), None):
+            remaining_s = oldest.deadline - loop.time()
+            if remaining_s <= 0 and was_sent:
+                message = f"the ledger did not confirm the record within {COMMIT_TIMEOUT_S} s"
+                oldest.outcomes.set_exception(OutcomeUnknownError(message))
+            elif remaining_s <= 0:
+                oldest.outcomes.set_exception(UnavailableError("the ledger has no quorum"))
+                # The next entry must not contain the refused records.
+                self._queue.extendleft(reversed(self._batch))
+                return
+            elif is_committed:
+                await asyncio.wait([oldest.outcomes], timeout=remaining_s)
             else:
-                if not applied.done():
-                    await asyncio.wait([applied], timeout=max(deadline - loop.time(), 0))
-                return True
-        return was_sent
+                try:
+                    await self._log.append(entry, min(timeout_s, remaining_s))
+                    was_sent = is_committed = True
+                except LogUnavailableError:
+                    await asyncio.sleep(RETRY_DELAY_S)
+                except LogTimeoutError:
+                    was_sent = True
+                    timeout_s *= _APPEND_TIMEOUT_GROWTH
+                    await asyncio.sleep(RETRY_DELAY_S)

@@ -38,7 +38,8 @@ from fedkin.protocol.admin import Shard
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.messages import FederationSettings
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+"""Version 2 adds trailing fields to rows, so a file of version 1 only needs its number raised."""
 _SCHEMA = f"""
 CREATE TABLE history_gap (data BLOB NOT NULL);
 INSERT INTO history_gap VALUES (x'{encode_row(None).hex()}');
@@ -144,6 +145,8 @@ class Database:
             (version,) = self._writer.execute("PRAGMA user_version").fetchone()
         if version == 0:
             self._writer.executescript(f"BEGIN; {_SCHEMA} PRAGMA user_version = {FORMAT_VERSION}; COMMIT;")
+        elif version == 1:
+            self._writer.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
         elif version != FORMAT_VERSION:
             raise ConfigurationError(f"{path} has format version {version}, expected {FORMAT_VERSION}")
 

@@ -1,6 +1,8 @@
 """The ledger as a node uses it: follow the log, commit records, and read linearizably."""
 
 import asyncio
+import math
+import time
 from collections import deque
 from collections.abc import Awaitable, Callable
 from contextlib import aclosing
@@ -43,6 +45,8 @@ class Ledger:
         self.log = log
         self.appender = Appender(log)
         self.is_restoring = False
+        self.confirmed_at = -math.inf
+        """The monotonic time at which the last successful `commit` began. The state is at least that new."""
         self._replica = replica
         self._listener = listener
         self._restore_snapshot = restore_snapshot
@@ -57,7 +61,10 @@ class Ledger:
             tasks.create_task(self._follow_log())
 
     async def commit(self, record: Record) -> Outcome:
-        return await self.appender.commit(record)
+        started_at = time.monotonic()
+        (outcome,) = await self.appender.commit([record])
+        self.confirmed_at = max(self.confirmed_at, started_at)
+        return outcome
 
     async def wait_until_current(self, timeout_s: float = READ_TIMEOUT_S) -> None:
         """Return once every record committed before this call is applied. Raises `UnavailableError`."""

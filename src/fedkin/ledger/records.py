@@ -14,6 +14,8 @@ from fedkin.protocol.messages import FederationSettings, Location, Phase
 from fedkin.protocol.schema import TensorSpec
 from fedkin.protocol.transfer import ExportCursor, ExportSummary
 
+FORMAT_VERSION = 2
+"""Version 2 adds record types and trailing fields, so an entry of version 1 decodes unchanged."""
 ATTEMPT_ID_DTYPE = np.dtype([("start_position", ">u8"), ("nonce", "u8")])
 
 
@@ -29,7 +31,10 @@ class Blend(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Little-endian int64."""
     weights: bytes
     """Little-endian float64: the self weight, then one weight for each neighbor."""
-    omitted_weight: float
+    omitted_weight: float = 0.0
+    """Only models of release 0.1.0 can lack a neighbor."""
+    node_index: int | None = None
+    """The node that has blended the model, and may have it cached."""
 
 
 class UploadRecord(_Record, frozen=True):
@@ -47,6 +52,8 @@ class UploadRecord(_Record, frozen=True):
     """Unix time on the coordinator. It is displayed, and decides nothing."""
     profile: bytes
     blend: Blend | None
+    target_mask: int = 0
+    """See `Placement`."""
 
 
 class ModelRecord(_Record, frozen=True):
@@ -207,7 +214,7 @@ Record: TypeAlias = (
 class Entry(msgspec.Struct, frozen=True, array_like=True):
     """One log entry: a round."""
 
-    format_version: Literal[1]
+    format_version: Literal[1, 2]
     batch_id: bytes
     records: list[Record]
 
@@ -220,7 +227,9 @@ def encode_record(record: Record) -> bytes:
 
 
 def encode_entry(batch_id: bytes, encoded_records: list[bytes]) -> bytes:
-    return msgspec.msgpack.encode((1, batch_id, [msgspec.Raw(record) for record in encoded_records]))
+    return msgspec.msgpack.encode(
+        (FORMAT_VERSION, batch_id, [msgspec.Raw(record) for record in encoded_records])
+    )
 
 
 def decode_entry(data: bytes) -> Entry:

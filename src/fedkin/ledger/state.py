@@ -25,6 +25,7 @@ class Upload(msgspec.Struct, frozen=True, array_like=True, gc=False):
     ordinal: int
     """The federation's upload count, including this upload."""
     received_at_s: float
+    target_mask: int = 0
 
     def get_receipt(self) -> Receipt:
         return Receipt(self.client_id, self.sequence, self.round_id, self.digest)

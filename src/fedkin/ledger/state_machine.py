@@ -3,8 +3,9 @@
 from msgspec.structs import replace
 
 from fedkin.ledger import erasure, imports, lifecycle, retention
-from fedkin.ledger.durability import get_quorum_value, is_durable
+from fedkin.ledger.durability import get_quorum_value
 from fedkin.ledger.outcomes import Changes, Outcome, Verdict
+from fedkin.ledger.placement import get_placement
 from fedkin.ledger.records import (
     Blend,
     CopiedDiskRecord,
@@ -117,11 +118,13 @@ class StateMachine:
         cluster = self.state.cluster
         if self._is_expired(record.attempt_id):
             return Verdict.ATTEMPT_EXPIRED
-        holder_count = sum(
-            record.holder_incarnations.get(index) == node.incarnation
+        holders = [
+            index
             for index, node in enumerate(cluster.nodes)
-        )
-        if not is_durable(len(cluster.nodes), holder_count, record.data_fragment_count):
+            if record.holder_incarnations.get(index) == node.incarnation
+        ]
+        placement = get_placement(len(cluster.nodes), record.data_fragment_count, record.target_mask)
+        if not placement.is_durable(holders):
             return Verdict.NOT_DURABLE
         return None
 
@@ -138,6 +141,7 @@ class StateMachine:
             record.data_fragment_count,
             ordinal,
             record.received_at_s,
+            record.target_mask,
         )
         self.changes.uploads[upload.upload_id] = upload
         return upload

@@ -76,7 +76,7 @@ class ModelInfo(Struct, frozen=True):
     digest: str
     lineage: list[LineageEntry]
     omitted_weight: float = 0.0
-    """Fraction of the intended neighbor weight whose uploads could not be read in time."""
+    """Fraction of the neighbor weight that is missing. It is 0 unless release 0.1.0 has built the model."""
 
 
 class ModelEnvelope(Struct, frozen=True):
@@ -124,6 +124,10 @@ class NodeStatus(Struct, frozen=True):
     """Number of retained uploads of which the node lacks its fragment."""
     fragment_bytes: int = 0
     cache_bytes: int = 0
+    lost_upload_count: int = 0
+    """Number of retained uploads that the node lacks and that no other node can restore."""
+    is_slow: bool = False
+    """Whether other nodes keep skipping this one because it answers late."""
 
 
 class ClusterStatus(Struct, frozen=True):

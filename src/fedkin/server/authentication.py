@@ -1,7 +1,8 @@
 """Checks tokens against the credentials in the ledger."""
 
 import hmac
-from dataclasses import dataclass
+import time
+from dataclasses import dataclass, replace
 
 from fedkin.cluster.config import NodeConfig
 from fedkin.ledger.state import Client
@@ -22,6 +23,8 @@ class Caller:
     schema: Schema
     credential_generation: int | None
     """None for the administrator."""
+    waited_s: float = 0.0
+    """The time that authentication waited for the ledger, which counts toward the request's deadline."""
 
 
 def is_admin_token(config: NodeConfig, token: str) -> bool:
@@ -39,8 +42,10 @@ async def authenticate(
         caller = _find_caller(context, federation, client_id, token, is_admin)
     except (AuthenticationError, NotFoundError):
         # The credential may be newer than this node's state.
+        started_at = time.monotonic()
         await context.ledger.wait_until_current()
         caller = _find_caller(context, federation, client_id, token, is_admin)
+        caller = replace(caller, waited_s=time.monotonic() - started_at)
     state = context.state.federations[federation]
     if not is_admin or state.lifecycle.phase == "importing":
         check_active(state)

@@ -3,15 +3,16 @@
 from dataclasses import dataclass, field
 
 from fedkin.cluster.config import NodeConfig
+from fedkin.cluster.hedging import HedgingPolicy
 from fedkin.cluster.peers import Peers
 from fedkin.ledger.durability import get_quorum_size
 from fedkin.ledger.ledger import Ledger
+from fedkin.ledger.placement import Placement, get_placement
 from fedkin.ledger.replica import Replica
 from fedkin.ledger.state import LedgerState, Upload
-from fedkin.protocol.errors import UploadRefusedError
+from fedkin.protocol.errors import OverloadedError, UploadRefusedError
 from fedkin.server.federations import FederationRegistry
 from fedkin.server.slices.cache import SliceCache
-from fedkin.server.workers.heap import Heap
 from fedkin.storage.fragments import FragmentStore
 
 
@@ -23,7 +24,7 @@ class NodeContext:
     registry: FederationRegistry
     fragments: FragmentStore
     cache: SliceCache
-    heap: Heap
+    hedging: HedgingPolicy = field(default_factory=HedgingPolicy)
     incarnation: int = 0
     """Identifies this node's disk. It is 0 until the node has joined and caught up."""
     ledger: Ledger = field(init=False)
@@ -50,6 +51,15 @@ class NodeContext:
             raise UploadRefusedError(
                 f"node {self.config.node_index} has not joined the cluster and caught up yet"
             )
+
+    def create_refusal(self, cause: str) -> UploadRefusedError:
+        """If heartbeats and the ledger still work, clients should back off instead of failing over."""
+        if self.peers.local_status.has_quorum:
+            return OverloadedError(f"overloaded: {cause}")
+        return UploadRefusedError(f"no quorum: {cause}")
+
+    def get_placement(self, upload: Upload) -> Placement:
+        return get_placement(self.config.node_count, upload.data_fragment_count, upload.target_mask)
 
     def is_retained(self, upload: Upload) -> bool:
         return self.state.is_retained(upload)

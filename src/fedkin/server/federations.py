@@ -1,13 +1,12 @@
 """What a node derives from each federation in the ledger: its schema and its attention index."""
 
-import asyncio
-from collections.abc import Callable
-from dataclasses import dataclass
+from collections.abc import Iterable
 
 import numpy as np
 
 from fedkin.attention import Attention, Sketcher
 from fedkin.ledger.imports import CLIENT_DECODER
+from fedkin.ledger.placement import WHOLE_FRAGMENT_PART, Placement
 from fedkin.ledger.records import (
     CredentialRecord,
     DeletionRecord,
@@ -19,35 +18,11 @@ from fedkin.ledger.records import (
     UploadRecord,
 )
 from fedkin.ledger.replica import Replica
-from fedkin.ledger.state import Client, Federation
+from fedkin.ledger.state import Client, Federation, Upload
 from fedkin.protocol.errors import NotFoundError
 from fedkin.protocol.int8 import create_schema
 from fedkin.protocol.schema import Bytes, Schema, view_bytes
 from fedkin.storage.erasure import ErasureCode, get_code, get_slice_size
-
-# Longer than every timeout of a blend, a slice load and a repair.
-DELETED_RUNTIME_LIFETIME_S = 120.0
-
-
-@dataclass(frozen=True)
-class PayloadLayout:
-    """What a worker needs to know about a federation. It never changes."""
-
-    federation: str
-    schema: Schema
-    sketcher: Sketcher
-    node_count: int
-
-    @property
-    def slice_size(self) -> int:
-        return get_slice_size(self.schema.size_bytes, self.node_count)
-
-    def get_code(self, data_fragment_count: int) -> ErasureCode:
-        return get_code(self.schema.size_bytes, self.node_count, data_fragment_count)
-
-    def get_slice(self, payload: Bytes, slice_index: int) -> Bytes:
-        data = payload[slice_index * self.slice_size : (slice_index + 1) * self.slice_size]
-        return data if len(data) == self.slice_size else np.pad(data, (0, self.slice_size - len(data)))
 
 
 class FederationRuntime:
@@ -58,7 +33,10 @@ class FederationRuntime:
         declared = Schema(federation.definition.tensors)
         self.schema = create_schema(federation.settings.encoding, declared, self.initial_payload)
         sketcher = Sketcher(self.schema, self.initial_payload)
-        self.layout = PayloadLayout(federation.name, self.schema, sketcher, node_count)
+        self.node_count = node_count
+        self.slice_size = get_slice_size(
+            self.schema.size_bytes, node_count, self.schema.slice_alignment_bytes
+        )
         self.attention = Attention(federation.settings, sketcher)
         for client in federation.clients_by_index:
             self.index_client(client)
@@ -73,29 +51,53 @@ class FederationRuntime:
         if not client.token_hash:
             self.attention.remove_client(client.index)
 
+    def exclude_uploads(self, uploads: Iterable[Upload]) -> None:
+        """Stop choosing the clients of unrecoverable uploads as neighbors, until they upload again."""
+        for upload in uploads:
+            if (client := self.federation.clients[upload.client_id]).upload == upload:
+                self.attention.remove_client(client.index)
+
+    def get_code(self, placement: Placement) -> ErasureCode:
+        """Return the code of the padded payload."""
+        return get_code(self.node_count * self.slice_size, self.node_count, placement.data_fragment_count)
+
+    def split_payload(self, payload: Bytes) -> list[Bytes]:
+        """Return the slices: views of `payload`, except those that need padding."""
+        size = self.slice_size
+        slices = [payload[start : start + size] for start in range(0, self.node_count * size, size)]
+        return [
+            data if len(data) == size else np.concatenate([data, np.zeros(size - len(data), np.uint8)])
+            for data in slices
+        ]
+
+    def encode_parts(self, placement: Placement, payloads: list[Bytes]) -> list[list[dict[int, Bytes]]]:
+        """Return the parts of each payload, by node."""
+        return [self._encode_payload(placement, self.split_payload(payload)) for payload in payloads]
+
+    def _encode_payload(self, placement: Placement, slices: list[Bytes]) -> list[dict[int, Bytes]]:
+        parts = [{index: slices[index] for index in indexes} for indexes in placement.slices]
+        if placement.has_parity:
+            fragments = self.get_code(placement).encode(np.concatenate(slices))
+            for node_parts, (_, parity) in zip(parts, fragments, strict=True):
+                node_parts[placement.parity_part] = parity
+        if not placement.target_mask:
+            return [{WHOLE_FRAGMENT_PART: np.concatenate(list(each.values()))} for each in parts]
+        return parts
+
 
 class FederationRegistry:
     def __init__(self, replica: Replica) -> None:
         self.runtimes: dict[str, FederationRuntime] = {}
-        self.on_release: Callable[[str], None] = lambda name: None
-        """Called with the name of a deleted federation once `get_runtime` no longer returns it."""
-        self._deleted_runtimes: dict[str, FederationRuntime] = {}
         self._replica = replica
 
     def get_active_runtime(self, name: str) -> FederationRuntime:
-        """Return the runtime for a request. Raises `NotFoundError` as soon as the federation is deleted."""
+        """Raises `NotFoundError` as soon as the federation is deleted."""
         if name not in self.runtimes:
             is_deleted = name in self._replica.state.cluster.deleted_federations
             raise NotFoundError(f"federation {name!r} {'was deleted' if is_deleted else 'does not exist'}")
         return self.runtimes[name]
 
-    def get_runtime(self, name: str) -> FederationRuntime:
-        """Return the runtime for work in progress, which may outlast the deletion of its federation."""
-        return self._deleted_runtimes.get(name) or self.get_active_runtime(name)
-
     def rebuild_runtimes(self) -> None:
-        for name in self.runtimes.keys() - self._replica.state.federations.keys():
-            self._remove_runtime(name)
         self.runtimes = {name: self._create_runtime(name) for name in self._replica.state.federations}
 
     def handle_applied(self, record: Record) -> None:
@@ -118,15 +120,7 @@ class FederationRegistry:
             case FederationRecord():
                 self.runtimes[record.name] = self._create_runtime(record.name)
             case DeletionRecord():
-                self._remove_runtime(record.federation)
-
-    def _remove_runtime(self, name: str) -> None:
-        self._deleted_runtimes[name] = self.runtimes.pop(name)
-        asyncio.get_running_loop().call_later(DELETED_RUNTIME_LIFETIME_S, self._release_runtime, name)
-
-    def _release_runtime(self, name: str) -> None:
-        del self._deleted_runtimes[name]
-        self.on_release(name)
+                del self.runtimes[record.federation]
 
     def _create_runtime(self, name: str) -> FederationRuntime:
         state = self._replica.state

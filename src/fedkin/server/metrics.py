@@ -56,7 +56,7 @@ ADMITTED_REQUESTS = Gauge("fedkin_admitted_requests", "Admitted requests in prog
 _LOOP_DELAY = Histogram(
     "fedkin_event_loop_delay_seconds", "Lateness of a periodic timer.", buckets=DURATION_BUCKETS_S
 )
-_READY = Gauge("fedkin_node_ready", "1 if the node has joined, has caught up and sees a quorum.")
+_READY = Gauge("fedkin_node_ready", "1 if the node serves, votes and is repaired.")
 _DISK_FULL = Gauge("fedkin_disk_full", "1 if the node stores no new fragments.")
 _HAS_QUORUM = Gauge("fedkin_has_quorum", "1 if the node sees a quorum.")
 _TOLERABLE_FAILURES = Gauge("fedkin_tolerable_failures", "Further nodes that can be lost now.")
@@ -65,13 +65,19 @@ _READY_NODES = Gauge("fedkin_ready_nodes", "Nodes that this node sees as ready."
 _APPLIED_POSITION = Gauge("fedkin_applied_position", "Last ledger position that the node has applied.")
 _REPAIR_BACKLOG = Gauge("fedkin_repair_backlog", "Retained uploads of which the node lacks its fragment.")
 _FRAGMENT_BYTES = Gauge("fedkin_fragment_bytes", "Size of the node's segment files.")
-_CACHE_BYTES = Gauge("fedkin_cache_bytes", "Size of the node's slice cache.")
+_CACHE_BYTES = Gauge("fedkin_cache_bytes", "Size of the node's cached slices and models.")
+_CACHE_SHORTFALL = Gauge(
+    "fedkin_cache_shortfall_bytes",
+    "Bytes by which the slices that the node should cache exceed their share of cache_bytes.",
+)
+_LOST_UPLOADS = Gauge("fedkin_lost_uploads", "Retained uploads that the node lacks and no node can restore.")
+_SLOW = Gauge("fedkin_node_slow", "1 if other nodes keep skipping this one because it answers late.")
 _DISK_FREE_BYTES = Gauge("fedkin_disk_free_bytes", "Free space on the data directory's file system.")
 _DISK_TOTAL_BYTES = Gauge("fedkin_disk_total_bytes", "Size of the data directory's file system.")
 
 
 class _ProcessCollector(Collector):
-    """Reports the resources of all the node's processes, including children that have exited."""
+    """Reports the resources of the node and its etcd, including etcd processes that have exited."""
 
     def __init__(self) -> None:
         self._cpu_seconds = 0.0
@@ -81,32 +87,27 @@ class _ProcessCollector(Collector):
 
     def update(self, node: Node) -> None:
         main = psutil.Process()
-        worker_pids = {process.pid for process in node.workers.processes}
-        child_count = len(worker_pids) + (node.config.node_count > 1)
-        if sum(child.is_running() for child in self._children) < child_count:
+        if node.config.node_count > 1 and not any(child.is_running() for child in self._children):
             self._children = main.children()  # Slow: it reads every process of the machine.
         times = main.cpu_times()
         cpu_seconds, etcd_cpu_seconds = sum(times[:2]), sum(times[2:4])
-        memory_bytes = node.context.heap.get_shared_bytes() + _get_private_bytes(main)
+        memory_bytes = _get_private_bytes(main)
         for child in self._children:
             with contextlib.suppress(psutil.NoSuchProcess):
                 memory_bytes += _get_private_bytes(child)
-                if child.pid in worker_pids:
-                    cpu_seconds += sum(child.cpu_times()[:2])
-                else:
-                    etcd_cpu_seconds += sum(child.cpu_times()[:2])
+                etcd_cpu_seconds += sum(child.cpu_times()[:2])
         self._etcd_cpu_seconds = max(self._etcd_cpu_seconds, etcd_cpu_seconds)
         self._cpu_seconds = max(self._cpu_seconds, cpu_seconds + etcd_cpu_seconds)
         self._memory_bytes = memory_bytes
 
     def collect(self) -> Iterator[Metric]:
         yield CounterMetricFamily(
-            "fedkin_node_cpu_seconds", "CPU time of the node, its workers and its etcd.", self._cpu_seconds
+            "fedkin_node_cpu_seconds", "CPU time of the node and its etcd.", self._cpu_seconds
         )
         yield CounterMetricFamily("fedkin_etcd_cpu_seconds", "CPU time of etcd.", self._etcd_cpu_seconds)
         yield GaugeMetricFamily(
             "fedkin_node_memory_bytes",
-            "Resident memory of the node, its workers and its etcd, without mapped files.",
+            "Resident memory of the node and its etcd, without mapped files.",
             self._memory_bytes,
         )
 
@@ -122,7 +123,6 @@ prometheus_client.REGISTRY.register(_PROCESSES)
 
 async def update_node_metrics(node: Node) -> None:
     """Refresh the gauges before a scrape."""
-    await node.workers.collect_metrics()
     await asyncio.to_thread(_update_system_metrics, node)
     status = node.get_local_status()
     _READY.set(node.is_ready)
@@ -131,6 +131,9 @@ async def update_node_metrics(node: Node) -> None:
     _REPAIR_BACKLOG.set(status.repair_backlog)
     _FRAGMENT_BYTES.set(status.fragment_bytes)
     _CACHE_BYTES.set(status.cache_bytes)
+    _CACHE_SHORTFALL.set(max(0, node.context.cache.required_bytes - node.context.cache.max_bytes))
+    _LOST_UPLOADS.set(status.lost_upload_count)
+    _SLOW.set(status.is_slow)
     cluster = await node.get_cluster_status()
     _HAS_QUORUM.set(cluster.has_quorum)
     _TOLERABLE_FAILURES.set(cluster.tolerable_failure_count)

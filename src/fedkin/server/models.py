@@ -1,6 +1,7 @@
-"""Reads of cloud models. A model is not stored: it is recomputed from its lineage."""
+"""Reads of cloud models. A model that is not cached is recomputed from its lineage."""
 
 import asyncio
+import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
@@ -8,6 +9,7 @@ from typing import NamedTuple
 
 import structlog
 
+from fedkin.cluster.hedging import get_transfer_timeout_s
 from fedkin.ledger.records import ModelRecord
 from fedkin.ledger.state import Client, Model, Upload
 from fedkin.protocol.errors import (
@@ -23,20 +25,17 @@ from fedkin.protocol.schema import Bytes
 from fedkin.server.authentication import Caller, get_client
 from fedkin.server.context import NodeContext
 from fedkin.server.federations import FederationRuntime
-from fedkin.server.recent_models import RecentModels
-from fedkin.server.sync.assembler import MissingInputsError
-from fedkin.server.sync.blend_plan import BlendPlan
-from fedkin.server.sync.coordinator import Coordinator
+from fedkin.server.model_cache import ModelCache
+from fedkin.server.slices.reader import UploadLostError
+from fedkin.server.sync.assembly import Assembly, ModelBytes
+from fedkin.server.sync.blend_plan import BlendPlan, plan_blend
+from fedkin.server.tasks import SharedTasks
 
-_SLOT_COUNT_PER_PROCESS = 4
-# A read can wait seconds for its inputs. Without a bound of their own, reads would fill the node's admission
-# limit and starve the syncs. See journal/scale.md.
-MAX_PENDING_READS = 96
-# A version whose inputs stay unreadable this long is replaced by a higher one, built without them.
-RECOMPUTE_TIMEOUT_S = 8.0
-_MAX_BUILD_ATTEMPTS = 5
-_MAX_RECENT_BYTES = 32 * 2**20
-_LINEAGE_ENTRY_BYTES = 300
+# A blend outside a round can wait seconds for its inputs, so their number is bounded. See journal/reads.md.
+MAX_PENDING_BLENDS = 96
+_BLEND_SLOT_COUNT = 4
+_LOAD_TIMEOUT_S = 8.0
+_MAX_ATTEMPT_COUNT = 5
 # Without a quorum of peers a read barrier almost certainly fails, so a stale read does not wait long.
 _ISOLATED_READ_TIMEOUT_S = 0.2
 
@@ -62,13 +61,42 @@ def describe_model(model: Model, inputs: list[Upload]) -> ModelInfo:
     return ModelInfo(model.client_id, model.version, model.blend.digest, lineage, model.blend.omitted_weight)
 
 
-class ModelReader:
-    def __init__(self, context: NodeContext, coordinator: Coordinator, process_count: int) -> None:
+class _BlendQueue:
+    def __init__(self, context: NodeContext) -> None:
         self._context = context
-        self._coordinator = coordinator
-        self._blend_slots = asyncio.Semaphore(_SLOT_COUNT_PER_PROCESS * process_count)
+        self._slots = asyncio.Semaphore(_BLEND_SLOT_COUNT)
         self._pending_count = 0
-        self._recent_models = RecentModels[CloudModel](_MAX_RECENT_BYTES)
+
+    @asynccontextmanager
+    async def acquire_slot(self) -> AsyncIterator[None]:
+        if self._pending_count >= MAX_PENDING_BLENDS:
+            raise OverloadedError(f"node is computing its limit of {MAX_PENDING_BLENDS} models")
+        self._pending_count += 1
+        try:
+            async with self._slots:
+                yield
+        finally:
+            self._pending_count -= 1
+
+    async def blend_model(self, runtime: FederationRuntime, plan: BlendPlan) -> ModelBytes:
+        timeout_s = _LOAD_TIMEOUT_S + get_transfer_timeout_s(runtime.schema.size_bytes)
+        (model,) = await Assembly(self._context, runtime, [plan]).blend_models(timeout_s)
+        return model
+
+
+class ModelReader:
+    def __init__(self, context: NodeContext, cache: ModelCache) -> None:
+        self._cache = cache
+        self._context = context
+        # New versions complete syncs, so they do not queue behind reads, whose inputs are often on disk.
+        self._builds, self._recomputations = _BlendQueue(context), _BlendQueue(context)
+        self._new_versions = SharedTasks[tuple[str, int, int], CloudModel | None]()
+        self._lineage_blends = SharedTasks[tuple[str, str, int], Bytes]()
+
+    def add_model(self, model: Model, inputs: list[Upload], payload: Bytes) -> CloudModel:
+        """Cache and describe a model that this node has just committed."""
+        self._cache.put_payload(model, payload)
+        return CloudModel(describe_model(model, inputs), payload)
 
     async def get_model(self, caller: Caller, min_version: int | None) -> ModelReply:
         """Read linearizably. If that fails and `min_version` is stated, read this node's version."""
@@ -83,7 +111,13 @@ class ModelReader:
             raise
         except UnavailableError:
             runtime, client = get_client(context, caller)
-            if min_version is None or client.version < min_version or client.has_erased_input:
+            is_recent = time.monotonic() - context.ledger.confirmed_at < context.config.max_stale_read_s
+            if (
+                not is_recent
+                or min_version is None
+                or client.version < min_version
+                or client.has_erased_input
+            ):
                 raise
             info, payload = await self._recompute_model(runtime, client)
             return ModelReply(ModelEnvelope(info, is_stale=True), payload)
@@ -95,20 +129,20 @@ class ModelReader:
         return ModelReply(ModelEnvelope(info), payload)
 
     async def read_current_model(self, caller: Caller) -> CloudModel:
-        """Return the model of the client's latest upload, building a new version if necessary."""
-        for _ in range(_MAX_BUILD_ATTEMPTS):
+        """Return the model of the client's latest upload. Only if it has none is a version built."""
+        for _ in range(_MAX_ATTEMPT_COUNT):
             runtime, client = get_client(self._context, caller)
             version = client.version
-            if not client.needs_model:
-                try:
-                    return await self._recompute_model(runtime, client)
-                except (MissingInputsError, ExpiredError):
-                    if client.version != version:
-                        continue
-            if client.upload and (result := await self._build_model(runtime, client, client.upload)):
-                return result
+            try:
+                if result := await (self._build_model if client.needs_model else self._recompute_model)(
+                    runtime, client
+                ):
+                    return result
+            except ExpiredError:
+                if client.version == version:
+                    raise
         raise UnavailableError(
-            f"client {caller.client_id!r} changed during {_MAX_BUILD_ATTEMPTS} reads in a row"
+            f"the model of client {caller.client_id!r} changed during {_MAX_ATTEMPT_COUNT} reads in a row"
         )
 
     def get_lineage(self, caller: Caller, version: int) -> ModelInfo:
@@ -127,33 +161,45 @@ class ModelReader:
 
     async def _recompute_model(self, runtime: FederationRuntime, client: Client) -> CloudModel:
         if not (model := client.model):
-            return CloudModel(
-                _describe_initial_model(runtime, client, client.version), runtime.initial_payload
-            )
-        key = runtime.federation.name, client.client_id, model.version
-        size_bytes = runtime.schema.size_bytes + _LINEAGE_ENTRY_BYTES * len(model.get_weights())
-        return await self._recent_models.get_model(key, size_bytes, lambda: self._blend_lineage(model))
-
-    async def _blend_lineage(self, model: Model) -> CloudModel:
+            info = _describe_initial_model(runtime, client, client.version)
+            return CloudModel(info, runtime.initial_payload)
         inputs = self._find_inputs(model)
-        plan = BlendPlan(inputs[1:], model.get_weights())
-        async with self._acquire_blend_slot():
-            result = await self._coordinator.compute_blend(inputs[0], plan, RECOMPUTE_TIMEOUT_S)
-        if result.digest != model.blend.digest:
+        key = model.federation, model.client_id, model.version
+        payload = await self._lineage_blends.run(key, lambda: self._blend_lineage(runtime, model, inputs))
+        return CloudModel(describe_model(model, inputs), payload)
+
+    async def _blend_lineage(self, runtime: FederationRuntime, model: Model, inputs: list[Upload]) -> Bytes:
+        if (payload := await self._cache.find_payload(model, runtime.schema.size_bytes)) is not None:
+            return payload
+        plan = BlendPlan(inputs[0].attempt_id, inputs[0].upload_id, inputs[1:], model.get_weights())
+        async with self._recomputations.acquire_slot():
+            payload, digest = await self._recomputations.blend_model(runtime, plan)
+        if digest != model.blend.digest:
             _logger.error("model_digest_mismatch", client_id=model.client_id, version=model.version)
             raise UnavailableError(f"version {model.version} was recomputed with another digest")
-        return CloudModel(describe_model(model, inputs), result.payload)
+        self._cache.put_payload(model, payload)
+        return payload
 
-    async def _build_model(
-        self, runtime: FederationRuntime, client: Client, upload: Upload
-    ) -> CloudModel | None:
-        """Commit the next version. Return None if the client changed in the meantime."""
-        version = client.version
-        async with self._acquire_blend_slot():
+    async def _build_model(self, runtime: FederationRuntime, client: Client) -> CloudModel | None:
+        assert client.upload
+        key = runtime.federation.name, client.upload.upload_id, client.version
+        return await self._new_versions.run(key, lambda: self._commit_version(runtime, client))
+
+    async def _commit_version(self, runtime: FederationRuntime, client: Client) -> CloudModel | None:
+        """Return None if the client has changed in the meantime, or a neighbor's upload is lost."""
+        async with self._builds.acquire_slot():
+            upload, version = client.upload, client.version
+            if not upload or not client.needs_model:
+                return None
             selection = runtime.attention.select_neighbors(client.index, None)
-            plan = BlendPlan.from_selection(runtime.federation, selection)
-            result = await self._coordinator.build_model(upload, plan)
-        blend = result.plan.create_blend(result.digest)
+            plan = plan_blend(runtime.federation, upload.attempt_id, upload.upload_id, selection)
+            try:
+                payload, digest = await self._builds.blend_model(runtime, plan)
+            except UploadLostError as error:
+                if upload.upload_id in error.upload_ids:
+                    raise
+                return None
+        blend = plan.create_blend(digest, self._context.config.node_index)
         record = ModelRecord(
             upload.federation, client.client_id, version, upload.upload_id, selection.profile, blend
         )
@@ -161,20 +207,7 @@ class ModelReader:
             model = (await self._context.ledger.commit(record)).model
         except OutcomeUnknownError as error:
             raise UnavailableError(str(error)) from error
-        if not model:
-            return None
-        return CloudModel(describe_model(model, [upload, *result.plan.neighbors]), result.payload)
-
-    @asynccontextmanager
-    async def _acquire_blend_slot(self) -> AsyncIterator[None]:
-        if self._pending_count >= MAX_PENDING_READS:
-            raise OverloadedError(f"node is recomputing its limit of {MAX_PENDING_READS} models")
-        self._pending_count += 1
-        try:
-            async with self._blend_slots:
-                yield
-        finally:
-            self._pending_count -= 1
+        return self.add_model(model, [upload, *plan.neighbors], payload) if model else None
 
     def _find_inputs(self, model: Model) -> list[Upload]:
         upload_ids = model.get_upload_ids()

@@ -1,7 +1,6 @@
 """One node: its parts, its start-up order, and its status."""
 
 import asyncio
-from collections.abc import Sequence
 from contextlib import suppress
 from typing import Literal
 
@@ -10,7 +9,7 @@ import structlog
 
 from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.membership import Membership
-from fedkin.cluster.peers import HEARTBEAT_INTERVAL_S, Peers, PeerStatus
+from fedkin.cluster.peers import DEAD_TICK_COUNT, HEARTBEAT_INTERVAL_S, Peers, PeerStatus
 from fedkin.cluster.snapshots import SnapshotExchange
 from fedkin.ledger.durability import get_quorum_size
 from fedkin.ledger.ledger import Ledger
@@ -28,19 +27,19 @@ from fedkin.server.maintenance.collection import collect_fragments
 from fedkin.server.maintenance.ledger_tasks import report_progress, trim_log, write_checkpoints
 from fedkin.server.maintenance.repair import Repairer
 from fedkin.server.maintenance.verification import verify_uploads
+from fedkin.server.model_cache import ModelCache
+from fedkin.server.models import ModelReader
 from fedkin.server.service import SyncService
 from fedkin.server.slices.cache import SliceCache
 from fedkin.server.slices.holder import SliceHolder
 from fedkin.server.slices.loader import SliceLoader
-from fedkin.server.slices.warmer import SliceWarmer
-from fedkin.server.workers.heap import Heap
-from fedkin.server.workers.pool import WorkerPool
-from fedkin.server.workers.process import WorkerProcess
-from fedkin.server.workers.worker import Worker
+from fedkin.server.slices.reader import UploadReader
+from fedkin.server.sync.coordinator import Coordinator
 from fedkin.storage.fragments import FragmentStore
 
 # Longer than an election, so that a change of leader does not take every node out of the load balancer.
 _MAX_READY_STALL_S = 1.5
+_MODEL_CACHE_FRACTION = 1 / 16
 
 _logger = structlog.get_logger()
 
@@ -48,10 +47,10 @@ _logger = structlog.get_logger()
 class Node:
     """Construct it on the event loop that runs it."""
 
-    def __init__(self, config: NodeConfig, heap: Heap, processes: Sequence[WorkerProcess]) -> None:
+    def __init__(self, config: NodeConfig) -> None:
         self.config = config
         self._fatal_error: asyncio.Future[None] = asyncio.get_running_loop().create_future()
-        peers = Peers(config, [process.connection_socket for process in processes])
+        peers = Peers(config)
         self._membership = Membership(config, peers)
         replica = open_replica(config.data_path / "ledger.sqlite", config.node_count)
         fragments = FragmentStore(
@@ -60,27 +59,32 @@ class Node:
             max_bytes=config.max_fragment_bytes,
             on_fatal_error=self._handle_fatal_error,
         )
-        cache = SliceCache(config.cache_bytes or psutil.virtual_memory().total // 2)
-        self.context = NodeContext(
-            config, peers, replica, FederationRegistry(replica), fragments, cache, heap
+        cache_bytes = config.cache_bytes or psutil.virtual_memory().total // 2
+        model_cache_bytes = int(_MODEL_CACHE_FRACTION * cache_bytes)
+        cache = SliceCache(cache_bytes - model_cache_bytes, config.node_count)
+        context = self.context = NodeContext(
+            config, peers, replica, FederationRegistry(replica), fragments, cache
         )
         self._snapshots = SnapshotExchange(peers, replica, config.data_path / "snapshots")
-        self.workers = WorkerPool(self.context, processes)
-        loader = SliceLoader(
-            self.context, lambda upload, indexes: self.workers.call(Worker.decode_slices, upload, indexes)
+        self.reader = UploadReader(context)
+        self._loader = SliceLoader(context, self.reader)
+        self._holder = SliceHolder(context, self._loader)
+        self._repairer = Repairer(context, self.reader, self._loader)
+        self._model_cache = ModelCache(model_cache_bytes, peers, context.hedging)
+        self.coordinator = Coordinator(context)
+        self.service = SyncService(
+            context, self.coordinator, ModelReader(context, self._model_cache), self.reader
         )
-        self._warmer = SliceWarmer(self.context, loader)
-        self._holder = SliceHolder(self.context, loader)
-        self._repairer = Repairer(self.context, self.workers)
-        self.service = SyncService(self.context, self.workers)
         self.admin = AdminService(self.context)
+        self._ready_tick_count = 0
         self.queue_delay_s = 0.0
         """The time that a sync now spends on this node. The HTTP layer updates it."""
         self.handle_reset()
 
     @property
     def is_ready(self) -> bool:
-        return self.is_serving
+        """Whether this node no longer counts as failed, so that an operator may take down the next one."""
+        return self.is_serving and self._repairer.is_repaired and self._ready_tick_count >= DEAD_TICK_COUNT
 
     @property
     def is_serving(self) -> bool:
@@ -98,7 +102,7 @@ class Node:
         context = self.context
         try:
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self.workers.run(self._holder))
+                tasks.create_task(self._loader.warm_cache())
                 tasks.create_task(self._publish_status())
                 await context.peers.start()
                 log = await self._membership.join()
@@ -113,7 +117,7 @@ class Node:
                 tasks.create_task(trim_log(context))
                 tasks.create_task(self._snapshots.copy_history())
                 tasks.create_task(collect_fragments(context))
-                tasks.create_task(self._warmer.run())
+                tasks.create_task(self.coordinator.run())
                 tasks.create_task(self._repairer.run())
                 await self._fatal_error
         finally:
@@ -129,13 +133,16 @@ class Node:
             self._repairer.handle_upload(upload)
             client = self.context.state.federations[upload.federation].clients[upload.client_id]
             if client.upload is upload:
-                self._warmer.handle_latest_upload(upload, outcome.displaced_upload)
+                runtime = self.context.registry.runtimes[upload.federation]
+                self.context.cache.add_latest(upload, runtime.slice_size)
+            if outcome.displaced_upload:
+                self.context.cache.remove_latest(outcome.displaced_upload.attempt_id)
         elif isinstance(record, DeletionRecord):
-            self._warmer.handle_reset()
+            self._reset_cache()
 
     def handle_reset(self) -> None:
         self.context.registry.rebuild_runtimes()
-        self._warmer.handle_reset()
+        self._reset_cache()
         self._repairer.handle_reset()
 
     def get_healthy_endpoints(self) -> list[str]:
@@ -146,7 +153,7 @@ class Node:
     def get_queue_delays_s(self) -> dict[int, float]:
         """Return the `queue_delay_s` of each node that can complete a sync, by node index."""
         statuses = self.context.peers.get_serving_nodes()
-        return {index: status.queue_delay_s for index, status in statuses.items() if status.is_ready}
+        return {index: status.queue_delay_s for index, status in statuses.items() if status.has_quorum}
 
     def get_local_status(self) -> NodeStatus:
         return self._get_node_status(self.config.node_index)
@@ -154,10 +161,10 @@ class Node:
     async def get_cluster_status(self) -> ClusterStatus:
         nodes = [self._get_node_status(index) for index in range(self.config.node_count)]
         spare_count = sum(node.state == "ready" for node in nodes) - get_quorum_size(len(nodes))
-        return ClusterStatus(nodes, self.is_ready, max(spare_count, 0) if self.is_ready else 0)
+        return ClusterStatus(nodes, self.is_serving, max(spare_count, 0) if self.is_serving else 0)
 
     async def verify_uploads(self, after_upload_id: int, limit: int, shard: Shard) -> list[FragmentReport]:
-        return await verify_uploads(self.context, self.workers, after_upload_id, limit, shard)
+        return await verify_uploads(self.context, self.reader, after_upload_id, limit, shard)
 
     async def _catch_up(self, incarnation: int) -> None:
         """Apply the whole log and register this node's disk. Only then may the node answer."""
@@ -171,26 +178,41 @@ class Node:
                 else:
                     await context.ledger.commit(IncarnationRecord(node_index, registered, incarnation))
 
+    def _reset_cache(self) -> None:
+        self._model_cache.clear()
+        self.context.cache.reset_latest(
+            (client.upload, runtime.slice_size)
+            for runtime in self.context.registry.runtimes.values()
+            for client in runtime.federation.clients_by_index
+            if client.upload
+        )
+
     async def _publish_status(self) -> None:
         while True:
-            self.context.peers.set_local_status(self._get_peer_status())
+            self.context.peers.local_status = status = self._get_peer_status()
+            # The other nodes learn of a change from heartbeats, so this node reports readiness after them.
+            is_ready = status.is_serving and status.is_voting and status.is_repaired
+            self._ready_tick_count = self._ready_tick_count + 1 if is_ready else 0
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
     def _get_peer_status(self) -> PeerStatus:
         context = self.context
         return PeerStatus(
             is_serving=context.is_serving,
-            is_ready=self.is_serving,
+            has_quorum=self.is_serving,
             is_voting=self._membership.is_voting,
             is_disk_full=context.fragments.is_full,
-            warm_slices=self._warmer.get_warm_slices(),
+            warm_slices=context.cache.get_warm_slices(),
             applied_position=context.state.cluster.position,
             synced_position=context.replica.synced_position,
             repair_backlog=self._repairer.get_backlog_size(),
             fragment_bytes=context.fragments.size_bytes,
-            cache_bytes=context.cache.size_bytes,
+            cache_bytes=context.cache.size_bytes + self._model_cache.size_bytes,
             is_restoring=context.is_restoring,
             queue_delay_s=self.queue_delay_s,
+            is_repaired=self._repairer.is_repaired,
+            lost_upload_count=len(self._repairer.lost_ids),
+            slow_nodes=context.hedging.get_slow_nodes(),
         )
 
     def _get_node_status(self, node_index: int) -> NodeStatus:
@@ -205,6 +227,8 @@ class Node:
             status.repair_backlog,
             status.fragment_bytes,
             status.cache_bytes,
+            status.lost_upload_count,
+            any(node_index in each.slow_nodes for each in self.context.peers.get_serving_nodes().values()),
         )
 
     def _handle_fatal_error(self, error: BaseException) -> None:
@@ -219,4 +243,4 @@ def _classify_status(status: PeerStatus) -> Literal["ready", "repairing", "disk_
         return "disk_full"
     if not status.is_voting:
         return "joining"
-    return "repairing" if status.repair_backlog else "ready"
+    return "ready" if status.is_repaired else "repairing"

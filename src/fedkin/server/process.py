@@ -3,25 +3,20 @@
 import asyncio
 import gc
 import logging
-import os
 import resource
 import signal
 import sys
-from contextlib import ExitStack
 
 import structlog
 import uvloop
-from msgspec.structs import replace
 
-from fedkin.cluster.config import NodeConfig, choose_worker_count
+from fedkin.cluster.config import NodeConfig
 from fedkin.protocol.errors import FedkinError
 from fedkin.server.certificates import monitor_certificates
 from fedkin.server.gc_pauses import limit_gc_pauses
 from fedkin.server.http import serve_http
 from fedkin.server.kernels import compile_kernels
 from fedkin.server.node import Node
-from fedkin.server.workers.heap import Heap, SharedHeap
-from fedkin.server.workers.process import WorkerProcess, fork_workers
 
 MAX_OPEN_FILE_COUNT = 2**20
 
@@ -32,14 +27,9 @@ def run_node(config: NodeConfig) -> None:
     """Serve until SIGTERM or SIGINT. Raises the error that stopped the node, if any."""
     _configure_logging(config)
     _raise_open_file_limit()
-    if config.worker_count is None:
-        core_count = len(os.sched_getaffinity(0))
-        config = replace(config, worker_count=choose_worker_count(config.node_count, core_count))
     compile_kernels()
-    gc.freeze()  # A collection in a worker would otherwise copy every inherited page.
     try:
-        with ExitStack() as stack:
-            uvloop.run(_serve(config, *_start_workers(config, stack)))
+        uvloop.run(_serve(config))
     except* FedkinError as errors:
         error: BaseException = errors
         while isinstance(error, BaseExceptionGroup):
@@ -47,19 +37,11 @@ def run_node(config: NodeConfig) -> None:
         raise error from None
 
 
-def _start_workers(config: NodeConfig, stack: ExitStack) -> tuple[Heap, list[WorkerProcess]]:
-    count = config.worker_count
-    if not count:
-        return Heap(), []
-    heap = SharedHeap(1 + count)
-    return heap, fork_workers(config, heap, count, stack)
-
-
-async def _serve(config: NodeConfig, heap: Heap, processes: list[WorkerProcess]) -> None:
+async def _serve(config: NodeConfig) -> None:
     stop_event = asyncio.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signal_number, stop_event.set)
-    node = Node(config, heap, processes)
+    node = Node(config)
     gc.freeze()
     async with asyncio.TaskGroup() as tasks:
         background_tasks = [tasks.create_task(node.run()), tasks.create_task(limit_gc_pauses())]

@@ -7,6 +7,7 @@ followed by its parity symbols in the order of r. See journal/erasure-code.md.
 """
 
 import functools
+import math
 from collections.abc import Mapping
 from typing import cast
 
@@ -20,9 +21,10 @@ SLICE_ALIGNMENT_BYTES = 64
 _MAX_CALL_BYTES = 4 * 2**20
 
 
-def get_slice_size(payload_size: int, node_count: int) -> int:
+def get_slice_size(payload_size: int, node_count: int, alignment_bytes: int = SLICE_ALIGNMENT_BYTES) -> int:
     """Return the size of every slice. The payload is zero-padded to `node_count` slices."""
-    return -(-payload_size // (node_count * SLICE_ALIGNMENT_BYTES)) * SLICE_ALIGNMENT_BYTES
+    alignment_bytes = math.lcm(alignment_bytes, SLICE_ALIGNMENT_BYTES)
+    return -(-payload_size // (node_count * alignment_bytes)) * alignment_bytes
 
 
 class ErasureCode:
@@ -48,19 +50,11 @@ class ErasureCode:
             symbols = self._driver.encode(bytes(data_fragment_count * self._piece_size))
             self._symbol_headers = [symbol[: -self._piece_size] for symbol in symbols]
 
-    def encode(self, payload: Buffer) -> list[list[Buffer]]:
-        """Return, for each node, the buffers whose concatenation is its fragment. The first is its slice."""
+    def encode(self, payload: Buffer) -> list[list[Bytes]]:
+        """Return, for each node, the slice and the parity whose concatenation is its fragment."""
         slices = self._split_payload(view_bytes(payload))
-        node_count = self.node_count
-        if self.data_fragment_count == 1:
-            # All fragments share one object for each slice, by which a sender recognizes duplicates.
-            views = list(slices)
-            return [[views[node - symbol] for symbol in range(node_count)] for node in range(node_count)]
-        fragments: list[list[Buffer]] = [[data] for data in slices]
-        for symbol, row in enumerate(self._compute_parity_rows(slices), self.data_fragment_count):
-            for stripe, parity in enumerate(row):
-                fragments[(stripe + symbol) % node_count].append(parity)
-        return fragments
+        parity = self._compute_parity(slices).reshape(self.node_count, -1)
+        return [[slices[node], parity[node]] for node in range(self.node_count)]
 
     def decode(self, fragments: Mapping[int, Buffer]) -> Bytes:
         """Return the payload, given at least `data_fragment_count` fragments by node index."""
@@ -92,28 +86,32 @@ class ErasureCode:
         """Return a view of one piece of each slice. The last may be short; the code pads them with zeros."""
         return slice_bytes[..., piece * self._piece_size : (piece + 1) * self._piece_size]
 
-    def _compute_parity_rows(self, slices: Bytes) -> list[list[Bytes]]:
-        """Return each parity symbol of each stripe.
+    def _compute_parity(self, slices: Bytes) -> Bytes:
+        """Return the (node, symbol, byte) array of the parity symbols.
 
         The code works on each byte column alone, so one library call encodes several stripes side by side.
         """
-        if self.data_fragment_count == self.node_count:
-            return []
-        rows = np.empty((self.data_fragment_count, self.node_count, self._piece_size), np.uint8)
+        node_count, data_count = self.node_count, self.data_fragment_count
+        parity = np.empty((node_count, node_count - data_count, self._piece_size), np.uint8)
+        if data_count == node_count:
+            return parity
+        rows = np.empty((data_count, node_count, self._piece_size), np.uint8)
         for piece, row in enumerate(rows):
             pieces = self._get_piece(slices, piece)
             size = pieces.shape[1]
             np.concatenate([pieces[piece:], pieces[:piece]], out=row[:, :size])
             row[:, size:] = 0
-        parity_rows: list[list[Bytes]] = [[] for _ in range(self.data_fragment_count, self.node_count)]
         stripe_count = max(1, _MAX_CALL_BYTES // self.slice_size)
-        for start in range(0, self.node_count, stripe_count):
+        for start in range(0, node_count, stripe_count):
             stripes = rows[:, start : start + stripe_count]
+            nodes = np.arange(start, start + stripes.shape[1])
             # pyeclib reads a NumPy array in place; its annotation says bytes.
-            encoded = self._driver.encode(cast(bytes, stripes.ravel()))
-            for parity_row, data in zip(parity_rows, encoded[self.data_fragment_count :], strict=True):
-                parity_row.extend(view_bytes(data)[-stripes[0].size :].reshape(stripes[0].shape))
-        return parity_rows
+            data = cast(bytes, stripes.ravel())
+            symbols = self._driver.encode(data) if data_count > 1 else [data] * node_count
+            for symbol in range(data_count, node_count):
+                values = view_bytes(symbols[symbol])[-stripes[0].size :].reshape(stripes[0].shape)
+                parity[(nodes + symbol) % node_count, symbol - data_count] = values
+        return parity
 
     def _decode_stripe(self, stripe: int, fragments: Mapping[int, Bytes]) -> Bytes:
         """Return the (piece, byte) matrix of one stripe."""

@@ -3,17 +3,18 @@
 import asyncio
 import functools
 import itertools
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 import structlog
 from numpy.typing import NDArray
 
 from fedkin.protocol.files import sync_directory
-from fedkin.protocol.schema import Buffer, Bytes
+from fedkin.protocol.schema import Buffer, Bytes, view_bytes
 from fedkin.storage.appender import DiskSpace, Record
 from fedkin.storage.errors import DiskFullError, StoreClosedError, WriteQueueFullError
 from fedkin.storage.index import FragmentIndex, Location
@@ -40,6 +41,12 @@ _KEYS_PER_ITERATION = 1024
 _MIN_SCRUB_COST_BYTES = 32 * 2**10
 
 _logger = structlog.get_logger()
+
+
+class _Read(NamedTuple):
+    segment: Segment
+    key: bytes
+    location: Location
 
 
 class FragmentStore:
@@ -70,7 +77,7 @@ class FragmentStore:
         self._newest_number = max(self._segments, default=0)
         self._writer = GroupWriter(self._space, self._newest_number + 1, self._update_segment, on_fatal_error)
         self._readers = ThreadPoolExecutor(READER_THREAD_COUNT, "segment-reader")
-        self._write_waiters: dict[bytes, list[asyncio.Future[None]]] = {}
+        self._pending_writes: set[asyncio.Future[None]] = set()
         self._compaction_lock = asyncio.Lock()
         self.corrupt_count = 0
 
@@ -94,40 +101,64 @@ class FragmentStore:
     def write(
         self, key: bytes, buffers: Sequence[Buffer], *, is_repair: bool = False
     ) -> asyncio.Future[None]:
-        """Store the concatenation of `buffers`, which must not change until the future is done.
+        """Store the concatenation of `buffers`, like `write_all`."""
+        return self.write_all({key: buffers}, is_repair=is_repair)
+
+    def write_all(
+        self, fragments: Mapping[bytes, Sequence[Buffer]], *, is_repair: bool = False
+    ) -> asyncio.Future[None]:
+        """Store the concatenation of each key's buffers, which must not change until the future is done.
 
         The future completes after `fdatasync`, or fails with `DiskFullError`, `WriteQueueFullError` or
         `StoreClosedError`. An existing key keeps its fragment. Cancellation does not stop the write.
         """
         future: asyncio.Future[None] = asyncio.get_running_loop().create_future()
-        if key in self:
+        records = []
+        for key, buffers in fragments.items():
+            if key not in self:
+                views = [view_bytes(buffer).data for buffer in buffers]
+                records.append(Record(key, views, sum(map(len, views))))
+        if not records:
             future.set_result(None)
             return future
-        if key not in self._write_waiters:
-            views = [memoryview(buffer).cast("B") for buffer in buffers if len(buffer)]  # type: ignore[arg-type]
-            record = Record(key, views, sum(map(len, views)))
-            priority = Priority.REPAIR if is_repair else Priority.LIVE
-            on_done = functools.partial(self._finish_write, key)
-            try:
-                self._writer.submit_request(WriteRequest(record, priority, on_done))
-            except (WriteQueueFullError, StoreClosedError) as error:
-                future.set_exception(error)
-                return future
-        self._write_waiters.setdefault(key, []).append(future)
+        on_done = functools.partial(self._finish_write, records, future)
+        try:
+            self._writer.submit_request(
+                WriteRequest(records, Priority.REPAIR if is_repair else Priority.LIVE, on_done)
+            )
+        except (WriteQueueFullError, StoreClosedError) as error:
+            future.set_exception(error)
+        else:
+            self._pending_writes.add(future)
         return future
 
     async def read(self, key: bytes) -> Bytes | None:
-        """Return the verified fragment, or None. A corrupt fragment is deleted and counted."""
-        # Compaction may move the fragment during the read; then it is read again.
-        while location := self._index.get_location(key):
-            segment = self._segments[location.segment]
-            fragment = await asyncio.get_running_loop().run_in_executor(
-                self._readers, segment.read_fragment, key, location.offset, location.size
+        return (await self.read_all([key])).get(key)
+
+    async def read_all(self, keys: Collection[bytes]) -> dict[bytes, Bytes]:
+        """Return the verified fragments among `keys`. A corrupt fragment is deleted and counted."""
+        if self._pending_writes and not all(map(self.__contains__, keys)):
+            await asyncio.wait(self._pending_writes)
+        loop = asyncio.get_running_loop()
+        fragments: dict[bytes, Bytes] = {}
+        # Compaction may move a fragment during the read; then it is read again.
+        while reads := [
+            _Read(self._segments[location.segment], key, location)
+            for key in keys
+            if key not in fragments and (location := self._index.get_location(key))
+        ]:
+            groups = [
+                reads[start::READER_THREAD_COUNT] for start in range(min(len(reads), READER_THREAD_COUNT))
+            ]
+            results = await asyncio.gather(
+                *(loop.run_in_executor(self._readers, _read_group, each) for each in groups)
             )
-            if fragment is not None:
-                return fragment
-            self._drop_corrupt(key, location)
-        return None
+            for read, fragment in zip(itertools.chain(*groups), itertools.chain(*results), strict=True):
+                if fragment is None:
+                    self._drop_corrupt(read.key, read.location)
+                else:
+                    fragments[read.key] = fragment
+        return fragments
 
     async def delete(self, keys: Iterable[bytes]) -> None:
         """Remove `keys` from the index. `compact` frees their space."""
@@ -183,11 +214,14 @@ class FragmentStore:
         self._segment_sizes[segment.number] = size
         self._newest_number = segment.number
 
-    def _finish_write(self, key: bytes, result: Location | Exception) -> None:
-        if isinstance(result, Location):
-            self._index.set_location(key, result)
-        for future in self._write_waiters.pop(key):
-            _complete_future(future, result)
+    def _finish_write(
+        self, records: list[Record], future: asyncio.Future[None], result: list[Location] | Exception
+    ) -> None:
+        self._pending_writes.remove(future)
+        if isinstance(result, list):
+            for record, location in zip(records, result, strict=True):
+                self._index.add_location(record.key, location)
+        _complete_future(future, result)
 
     def _drop_corrupt(self, key: bytes, location: Location) -> None:
         if self._index.get_location(key) == location:
@@ -241,14 +275,14 @@ class FragmentStore:
             futures.append(asyncio.get_running_loop().create_future())
             on_done = functools.partial(self._finish_move, key, location, futures[-1])
             record = Record(key, [fragment.data], len(fragment))
-            self._writer.submit_request(WriteRequest(record, Priority.COMPACTION, on_done))
+            self._writer.submit_request(WriteRequest([record], Priority.COMPACTION, on_done))
         await asyncio.gather(*futures)
 
     def _finish_move(
-        self, key: bytes, source: Location, future: asyncio.Future[None], result: Location | Exception
+        self, key: bytes, source: Location, future: asyncio.Future[None], result: list[Location] | Exception
     ) -> None:
-        if isinstance(result, Location) and self._index.get_location(key) == source:
-            self._index.set_location(key, result)
+        if isinstance(result, list) and self._index.get_location(key) == source:
+            self._index.set_location(key, result[0])
         _complete_future(future, result)
 
 
@@ -260,7 +294,11 @@ def _log_compaction_error() -> Iterator[None]:
         _logger.warning("compaction stopped", error=str(error))
 
 
-def _complete_future(future: asyncio.Future[None], result: Location | Exception) -> None:
+def _read_group(reads: list[_Read]) -> list[Bytes | None]:
+    return [segment.read_fragment(key, location.offset, location.size) for segment, key, location in reads]
+
+
+def _complete_future(future: asyncio.Future[None], result: list[Location] | Exception) -> None:
     if future.cancelled():
         return
     if isinstance(result, Exception):

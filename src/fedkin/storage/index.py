@@ -58,8 +58,14 @@ class FragmentIndex:
 
     def set_location(self, key: bytes, location: Location) -> None:
         self.remove_key(key)
-        self._get_bucket(key).extend(key + _LOCATION.pack(*location))
-        self.live_bytes[location.segment] += get_record_size(location.size)
+        self.add_location(key, location)
+
+    def add_location(self, key: bytes, location: Location) -> None:
+        """Do nothing if `key` has a location."""
+        bucket, position = self._find_entry(key)
+        if position < 0:
+            bucket += key + _LOCATION.pack(*location)
+            self.live_bytes[location.segment] += get_record_size(location.size)
 
     def remove_key(self, key: bytes) -> None:
         bucket, position = self._find_entry(key)

@@ -132,7 +132,8 @@ class Segment:
         record = buffer[skipped:read_size]
         if self.decode_record(record.data, offset) != (key, size):
             return None
-        return record[HEADER_BYTES : HEADER_BYTES + size]
+        # A copy does not keep the buffer's alignment blocks in memory.
+        return record[HEADER_BYTES : HEADER_BYTES + size].copy()
 
     def scan_records(self, data: bytes) -> Entries:
         """Return the intact records in `data`, the content of this segment."""

@@ -5,7 +5,8 @@ import enum
 import threading
 from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from itertools import islice
 
 from fedkin.storage.appender import DiskSpace, Record, SegmentAppender
 from fedkin.storage.errors import DiskFullError, StoreClosedError, WriteQueueFullError
@@ -26,14 +27,20 @@ BACKGROUND_GROUP_BYTES = 2**20
 
 @dataclass(slots=True)
 class WriteRequest:
-    record: Record
+    """Records that are written together or not at all."""
+
+    records: list[Record]
     priority: Priority
-    on_done: Callable[[Location | Exception], None]
-    """Called on the event loop with the synced record's location, or with the error."""
+    on_done: Callable[[list[Location] | Exception], None]
+    """Called on the event loop with the synced records' locations, or with the error."""
+    size_bytes: int = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.size_bytes = sum(get_record_size(record.size) for record in self.records)
 
     @property
     def cost_bytes(self) -> int:
-        return round_up(get_record_size(self.record.size), BLOCK_BYTES)
+        return round_up(self.size_bytes, BLOCK_BYTES)
 
 
 class GroupWriter:
@@ -131,7 +138,7 @@ class GroupWriter:
                 limit = min(limit, group_bytes + BACKGROUND_GROUP_BYTES)
             start = len(group)
             while queue:
-                size = get_record_size(queue[0].record.size)
+                size = queue[0].size_bytes
                 if len(group) > start and group_bytes + size > limit:
                     break
                 group.append(queue.popleft())
@@ -151,13 +158,15 @@ class GroupWriter:
         accepted.reverse()
         try:
             if accepted:
-                result = self._appender.append_records([request.record for request in accepted])
+                result = self._appender.append_records(
+                    [each for request in accepted for each in request.records]
+                )
                 self._loop.call_soon_threadsafe(self._finish_group, accepted, *result)
         except DiskFullError as error:
             self._loop.call_soon_threadsafe(self._refuse_requests, accepted, error)
         if refused:
             limit_error = DiskFullError(
-                f"no disk space for a fragment of {refused[0].record.size} bytes: segments hold "
+                f"no disk space for records of {refused[0].size_bytes} bytes: segments hold "
                 f"{self._space.size_bytes} bytes, max_fragment_bytes is {self._space.max_bytes} and "
                 f"disk_reserve_bytes is {self._space.reserve_bytes}"
             )
@@ -167,10 +176,11 @@ class GroupWriter:
         self, group: list[WriteRequest], segment: Segment, segment_size: int, locations: list[Location]
     ) -> None:
         self._on_segment_grown(segment, segment_size)
-        for request, location in zip(group, locations, strict=True):
+        remaining = iter(locations)
+        for request in group:
             if request.priority is not Priority.COMPACTION:
                 self.refused_bytes = 0
-            self._finish_request(request, location)
+            self._finish_request(request, list(islice(remaining, len(request.records))))
 
     def _refuse_requests(self, requests: list[WriteRequest], error: DiskFullError) -> None:
         for request in requests:
@@ -189,6 +199,6 @@ class GroupWriter:
             waiter.set_result(None)
         self._on_fatal_error(error)
 
-    def _finish_request(self, request: WriteRequest, result: Location | Exception) -> None:
+    def _finish_request(self, request: WriteRequest, result: list[Location] | Exception) -> None:
         self._queued_bytes[request.priority] -= request.cost_bytes
         request.on_done(result)

@@ -75,8 +75,5 @@ class LocalCluster(LocalNodes):
         """Return None while the node runs no etcd, as in a one-node cluster."""
         return self._get_process(index).get_etcd_pid()
 
-    def get_worker_pids(self, index: int) -> list[int]:
-        return self._get_process(index).get_worker_pids()
-
     def get_data_directory(self, index: int) -> Path:
         return self.configs[index].data_path

@@ -6,6 +6,7 @@ import time
 import numpy as np
 from numpy.typing import NDArray
 
+from fedkin.ledger.placement import START_POSITION_MASK
 from fedkin.ledger.records import ATTEMPT_ID_DTYPE
 from fedkin.ledger.retention import get_expiry_interval_s
 from fedkin.server.context import NodeContext
@@ -58,7 +59,7 @@ async def find_garbage(context: NodeContext) -> list[bytes]:
 
 def _select_garbage(keys: NDArray[np.void], retained_ids: bytearray, attempt_horizon: int) -> list[bytes]:
     """Ids are compared by their random half, so a collision can only keep a fragment."""
-    keys = keys[keys.view(ATTEMPT_ID_DTYPE)["start_position"] < attempt_horizon]
+    keys = keys[keys.view(ATTEMPT_ID_DTYPE)["start_position"] & START_POSITION_MASK < attempt_horizon]
     nonces = keys.view(ATTEMPT_ID_DTYPE)["nonce"]
     retained = np.sort(np.frombuffer(retained_ids, ATTEMPT_ID_DTYPE)["nonce"])
     is_garbage = retained.searchsorted(nonces, "left") == retained.searchsorted(nonces, "right")

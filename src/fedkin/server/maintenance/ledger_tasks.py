@@ -73,7 +73,7 @@ async def trim_log(context: NodeContext) -> None:
         quorum_positions.append(get_quorum_value(synced_positions))
         position = max(min(synced_positions), min(quorum_positions))
         first_index = min(
-            serving_nodes, key=lambda index: (not serving_nodes[index].is_ready, index), default=None
+            serving_nodes, key=lambda index: (not serving_nodes[index].has_quorum, index), default=None
         )
         if position and first_index == context.config.node_index:
             with suppress(LogUnavailableError):

@@ -1,43 +1,60 @@
-"""Rebuilds this node's fragment of every retained upload that it lacks."""
+"""Restores this node's parts of every retained upload that it lacks."""
 
 import asyncio
+import time
 
 import structlog
 from prometheus_client import Counter
 
+from fedkin.ledger.placement import PARITY_PART, get_part_key
 from fedkin.ledger.state import Upload
-from fedkin.protocol.errors import UnavailableError
+from fedkin.protocol.errors import NotFoundError, UnavailableError
 from fedkin.server.context import NodeContext
-from fedkin.server.workers.pool import WorkerPool
-from fedkin.server.workers.worker import Worker
+from fedkin.server.offload import run_kernel
+from fedkin.server.slices.loader import SliceLoader
+from fedkin.server.slices.reader import UploadLostError, UploadReader
 from fedkin.storage.fragments import DiskFullError, WriteQueueFullError
 
 # A few repairs in flight keep the repair traffic below that of live syncs.
 CONCURRENT_REPAIR_COUNT = 4
 _POLL_INTERVAL_S = 0.25
 _SCRUB_INTERVAL_S = 5.0
+# A lost upload becomes readable if an old disk returns, and is forgotten once it has expired.
+_LOST_RETRY_INTERVAL_S = 30.0
 
 _REPAIRS = Counter("fedkin_repaired_fragments", "Fragments that this node rebuilt from those of its peers.")
 _logger = structlog.get_logger()
 
 
 class Repairer:
-    def __init__(self, context: NodeContext, workers: WorkerPool) -> None:
+    def __init__(self, context: NodeContext, reader: UploadReader, loader: SliceLoader) -> None:
+        self.lost_ids: set[int] = set()
+        """The retained uploads that this node lacks and that the parts on all nodes do not recover."""
         self._context = context
-        self._workers = workers
+        self._reader = reader
+        self._loader = loader
         self._backlog: set[int] = set()
+        self._scanned_backlog: set[int] = set()
         self._recent_uploads: list[Upload] = []
         # The corrupt fragment count at the last scan of all uploads. None requests a scan.
         self._scanned_corrupt_count: int | None = None
         self._is_scanning = False
 
+    @property
+    def is_repaired(self) -> bool:
+        """Whether this node has everything for which it may have been counted as a holder.
+
+        An upload that it misses while it serves was committed as durable without it.
+        """
+        is_incomplete = self._needs_scan() or self._is_scanning or self._context.replica.history_gap
+        return not is_incomplete and not self._scanned_backlog
+
     def get_backlog_size(self) -> int:
-        """Return the number of missing fragments, but at least 1 before a scan or with a history gap."""
-        is_incomplete = self._needs_scan() or self._is_scanning or bool(self._context.replica.history_gap)
-        return max(len(self._backlog), int(is_incomplete))
+        """Return the number of uploads with missing parts, but at least 1 until the node is repaired."""
+        return max(len(self._backlog), not self.is_repaired)
 
     def handle_upload(self, upload: Upload) -> None:
-        if self._context.is_serving and upload.attempt_id not in self._context.fragments:
+        if self._context.is_serving:
             self._recent_uploads.append(upload)
 
     def handle_reset(self) -> None:
@@ -58,24 +75,30 @@ class Repairer:
             if self._needs_scan() and await context.replica.write_checkpoint():
                 self._is_scanning, self._scanned_corrupt_count = True, context.fragments.corrupt_count
                 async for uploads in context.replica.iterate_retained_uploads():
-                    self._add_missing(uploads)
+                    upload_ids = {each.upload_id for each in uploads if self._list_missing_parts(each)}
+                    self._backlog |= upload_ids
+                    self._scanned_backlog |= upload_ids
                 self._is_scanning = False
                 _logger.info("repair_scan_finished", backlog=len(self._backlog))
-            # The write of a recent upload is usually still in flight, so it is checked after a delay.
+            # The write of a recent upload may still be in flight, so it is checked after a delay.
             uploads, self._recent_uploads = self._recent_uploads, []
             await asyncio.sleep(_POLL_INTERVAL_S)
-            self._add_missing(uploads)
+            self._backlog.update(each.upload_id for each in uploads if self._list_missing_parts(each))
 
-    def _add_missing(self, uploads: list[Upload]) -> None:
-        fragments = self._context.fragments
-        self._backlog.update(upload.upload_id for upload in uploads if upload.attempt_id not in fragments)
+    def _list_missing_parts(self, upload: Upload) -> list[int]:
+        context = self._context
+        parts = context.get_placement(upload).parts[context.config.node_index]
+        return [part for part in parts if get_part_key(upload.attempt_id, part) not in context.fragments]
 
     async def _repair_backlog(self) -> None:
         """Repair the newest uploads first. One that fails stays in the backlog for the next pass."""
+        retried_at = time.monotonic()
         while True:
             await asyncio.sleep(_POLL_INTERVAL_S)
-            if self._backlog and not self._context.fragments.is_full:
-                upload_ids = sorted(self._backlog)
+            upload_ids = sorted(self._backlog)
+            if time.monotonic() - retried_at > _LOST_RETRY_INTERVAL_S:
+                upload_ids, retried_at = [*self.lost_ids, *upload_ids], time.monotonic()
+            if upload_ids:
                 await asyncio.gather(
                     *(self._repair_uploads(upload_ids) for _ in range(CONCURRENT_REPAIR_COUNT))
                 )
@@ -86,19 +109,44 @@ class Repairer:
             try:
                 for upload in self._context.replica.find_uploads([upload_id]):
                     await self._repair_upload(upload)
-            except (UnavailableError, DiskFullError, WriteQueueFullError) as error:
+                self.lost_ids.discard(upload_id)
+            except UploadLostError:
+                if upload_id not in self.lost_ids:
+                    _logger.error(
+                        "upload_lost",
+                        federation=upload.federation,
+                        client_id=upload.client_id,
+                        sequence=upload.sequence,
+                    )
+                self.lost_ids.add(upload_id)
+                if runtime := self._context.registry.runtimes.get(upload.federation):
+                    runtime.exclude_uploads([upload])
+            except (UnavailableError, NotFoundError, DiskFullError, WriteQueueFullError) as error:
                 _logger.debug("repair_failed", upload_id=upload_id, cause=str(error))
                 await asyncio.sleep(_POLL_INTERVAL_S / 10)
-            else:
-                self._backlog.discard(upload_id)
+                continue
+            self._backlog.discard(upload_id)
+            self._scanned_backlog.discard(upload_id)
 
     async def _repair_upload(self, upload: Upload) -> None:
         context = self._context
-        if upload.attempt_id in context.fragments or not context.is_retained(upload):
+        if not context.is_retained(upload) or not (parts := self._list_missing_parts(upload)):
             await asyncio.sleep(0)
             return
-        fragment = await self._workers.call(Worker.rebuild_fragment, upload)
-        await context.fragments.write(upload.attempt_id, [fragment], is_repair=True)
+        if all(0 <= part < PARITY_PART for part in parts):
+            slices = await self._loader.load_slices(
+                {(part, upload.attempt_id): upload.upload_id for part in parts}
+            )
+            buffers = {part: slices[part, upload.attempt_id] for part in parts}
+        else:
+            runtime = context.registry.get_active_runtime(upload.federation)
+            payload = await self._reader.read_payload(upload)
+            (encoded,) = await run_kernel(
+                len(payload), runtime.encode_parts, context.get_placement(upload), [payload]
+            )
+            buffers = encoded[context.config.node_index]
+        fragments = {get_part_key(upload.attempt_id, part): [buffers[part]] for part in parts}
+        await context.fragments.write_all(fragments, is_repair=True)
         _REPAIRS.inc()
 
     async def _scrub_fragments(self) -> None:

@@ -2,21 +2,19 @@
 
 import asyncio
 
-from fedkin.ledger.durability import is_durable
 from fedkin.ledger.records import get_start_position
 from fedkin.ledger.state import Upload
 from fedkin.protocol.admin import Shard
 from fedkin.protocol.errors import UnavailableError
 from fedkin.protocol.messages import FragmentReport
 from fedkin.server.context import NodeContext
-from fedkin.server.workers.pool import WorkerPool
-from fedkin.server.workers.worker import Worker
+from fedkin.server.slices.reader import UploadReader
 
 _CONCURRENT_UPLOAD_COUNT = 8
 
 
 async def verify_uploads(
-    context: NodeContext, workers: WorkerPool, after_upload_id: int, limit: int, shard: Shard
+    context: NodeContext, reader: UploadReader, after_upload_id: int, limit: int, shard: Shard
 ) -> list[FragmentReport]:
     """Report on the next `limit` retained uploads of `shard`. A shorter list means that there are no more."""
     context.check_serving()
@@ -27,7 +25,7 @@ async def verify_uploads(
     async for page in context.replica.iterate_retained_uploads(after_upload_id, shard):
         for start in range(0, len(page), _CONCURRENT_UPLOAD_COUNT):
             uploads = list(filter(context.is_retained, page[start : start + _CONCURRENT_UPLOAD_COUNT]))
-            results = await asyncio.gather(*(_verify_upload(context, workers, upload) for upload in uploads))
+            results = await asyncio.gather(*(_verify_upload(context, reader, upload) for upload in uploads))
             if not all(report.is_durable for report in results):
                 # Another node may have expired the upload before this one.
                 await context.ledger.wait_until_current()
@@ -39,15 +37,15 @@ async def verify_uploads(
     return reports
 
 
-async def _verify_upload(context: NodeContext, workers: WorkerPool, upload: Upload) -> FragmentReport:
-    holders = await workers.call(Worker.find_holders, upload)
+async def _verify_upload(context: NodeContext, reader: UploadReader, upload: Upload) -> FragmentReport:
+    holders = await reader.find_holders(upload)
     return FragmentReport(
         upload.upload_id,
         upload.federation,
         upload.get_receipt(),
         upload.data_fragment_count,
-        holders,
-        is_readable=len(holders) >= upload.data_fragment_count,
-        is_durable=is_durable(context.config.node_count, len(holders), upload.data_fragment_count),
+        holders or [],
+        is_readable=holders is not None,
+        is_durable=context.get_placement(upload).is_durable(holders or []),
         start_position=get_start_position(upload.attempt_id),
     )

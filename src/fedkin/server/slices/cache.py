@@ -1,89 +1,150 @@
-"""The in-memory cache of the slices that this node blends."""
+"""The in-memory cache of the slices that this node blends. See journal/slice-cache.md."""
 
+import itertools
+import struct
 import time
-from collections import OrderedDict
+from collections import OrderedDict, deque
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple, TypeAlias
 
+from fedkin.attention.blend import get_address
+from fedkin.ledger.state import Upload
 from fedkin.protocol.schema import Bytes
 
-# An overloaded node applies the log seconds late, and a retry reads its model seconds after the sync. Loading
-# the slices again would add to the overload. See journal/scale.md.
-LIFETIME_S = 30.0
-# Displaced uploads above this fraction of the latest ones stay only for the blends in progress.
-_MAX_DISPLACED_FRACTION = 0.25
-_MIN_DISPLACED_LIFETIME_S = 3.0
-_RECENCY_THRESHOLD = 0.9
+TRANSIENT_LIFETIME_S = 5.0
+"""How long a slice stays until its upload is committed, or after it was loaded for a read."""
+DISPLACED_LIFETIME_S = 0.5
+"""How long a slice stays for the rounds in progress once its client has uploaded again."""
+_MAX_PINNED_FRACTION = 0.9
+_MAX_WARM_MISSING_COUNT = 32
+_EXTENT = struct.Struct("NN")
+
+SliceKey: TypeAlias = tuple[int, bytes]
+"""A slice index and an attempt id."""
+
+
+class CachedSlice(NamedTuple):
+    extent: bytes
+    """The address and the size of `data`, packed so that a blend joins those of all inputs in one call."""
+    data: Bytes
+
+
+def create_cached_slice(data: Bytes) -> CachedSlice:
+    return CachedSlice(_EXTENT.pack(get_address(data), len(data)), data)
 
 
 class SliceCache:
-    """Slices by attempt id, bounded in bytes.
+    """Pins the *resident* slices of each client's latest upload. All other entries are transient.
 
-    The slices of each client's latest upload stay until the bound evicts the least recently used. Those of a
-    displaced upload stay for recent models, and those of a new attempt until its commit is applied.
+    The resident slices are as many of the node's assigned slices as fit whole. A small cache therefore stops
+    being a standby before it misses an input of its own slice.
     """
 
-    def __init__(self, max_bytes: int) -> None:
-        self.size_bytes = 0
+    def __init__(self, max_bytes: int, node_count: int) -> None:
         self.max_bytes = max_bytes
-        self._entries: OrderedDict[bytes, dict[int, Bytes]] = OrderedDict()
-        self._latest_ids: set[bytes] = set()
-        # When each of the other entries was added or displaced, oldest first.
-        self._uncommitted_times: OrderedDict[bytes, float] = OrderedDict()
-        self._displaced_times: OrderedDict[bytes, float] = OrderedDict()
+        self.size_bytes = 0
+        self.required_bytes = 0
+        """The `max_bytes` with which every assigned slice would be resident."""
+        self.tables: list[dict[bytes, CachedSlice]] = [{} for _ in range(node_count)]
+        """By slice index and attempt id."""
+        self._pinned_bytes = 0
+        self._transient: OrderedDict[SliceKey, float] = OrderedDict()
+        self._displaced: deque[tuple[float, bytes]] = deque()
+        self._latest: dict[bytes, tuple[Upload, int]] = {}
+        self._bytes_per_slice_index = 0
+        self._missing: dict[int, dict[bytes, Upload]] = {}
+        """For each resident slice, the latest uploads that are not pinned."""
 
-    def get_slices(self, attempt_ids: list[bytes], slice_index: int) -> list[Bytes | None]:
-        # Recency matters only near the bound, and recording it costs as much as the lookups.
-        if self.size_bytes > _RECENCY_THRESHOLD * self.max_bytes:
-            for attempt_id in filter(self._entries.__contains__, attempt_ids):
-                self._entries.move_to_end(attempt_id)
-        return [entry.get(slice_index) if entry else None for entry in map(self._entries.get, attempt_ids)]
+    def get_warm_slices(self) -> tuple[int, ...]:
+        return tuple(index for index, each in self._missing.items() if len(each) <= _MAX_WARM_MISSING_COUNT)
 
-    def has_slice(self, attempt_id: bytes, slice_index: int) -> bool:
-        return slice_index in self._entries.get(attempt_id, ())
+    def list_missing_slices(self, attempt_id: bytes) -> list[int]:
+        return [index for index, missing in self._missing.items() if attempt_id in missing]
 
-    def put_slice(self, attempt_id: bytes, slice_index: int, data: Bytes, *, is_committed: bool) -> None:
-        """`data` must be a result of `Heap.adopt`."""
-        entry = self._entries.setdefault(attempt_id, {})
-        if slice_index in entry:
-            return
-        entry[slice_index] = data
-        self.size_bytes += len(data)
-        if attempt_id not in self._latest_ids:
-            times = self._displaced_times if is_committed else self._uncommitted_times
-            times.setdefault(attempt_id, time.monotonic())
+    def take_missing(self, count: int) -> dict[SliceKey, Upload]:
+        """Return slices to load, of the most important index. They move to the end of their queue."""
+        available_bytes = _MAX_PINNED_FRACTION * self.max_bytes - self._pinned_bytes
+        for slice_index, missing in self._missing.items():
+            if attempt_ids := list(itertools.islice(missing, count)):
+                missing.update([(attempt_id, missing.pop(attempt_id)) for attempt_id in attempt_ids])
+                return {
+                    (slice_index, attempt_id): missing[attempt_id]
+                    for attempt_id in attempt_ids
+                    if (available_bytes := available_bytes - self._latest[attempt_id][1]) >= 0
+                }
+        return {}
+
+    def put_slice(self, slice_index: int, attempt_id: bytes, data: Bytes) -> None:
+        table = self.tables[slice_index]
+        if attempt_id not in table:
+            table[attempt_id] = create_cached_slice(data)
+            self.size_bytes += len(data)
+            self._transient[slice_index, attempt_id] = time.monotonic()
+        if attempt_id in self._missing.get(slice_index, ()):
+            self._pin_slice(slice_index, attempt_id)
         if self.size_bytes > self.max_bytes:
             self.evict_slices()
 
-    def mark_latest(self, attempt_id: bytes, displaced_attempt_id: bytes | None) -> None:
-        self._latest_ids.add(attempt_id)
-        self._uncommitted_times.pop(attempt_id, None)
-        self._displaced_times.pop(attempt_id, None)
-        if displaced_attempt_id:
-            self._latest_ids.discard(displaced_attempt_id)
-            self._displaced_times[displaced_attempt_id] = time.monotonic()
-        self.evict_slices()
+    def add_latest(self, upload: Upload, slice_size: int) -> None:
+        self._latest[upload.attempt_id] = upload, slice_size
+        self._bytes_per_slice_index += slice_size
+        for slice_index, missing in self._missing.items():
+            missing[upload.attempt_id] = upload
+            self._pin_slice(slice_index, upload.attempt_id)
 
-    def reset_latest(self, attempt_ids: set[bytes]) -> None:
-        self._latest_ids = attempt_ids
-        self._displaced_times.clear()
-        self._uncommitted_times = OrderedDict.fromkeys(self._entries.keys() - attempt_ids, time.monotonic())
+    def remove_latest(self, attempt_id: bytes) -> None:
+        if latest := self._latest.pop(attempt_id, None):
+            self._bytes_per_slice_index -= latest[1]
+            for slice_index in self._missing:
+                self._unpin_slice(slice_index, attempt_id)
+            self._displaced.append((time.monotonic(), attempt_id))
+
+    def reset_latest(self, uploads: Iterable[tuple[Upload, int]]) -> None:
+        """Replace the latest uploads, given with their slice sizes."""
+        latest = {upload.attempt_id: (upload, slice_size) for upload, slice_size in uploads}
+        for attempt_id in self._latest.keys() - latest.keys():
+            self.remove_latest(attempt_id)
+        for attempt_id in latest.keys() - self._latest.keys():
+            self.add_latest(*latest[attempt_id])
+
+    def assign_slices(self, slice_indexes: Sequence[int]) -> None:
+        """Make the first of `slice_indexes` resident, and the following ones as far as they fit."""
+        bytes_per_index = self._bytes_per_slice_index / _MAX_PINNED_FRACTION
+        self.required_bytes = round(len(slice_indexes) * bytes_per_index)
+        resident = slice_indexes[: max(1, int(self.max_bytes / max(bytes_per_index, 1)))]
+        for slice_index in self._missing.keys() - resident:
+            for attempt_id in self._latest:
+                self._unpin_slice(slice_index, attempt_id)
+        added = [index for index in resident if index not in self._missing]
+        self._missing = {index: self._missing.get(index, {}) for index in resident}
+        for slice_index in added:
+            for attempt_id, (upload, _) in self._latest.items():
+                self._missing[slice_index][attempt_id] = upload
+                self._pin_slice(slice_index, attempt_id)
 
     def evict_slices(self) -> None:
-        now = time.monotonic()
-        for times in (self._uncommitted_times, self._displaced_times):
-            while times and next(iter(times.values())) <= now - LIFETIME_S:
-                self._remove_entry(times.popitem(last=False)[0])
-        while self._has_excess_displaced(now):
-            self._remove_entry(self._displaced_times.popitem(last=False)[0])
-        while self.size_bytes > self.max_bytes:
-            self._remove_entry(next(iter(self._entries)))
+        now, transient = time.monotonic(), self._transient
+        while self._displaced and self._displaced[0][0] < now - DISPLACED_LIFETIME_S:
+            _, attempt_id = self._displaced.popleft()
+            for slice_index in self._missing:
+                if (slice_index, attempt_id) in transient:
+                    self._remove_slice(slice_index, attempt_id)
+        while transient and (
+            self.size_bytes > self.max_bytes or next(iter(transient.values())) < now - TRANSIENT_LIFETIME_S
+        ):
+            self._remove_slice(*next(iter(transient)))
 
-    def _has_excess_displaced(self, now: float) -> bool:
-        times = self._displaced_times
-        is_over_limit = (
-            len(times) > _MAX_DISPLACED_FRACTION * len(self._latest_ids)
-            or self.size_bytes > _RECENCY_THRESHOLD * self.max_bytes
-        )
-        return is_over_limit and next(iter(times.values()), now) <= now - _MIN_DISPLACED_LIFETIME_S
+    def _remove_slice(self, slice_index: int, attempt_id: bytes) -> None:
+        del self._transient[slice_index, attempt_id]
+        self.size_bytes -= len(self.tables[slice_index].pop(attempt_id).data)
 
-    def _remove_entry(self, attempt_id: bytes) -> None:
-        self.size_bytes -= sum(map(len, self._entries.pop(attempt_id, {}).values()))
+    def _pin_slice(self, slice_index: int, attempt_id: bytes) -> None:
+        entry = self.tables[slice_index].get(attempt_id)
+        if entry and self._pinned_bytes + len(entry.data) <= _MAX_PINNED_FRACTION * self.max_bytes:
+            del self._missing[slice_index][attempt_id], self._transient[slice_index, attempt_id]
+            self._pinned_bytes += len(entry.data)
+
+    def _unpin_slice(self, slice_index: int, attempt_id: bytes) -> None:
+        if not self._missing[slice_index].pop(attempt_id, None):
+            self._pinned_bytes -= len(self.tables[slice_index][attempt_id].data)
+            self._transient[slice_index, attempt_id] = time.monotonic()

@@ -1,112 +1,127 @@
-"""Loads uncached slices from this node's fragment, from a peer, or by decoding the upload."""
+"""Loads uncached slices: for the blends that wait for them, and in the background to warm the cache."""
 
 import asyncio
-import time
-from collections import OrderedDict
+from collections import defaultdict
+from collections.abc import Collection, Mapping
+from contextlib import suppress
+from typing import TypeAlias
 
 from prometheus_client import Counter
 
-from fedkin.cluster.peers import PeerError
-from fedkin.cluster.placement import get_cached_slices, get_caching_nodes
+from fedkin.cluster.peers import HEARTBEAT_INTERVAL_S
+from fedkin.ledger.ledger import READ_TIMEOUT_S
+from fedkin.ledger.placement import get_part_key, list_assigned_slices
 from fedkin.ledger.state import Upload
-from fedkin.protocol.errors import UnavailableError
+from fedkin.protocol.errors import FedkinError, UnavailableError
 from fedkin.protocol.schema import Bytes
 from fedkin.server.context import NodeContext
-from fedkin.server.slices.decoder import DecodeFunction, SliceDecoder
-from fedkin.server.slices.messages import ReadSlice
+from fedkin.server.slices.cache import SliceKey
+from fedkin.server.slices.reader import UploadLostError, UploadReader
 
-MAX_CONCURRENT_LOADS = 4096
-# Loads queue here and not on the link, so only a failed peer times out. Decoding costs N times the bytes.
-_MAX_CONCURRENT_PEER_READS = 16
-_PEER_READ_TIMEOUT_S = 1.0
-_MAX_LOAD_DELAY_S = 1.0
+MAX_LOAD_COUNT = 65_536
+_WARM_BATCH_SIZE = 32
 
 _LOADS = Counter("fedkin_slice_loads", "Slices loaded into the cache, by source.", ["source"])
 
-# An attempt id and a slice index.
-_SliceKey = tuple[bytes, int]
+_Results: TypeAlias = dict[SliceKey, Bytes | FedkinError]
 
 
 class SliceLoader:
-    def __init__(self, context: NodeContext, decode: DecodeFunction) -> None:
+    def __init__(self, context: NodeContext, reader: UploadReader) -> None:
         self._context = context
-        self._decoder = SliceDecoder(context, decode)
-        self._loads: dict[_SliceKey, asyncio.Task[Bytes | None]] = {}
-        self._start_times: OrderedDict[_SliceKey, float] = OrderedDict()
-        self._peer_read_slots = asyncio.Semaphore(_MAX_CONCURRENT_PEER_READS)
-        config = context.config
-        self.assigned_slices = get_cached_slices(config.node_index, config.node_count)
-        """The slices that this node caches or has taken over. `SliceWarmer` updates the list."""
-        context.peers.register(ReadSlice, self._serve_read)
+        self._reader = reader
+        self._loads: dict[SliceKey, asyncio.Task[_Results]] = {}
 
-    @property
-    def load_count(self) -> int:
-        return len(self._loads)
+    async def load_slices(
+        self, upload_ids: Mapping[SliceKey, int], position: int = 0
+    ) -> dict[SliceKey, Bytes]:
+        """Return the slices, whose uploads are committed at `position`. Cancellation stops no load.
 
-    @property
-    def is_congested(self) -> bool:
-        """Whether loading is so far behind that a new load would miss its blend's timeout."""
-        now = time.monotonic()
-        oldest_age_s = now - next(iter(self._start_times.values()), now)
-        return max(oldest_age_s, self._decoder.backlog_s) > _MAX_LOAD_DELAY_S
+        Raises `UnavailableError` or `UploadLostError`.
+        """
+        results: _Results = {}
+        new_ids, tasks = {}, set()
+        for key, upload_id in upload_ids.items():
+            if entry := self._context.cache.tables[key[0]].get(key[1]):
+                results[key] = entry.data
+            elif key in self._loads:
+                tasks.add(self._loads[key])
+            else:
+                new_ids[key] = upload_id
+        if new_ids:
+            tasks.add(self._start_load(new_ids, position))
+        for task in tasks:
+            results |= await asyncio.shield(task)
+        slices = {key: result for key in upload_ids if not isinstance(result := results[key], FedkinError)}
+        failed_keys = upload_ids.keys() - slices.keys()
+        if lost_ids := {upload_ids[key] for key in failed_keys if isinstance(results[key], UploadLostError)}:
+            raise UploadLostError(sorted(lost_ids))
+        if failed_keys:
+            raise UnavailableError(str(results[failed_keys.pop()]))
+        return slices
 
-    def start_load(self, upload: Upload, slice_index: int) -> asyncio.Task[Bytes | None]:
-        """Load a slice, or None if it is unreadable now. Concurrent loads of one slice are merged."""
-        key = (upload.attempt_id, slice_index)
-        if key not in self._loads:
-            if len(self._loads) >= MAX_CONCURRENT_LOADS:
-                raise UnavailableError(f"{len(self._loads)} slices are being loaded")
-            self._loads[key] = asyncio.create_task(self._load_slice(upload, slice_index))
-            self._start_times[key] = time.monotonic()
-            self._loads[key].add_done_callback(lambda _: self._remove_load(key))
-        return self._loads[key]
-
-    def _remove_load(self, key: _SliceKey) -> None:
-        del self._loads[key], self._start_times[key]
-
-    async def _load_slice(self, upload: Upload, slice_index: int) -> Bytes | None:
-        slices, source = await self._read_cheapest_source(upload, slice_index)
-        slices = {index: self._context.heap.adopt(data) for index, data in slices.items()}
-        for index, data in slices.items():
-            _LOADS.labels(source).inc()
-            self._context.cache.put_slice(upload.attempt_id, index, data, is_committed=True)
-        return slices.get(slice_index)
-
-    async def _read_cheapest_source(self, upload: Upload, slice_index: int) -> tuple[dict[int, Bytes], str]:
-        """Return the slices that were read, by index, and the name of their source."""
-        request = ReadSlice(upload.federation, upload.attempt_id, slice_index)
-        if (data := await self._find_local_slice(request)) is not None:
-            return {slice_index: data}, "local"
-        async with self._peer_read_slots:
-            if (data := await self._fetch_slice(request)) is not None:
-                return {slice_index: data}, "peer"
-        # A node that has taken over several slices would otherwise decode the upload once for each.
-        cache = self._context.cache
-        uncached = {index for index in self.assigned_slices if not cache.has_slice(upload.attempt_id, index)}
-        return await self._decoder.decode_slices(upload, {slice_index, *uncached}), "decode"
-
-    async def _find_local_slice(self, request: ReadSlice) -> Bytes | None:
-        context = self._context
-        (data,) = context.cache.get_slices([request.attempt_id], request.slice_index)
-        if data is None and request.slice_index == context.config.node_index:
-            fragment = await context.fragments.read(request.attempt_id)
-            if fragment is not None:
-                return fragment[: context.registry.get_runtime(request.federation).layout.slice_size]
-        return data
-
-    async def _fetch_slice(self, request: ReadSlice) -> Bytes | None:
-        peers = self._context.peers
-        for node_index in get_caching_nodes(request.slice_index, peers.node_count):
-            if node_index != peers.node_index and peers.is_alive(node_index):
-                try:
-                    _, (data,) = await peers.call(node_index, request, bool, timeout_s=_PEER_READ_TIMEOUT_S)
-                except PeerError:
+    async def warm_cache(self) -> None:
+        """Follow the node's assignment, and load the resident slices that the cache lacks."""
+        context, peers = self._context, self._context.peers
+        while True:
+            # Without a quorum, the unreachable nodes are more likely to be starting than lost.
+            serving_nodes = peers.get_serving_nodes() if context.has_peer_quorum else range(peers.node_count)
+            context.cache.assign_slices(
+                list_assigned_slices(peers.node_index, peers.node_count, serving_nodes)
+            )
+            context.cache.evict_slices()
+            uploads = context.cache.take_missing(_WARM_BATCH_SIZE)
+            with suppress(UnavailableError, UploadLostError):
+                slices = await self.load_slices({key: upload.upload_id for key, upload in uploads.items()})
+                for key, data in slices.items():
+                    context.cache.put_slice(*key, data)
+                if len(slices) == _WARM_BATCH_SIZE:
+                    await asyncio.sleep(0)
                     continue
-                return data
-        return None
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
-    async def _serve_read(self, request: ReadSlice, buffers: list[Bytes]) -> tuple[bool, list[Bytes]]:
-        data = await self._find_local_slice(request)
-        if data is None:
-            raise PeerError("the slice is neither cached nor stored on this node")
-        return True, [data]
+    def _start_load(self, upload_ids: dict[SliceKey, int], position: int) -> asyncio.Task[_Results]:
+        if len(self._loads) >= MAX_LOAD_COUNT:
+            raise UnavailableError(f"{len(self._loads)} slices are being loaded")
+        task = asyncio.create_task(self._run_load(upload_ids, position))
+        self._loads |= dict.fromkeys(upload_ids, task)
+        return task
+
+    async def _run_load(self, upload_ids: dict[SliceKey, int], position: int) -> _Results:
+        """Read from this node's disk, and then the rest from other nodes."""
+        context = self._context
+        results: _Results = dict.fromkeys(upload_ids, UnavailableError("an input's upload is not known here"))
+        try:
+            keys = {get_part_key(attempt_id, index): (index, attempt_id) for index, attempt_id in upload_ids}
+            for part_key, data in (await context.fragments.read_all(keys)).items():
+                results[keys[part_key]] = data
+                context.cache.put_slice(*keys.pop(part_key), data)
+            _LOADS.labels("local").inc(len(upload_ids) - len(keys))
+            slice_indexes = defaultdict(list)
+            for key in keys.values():
+                slice_indexes[upload_ids[key]].append(key[0])
+            if slice_indexes and context.is_serving:
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(context.ledger.wait_for_position(position), READ_TIMEOUT_S)
+                uploads = context.replica.find_uploads(list(slice_indexes))
+                await asyncio.gather(
+                    *(self._read_upload(each, slice_indexes[each.upload_id], results) for each in uploads)
+                )
+            return results
+        finally:
+            for key in upload_ids:
+                del self._loads[key]
+
+    async def _read_upload(self, upload: Upload, slice_indexes: Collection[int], results: _Results) -> None:
+        cache = self._context.cache
+        try:
+            slices = await self._reader.read_slices(
+                upload, slice_indexes, cache.list_missing_slices(upload.attempt_id)
+            )
+        except FedkinError as error:
+            results |= {(index, upload.attempt_id): error for index in slice_indexes}
+            return
+        _LOADS.labels("peer").inc(len(slices))
+        for index, data in slices.items():
+            results[index, upload.attempt_id] = data
+            cache.put_slice(index, upload.attempt_id, data)

@@ -2,48 +2,54 @@
 
 import msgspec
 
-OWN_INPUT_INDEX = 0
+from fedkin.ledger.state import Upload
+
 UNCOMMITTED_UPLOAD_ID = 0
 
 
-class BlendInputs(msgspec.Struct, frozen=True, array_like=True):
-    """The inputs of a blend, the client's own upload first."""
+class StoreParts(msgspec.Struct, frozen=True, array_like=True):
+    """Attachments: for each attempt, each of `parts`. The reply is the incarnation that has synced them."""
 
-    neighbor_attempt_ids: list[bytes]
-    upload_ids: list[int]
-    """`UNCOMMITTED_UPLOAD_ID` for the upload of the sync in progress."""
-    weights: list[float]
+    attempt_ids: list[bytes]
+    parts: list[int]
+
+
+class BlendInputs(msgspec.Struct, frozen=True, array_like=True):
+    """The inputs of several models, one model after another, each with its client's own upload first."""
+
+    input_counts: list[int]
+    attempt_ids: list[bytes]
+    upload_ids: bytes
+    """Little-endian int64, and `UNCOMMITTED_UPLOAD_ID` for the uploads of the round in progress."""
+    weights: bytes
+    """Little-endian float64."""
     position: int
     """A log position at which the other inputs are committed."""
 
 
-class SliceRequest(msgspec.Struct, frozen=True, array_like=True):
-    """Attachments: one for each of `attached_slices`, then the rest of the fragment, if there is one."""
+class BlendSlices(msgspec.Struct, frozen=True, array_like=True):
+    """The reply has, for each model, its slices as one attachment, or none while inputs are being loaded.
+
+    Its message is the ids of the inputs that are lost.
+    """
 
     federation: str
-    attempt_id: bytes
-    """That of the client's own upload."""
-    attached_slices: list[int]
-    stored_slice_count: int
-    """How many of the first attachments begin this node's fragment. 0 if there is nothing to sync."""
-    blend_slices: list[int]
-    inputs: bytes
-    """`BlendInputs`, encoded once for all nodes."""
+    slice_indexes: list[int]
     load_timeout_s: float
+    inputs: msgspec.Raw
+    """`BlendInputs`, encoded once for all nodes."""
 
 
-class SliceReply(msgspec.Struct, frozen=True, array_like=True):
-    """Attachments: one for each of `blend_slices`, or none if the node could not blend them."""
+class ReadParts(msgspec.Struct, frozen=True, array_like=True):
+    """The reply lists the parts that the node has, and has one attachment for each."""
 
-    incarnation: int
-    """The disk that has synced the fragment, or 0."""
-    missing_inputs: list[int]
-    """Indexes of the inputs that could not be loaded within `load_timeout_s`."""
-
-
-class ReadSlice(msgspec.Struct, array_like=True):
-    """The reply has the slice as its only attachment."""
-
-    federation: str
     attempt_id: bytes
-    slice_index: int
+    parts: list[int]
+    may_use_cache: bool
+
+
+class DecodeSlices(msgspec.Struct, frozen=True, array_like=True):
+    """The reply has one attachment for each slice."""
+
+    upload: Upload
+    slice_indexes: list[int]

@@ -1,9 +1,9 @@
-"""The inputs and weights of a model that is being built."""
+"""The inputs and weights of a model."""
 
 from array import array
-from collections.abc import Collection
-from dataclasses import dataclass
-from typing import Self
+from collections.abc import Sequence
+from operator import attrgetter
+from typing import NamedTuple
 
 import msgspec
 
@@ -12,41 +12,37 @@ from fedkin.ledger.records import Blend
 from fedkin.ledger.state import Federation, Upload
 from fedkin.server.slices.messages import BlendInputs
 
+_get_attempt_id = attrgetter("attempt_id")
+_get_upload_id = attrgetter("upload_id")
 
-@dataclass(frozen=True)
-class BlendPlan:
+
+class BlendPlan(NamedTuple):
+    own_attempt_id: bytes
+    own_upload_id: int
     neighbors: list[Upload]
     weights: list[float]
     """The self weight, then one weight for each neighbor."""
-    omitted_weight: float = 0.0
 
-    @classmethod
-    def from_selection(cls, federation: Federation, selection: Selection) -> Self:
-        """Resolve neighbors to their latest uploads. Call this before the ledger can advance."""
-        clients = federation.clients_by_index
-        neighbors = [upload for index in selection.neighbors if (upload := clients[index].upload)]
-        return cls(neighbors, selection.weights)
+    def create_blend(self, digest: str, node_index: int) -> Blend:
+        upload_ids = array("q", map(_get_upload_id, self.neighbors))
+        return Blend(digest, upload_ids.tobytes(), array("d", self.weights).tobytes(), node_index=node_index)
 
-    def omit_inputs(self, input_indexes: Collection[int]) -> "BlendPlan":
-        """Leave out neighbors, given as indexes of `weights`, and normalize the remaining weights."""
-        kept = [index for index in range(1, len(self.weights)) if index not in input_indexes]
-        kept_weight = sum(self.weights[index] for index in kept)
-        total_weight = self.weights[0] + kept_weight
-        return BlendPlan(
-            [self.neighbors[index - 1] for index in kept],
-            [self.weights[index] / total_weight for index in (0, *kept)],
-            1 - (1 - self.omitted_weight) * kept_weight / sum(self.weights[1:]),
-        )
 
-    def encode_inputs(self, own_upload_id: int, position: int) -> bytes:
-        inputs = BlendInputs(
-            [upload.attempt_id for upload in self.neighbors],
-            [own_upload_id, *(upload.upload_id for upload in self.neighbors)],
-            self.weights,
-            position,
-        )
-        return msgspec.msgpack.encode(inputs)
+def plan_blend(
+    federation: Federation, own_attempt_id: bytes, own_upload_id: int, selection: Selection
+) -> BlendPlan:
+    """Resolve neighbors to their latest uploads. Call this before the ledger can advance."""
+    clients = federation.clients_by_index
+    neighbors = [upload for index in selection.neighbors if (upload := clients[index].upload)]
+    return BlendPlan(own_attempt_id, own_upload_id, neighbors, selection.weights)
 
-    def create_blend(self, digest: str) -> Blend:
-        upload_ids = array("q", [upload.upload_id for upload in self.neighbors])
-        return Blend(digest, upload_ids.tobytes(), array("d", self.weights).tobytes(), self.omitted_weight)
+
+def encode_inputs(plans: Sequence[BlendPlan], position: int) -> msgspec.Raw:
+    attempt_ids, upload_ids, weights = [], array("q"), array("d")
+    for plan in plans:
+        attempt_ids += [plan.own_attempt_id, *map(_get_attempt_id, plan.neighbors)]
+        upload_ids.fromlist([plan.own_upload_id, *map(_get_upload_id, plan.neighbors)])
+        weights.fromlist(plan.weights)
+    counts = [len(plan.weights) for plan in plans]
+    inputs = BlendInputs(counts, attempt_ids, upload_ids.tobytes(), weights.tobytes(), position)
+    return msgspec.Raw(msgspec.msgpack.encode(inputs))

@@ -1,121 +1,241 @@
-"""The main process's side of storing an upload and building a model. The workers move the bytes."""
+"""Groups uploads into rounds. `Coordinator._run_round` is the sync path. See journal/rounds.md."""
 
 import asyncio
 import time
-from typing import NamedTuple
+from collections import deque
+from contextlib import suppress
+from dataclasses import dataclass, field
 
-from prometheus_client import Counter
+from prometheus_client import Histogram
 
-from fedkin.cluster.peers import HEARTBEAT_INTERVAL_S
+from fedkin.attention import Sketch
+from fedkin.cluster.hedging import SLOWEST_BYTES_PER_S, get_transfer_timeout_s
+from fedkin.cluster.peers import HEARTBEAT_INTERVAL_S, retrieve_exception
 from fedkin.ledger.appender import COMMIT_TIMEOUT_S
-from fedkin.ledger.state import Upload
-from fedkin.protocol.errors import OverloadedError, UnavailableError, UploadRefusedError
-from fedkin.protocol.schema import Bytes
+from fedkin.ledger.records import UploadRecord, create_attempt_id
+from fedkin.ledger.sequences import contains_sequence
+from fedkin.ledger.state_machine import Outcome, Verdict
+from fedkin.protocol.errors import FedkinError, OutcomeUnknownError, UnavailableError, UploadRefusedError
+from fedkin.protocol.schema import Bytes, compute_digest
+from fedkin.server.authentication import Caller, get_client
 from fedkin.server.context import NodeContext
-from fedkin.server.slices.messages import OWN_INPUT_INDEX, UNCOMMITTED_UPLOAD_ID
-from fedkin.server.sync.assembler import AssemblyTask, MissingInputsError, ModelBytes
-from fedkin.server.sync.blend_plan import BlendPlan
-from fedkin.server.sync.distributor import (
-    QUORUM_WAIT_HEARTBEAT_COUNT,
-    StoredUpload,
-    StoreTimeoutError,
-    check_storage_quorum,
+from fedkin.server.federations import FederationRuntime
+from fedkin.server.offload import run_kernel
+from fedkin.server.slices.messages import UNCOMMITTED_UPLOAD_ID
+from fedkin.server.slices.reader import UploadLostError
+from fedkin.server.sync.assembly import Assembly, ModelBytes
+from fedkin.server.sync.blend_plan import BlendPlan, plan_blend
+from fedkin.server.sync.distribution import Distribution, StoredUpload, list_storing_nodes
+
+ROUND_SLOT_COUNT = 2
+"""Rounds between their start and their replies. The uploads that arrive meanwhile form the next round."""
+MAX_ROUND_UPLOADS = 32
+MAX_ROUND_BYTES = 8 * 2**20
+# A node that has just joined is known to its peers after this many heartbeats at most.
+_QUORUM_WAIT_HEARTBEAT_COUNT = 4
+
+_ROUND_SIZE = Histogram(
+    "fedkin_round_uploads", "Uploads in each round of this node.", buckets=(1, 2, 4, 8, 16)
 )
-from fedkin.server.workers.pool import WorkerPool
-from fedkin.server.workers.worker import Worker
-
-# How long nodes may load uncached inputs in each pass. Inputs still missing after a pass are left out.
-LOAD_TIMEOUTS_S = (1.5, 0.3, 0.3)
-
-_OMITTED_INPUTS = Counter(
-    "fedkin_omitted_inputs", "Neighbor uploads left out because they were unreadable in time."
-)
 
 
-class UncommittedUpload(NamedTuple):
-    federation: str
+@dataclass(slots=True, eq=False)
+class PendingUpload:
+    """An upload on its way through a round. The steps fill in the fields after `should_blend`."""
+
+    caller: Caller
+    sequence: int
     payload: Bytes
-    digest: str
-    stored: StoredUpload
-
-
-class BlendResult(NamedTuple):
-    plan: BlendPlan
-    payload: Bytes
-    digest: str
+    should_blend: bool
+    result: asyncio.Future[Outcome] = field(default_factory=asyncio.Future)
+    attempt_id: bytes = b""
+    digest: str = ""
+    profile: bytes = b""
+    plan: BlendPlan | None = None
+    model: ModelBytes | None = None
+    is_sent_to_ledger: bool = False
 
 
 class Coordinator:
-    def __init__(self, context: NodeContext, workers: WorkerPool) -> None:
+    def __init__(self, context: NodeContext) -> None:
         self._context = context
-        self._workers = workers
-        self._refused_at = 0.0
+        self._queues: dict[str, deque[PendingUpload]] = {}
+        self._has_uploads = asyncio.Event()
+        self._round_slots = asyncio.Semaphore(ROUND_SLOT_COUNT)
+        self._committed_at = 0.0
 
-    async def wait_for_quorum(self) -> None:
+    async def run(self) -> None:
+        """Start a round whenever a slot is free and an upload waits. The federations take turns."""
+        async with asyncio.TaskGroup() as tasks:
+            while await self._has_uploads.wait():
+                await self._round_slots.acquire()
+                name = next(iter(self._queues))
+                queue = self._queues.pop(name)
+                count = min(len(queue), _get_round_capacity(len(queue[0].payload)))
+                tasks.create_task(self._finish_round([queue.popleft() for _ in range(count)]))
+                if queue:
+                    self._queues[name] = queue
+                if not self._queues:
+                    self._has_uploads.clear()
+
+    async def commit_upload(self, upload: PendingUpload, arrived_at: float, timeout_s: float) -> Outcome:
+        """Put `upload` into the next round and return its result.
+
+        `timeout_s` covers every wait. It counts from `arrived_at`, or from this node's last commit if that
+        is later, because an upload that waits in a moving queue should not be sent again. A large upload
+        gets the time of its transfer too, but only while the node has a quorum.
+        """
+        await self._wait_for_quorum()
+        self._queues.setdefault(upload.caller.federation, deque()).append(upload)
+        self._has_uploads.set()
+        transfer_s = len(upload.payload) / SLOWEST_BYTES_PER_S
+        while not upload.result.done():
+            remaining_s = max(arrived_at, self._committed_at) + timeout_s - time.monotonic()
+            if remaining_s + transfer_s * self._context.peers.local_status.has_quorum <= 0:
+                upload.result.cancel()
+                if upload.is_sent_to_ledger:
+                    raise OutcomeUnknownError(f"the ledger did not confirm the upload within {timeout_s:g} s")
+                raise self._context.create_refusal(f"no round was completed for {timeout_s:g} s")
+            await asyncio.wait([upload.result], timeout=max(remaining_s, HEARTBEAT_INTERVAL_S))
+        return upload.result.result()
+
+    async def store_payloads(self, runtime: FederationRuntime, payloads: list[Bytes]) -> list[StoredUpload]:
+        """Make payloads durable outside a round. Raises `UploadRefusedError`."""
+        stored, count = [], _get_round_capacity(runtime.schema.size_bytes)
+        for group in (payloads[start : start + count] for start in range(0, len(payloads), count)):
+            attempt_ids = [create_attempt_id(self._context.state.cluster.position) for _ in group]
+            distribution = Distribution(self._context, runtime, attempt_ids, group)
+            await distribution.send_parts()
+            stored += await distribution.wait_until_durable()
+        return stored
+
+    async def _finish_round(self, uploads: list[PendingUpload]) -> None:
+        _ROUND_SIZE.observe(len(uploads))
+        try:
+            await self._run_round(uploads)
+        except Exception as error:
+            for upload in _list_unanswered(uploads):
+                upload.result.set_exception(error)
+
+    async def _run_round(self, uploads: list[PendingUpload]) -> None:
+        try:
+            runtime = self._context.registry.get_active_runtime(uploads[0].caller.federation)
+            sketches = await run_kernel(
+                len(uploads) * runtime.schema.size_bytes, _summarize_uploads, runtime, uploads
+            )
+            for upload, sketch in zip(uploads, sketches, strict=True):
+                self._plan_upload(upload, sketch)
+            if not (uploads := _list_unanswered(uploads)):
+                return
+            stored = await self._store_and_blend(runtime, uploads)
+        finally:
+            self._round_slots.release()
+        await self._commit_records(
+            [each for each in zip(uploads, stored, strict=True) if not each[0].result.done()]
+        )
+
+    def _plan_upload(self, upload: PendingUpload, sketch: Sketch | FedkinError) -> None:
+        """Choose the neighbors, or answer the upload if it must not be stored."""
+        if upload.result.done():
+            return
+        try:
+            if isinstance(sketch, FedkinError):
+                raise sketch
+            runtime, client = get_client(self._context, upload.caller)
+        except FedkinError as error:
+            upload.result.set_exception(error)
+            return
+        upload.attempt_id = create_attempt_id(self._context.state.cluster.position)
+        if contains_sequence(client.used_sequences, upload.sequence):
+            upload.result.set_result(Outcome(Verdict.DUPLICATE))
+        elif upload.should_blend:
+            selection = runtime.attention.select_neighbors(client.index, sketch)
+            upload.plan = plan_blend(runtime.federation, upload.attempt_id, UNCOMMITTED_UPLOAD_ID, selection)
+            upload.profile = selection.profile
+        else:
+            upload.profile = runtime.attention.update_profile(client.index, sketch)
+
+    async def _store_and_blend(
+        self, runtime: FederationRuntime, uploads: list[PendingUpload]
+    ) -> list[StoredUpload]:
+        """Do both in one round trip. If the blend fails, the uploads get their models after the commit."""
+        attempt_ids, payloads = [each.attempt_id for each in uploads], [each.payload for each in uploads]
+        distribution = Distribution(self._context, runtime, attempt_ids, payloads)
+        await distribution.send_parts()
+        if not (plans := [upload.plan for upload in uploads if upload.plan]):
+            return await distribution.wait_until_durable()
+        assembly = Assembly(self._context, runtime, plans, distribution.sent_parts)
+        blend = asyncio.create_task(assembly.blend_models(get_transfer_timeout_s(runtime.schema.size_bytes)))
+        blend.add_done_callback(retrieve_exception)
+        try:
+            stored = await distribution.wait_until_durable()
+            with suppress(UnavailableError, UploadLostError):
+                for upload, model in zip([each for each in uploads if each.plan], await blend, strict=True):
+                    upload.model = model
+            return stored
+        finally:
+            blend.cancel()
+
+    async def _commit_records(self, uploads: list[tuple[PendingUpload, StoredUpload]]) -> None:
+        if not uploads:
+            return
+        for upload, _ in uploads:
+            upload.is_sent_to_ledger = True
+        records = [_create_record(*each, self._context.config.node_index) for each in uploads]
+        try:
+            outcomes = await self._context.ledger.appender.commit(records)
+        except UnavailableError as error:
+            raise UploadRefusedError(str(error)) from error
+        self._committed_at = time.monotonic()
+        for (upload, _), outcome in zip(uploads, outcomes, strict=True):
+            if not upload.result.done():
+                upload.result.set_result(outcome)
+
+    async def _wait_for_quorum(self) -> None:
         """Raise `UploadRefusedError` soon if an upload cannot succeed."""
         context = self._context
-        for _ in range(QUORUM_WAIT_HEARTBEAT_COUNT):
+        for _ in range(_QUORUM_WAIT_HEARTBEAT_COUNT):
             is_stalled = context.ledger.appender.get_stall_duration_s() > COMMIT_TIMEOUT_S
-            if context.has_peer_quorum and not is_stalled:
+            if not is_stalled and context.has_peer_quorum:
                 return
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
-        check_storage_quorum(context.config.node_count, context.peers.get_serving_nodes())
+        list_storing_nodes(context)
         if is_stalled:
             raise UploadRefusedError("the ledger has no quorum")
 
-    async def store_upload(
-        self, federation: str, payload: Bytes, plan: BlendPlan | None, arrived_at: float
-    ) -> tuple[StoredUpload, ModelBytes | None]:
-        """Make `payload` durable, and blend `plan` if its inputs are cached. Raises `UploadRefusedError`."""
-        if self._refused_at > arrived_at:
-            # Each upload in the queue would otherwise wait for its own timeout.
-            raise self._create_timeout_error("too few nodes synced the uploads ahead of this one in time")
-        position = self._context.state.cluster.position
-        inputs = plan.encode_inputs(UNCOMMITTED_UPLOAD_ID, position) if plan and plan.neighbors else b""
+
+def _get_round_capacity(payload_size: int) -> int:
+    return min(MAX_ROUND_UPLOADS, max(1, MAX_ROUND_BYTES // payload_size))
+
+
+def _list_unanswered(uploads: list[PendingUpload]) -> list[PendingUpload]:
+    return [upload for upload in uploads if not upload.result.done()]
+
+
+def _summarize_uploads(
+    runtime: FederationRuntime, uploads: list[PendingUpload]
+) -> list[Sketch | FedkinError]:
+    """Validate, hash and sketch each upload while it is in the CPU's cache."""
+    sketches: list[Sketch | FedkinError] = []
+    for upload in uploads:
         try:
-            result = await self._workers.call(Worker.store_upload, federation, payload, inputs, position)
-        except StoreTimeoutError as error:
-            self._refused_at = time.monotonic()
-            raise self._create_timeout_error(str(error)) from error
-        self._refused_at = 0.0
-        return result
+            sketches.append(runtime.attention.sketcher.validate_and_sketch(upload.payload))
+            upload.digest = compute_digest(upload.payload)
+        except FedkinError as error:
+            sketches.append(error)
+    return sketches
 
-    async def build_model(self, own: Upload | UncommittedUpload, plan: BlendPlan) -> BlendResult:
-        """Blend a new model, leaving out neighbors that cannot be read. Raises `UnavailableError`."""
-        for load_timeout_s in LOAD_TIMEOUTS_S:
-            try:
-                return await self.compute_blend(own, plan, load_timeout_s)
-            except MissingInputsError as error:
-                if OWN_INPUT_INDEX in error.input_indexes:
-                    raise
-                _OMITTED_INPUTS.inc(len(error.input_indexes))
-                plan = plan.omit_inputs(error.input_indexes)
-                if isinstance(own, UncommittedUpload):
-                    own.stored.blended_slices.clear()
-        raise UnavailableError(f"inputs of the model were still missing after {len(LOAD_TIMEOUTS_S)} passes")
 
-    async def compute_blend(
-        self, own: Upload | UncommittedUpload, plan: BlendPlan, load_timeout_s: float
-    ) -> BlendResult:
-        """Blend exactly `plan`. Raises `MissingInputsError`."""
-        position = self._context.state.cluster.position
-        if isinstance(own, UncommittedUpload):
-            inputs, stored = plan.encode_inputs(UNCOMMITTED_UPLOAD_ID, position), own.stored
-            task = AssemblyTask(
-                stored.attempt_id,
-                inputs,
-                load_timeout_s,
-                own.payload,
-                stored.blended_slices,
-                stored.late_nodes,
-            )
-        else:
-            inputs = plan.encode_inputs(own.upload_id, position)
-            task = AssemblyTask(own.attempt_id, inputs, load_timeout_s, None, {}, set())
-        return BlendResult(plan, *await self._workers.call(Worker.assemble_model, own.federation, task))
-
-    def _create_timeout_error(self, cause: str) -> UploadRefusedError:
-        """If heartbeats and the ledger still work, clients should back off instead of failing over."""
-        if self._context.peers.local_status.is_ready:
-            return OverloadedError(f"overloaded: {cause}")
-        return UploadRefusedError(f"no quorum: {cause}")
+def _create_record(upload: PendingUpload, stored: StoredUpload, node_index: int) -> UploadRecord:
+    caller, plan, model = upload.caller, upload.plan, upload.model
+    return UploadRecord(
+        federation=caller.federation,
+        client_id=caller.client_id,
+        credential_generation=caller.credential_generation or 0,
+        sequence=upload.sequence,
+        digest=upload.digest,
+        received_at_s=time.time(),
+        profile=upload.profile,
+        blend=plan.create_blend(model.digest, node_index) if plan and model else None,
+        **stored._asdict(),
+    )

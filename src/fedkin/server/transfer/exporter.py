@@ -18,7 +18,6 @@ from fedkin.protocol.transfer import (
     PageRows,
 )
 from fedkin.server.node import Node
-from fedkin.server.transfer.payloads import read_payload
 
 ROWS_PER_PAGE = 4096
 """The limit for each of uploads, models and clients."""
@@ -98,7 +97,9 @@ class Exporter:
     async def _read_retained_payload(self, upload: Upload) -> memoryview | None:
         try:
             return (
-                (await read_payload(self._node, upload)).data if self._context.is_retained(upload) else None
+                (await self._node.reader.read_payload(upload)).data
+                if self._context.is_retained(upload)
+                else None
             )
         except UnavailableError:
             await self._context.ledger.wait_until_current()

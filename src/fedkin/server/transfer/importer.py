@@ -24,7 +24,6 @@ from fedkin.protocol.names import validate_name, validate_sequence
 from fedkin.protocol.schema import Schema, compute_digest, view_bytes
 from fedkin.protocol.transfer import ExportDefinition, ExportedUpload, ImportStatus, PageRows, UploadBatch
 from fedkin.server.node import Node
-from fedkin.server.transfer.payloads import store_payloads
 
 _RECORD_BYTES = 512 * 2**10
 _PREDECESSOR_TIMEOUT_S = 10.0
@@ -50,13 +49,12 @@ class Importer:
         uploads = [upload for upload in batch.uploads if upload.upload_id > last_id]
         records = await asyncio.to_thread(_create_upload_records, name, uploads, batch.payloads)
         stored_ids = [upload_id for upload_id in records if upload_id in batch.payloads]
-        stored_records = await store_payloads(
-            self._node,
+        stored = await self._node.coordinator.store_payloads(
             self._context.registry.get_active_runtime(name),
-            [records[upload_id] for upload_id in stored_ids],
             [view_bytes(batch.payloads[upload_id]) for upload_id in stored_ids],
         )
-        records.update(zip(stored_ids, stored_records, strict=True))
+        for upload_id, each in zip(stored_ids, stored, strict=True):
+            records[upload_id] = msgspec.structs.replace(records[upload_id], **each._asdict())
         await self._wait_for_upload(name, batch.after_upload_id)
         imported = [
             ImportedUpload(each.upload_id, each.receipt.round_id, each.ordinal, records[each.upload_id])

@@ -1,0 +1,50 @@
+"""Each commit has its own deadline, and a refused one is in no later entry."""
+
+import asyncio
+
+import pytest
+
+from fedkin.ledger import appender as appender_module
+from fedkin.ledger.appender import Appender
+from fedkin.ledger.log import LogTimeoutError, LogUnavailableError
+from fedkin.ledger.records import DeletionRecord, decode_entry
+from fedkin.protocol.errors import OutcomeUnknownError, UnavailableError
+
+
+class FailingLog:
+    def __init__(self, error_type):
+        self.error_type, self.applied_names = error_type, []
+
+    async def append(self, data, timeout_s):
+        if self.error_type:
+            raise self.error_type
+        entry = decode_entry(data)
+        names = [record.federation for record in entry.records]
+        self.applied_names += names
+        self.appender.resolve_batch(entry.batch_id, names)
+
+
+@pytest.mark.parametrize(
+    ("log_error", "expected_error", "expected_names"),
+    [
+        (LogUnavailableError, UnavailableError, ["new"]),
+        (LogTimeoutError, OutcomeUnknownError, ["old", "new"]),
+    ],
+)
+async def test_new_record_does_not_inherit_the_deadline_of_an_old_one(
+    monkeypatch, log_error, expected_error, expected_names
+):
+    log = FailingLog(log_error)
+    appender = log.appender = Appender(log)
+    commits = []
+    for name, timeout_s in [("old", 0.1), ("new", 600)]:
+        monkeypatch.setattr(appender_module, "COMMIT_TIMEOUT_S", timeout_s)
+        commits.append(asyncio.create_task(appender.commit([DeletionRecord(name)])))
+        await asyncio.sleep(0)
+    task = asyncio.create_task(appender.run())
+    with pytest.raises(expected_error):
+        await commits[0]
+    log.error_type = None
+    assert await commits[1] == ["new"]
+    assert log.applied_names == expected_names
+    task.cancel()
