@@ -310,6 +310,20 @@ def test_sales_header_holds_weights_or_on_request_money(write_export):
     assert read_sales(path, accepts_money=True).rows["units"].sum() == 1.25
 
 
+@pytest.mark.parametrize(
+    ("content", "row_filter"),
+    [
+        (EXPORTS["orders with the status on the first line"], RowFilter("Financial Status", "paid")),
+        (
+            "Store,Date,SKU,Qty\nN,2024-03-18,K1,3\n,,K2,1\n,2024-03-25,K1,2\nS,2024-03-18,K1,7\n,,K2,7",
+            RowFilter("Store", "N"),
+        ),
+    ],
+)
+def test_filter_keeps_the_rows_that_continue_a_group(write_export, content, row_filter):
+    assert get_totals(read_sales(write_export(content), filters=[row_filter])) == EXPECTED_TOTALS
+
+
 def test_products_named_total_are_kept(write_export):
     rows = (f"2024-03-{day},K1,4\n2024-03-{day},Paste Total,{day - 14}\n" for day in range(18, 22))
     table = read_sales(write_export("Date,Item,Qty\n" + "".join(rows)))

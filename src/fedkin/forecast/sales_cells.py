@@ -1,5 +1,8 @@
 """Arranges the cells of a sales table as one row per date and product, whatever its layout."""
 
+import dataclasses
+from collections.abc import Mapping
+
 import polars as pl
 
 from fedkin.forecast.dates import name_numbered_weeks
@@ -25,6 +28,7 @@ def arrange_cells(table: Table, options: FileOptions) -> tuple[pl.DataFrame, dic
     columns = ("date", "product", "units", *table.layout.optional_columns)
     indexes = {column: index for column in columns if (index := table.choose_index(column)) is not None}
     headers = {column: table.header.cells[index] for column, index in indexes.items()}
+    table = dataclasses.replace(table, cells=_fill_stores_and_orders(table.cells, indexes, headers))
     cells = table.cells.select(
         "row",
         *map(str, table.header.pivot_indexes),
@@ -40,10 +44,6 @@ def arrange_cells(table: Table, options: FileOptions) -> tuple[pl.DataFrame, dic
     if "units" not in indexes:
         cells = cells.with_columns(units=pl.lit("1"))
         headers["units"] = "a row per unit"
-    if normalize_header(headers["product"]).startswith("lineitem"):
-        # Shopify states an order's status on its first line only.
-        order = pl.any_horizontal(pl.col(STATUS_COLUMNS).is_not_null()).cum_sum()
-        cells = cells.with_columns(pl.col(STATUS_COLUMNS).first().over(order))
     cells = _fill_groups(_fill_groups(cells, "date", "product"), "product", "date")
     return _join_date_parts(cells, headers), headers
 
@@ -70,6 +70,20 @@ def _unpivot_cells(cells: pl.DataFrame, table: Table, pivot_column: str) -> pl.D
     cells = cells.unpivot(list(values), index=other_columns, variable_name=pivot_column, value_name="units")
     is_empty = pl.col("units").is_null() | pl.col("units").is_in(["-", "\u2013"])
     return cells.filter(~is_empty).with_columns(pl.col(pivot_column).replace_strict(values))
+
+
+def _fill_stores_and_orders(
+    cells: pl.DataFrame, indexes: Mapping[str, int], headers: Mapping[str, str]
+) -> pl.DataFrame:
+    """Repeat what is stated only on the first row of a store or a Shopify order, for the row filters too."""
+    statuses = [str(indexes[column]) for column in STATUS_COLUMNS if column in indexes]
+    stores = [str(indexes["store"])] if "store" in indexes else []
+    if statuses and normalize_header(headers.get("product", "")).startswith("lineitem"):
+        order = pl.any_horizontal(pl.col(statuses).is_not_null()).cum_sum()
+        return cells.with_columns(pl.col(*statuses, *stores).first().over(order))
+    if stores and cells[stores[0]].null_count() and cells[stores[0]].drop_nulls().is_unique().all():
+        return cells.with_columns(pl.col(stores).forward_fill())
+    return cells
 
 
 def _fill_groups(cells: pl.DataFrame, group_column: str, member_column: str) -> pl.DataFrame:
