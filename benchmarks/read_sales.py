@@ -14,13 +14,13 @@ import polars as pl
 
 PRODUCT_COUNT = 3000
 MEASUREMENT = """
-import sys, time
+import os, sys, time
 from fedkin.forecast.sales import read_sales
-start = time.perf_counter()
+start, start_cpu_s = time.perf_counter(), sum(os.times()[:4])
 read_sales(sys.argv[1])
-elapsed_s = time.perf_counter() - start
+elapsed_s, cpu_s = time.perf_counter() - start, sum(os.times()[:4]) - start_cpu_s
 peak_kib = int(open("/proc/self/status").read().split("VmHWM:")[1].split()[0])
-print(f"{elapsed_s:.2f} s | {peak_kib // 1024} MB")
+print(f"{elapsed_s:.2f} s | {cpu_s:.2f} s CPU | {peak_kib // 1024} MB")
 """
 
 
