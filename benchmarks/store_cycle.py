@@ -52,6 +52,7 @@ def main() -> None:
         sales.tail(EXCEL_ROW_COUNT).write_excel(directory / "sales.xlsx")
         for name in ("sales.csv", "sales.parquet", "sales.xlsx"):
             options = ["--credentials", "store.toml", "--catalog", "catalog.csv", "--sales", name, "--once"]
+            options.append("--accept-smaller-export")  # A sheet holds only half of the rows.
             # GNU time, since a child of this large process would inherit its peak memory.
             wrapper = ["taskset", "-c", cores, "/usr/bin/time", "-f", "%M", "-o", "memory.txt"]
             start = time.perf_counter()

@@ -151,10 +151,11 @@ def run_agent(
                 directory, output_path, horizon_days, include_today, accept_smaller_export
             )
             cycle = Cycle(client, sales, catalog, settings)
+            notes = [_describe_headers(sales), *(f"rows left out: {issue}" for issue in sales.excluded)]
+            del sales  # Frees the rows before training.
             _print_report(cycle.run(), output_path, credentials)
-        click.echo(f"  {_describe_headers(sales)}")
-        for issue in sales.excluded:
-            click.echo(f"  rows left out: {issue}")
+        for note in notes:
+            click.echo(f"  {note}")
         if cycle.permanent_error is not None:
             raise cycle.permanent_error
 

@@ -101,8 +101,10 @@ class Cycle:
         self._adopted_path = settings.state_directory / "adopted_model.msgpack"
         self._cloud_path = settings.state_directory / "cloud_model.msgpack"
         self._export_summary = ExportSummary.from_sales(sales)
-        self._sales = exclude_running_period(sales, datetime.date.today(), settings.includes_today)
-        self.data = LocalData(self._sales, catalog)
+        sales = exclude_running_period(sales, datetime.date.today(), settings.includes_today)
+        self._sales: SalesTable | None = sales
+        """None once the shared catalog is settled, which frees the rows before training."""
+        self.data = LocalData(sales, catalog)
         self.candidates: dict[str, Candidate] = {}
         self._fingerprint: Parameters = {}
         self._has_forecast = False
@@ -120,6 +122,7 @@ class Cycle:
             self._exchange_model("cloud", Client.get_model)
         if len(self._catalog) < len(self._catalog_file):
             self._request_catalog_extension()
+        self._sales = None
         if "cloud" in self.candidates or "trained" not in self.candidates:
             self._train_model()
         if (trained := self.candidates.get("trained")) is None:
@@ -171,7 +174,7 @@ class Cycle:
     def _use_fingerprint(self, fingerprint: Bytes) -> None:
         """Share the products that `fingerprint` covers, unless a longer one is known. Others stay local."""
         count = self._catalog_file.check_fingerprint(fingerprint)
-        if self._fingerprint and count <= len(self._catalog):
+        if self._sales is None or (self._fingerprint and count <= len(self._catalog)):
             return
         if count != len(self._catalog):
             catalog = Catalog(self._catalog_file.products[:count])
