@@ -11,6 +11,9 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer as HttpServer
 
 from fedkin import AsyncClient, ModelPendingError, UploadRefusedError
+from fedkin.client.model_cache import ModelCache
+from fedkin.client.state import StateDirectory
+from fedkin.protocol.schema import compute_digest
 from tests.client.fixtures import PARAMETER_COUNT, create_parameters
 
 BODY_BYTES = 4 * PARAMETER_COUNT
@@ -36,7 +39,7 @@ def test_current_version_is_not_downloaded_again_also_after_a_restart(federation
 def test_cached_model_is_never_returned_in_place_of_the_current_one(federation, change):
     client = federation.create_client()
     client.sync(create_parameters(1))
-    path = federation.directory / "a" / "model.bin"
+    path = federation.directory / "a" / "outbox.bin"
     body = path.read_bytes()
     if change == "upload":
         client.upload(create_parameters(2))
@@ -50,6 +53,17 @@ def test_cached_model_is_never_returned_in_place_of_the_current_one(federation, 
     model = client.get_model()
     assert model.version == expected
     np.testing.assert_array_equal(model.parameters["weights"], expected)
+
+
+def test_cached_model_never_replaces_a_pending_upload(federation):
+    federation.create_client().sync(create_parameters(1))
+    directory = StateDirectory(federation.directory / "a", federation.name, "a")
+    cache, payload = ModelCache(directory), create_parameters(2)["weights"].view(np.uint8)
+    body = cache.read_body()
+    asyncio.run(directory.add_pending_upload(payload, compute_digest(payload)))
+    cache.write_body(body)
+    assert len(body) > BODY_BYTES
+    np.testing.assert_array_equal(directory.read_pending_payload(), payload)
 
 
 def test_retry_of_a_saved_upload_sends_no_body(federation):

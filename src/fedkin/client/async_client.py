@@ -58,7 +58,8 @@ class AsyncClient:
             credentials, Path(state_directory), timeout_s=timeout_s, keep_alive=keep_alive
         )
         self._directory = StateDirectory(Path(state_directory), credentials.federation, credentials.client_id)
-        self._model_cache = ModelCache(self._directory.path)
+        self._model_cache = ModelCache(self._directory)
+        self._received_body: bytearray | None = None
         self._path = f"/v1/federations/{credentials.federation}/clients/{credentials.client_id}"
         self._is_reconciled = False
 
@@ -206,6 +207,7 @@ class AsyncClient:
         await self._directory.update(
             pending_digest=None, highest_sequence=sequence, acknowledged_sequence=sequence, **changes
         )
+        self._cache_received_model()
         return result
 
     async def _read_pending_model(self, receipt: Receipt) -> Model:
@@ -263,7 +265,7 @@ class AsyncClient:
                 is_stale = response.headers.get("Fedkin-Stale") == "true"
                 return dataclasses.replace(cached[0], is_stale=is_stale, receipt=None), cached[1]
             result = self._parse_model(response)
-            self._model_cache.write_body(response.body)
+            self._received_body = response.body
             return result
 
         try:
@@ -273,7 +275,14 @@ class AsyncClient:
             request.accepts_encoded = True
             model, schema = await self.transport.send(request, parse_response)
         await self._directory.save_schema(schema, version=model.version, version_digest=model.digest)
+        self._cache_received_model()
         return model
+
+    def _cache_received_model(self) -> None:
+        """Call this after the state is saved, and before the caller can change the model's arrays."""
+        body, self._received_body = self._received_body, None
+        if body is not None:
+            self._model_cache.write_body(body)
 
     def _load_cached_model(self) -> tuple[Model, Schema] | None:
         """Return None if the cache is missing, corrupt or below the version floor."""
@@ -316,7 +325,7 @@ class AsyncClient:
         receipt = self._check_receipt(receipt or model.receipt)
         if not model.lineage or model.lineage[0].sequence < receipt.sequence:
             raise UnavailableError(f"model version {model.version} is older than upload {receipt.sequence}")
-        self._model_cache.write_body(response.body)
+        self._received_body = response.body
         return dataclasses.replace(model, receipt=receipt)
 
     def _parse_upload_response(self, response: Response) -> Receipt:

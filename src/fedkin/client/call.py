@@ -25,6 +25,7 @@ T = TypeVar("T")
 
 FIRST_BACKOFF_S = 0.1
 MAX_BACKOFF_S = 4.0
+DECLINED_BACKOFF_S = (2.0, 10.0)
 MAX_OVERLOAD_BACKOFF_S = 30.0
 BACKOFF_FACTOR = 1.5
 MAX_TIMEOUT_FACTOR = 10
@@ -188,8 +189,11 @@ class Call(Generic[T]):
         if is_overloaded:
             # Failing over at once would multiply the handshakes of an overloaded cluster by its size.
             # A declined handshake has no `Retry-After`. The wait so far then estimates the backlog.
-            waited_s = min(time.monotonic() - self._started_at, MAX_OVERLOAD_BACKOFF_S)
-            delay_s = attempt.retry_after_s or _jitter.uniform(1, 2 + waited_s)
+            shortest_s, longest_s = DECLINED_BACKOFF_S
+            longest_s += min(time.monotonic() - self._started_at, MAX_OVERLOAD_BACKOFF_S)
+            delay_s = (
+                _jitter.uniform(shortest_s, longest_s) if not attempt.is_accepted else attempt.retry_after_s
+            )
             self._extend_deadline(delay_s)
         if is_overloaded or endpoint in self._retry_times:
             delay_s = max(delay_s, self._retry_times.get(endpoint, 0.0) - time.monotonic())

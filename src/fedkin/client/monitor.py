@@ -28,7 +28,6 @@ FIRST_WAVE_SIZES = (1, 1, 3)
 """Each first probe of a node is a TLS handshake, so the waves start small. The fourth probes all the rest."""
 ACCEPT_TIMEOUT_S = 1.5
 PROBE_TIMEOUT_S = 5.0
-DECLINED_QUEUE_DELAY_S = 2.0
 
 
 async def probe_endpoint(pool: ConnectionPool, endpoint: Endpoint) -> bool | None:
@@ -42,7 +41,7 @@ async def probe_endpoint(pool: ConnectionPool, endpoint: Endpoint) -> bool | Non
             finally:
                 pool.release(endpoint, connection)
     except OverloadedError:
-        endpoint.queue_delay_s = max(endpoint.queue_delay_s, DECLINED_QUEUE_DELAY_S)
+        endpoint.queue_delay_s = PROBE_TIMEOUT_S
         return True
     except (UnavailableError, OSError):
         return None

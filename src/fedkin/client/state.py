@@ -17,6 +17,7 @@ from fedkin.protocol.files import create_directory, remove_temporary_files, writ
 from fedkin.protocol.int8 import INITIAL_DIGEST_KEY, Int8Schema
 from fedkin.protocol.schema import Bytes, Schema, TensorSpec, compute_digest, view_bytes
 
+OUTBOX_NAME = "outbox.bin"
 STATE_PADDING_BYTES = 1024
 
 
@@ -108,7 +109,7 @@ class StateDirectory:
 
     def read_pending_payload(self) -> Bytes | None:
         """Return the outbox, or None if it is missing or does not match its digest."""
-        return self._read_payload("outbox.bin", self.state.pending_digest)
+        return self._read_payload(OUTBOX_NAME, self.state.pending_digest)
 
     def load_schema(self) -> Schema | None:
         """Return None before the first model, and if the initial parameters are missing or corrupt."""
@@ -158,7 +159,7 @@ class StateDirectory:
         return file_lock
 
     async def _commit_state(
-        self, state: ClientState, payload: Bytes | None, file_name: str = "outbox.bin"
+        self, state: ClientState, payload: Bytes | None, file_name: str = OUTBOX_NAME
     ) -> None:
         state = msgspec.structs.replace(state, generation=state.generation + 1)
         content = msgspec.json.encode(state)

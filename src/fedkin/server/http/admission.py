@@ -24,7 +24,7 @@ MAX_PROCESSING_COUNTS: dict[RequestKind, int] = {"upload": 256, "read": 96, "que
 MIN_QUEUED_COUNT = 16
 """With this many requests of a kind in processing, the node completes them at its service rate."""
 SHEDDING_UPLOAD_COUNT = 128
-SHEDDING_BACKLOG_S = 10.0
+SHEDDING_BACKLOG_S = 5.0
 """Handshakes are declined while this many uploads are in processing and this much work was refused."""
 MIN_REQUEST_BYTES = 128 * 2**10
 """The least that a request is charged, which bounds the number of admitted requests."""

@@ -11,7 +11,9 @@ from collections.abc import Callable
 
 _USER_CANCELED_ALERT = bytes([21, 3, 3, 0, 2, 2, 90])  # RFC 8446: a record with one fatal alert.
 _MAX_CLIENT_HELLO_BYTES = 4096
-_MAX_BATCH_SIZE = 256
+_MAX_BATCH_SIZE = 1024
+_BATCH_INTERVAL_S = 0.025
+"""A wake-up for each connection would cost more than declining it."""
 
 
 class HandshakeShedder:
@@ -21,7 +23,7 @@ class HandshakeShedder:
         self._listener = listener
         self._on_decline = on_decline
         self._descriptors: list[int] = []
-        self._is_shedding = False
+        self._timer: asyncio.TimerHandle | None = None
         self._unused_listener = socket.socket(socket.AF_UNIX)
         self._unused_listener.bind("")
         self._unused_listener.listen(0)
@@ -33,22 +35,26 @@ class HandshakeShedder:
         return self._descriptors[-1]
 
     def set_shedding(self, is_shedding: bool) -> None:
-        if is_shedding == self._is_shedding or not self._descriptors:
+        if is_shedding == (self._timer is not None) or not self._descriptors:
             return
-        self._is_shedding = is_shedding
         source = self._unused_listener if is_shedding else self._listener
         for descriptor in self._descriptors:
             os.dup2(source.fileno(), descriptor, inheritable=False)
-        if is_shedding:
-            asyncio.get_running_loop().add_reader(self._listener, self._decline_connections)
+        if self._timer is None:
+            self._decline_periodically()
         else:
-            asyncio.get_running_loop().remove_reader(self._listener)
+            self._timer.cancel()
+            self._timer = None
             self._decline_connections()  # Granian has already had their readiness events.
 
     def close(self) -> None:
         self.set_shedding(False)
         self._descriptors.clear()
         self._unused_listener.close()
+
+    def _decline_periodically(self) -> None:
+        self._timer = asyncio.get_running_loop().call_later(_BATCH_INTERVAL_S, self._decline_periodically)
+        self._decline_connections()
 
     def _decline_connections(self) -> None:
         for _ in range(_MAX_BATCH_SIZE):
