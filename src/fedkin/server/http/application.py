@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import socket
 import time
 from typing import Any
 
@@ -67,10 +68,13 @@ class Application:
         self._discarding_count = 0
         self._error_log_times: dict[str, float] = {}
 
-    async def run(self) -> None:
+    async def run(self, listener: socket.socket) -> None:
         """Do the periodic work until cancelled."""
         await asyncio.gather(
-            metrics.measure_event_loop_delay(), self._dashboard.run(), self._publish_queue_delay()
+            metrics.measure_event_loop_delay(),
+            self._dashboard.run(),
+            self._publish_queue_delay(),
+            self.connection_limit.run(listener),
         )
 
     def record_declined_handshake(self) -> None:

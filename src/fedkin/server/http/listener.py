@@ -61,7 +61,7 @@ async def serve_http(node: Node, stop_event: asyncio.Event) -> None:
     servers = [_create_server(config, shedder.create_descriptor(), application) for _ in range(thread_count)]
     serving = asyncio.gather(*(server.serve() for server in servers))
     stopping = asyncio.create_task(stop_event.wait())
-    background = asyncio.gather(application.run(), application.connection_limit.run(listener))
+    background = asyncio.create_task(application.run(listener))
     _logger.info("http_listening", endpoint=config.get_endpoint(config.node_index), thread_count=thread_count)
     try:
         futures: list[asyncio.Future[Any]] = [serving, stopping, background]
