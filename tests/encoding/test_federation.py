@@ -98,6 +98,11 @@ def test_client_without_its_files_gets_the_same_model(federation):
         np.testing.assert_equal(recovered.parameters, model.parameters)
 
 
+def test_client_that_always_loses_its_state_rounds_differently_each_time(federation):
+    clients = [federation.create_client(state_name=f"state-{index}") for index in range(3)]
+    assert len({client.upload(create_parameters(1)).digest for client in clients}) == 3
+
+
 def test_state_with_other_initial_parameters_is_refused(cluster, federation):
     with LocalCluster(1) as other_cluster:
         other_cluster.create_federation(federation.name, create_parameters(7), encoding="int8")

@@ -192,7 +192,8 @@ def check_encoded_upload(data):
 
 
 def create_encoded_model_body(version, payload):
-    envelope = msgspec.json.encode(ModelEnvelope(ModelInfo("a", version, compute_digest(payload), [])))
+    lineage = [LineageEntry("a", 1, 2, "digest", 1.0)] * version
+    envelope = msgspec.json.encode(ModelEnvelope(ModelInfo("a", version, compute_digest(payload), lineage)))
     return ENCODED_SCHEMA.create_header(envelope, is_initial=not version) + bytes(payload)
 
 

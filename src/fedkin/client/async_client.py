@@ -126,6 +126,7 @@ class AsyncClient:
         async with self._directory.lock(self.transport.timeout_s):
             try:
                 if not self._directory.state.tensors:
+                    await self._reconcile_state()
                     await self._read_model()
                 schema, state = await self._load_schema(), self._directory.state
                 # The sequence seeds the rounding. It is constant until the outcome is known, so a caller
@@ -247,7 +248,13 @@ class AsyncClient:
         )
         if status.highest_sequence > state.highest_sequence and not is_continued:
             # A pending upload is superseded, so that a retry could not change any model.
-            await self._directory.update(highest_sequence=status.highest_sequence, pending_digest=None)
+            # A client that loses its state before every sync would otherwise always round with one seed.
+            acknowledged = state.acknowledged_sequence if state.highest_sequence else status.highest_sequence
+            await self._directory.update(
+                highest_sequence=status.highest_sequence,
+                acknowledged_sequence=acknowledged,
+                pending_digest=None,
+            )
         if state.version is not None and status.version > state.version:
             await self._directory.update(version=status.version, version_digest=None)
         self._is_reconciled = True
