@@ -10,6 +10,7 @@ import safetensors.numpy
 
 from fedkin import InvalidRequestError, InvalidUploadError, OutcomeUnknownError
 from fedkin.client.audit import audit_model
+from fedkin.protocol.messages import FederationSettings
 from fedkin.testing import LocalCluster
 from tests.client.fixtures import create_federation  # noqa: F401
 from tests.http.raw_client import RawClient, read_response
@@ -153,7 +154,8 @@ def test_client_that_does_not_know_the_encoding_is_told_to_upgrade(cluster, fede
 def test_encoding_is_fixed_at_creation(cluster, federation):
     with pytest.raises(InvalidRequestError, match="fixed at creation"):
         cluster.admin.update_settings(federation.name, {"encoding": "float32"})
-    assert cluster.admin.update_settings(federation.name, {"neighbor_count": 3}).settings.encoding == "int8"
+    for settings in ({"neighbor_count": 3}, FederationSettings(neighbor_count=4)):
+        assert cluster.admin.update_settings(federation.name, settings).settings.encoding == "int8"
 
 
 def test_code_of_the_manual_syncs(cluster, create_federation, tmp_path):  # noqa: F811

@@ -112,7 +112,11 @@ class AdminClient:
         return self._send(request, FederationInfo)
 
     def update_settings(self, name: str, settings: FederationSettings | Mapping[str, Any]) -> FederationInfo:
-        """Replace all settings, or with a mapping only those that it names."""
+        """Replace all settings but the encoding, or with a mapping only those that it names."""
+        if isinstance(settings, FederationSettings) and settings.encoding == FederationSettings().encoding:
+            settings = {
+                key: value for key, value in msgspec.to_builtins(settings).items() if key != "encoding"
+            }
         request = Request(
             "PATCH", f"{_get_path(name)}/settings", [_encode_settings(settings)], "application/json"
         )
