@@ -1,4 +1,4 @@
-"""Measures what two machines cost without fedkin: a bare TLS exchange, the link, and synced writes.
+"""Measures what two machines cost without fedkin: a bare TLS exchange, and one TCP stream.
 
 Both take a node directory of `fedkin cluster init` for its certificates and ports. That node must be stopped.
 
@@ -11,7 +11,6 @@ import os
 import socket
 import ssl
 import sys
-import tempfile
 import threading
 import time
 from pathlib import Path
@@ -24,7 +23,6 @@ from granian.server.embed.asyncio import Server
 from fedkin.cluster.config import NodeConfig, load_config
 
 MODEL = os.urandom(800_000)
-FRAGMENT = MODEL[:400_000]
 BLOCK = MODEL * 10
 SAMPLE_COUNT = 500
 BLOCK_COUNT = 125
@@ -91,22 +89,6 @@ def measure_link(config: NodeConfig) -> None:
     )
 
 
-def time_synced_writes(data: bytes, write_count: int) -> list[float]:
-    durations_s = []
-    with tempfile.TemporaryFile(buffering=0) as file:
-        for _ in range(write_count):
-            start_s = time.monotonic()
-            file.write(data)
-            os.fdatasync(file.fileno())
-            durations_s.append(time.monotonic() - start_s)
-    return durations_s
-
-
-def measure_disk() -> None:
-    print_latency("400 KB append and fdatasync under TMPDIR", time_synced_writes(FRAGMENT, SAMPLE_COUNT))
-    print(f"8 MB appends and fdatasync: {8 / np.mean(time_synced_writes(BLOCK, BLOCK_COUNT)):.0f} MB/s")
-
-
 if __name__ == "__main__":
     match sys.argv[1:]:
         case ["serve", path]:
@@ -115,6 +97,5 @@ if __name__ == "__main__":
             node_config = load_config(Path(path))
             asyncio.run(measure_exchanges(node_config))
             measure_link(node_config)
-            measure_disk()
         case _:
             sys.exit(__doc__)

@@ -48,6 +48,18 @@ def test_shards_and_processes_partition_the_schedule():
     assert sum(part.divide_total(17) for part in parts) == 17
 
 
+@pytest.mark.parametrize("fleet_kind", ["clustered", "continuous", "alike"])
+def test_encoded_fleet_is_the_float32_fleet_up_to_rounding(fleet_kind):
+    exact, encoded = (
+        SyntheticFleet(Workload(client_count=50, parameter_count=1000, fleet=fleet_kind, encoding=encoding))
+        for encoding in ("float32", "int8")
+    )
+    payload = encoded.generate_payload(7, 10**15)
+    encoded.schema.check_finite(payload)
+    difference = encoded.schema.decode(payload)["weights"] - exact.generate_values(7, 10**15)
+    assert 0 < np.abs(difference).max() <= 1.5 * encoded.max_encoding_error < 0.01
+
+
 def find_nearest_clients(workload):
     fleet = SyntheticFleet(workload)
     uploads = np.stack(

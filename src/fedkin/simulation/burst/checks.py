@@ -81,7 +81,8 @@ class AnswerChecker:
             self._fleet.generate_values(get_client_index(entry.client_id), entry.sequence, positions)
             for entry in model.lineage
         ]
+        weights = [entry.weight * self._fleet.value_unit for entry in model.lineage]
         # einsum, unlike dot, starts no BLAS threads.
-        expected = np.einsum("i,ij", [entry.weight for entry in model.lineage], np.array(inputs))
+        expected = np.einsum("i,ij", weights, np.array(inputs))
         tolerance = 1e-6 * np.abs(expected).max() + self._fleet.max_encoding_error
         return bool(np.abs(actual[positions] - expected).max() <= tolerance)

@@ -6,11 +6,20 @@ orthogonal, and adding them is far cheaper than drawing new numbers.
 """
 
 import math
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedkin.protocol.int8 import MAX_LEVEL, create_schema
+from fedkin.protocol.int8 import (
+    BLOCK_BYTES,
+    BLOCK_HEADER_BYTES,
+    EXPONENT_BIAS,
+    MAX_LEVEL,
+    NONCE_MASK,
+    VALUES_PER_BLOCK,
+    create_schema,
+)
 from fedkin.protocol.schema import Bytes, Schema
 from fedkin.simulation.burst.workload import HUB_INDEX, Workload, get_client_id
 
@@ -30,7 +39,7 @@ class SyntheticFleet:
         size, client_count = workload.parameter_count, workload.client_count
         generator = np.random.default_rng([workload.seed, 0])
 
-        def draw_pool(window_count: int, variance: float) -> NDArray[np.float32]:
+        def draw_pool(window_count: int, variance: float) -> NDArray[Any]:
             scale = np.float32(_NOISE_SCALE * math.sqrt(variance))
             return generator.standard_normal(size + window_count, np.float32) * scale
 
@@ -48,29 +57,45 @@ class SyntheticFleet:
         self.schema = create_schema(workload.encoding, declared, declared.pack(self.initial_parameters))
         pools = [self._client_pool, self._sequence_pool, self._position_pool]
         pools += [self._position_pool] * (workload.fleet == "continuous")
-        max_step = 2 * sum(float(np.abs(pool).max()) for pool in pools) / MAX_LEVEL
+        max_magnitude = sum(float(np.abs(pool).max()) for pool in pools)
+        max_step = 2 * max_magnitude / MAX_LEVEL
         self.max_encoding_error = 2 * max_step if workload.encoding == "int8" else 0.0
         """How far the rounding of the uploads and of the model can move one value of a model."""
+        self.value_unit = 1.0
+        """What one unit of `generate_values` is worth as a parameter."""
+        # Encoding takes a quarter of a generator's CPU time, so sums of windows use pools of 8-bit levels.
+        if workload.encoding == "int8" and workload.fleet != "continuous" and not workload.has_hub:
+            self._exponent = math.ceil(math.log2(max_magnitude / (MAX_LEVEL - len(pools))))
+            self.value_unit = self.max_encoding_error = 2.0**self._exponent
+            self._client_pool, self._sequence_pool, self._position_pool = (
+                np.rint(pool / self.value_unit).astype(np.int8) for pool in pools
+            )
 
     def generate_payload(self, client_index: int, sequence: int) -> Bytes:
         values = self.generate_values(client_index, sequence)
         if self._workload.encoding == "float32":
             return values.view(np.uint8)  # `encode` would copy and validate them.
-        return self.schema.encode({"weights": values}, get_client_id(client_index), sequence)
+        if values.dtype != np.int8:
+            return self.schema.encode({"weights": values}, get_client_id(client_index), sequence)
+        blocks = np.empty((self.schema.size_bytes // BLOCK_BYTES, BLOCK_BYTES), np.uint8)
+        blocks[:, :BLOCK_HEADER_BYTES] = self._exponent + EXPONENT_BIAS, sequence & NONCE_MASK
+        levels = np.concatenate([values, np.zeros(-len(values) % VALUES_PER_BLOCK, np.int8)])
+        blocks[:, BLOCK_HEADER_BYTES:] = levels.view(np.uint8).reshape(-1, VALUES_PER_BLOCK)
+        return blocks.reshape(-1)
 
     def generate_values(
         self, client_index: int, sequence: int, positions: slice = slice(None)
-    ) -> NDArray[np.float32]:
-        """Return the parameters of an upload at `positions`."""
+    ) -> NDArray[Any]:
+        """Return the parameters of an upload at `positions`, in multiples of `value_unit`."""
 
-        def get_window(pool: NDArray[np.float32], offset: int) -> NDArray[np.float32]:
+        def get_window(pool: NDArray[Any], offset: int) -> NDArray[Any]:
             return pool[offset : offset + self._workload.parameter_count][positions]
 
         window = (client_index * 104_729 + sequence * 7_919) % _SEQUENCE_WINDOW_COUNT
-        noise = get_window(self._sequence_pool, window)
+        noise: NDArray[Any] = get_window(self._sequence_pool, window)
         if self._workload.has_hub and client_index == HUB_INDEX:
-            return noise * np.float32(0.1)
-        values = noise + get_window(self._client_pool, client_index)
+            return np.multiply(noise, np.float32(0.1))
+        values: NDArray[Any] = noise + get_window(self._client_pool, client_index)
         if self._workload.fleet == "clustered":
             values += get_window(self._position_pool, self.groups[client_index])
         elif self._workload.fleet == "continuous":
