@@ -3,7 +3,7 @@
 ## The running week
 
 A weekly export in mid-week has a last row of three days, which looked like a fall in demand. Leaving out every week
-whose date is less than seven days old was my first rule. It is wrong for a file that labels weeks by their last day:
+whose date is less than seven days old was my first idea. It is wrong for a file that labels weeks by their last day:
 the store would lose its newest complete week, and half of a 14-day forecast would lie in the past. So a header that says
 "start" or "ending" decides. Under `date` or `week`, and for a file whose modification time lies within its last week,
 the total decides: is it nearer to a usual week, or to the share of the days so far? On the sixth day the two differ
