@@ -21,11 +21,14 @@ SIZE = 6000
 PATTERN_BYTES = 32
 # Shorter waits than a real node's, which would take two minutes.
 NODE_SCRIPT = """
+import sys
 from fedkin.cli import main
 from fedkin.ledger import retention
-from fedkin.server import admin
+from fedkin.server import admin, node
 retention.MAX_ATTEMPT_AGE_S = 4
 admin.MAX_FEDERATION_COUNT = 4
+if etcd_purge := sys.modules.get("fedkin.cluster.etcd_purge"):
+    etcd_purge._STEP_INTERVAL_S = 0.02
 main()
 """
 NODE_COMMAND = [sys.executable, "-c", NODE_SCRIPT]

@@ -11,7 +11,7 @@ from faults.workload import Workload
 from fedkin.client import transfer
 from fedkin.client.admin import AdminClient
 from fedkin.client.audit import audit_model, audit_uploads
-from fedkin.protocol.errors import ConflictError, FederationMovedError, UploadRefusedError
+from fedkin.protocol.errors import ConflictError, ExpiredError, FederationMovedError, UploadRefusedError
 from fedkin.protocol.messages import Location
 from fedkin.protocol.transfer import PhaseChange
 from fedkin.testing import LocalCluster
@@ -170,3 +170,24 @@ def test_abandoned_pause_ends_and_forbids_its_hand_over(destination):
         assert "already exists" in run_command(source, *arguments, exit_code=1)
         assert "TLS" in run_command(source, *arguments, "--endpoint", "http://127.0.0.1:1", exit_code=1)
         assert client.sync(WORKLOAD.create_parameters("store", 3)).version == 3
+
+
+def test_federation_moves_back_with_its_erasures(destination):
+    with create_source() as source:
+        source.create_federation("returning", WORKLOAD.initial_parameters, encoding="int8")
+        clients = [source.create_client("returning", client_id) for client_id in "abc"]
+        for nonce, client in enumerate(clients * 2):
+            client.sync(WORKLOAD.create_parameters("same-group", nonce))
+        run_command(source, "federation", "move", "returning", "--to", destination.admin_path)
+        destination.admin.erase_client("returning", "a", confirm="a")
+        model = clients[1].sync(WORKLOAD.create_parameters("same-group", 10))
+        arguments = ("federation", "move", "returning", "--to", source.admin_path)
+        assert "already exists" in run_command(destination, *arguments, exit_code=1)
+        source.admin.delete_federation("returning", confirm="returning")
+        run_command(destination, *arguments)
+        assert clients[1].get_model().lineage == model.lineage
+        assert clients[1].sync(WORKLOAD.create_parameters("same-group", 11)).version == model.version + 1
+        assert source.admin.get_client_status("returning", "b").highest_sequence == 4
+        assert audit_uploads(source.admin).upload_count == 6
+        with pytest.raises(ExpiredError):
+            source.admin.get_upload("returning", "a", 2)

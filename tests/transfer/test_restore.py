@@ -7,6 +7,7 @@ import pytest
 
 from faults.workload import Workload
 from fedkin import Client
+from fedkin.client.admin import AdminClient
 from fedkin.client.audit import audit_model, audit_uploads
 from fedkin.protocol.errors import AuthenticationError, ExpiredError, FedkinError
 from fedkin.testing import LocalCluster
@@ -67,15 +68,15 @@ def test_clients_continue_after_each_restore_of_an_old_backup(encoding, tmp_path
             name: sync(clients[name], nonce).version for nonce, name in enumerate(["a", "a", "new"], 10)
         }
         for missing_text in ("4 to 5", "4 to 6"):
-            cluster.admin.revoke_client("chain", "b")
+            if missing_text == "4 to 5":
+                run_command(cluster, "client", "revoke", "chain", "b")
             replace_by_empty_cluster(cluster)
             for _ in range(2):
                 assert "4 tokens are valid" in run_command(cluster, "federation", "restore", path)
             with pytest.raises(FedkinError, match="suspended"):
                 clients["b"].get_model()
             run_command(cluster, "federation", "resume", "chain", input_text="no\n", exit_code=1)
-            cluster.admin.revoke_client("chain", "b")
-            run_command(cluster, "federation", "resume", "chain", "--confirm", "chain")
+            assert "revoked: b" in run_command(cluster, "federation", "resume", "chain", "--confirm", "chain")
             with pytest.raises(AuthenticationError):
                 clients["b"].get_model()
 
@@ -101,6 +102,48 @@ def test_clients_continue_after_each_restore_of_an_old_backup(encoding, tmp_path
         # Without its state, a client skips every sequence that the backup may lack.
         with Client(cluster.create_credentials("chain", ["c"])[0], tmp_path / "empty") as client:
             assert sync(client, 30).receipt.sequence > 10**12
+
+
+def test_restore_after_a_deletion_repeats_the_logged_changes(tmp_path):
+    path, resume = tmp_path / "chain.backup", ("federation", "resume", "chain", "--confirm", "chain")
+    with LocalCluster(3, tls=True) as cluster, AdminClient.from_file(cluster.admin_path) as admin:
+        admin.create_federation("chain", WORKLOAD.initial_parameters)
+        credentials = {
+            each.client_id: each for each in admin.enroll_clients("chain", ["a", "erased", "rotated"])
+        }
+
+        def sync_once(client_id, nonce):
+            with Client(credentials[client_id], tmp_path / client_id) as client:
+                return sync(client, nonce)
+
+        for nonce, client_id in enumerate(["erased", "rotated", "a"] * 2):
+            model = sync_once(client_id, nonce)
+        assert "erased" in [entry.client_id for entry in model.lineage]
+        run_command(cluster, "federation", "backup", "chain", path)
+        sync_once("a", 10)
+        admin.erase_client("chain", "erased", confirm="erased")
+        credentials["rotated"] = admin.rotate_client("chain", "rotated")
+        (credentials["late"],) = admin.enroll_clients("chain", ["late"])
+        admin.delete_federation("chain", confirm="chain")
+
+        assert "DELETED" in run_command(cluster, "federation", "restore", path)
+        assert "--undelete" in run_command(cluster, *resume, exit_code=1)
+        run_command(cluster, *resume, "--undelete")
+        assert is_expired(cluster, "erased", 2)
+        audit = audit_model(admin, "chain", "a")
+        assert audit.problems == [] and "erased" not in [entry.client_id for entry in audit.model.lineage]
+        with pytest.raises(AuthenticationError):
+            sync_once("erased", 11)
+        assert [sync_once(each, 12).receipt.sequence for each in ("a", "rotated", "late")] == [4, 3, 1]
+        audit = audit_uploads(admin)
+        assert (audit.upload_count, audit.failures) == (7, [])
+
+        replacement = tmp_path / "replacement"
+        run_command(
+            None, "cluster", "init", "localhost", "--directory", replacement, "--replaces", cluster.directory
+        )
+        for name in ("node-0/ca.pem", "admin.changes.jsonl"):
+            assert (replacement / name).read_bytes() == (cluster.directory / name).read_bytes()
 
 
 def copy_directory(source, destination):

@@ -11,10 +11,12 @@ import click
 from fedkin.cli.admin_options import json_option, pass_admin_client, print_json, print_table
 from fedkin.cli.parameter_types import DIRECTORY_PATH
 from fedkin.client.admin import AdminClient
+from fedkin.client.change_log import get_change_log_path
 from fedkin.cluster.config import MAX_NODE_COUNT, Member, is_loopback, load_config
 from fedkin.cluster.local_nodes import LocalNodes
 from fedkin.cluster.membership_state import write_bootstrap_marker
 from fedkin.cluster.provision import ClusterDirectory, create_member
+from fedkin.protocol.files import write_atomically
 from fedkin.protocol.messages import ClusterStatus
 
 DEFAULT_PORT = 7400
@@ -53,6 +55,12 @@ def command() -> None:
 @click.option("--load-balancer", metavar="URL", help="The one endpoint for clients, as https://HOST[:PORT].")
 @_extra_name_option
 @click.option("--tls", "force_tls", is_flag=True, help="Use TLS on loopback too. Elsewhere it is always on.")
+@click.option(
+    "--replaces",
+    "old_directory",
+    type=DIRECTORY_PATH,
+    help="The directory of a lost cluster. Its CA, which the clients trust, and its change log are kept.",
+)
 def initialize_cluster(
     addresses: tuple[str, ...],
     directory: Path,
@@ -61,6 +69,7 @@ def initialize_cluster(
     load_balancer: str | None,
     extra_names: tuple[str, ...],
     force_tls: bool,
+    old_directory: Path | None,
 ) -> None:
     """Write the configuration, certificates and secrets of a new cluster.
 
@@ -76,7 +85,12 @@ def initialize_cluster(
         "public_endpoint": load_balancer and load_balancer.rstrip("/"),
     }
     files = ClusterDirectory(directory)
-    files.create(members, tls=tls, extra_names=extra_names, node_settings=settings)
+    old_files = old_directory and ClusterDirectory(old_directory)
+    authority = old_files.load_authority() if old_files and old_files.load_configs()[0].tls else None
+    tls |= authority is not None
+    files.create(members, tls=tls, extra_names=extra_names, node_settings=settings, authority=authority)
+    if old_files and (change_log_path := get_change_log_path(old_files.admin_path)).exists():
+        write_atomically(get_change_log_path(files.admin_path), change_log_path.read_bytes(), mode=0o600)
     click.echo(f"Wrote a cluster of {len(members)} to {files.path}, with TLS {'on' if tls else 'off'}.\n")
     print_table(
         ["Copy this directory", "to this host"],

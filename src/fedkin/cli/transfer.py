@@ -18,7 +18,7 @@ from fedkin.cli.admin_options import (
 from fedkin.cli.parameter_types import EXISTING_FILE, FILE_PATH
 from fedkin.client.admin import AdminClient
 from fedkin.client.transfer import back_up_federation, move_federation, restore_federation, verify_backup
-from fedkin.protocol.admin import RestoreGap, RestoreReport
+from fedkin.protocol.admin import RestoreGap
 from fedkin.protocol.errors import FedkinError
 from fedkin.protocol.transfer import ExportSummary
 
@@ -51,20 +51,21 @@ def restore(admin: AdminClient, file: Path) -> None:
     name = restore_federation(admin, file)
     click.echo(f"Restored federation {name}")
     if admin.get_federation(name).phase == "suspended":
-        _print_warning(name, admin.get_restore_report(name))
+        _print_missing_data(admin, name)
         click.echo(f"It refuses all clients until you run: fedkin federation resume {name}")
 
 
 @click.command("resume")
 @click.argument("name")
 @click.option("--confirm", metavar="NAME", help="The name again, instead of the prompt.")
+@click.option("--undelete", is_flag=True, help="Resume it although it was deleted after the backup.")
 @pass_admin_client
-def resume(admin: AdminClient, name: str, confirm: str | None) -> None:
-    """Let a restored federation serve, after you have repeated the revocations that its backup lacks."""
+def resume(admin: AdminClient, name: str, confirm: str | None, undelete: bool) -> None:
+    """Repeat the logged credential changes that a restored federation lacks, and let it serve."""
     if admin.get_federation(name).phase == "suspended":
-        _print_warning(name, admin.get_restore_report(name))
-        confirm = confirm or click.prompt("Type the federation's name to admit these tokens")
-    admin.resume_federation(name, confirm=confirm or name)
+        _print_missing_data(admin, name)
+        confirm = confirm or click.prompt("Type the federation's name to admit its clients")
+    admin.resume_federation(name, confirm=confirm or name, undelete=undelete)
     click.echo(f"Federation {name} is active")
 
 
@@ -149,15 +150,22 @@ def _create_progress_printer() -> Callable[[str], None]:
     return print_progress
 
 
-def _print_warning(name: str, report: RestoreReport) -> None:
-    valid_count = sum(gap.has_credential for gap in report.clients)
+def _print_missing_data(admin: AdminClient, name: str) -> None:
+    report, missing = admin.get_restore_report(name), admin.find_missing_changes(name)
+    click.echo(f"The backup lacks everything after round {report.round_id}, {format_time(report.time_s)}.")
+    click.echo(f"Uploads: 'fedkin federation restore-report {name}' lists the missing ones by client.")
+    click.echo(f"Changes that are logged in {admin.change_log_path}, and that 'resume' repeats:")
+    for text, client_ids in {
+        "erased": missing.erased_ids,
+        "revoked": missing.revoked_ids,
+        "enrolled or rotated": list(missing.token_hashes),
+    }.items():
+        click.echo(f"  {text}: {', '.join(client_ids) or 'none'}")
+    if missing.is_deleted:
+        click.echo("The federation was DELETED after the backup.")
     click.echo(
-        f"The backup lacks everything after round {report.round_id}, {format_time(report.time_s)}:\n"
-        f"  - Revocations, rotations and erasures. {valid_count:,} tokens are valid, also any that were "
-        "withdrawn later. Repeat those commands.\n"
-        "  - The federation's deletion, if it was deleted later. Delete it again.\n"
-        "  - Enrollments and changes of settings.\n"
-        f"  - Uploads and models. 'fedkin federation restore-report {name}' lists them by client."
+        "Repeat changes of settings yourself, and revocations, erasures and deletions that were made with "
+        f"another admin file. {sum(gap.has_credential for gap in report.clients):,} tokens are valid."
     )
 
 

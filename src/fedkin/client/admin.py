@@ -10,6 +10,14 @@ from urllib.parse import urlencode
 import msgspec
 from numpy.typing import ArrayLike
 
+from fedkin.client.change_log import (
+    Action,
+    MissingChanges,
+    append_change,
+    find_missing_changes,
+    get_change_log_path,
+    read_changes,
+)
 from fedkin.client.credentials import Credentials
 from fedkin.client.event_loop import run_blocking
 from fedkin.client.model import parse_model
@@ -71,6 +79,7 @@ class AdminClient:
     """Blocking calls that retry and fail over until `timeout_s`. Every call is safe to repeat.
 
     `on_outage` gets a description when a call finds that no endpoint serves it, and goes on retrying.
+    Credential changes, erasures and deletions are appended to `change_log_path`, for `resume_federation`.
     """
 
     def __init__(
@@ -81,7 +90,9 @@ class AdminClient:
         *,
         timeout_s: float = DEFAULT_TIMEOUT_S,
         on_outage: Callable[[str], None] | None = None,
+        change_log_path: Path | None = None,
     ) -> None:
+        self.change_log_path = change_log_path
         self.endpoints = list(endpoints)
         self.ca_certificate = ca_certificate
         self._schemas: dict[str, Schema] = {}
@@ -99,7 +110,12 @@ class AdminClient:
     ) -> Self:
         file = load_admin_file(path)
         return cls(
-            file.endpoints, file.admin_token, file.ca_certificate, timeout_s=timeout_s, on_outage=on_outage
+            file.endpoints,
+            file.admin_token,
+            file.ca_certificate,
+            timeout_s=timeout_s,
+            on_outage=on_outage,
+            change_log_path=get_change_log_path(path),
         )
 
     def create_federation(
@@ -125,6 +141,7 @@ class AdminClient:
     def delete_federation(self, name: str, *, confirm: str) -> None:
         """Delete a federation and all of its data irreversibly. `confirm` must be `name` again."""
         self._fetch(Request("DELETE", f"{_get_path(name)}?{urlencode({'confirm': confirm})}"))
+        self._log_change(name, "delete", {})
 
     def get_federation(self, name: str) -> FederationInfo:
         return self._send(Request("GET", _get_path(name)), FederationInfo)
@@ -157,14 +174,12 @@ class AdminClient:
         """Make tokens valid, in atomic batches. Without `replace`, an existing other token is a conflict."""
         if len({item.client_id for item in credentials}) < len(credentials):
             raise InvalidRequestError("client_ids contains duplicates")
-        for start in range(0, len(credentials), MAX_CREDENTIAL_COUNT):
-            batch = credentials[start : start + MAX_CREDENTIAL_COUNT]
-            update = CredentialsUpdate({item.client_id: hash_token(item.token) for item in batch}, replace)
-            path = f"{_get_path(federation)}/credentials"
-            self._fetch(Request("POST", path, [msgspec.json.encode(update)], "application/json"))
+        token_hashes = {item.client_id: hash_token(item.token) for item in credentials}
+        self._set_token_hashes(federation, token_hashes, replace)
 
     def revoke_client(self, federation: str, client_id: str) -> None:
         self._fetch(Request("DELETE", f"{_get_path(federation, client_id)}/credential"))
+        self._log_change(federation, "set_credentials", {client_id: None})
 
     def erase_client(self, federation: str, client_id: str, *, confirm: str) -> list[str]:
         """Revoke a client, erase its data irreversibly, and rebuild the current models that used it.
@@ -173,6 +188,7 @@ class AdminClient:
         """
         path = f"{_get_path(federation, client_id)}/data?{urlencode({'confirm': confirm})}"
         dependent_ids = self._send(Request("DELETE", path), list[str])
+        self._log_change(federation, "erase", {client_id: None})
 
         def rebuild_model(dependent_id: str) -> None:
             self._fetch(Request("GET", f"{_get_path(federation, dependent_id)}/model"))
@@ -181,13 +197,30 @@ class AdminClient:
             list(executor.map(rebuild_model, dependent_ids))
         return dependent_ids
 
-    def resume_federation(self, name: str, *, confirm: str) -> None:
-        """Let a restored federation serve every token that is valid in it. `confirm` must be `name` again."""
+    def find_missing_changes(self, name: str) -> MissingChanges:
+        """Return the changes in the change log that a restored federation lacks."""
+        time_s = self.get_restore_report(name).time_s
+        changes = read_changes(self.change_log_path, name, time_s) if self.change_log_path else []
+        return find_missing_changes(changes, self.list_clients(name))
+
+    def resume_federation(self, name: str, *, confirm: str, undelete: bool = False) -> None:
+        """Repeat the missing changes, and let a restored federation serve. `confirm` must be `name` again."""
         if confirm != name:
             raise InvalidRequestError(f"confirm must be the federation's name, {name!r}")
         status = self.get_phase(name)
         if status.phase in ("importing", "moved"):
             raise ConflictError(f"federation {name!r} cannot be resumed, because it is {status.phase}")
+        if status.phase == "suspended":
+            missing = self.find_missing_changes(name)
+            if missing.is_deleted and not undelete:
+                raise ConflictError(
+                    f"federation {name!r} was deleted after its backup: delete it again, or pass --undelete"
+                )
+            for client_id in missing.erased_ids:
+                self.erase_client(name, client_id, confirm=client_id)
+            for client_id in missing.revoked_ids:
+                self.revoke_client(name, client_id)
+            self._set_token_hashes(name, missing.token_hashes, replace=True)
         if status.phase != "active":
             self.change_phase(name, PhaseChange(status.generation, "active"))
 
@@ -289,6 +322,17 @@ class AdminClient:
 
     def __exit__(self, *exception_info: object) -> None:
         self.close()
+
+    def _set_token_hashes(self, federation: str, token_hashes: dict[str, str], replace: bool) -> None:
+        items, path = list(token_hashes.items()), f"{_get_path(federation)}/credentials"
+        for start in range(0, len(items), MAX_CREDENTIAL_COUNT):
+            update = CredentialsUpdate(dict(items[start : start + MAX_CREDENTIAL_COUNT]), replace)
+            self._fetch(Request("POST", path, [msgspec.json.encode(update)], "application/json"))
+            self._log_change(federation, "set_credentials", update.token_hashes)
+
+    def _log_change(self, federation: str, action: Action, token_hashes: Mapping[str, str | None]) -> None:
+        if self.change_log_path:
+            append_change(self.change_log_path, federation, action, token_hashes)
 
     def _send(self, request: Request, message_type: type[T]) -> T:
         return self._run(request, lambda response: decode_json(response.body, message_type))

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from fedkin.client.credentials import Credentials
 from fedkin.client.transport import Request, Response, Transport
-from fedkin.protocol.errors import ConfigurationError, FederationMovedError
+from fedkin.protocol.errors import ConfigurationError, FederationMovedError, UnavailableError
 from fedkin.protocol.files import write_atomically
 from fedkin.protocol.messages import Location
 from fedkin.protocol.schema import compute_digest
@@ -20,6 +20,7 @@ T = TypeVar("T")
 
 FILE_NAME = "endpoints.json"
 MAX_REDIRECT_COUNT = 8
+_REDIRECT_BACKOFF_S = 0.25
 
 _logger = logging.getLogger("fedkin.client")
 
@@ -78,7 +79,7 @@ class FollowingTransport(Transport):
     async def send(
         self, request: Request, parse: Callable[[Response], T], *, timeout_s: float | None = None
     ) -> T:
-        for _ in range(MAX_REDIRECT_COUNT):
+        for redirect_count in range(MAX_REDIRECT_COUNT):
             learned = self._learned
             try:
                 response, result = await super().send(
@@ -89,13 +90,15 @@ class FollowingTransport(Transport):
                     raise
                 if learned is self._learned:
                     await self._follow_move(error.location)
+                # While a federation moves back, its two clusters briefly name each other.
+                await asyncio.sleep(redirect_count * _REDIRECT_BACKOFF_S)
                 continue
             healthy = response.headers.get("Fedkin-Endpoints", "").replace(",", " ").split()
             endpoints = merge_endpoints(learned.endpoints, learned.node_count, response.endpoint, healthy)
             if learned is self._learned and endpoints != learned.endpoints:
                 await self._use_endpoints(replace(learned, endpoints=endpoints))
             return result
-        raise FederationMovedError(f"the request was redirected {MAX_REDIRECT_COUNT} times")
+        raise UnavailableError(f"the request was redirected {MAX_REDIRECT_COUNT} times")
 
     async def _follow_move(self, location: Location) -> None:
         endpoints = location.endpoints

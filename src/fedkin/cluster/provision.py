@@ -41,6 +41,9 @@ class ClusterDirectory:
     def load_admin_file(self) -> dict[str, Any]:
         return _read_toml(self.admin_path)
 
+    def load_authority(self) -> KeyPair:
+        return KeyPair(_read_text(self.path / "ca.pem"), _read_text(self.path / "ca-key.pem"))
+
     def create(
         self,
         members: Sequence[Member],
@@ -48,6 +51,7 @@ class ClusterDirectory:
         tls: bool,
         extra_names: Sequence[str] = (),
         node_settings: Mapping[str, Any] | None = None,
+        authority: KeyPair | None = None,
     ) -> None:
         """Generate the secrets and write all files.
 
@@ -74,7 +78,7 @@ class ClusterDirectory:
             "admin_token": admin_token,
         }
         if tls:
-            authority = create_authority(cluster_id)
+            authority = authority or create_authority(cluster_id)
             admin_fields["ca_certificate"] = authority.certificate
             _write_secret(self.path / "ca-key.pem", authority.key.encode())
             _write_secret(self.path / "ca.pem", authority.certificate.encode())
@@ -122,9 +126,9 @@ class ClusterDirectory:
         return get_host_names(_read_text(Path(config.tls.certificate_file)))
 
     def _write_certificate(self, config: NodeConfig, extra_names: Sequence[str]) -> None:
-        authority = KeyPair(_read_text(self.path / "ca.pem"), _read_text(self.path / "ca-key.pem"))
         public_names = [urlsplit(config.public_endpoint).hostname or ""] if config.public_endpoint else []
         host_names = [config.member.host, *public_names, *extra_names]
+        authority = self.load_authority()
         key_pair = issue_certificate(authority, config.node_index, host_names)
         directory = self.get_config_path(config.node_index).parent
         contents = (authority.certificate, key_pair.certificate, key_pair.key)

@@ -64,6 +64,9 @@ CREATE TABLE models (
 CREATE INDEX models_by_round ON models (federation, round_id);
 """
 _STATE_TABLES = ("cluster", "definitions", "federations", "clients")
+# The column that holds the federation's name, by table.
+_STATE_COLUMNS = {"definitions": "name", "federations": "name", "clients": "federation"}
+_HISTORY_COLUMNS = {"uploads": "federation", "models": "federation"}
 # An upsert without a conflict target needs SQLite 3.35, and RHEL 9 has 3.34.
 _UPDATED_TABLE_KEYS = {"cluster": "id", "federations": "name", "clients": "federation, client_index"}
 # SQLite releases the GIL at each statement. Many rows in one statement avoid a handover for each row.
@@ -104,6 +107,7 @@ class Checkpoint(NamedTuple):
     """Not encoded, because they are large and nearly always stored already."""
     deleted_federations: list[str]
     erasures: list[_Erasure]
+    imported_names: list[str]
 
 
 def create_checkpoint(state: LedgerState, changes: Changes) -> Checkpoint:
@@ -122,7 +126,15 @@ def create_checkpoint(state: LedgerState, changes: Changes) -> Checkpoint:
     definitions = [each.definition for each in federations]
     erasures = [_describe_erasure(name, client) for (name, _), client in changes.erased_clients.items()]
     deleted_names = state.cluster.deleted_federations.copy()
-    return Checkpoint(state.cluster.position, rows, retentions, definitions, deleted_names, erasures)
+    return Checkpoint(
+        state.cluster.position,
+        rows,
+        retentions,
+        definitions,
+        deleted_names,
+        erasures,
+        list(changes.imported_names),
+    )
 
 
 class Database:
@@ -206,7 +218,7 @@ class Database:
 
         Raises `sqlite3.DatabaseError` if the snapshot is damaged or not ahead of `after_position`.
         """
-        tables = (*_STATE_TABLES, "uploads")
+        tables, state_position = (*_STATE_TABLES, "uploads"), after_position
         with self._open_import(path, tables) as writer:
             row = writer.execute("SELECT data FROM snapshot.cluster").fetchone()
             cluster = decode_row("cluster", row[0], _ClusterRow).cluster if row else ClusterState([])
@@ -221,6 +233,10 @@ class Database:
                     writer,
                     HistoryGap(after_upload_id, cluster.last_upload_id, after_position, cluster.position),
                 )
+                for name, data in writer.execute("SELECT * FROM snapshot.federations").fetchall():
+                    lifecycle = decode_row("federations", data, _FederationRow).lifecycle
+                    if lifecycle and lifecycle.import_position > state_position:
+                        self._delete_federation_rows(name, _STATE_COLUMNS | _HISTORY_COLUMNS)
                 for table in tables:
                     writer.execute(f"REPLACE INTO main.{table} SELECT * FROM snapshot.{table}")
                 self._purge_federations(cluster.deleted_federations)
@@ -325,6 +341,9 @@ class Database:
         """Return the deleted federations whose last rows it removed."""
         with self._writer:
             self._writer.execute("BEGIN IMMEDIATE")
+            for name in checkpoint.imported_names:
+                self._delete_federation_rows(name, _STATE_COLUMNS | _HISTORY_COLUMNS)
+                self._purged_federations.discard(name)
             stored_names = {name for (name,) in self._writer.execute("SELECT name FROM definitions")}
             self._writer.executemany(
                 "INSERT INTO definitions VALUES (?, ?)",
@@ -451,12 +470,7 @@ class Database:
         purged_names = set()
         remaining_count = _DELETED_ROWS_PER_CHECKPOINT
         for name in set(deleted_names) - self._purged_federations:
-            for table, column in (
-                ("definitions", "name"),
-                ("federations", "name"),
-                ("clients", "federation"),
-            ):
-                self._writer.execute(f"DELETE FROM main.{table} WHERE {column} = ?", (name,))
+            self._delete_federation_rows(name, _STATE_COLUMNS)
             # NULL sorts first, so the retained uploads, whose rows keep their fragments, are deleted first.
             for table, column in (("uploads", "expired_position"), ("models", "round_id")):
                 remaining_count -= self._writer.execute(
@@ -467,6 +481,10 @@ class Database:
             if remaining_count:
                 purged_names.add(name)
         return purged_names
+
+    def _delete_federation_rows(self, name: str, columns: dict[str, str]) -> None:
+        for table, column in columns.items():
+            self._writer.execute(f"DELETE FROM main.{table} WHERE {column} = ?", (name,))
 
     def _connect(self) -> sqlite3.Connection:
         connection = sqlite3.connect(self._path, timeout=30, isolation_level=None, check_same_thread=False)

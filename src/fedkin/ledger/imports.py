@@ -6,10 +6,32 @@ from msgspec.structs import replace
 from fedkin.ledger.erasure import record_erasure
 from fedkin.ledger.outcomes import Changes, Verdict
 from fedkin.ledger.records import ImportPageRecord, ImportRowsRecord
-from fedkin.ledger.state import Client, ClusterState, ImportProgress, LedgerState, Model
+from fedkin.ledger.state import (
+    Client,
+    ClusterState,
+    Federation,
+    ImportProgress,
+    LedgerState,
+    Lifecycle,
+    Model,
+    Retention,
+)
 
 CLIENT_DECODER = msgspec.msgpack.Decoder(Client)
 MODEL_DECODER = msgspec.msgpack.Decoder(Model)
+
+
+def start_import(state: LedgerState, changes: Changes, federation: Federation, source_id: str) -> None:
+    """The name may be a deleted one: a move keeps the clients' counters, and a restore raises them."""
+    cluster = state.cluster
+    if federation.name in cluster.deleted_federations:
+        cluster.deleted_federations.remove(federation.name)
+        cluster.erasure_count += 1  # Nodes purge their files when the sum of both counts changes.
+    federation.retention = Retention(cluster.last_upload_id)
+    federation.lifecycle = Lifecycle(
+        "importing", imported=ImportProgress(source_id), import_position=cluster.position
+    )
+    changes.start_import(federation.name)
 
 
 def find_progress(state: LedgerState, name: str) -> ImportProgress | None:

@@ -44,6 +44,7 @@ def apply_phase(state: LedgerState, changes: Changes, record: PhaseRecord) -> Ou
         if not (progress and progress.is_complete and (summary := progress.summary)):
             return Outcome(Verdict.PREDECESSOR_CHANGED)
         progress.id_offsets = []
+        cluster.locations.pop(federation.name, None)
         lifecycle.round_offset = max(0, summary.round_id + 1 - cluster.position)
         if record.phase == "suspended":
             lifecycle.restore_point = (summary.round_id, summary.time_s)

@@ -40,6 +40,16 @@ class Changes:
     uploads: dict[int, Upload] = field(default_factory=dict)
     models: list[Model] = field(default_factory=list)
     erased_clients: dict[tuple[str, int], Client] = field(default_factory=dict)
+    imported_names: set[str] = field(default_factory=set)
+    """The stored rows of these names belong to deleted federations."""
+
+    def start_import(self, name: str) -> None:
+        """Discard the changes of a deleted federation of the same name."""
+        self.imported_names.add(name)
+        self.clients = {key: client for key, client in self.clients.items() if key[0] != name}
+        self.erased_clients = {key: client for key, client in self.erased_clients.items() if key[0] != name}
+        self.uploads = {key: upload for key, upload in self.uploads.items() if upload.federation != name}
+        self.models = [model for model in self.models if model.federation != name]
 
     def add_client(self, federation: Federation, client: Client, position: int) -> None:
         client.changed_round_id = federation.get_round_id(position)

@@ -88,9 +88,10 @@ class FederationRecord(_Record, frozen=True):
 
 
 class DeletionRecord(_Record, frozen=True):
-    """Deletes a federation with its clients, uploads and history. Its name can never be used again."""
+    """Deletes a federation with its clients, uploads and history. Only an import can reuse its name."""
 
     federation: str
+    expected_import_position: int = 0
 
 
 class SettingsRecord(_Record, frozen=True):

@@ -57,6 +57,8 @@ class Replica:
             raise self.database.damage
         async with self._checkpoint_lock:
             changes, self.machine.changes = self.machine.changes, Changes()
+            for name in changes.imported_names:
+                self._unsynced.start_import(name)
             self._unsynced.federation_names |= changes.federation_names
             self._unsynced.clients |= changes.clients
             self._unsynced.uploads |= changes.uploads

@@ -164,6 +164,8 @@ class Lifecycle(msgspec.Struct, array_like=True):
     """The round id and Unix time of the backup that was restored last."""
     erased_upload_ids: list[int] = []
     """Erased uploads that `Retention` has not expired yet."""
+    import_position: int = 0
+    """The position at which an import created the federation. It may have had a predecessor of its name."""
 
 
 @dataclass
@@ -225,7 +227,7 @@ class ClusterState(msgspec.Struct):
     expiry_scans: dict[str, ExpiryScan] = {}
     """By federation, in the order of their starts."""
     deleted_federations: list[str] = []
-    """A new federation of the same name would accept old sequences again and assign old versions again."""
+    """A new federation of the same name would reuse sequences and versions. Only an import is safe."""
     locations: dict[str, Location] = {}
     """Of the federations that have moved. A deletion keeps it, for the clients that have not followed."""
     erasure_count: int = 0

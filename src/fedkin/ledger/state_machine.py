@@ -31,7 +31,6 @@ from fedkin.ledger.state import (
     Client,
     Federation,
     FederationDefinition,
-    ImportProgress,
     InitialChunks,
     LedgerState,
     Model,
@@ -247,7 +246,8 @@ class StateMachine:
 
     def _apply_federation(self, record: FederationRecord) -> Verdict:
         chunks = self.state.cluster.initial_chunks.pop(record.attempt_id, InitialChunks(0)).by_offset
-        if record.name in self.state.federations or record.name in self.state.cluster.deleted_federations:
+        is_reserved = record.name in self.state.cluster.deleted_federations and not record.source_id
+        if record.name in self.state.federations or is_reserved:
             return Verdict.DUPLICATE
         if record.max_federation_count and len(self.state.federations) >= record.max_federation_count:
             return Verdict.LIMIT_REACHED
@@ -257,14 +257,15 @@ class StateMachine:
         definition = FederationDefinition(record.name, record.tensors, record.initial_digest, payload)
         federation = self.state.federations[record.name] = Federation(definition, record.settings)
         if record.source_id:
-            federation.lifecycle.phase = "importing"
-            federation.lifecycle.imported = ImportProgress(record.source_id)
+            imports.start_import(self.state, self.changes, federation, record.source_id)
         self.changes.federation_names.add(record.name)
         return Verdict.APPLIED
 
     def _apply_deletion(self, record: DeletionRecord) -> Verdict:
-        if not self.state.federations.pop(record.federation, None):
+        federation = self.state.federations.get(record.federation)
+        if not federation or federation.lifecycle.import_position != record.expected_import_position:
             return Verdict.UNKNOWN_TARGET
+        del self.state.federations[record.federation]
         cluster = self.state.cluster
         cluster.deleted_federations.append(record.federation)
         cluster.upload_counts.pop(record.federation, None)

@@ -55,7 +55,7 @@ class AdminService:
         await asyncio.to_thread(create_schema, settings.encoding, schema, payload)  # Checks the tensor names.
         await self._wait_until_current()
         context = self._context
-        if name in context.state.cluster.deleted_federations:
+        if name in context.state.cluster.deleted_federations and not source_id:
             raise ConflictError(f"federation {name!r} was deleted, and its name cannot be used again")
         if name not in context.state.federations:
             if len(context.state.federations) >= MAX_FEDERATION_COUNT:
@@ -90,8 +90,8 @@ class AdminService:
         """Delete a federation with all of its data, unless it is deleted already."""
         await self._wait_until_current()
         if name not in self._context.state.cluster.deleted_federations:
-            self._context.registry.get_active_runtime(name)  # Raises for a name that was never used.
-            await self._context.ledger.commit(DeletionRecord(name))
+            lifecycle = self._context.registry.get_active_runtime(name).federation.lifecycle
+            await self._context.ledger.commit(DeletionRecord(name, lifecycle.import_position))
 
     async def list_federations(self) -> list[FederationInfo]:
         await self._wait_until_current()

@@ -68,7 +68,7 @@ class AdminRoutes:
 
     @route("DELETE", FEDERATION_PATH, "admin", None, query=("confirm",))
     async def delete_federation(self, request: Request) -> Response:
-        """Delete a federation with its clients, uploads and history. Its name can never be used again."""
+        """Delete a federation with its clients, uploads and history. Only a restore can reuse its name."""
         name = request.get_name("federation")
         if request.parameters.get("confirm") != name:
             raise InvalidRequestError(f"confirm must be the federation's name, {name!r}")

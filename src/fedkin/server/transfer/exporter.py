@@ -33,7 +33,10 @@ class Exporter:
     async def get_definition(self, name: str) -> ExportDefinition:
         federation = await self._read_federation(name)
         # A cluster that is restored from copied directories uses its positions and upload ids again.
-        source_id = f"{self._context.config.cluster_id}-{self._context.state.cluster.restore_count}"
+        restore_count = self._context.state.cluster.restore_count
+        source_id = (
+            f"{self._context.config.cluster_id}-{restore_count}-{federation.lifecycle.import_position}"
+        )
         definition = federation.definition
         return ExportDefinition(
             1, source_id, name, definition.tensors, definition.initial_payload, federation.settings
