@@ -1,4 +1,4 @@
-"""Moves a federation under load, and checks the clients' history. See docs/recovery.md.
+"""Moves a federation under load, and checks the clients' history. See docs/backup-and-move.md.
 
     PYTHONPATH=. python benchmarks/move.py --source-admin-file old.toml --destination-admin-file new.toml
 

@@ -1,7 +1,10 @@
 """Restoring a backup file, or copies of the data directories, that is older than the clients' state."""
 
+import itertools
 import shutil
 import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -9,6 +12,7 @@ from faults.workload import Workload
 from fedkin import Client
 from fedkin.client.admin import AdminClient
 from fedkin.client.audit import audit_model, audit_uploads
+from fedkin.client.transfer import back_up_federation, restore_federation
 from fedkin.protocol.errors import AuthenticationError, ExpiredError, FedkinError
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
@@ -144,6 +148,44 @@ def test_restore_after_a_deletion_repeats_the_logged_changes(tmp_path):
         )
         for name in ("node-0/ca.pem", "admin.changes.jsonl"):
             assert (replacement / name).read_bytes() == (cluster.directory / name).read_bytes()
+
+
+def test_backup_under_load_holds_every_input_although_uploads_expire_during_it(tmp_path, monkeypatch):
+    path, client_ids = tmp_path / "chain.backup", [f"store-{index}" for index in range(6)]
+    with LocalCluster(1) as cluster, ThreadPoolExecutor() as executor:
+        admin = cluster.admin
+        cluster.create_federation("chain", WORKLOAD.initial_parameters, upload_retention_s=0)
+        clients = [cluster.create_client("chain", client_id) for client_id in client_ids]
+        for nonce, client in enumerate(clients):
+            sync(client, nonce)
+        stop_event, send_message = threading.Event(), admin.send_transfer_message
+
+        def sync_until_stopped():
+            for nonce, client in enumerate(itertools.cycle(clients), len(clients)):
+                if stop_event.wait(0.02):
+                    return
+                sync(client, nonce)
+
+        def send_after_expiry(method, name, route, *arguments):
+            """The first page is complete, but its uploads expire before their bytes are read."""
+            if route == "export/payloads" and not loads:
+                loads.append(executor.submit(sync_until_stopped))
+                wait_until(lambda: is_expired(cluster, client_ids[-1], 1), "the page's uploads have expired")
+            return send_message(method, name, route, *arguments)
+
+        loads = []
+        monkeypatch.setattr(admin, "send_transfer_message", send_after_expiry)
+        try:
+            summary = back_up_federation(admin, "chain", path)
+        finally:
+            stop_event.set()
+        loads[0].result()
+        admin.delete_federation("chain", confirm="chain")
+        restore_federation(admin, path)
+        assert (
+            sum(each.sequence for each in admin.list_clients("chain")) == summary.upload_count > len(clients)
+        )
+        assert [audit_model(admin, "chain", client_id).problems for client_id in client_ids] == [[]] * 6
 
 
 def copy_directory(source, destination):

@@ -1,1 +1,1 @@
-"""Export and import of a federation, for backups, restores and moves. See docs/recovery.md."""
+"""Export and import of a federation, for backups, restores and moves. See docs/backup-and-move.md."""
