@@ -64,7 +64,7 @@ class RecordingFleet:
         """Read the client's status and model, and repeat and read each of its uploads and lineages."""
         credentials = self._credentials[index]
         path = f"/v1/federations/{credentials.federation}/clients/{credentials.client_id}"
-        async with self._create_client(index) as client:
+        async with self._create_client(index, keep_alive=True) as client:
 
             async def fetch(method: str, suffix: str, *body: bytes) -> bytearray:
                 return await client.transport.send(Request(method, path + suffix, body), lambda r: r.body)
@@ -85,9 +85,11 @@ class RecordingFleet:
                 info = decode_json(await fetch("GET", f"/models/{version}/lineage"), ModelInfo)
                 self._record("get_lineage", index, start_s, version=version, model=info)
 
-    def _create_client(self, index: int) -> AsyncClient:
+    def _create_client(self, index: int, **options: Any) -> AsyncClient:
         credentials = self._credentials[index]
-        return AsyncClient(credentials, self._directory / credentials.client_id, **self._client_options)
+        return AsyncClient(
+            credentials, self._directory / credentials.client_id, **self._client_options | options
+        )
 
     def _compute_fingerprint(self, parameters: Parameters) -> Fingerprint:
         schema = self._workload.schema

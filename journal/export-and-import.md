@@ -42,7 +42,3 @@ Revoking every token would be safe, but 12,000 stores would need new files.
 
 **The redirect is an error body.** The first version had a route without a token for the new location. The body saves that
 route and a round trip. It arrives over TLS from a node that the old CA certifies, which is why a client may take a new CA from it.
-
-## Measurements
-
-MEASUREMENTS

@@ -54,11 +54,11 @@ async def authenticate(
 
 def get_client(context: NodeContext, caller: Caller) -> tuple[FederationRuntime, Client]:
     """Return the caller's current state, unless its credential has changed since authentication."""
-    if caller.credential_generation is not None and caller.federation in context.state.cluster.locations:
-        raise UnavailableError(f"federation {caller.federation!r} has moved during the request")
     if caller.credential_generation is not None and caller.federation not in context.registry.runtimes:
         raise AuthenticationError(f"federation {caller.federation!r} was deleted")
     runtime = context.registry.get_active_runtime(caller.federation)
+    if caller.credential_generation is not None and runtime.federation.lifecycle.phase == "moved":
+        raise UnavailableError(f"federation {caller.federation!r} has moved during the request")
     client = runtime.federation.clients[caller.client_id]
     if caller.credential_generation not in (None, client.credential_generation):
         raise AuthenticationError(f"the token of client {caller.client_id!r} was rotated or revoked")

@@ -50,7 +50,7 @@ async def find_garbage(context: NodeContext) -> list[bytes]:
     attempt_horizon = context.replica.synced_attempt_horizon
     keys = context.fragments.list_keys()
     # A deletion is final once it is in the log, and the rows of a large federation outlast it by minutes.
-    deleted_names = set(context.state.cluster.deleted_federations)
+    deleted_names = set(context.replica.state.cluster.deleted_federations)
     retained_ids = bytearray()
     async for uploads in context.replica.iterate_retained_uploads():
         retained_ids += b"".join(each.attempt_id for each in uploads if each.federation not in deleted_names)

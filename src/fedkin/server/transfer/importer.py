@@ -47,10 +47,15 @@ class Importer:
         await self._node.admin.read_federation(name)
         last_id = self._get_progress(name).last_source_upload_id
         uploads = [upload for upload in batch.uploads if upload.upload_id > last_id]
+        runtime = self._context.registry.get_active_runtime(name)
+        if sizes := set(map(len, batch.payloads.values())) - {runtime.schema.size_bytes}:
+            raise InvalidRequestError(
+                f"a payload has {min(sizes)} bytes, expected {runtime.schema.size_bytes}"
+            )
         records = await asyncio.to_thread(_create_upload_records, name, uploads, batch.payloads)
         stored_ids = [upload_id for upload_id in records if upload_id in batch.payloads]
         stored = await self._node.coordinator.store_payloads(
-            self._context.registry.get_active_runtime(name),
+            runtime,
             [view_bytes(batch.payloads[upload_id]) for upload_id in stored_ids],
         )
         for upload_id, each in zip(stored_ids, stored, strict=True):
@@ -165,7 +170,7 @@ def _create_upload_records(
 
 def _convert_model(name: str, progress: ImportProgress, model: Model) -> Model:
     own_id, *neighbor_ids = map(progress.get_upload_id, model.get_upload_ids())
-    blend = replace(model.blend, neighbor_upload_ids=array("q", neighbor_ids).tobytes())
+    blend = replace(model.blend, neighbor_upload_ids=array("q", neighbor_ids).tobytes(), node_index=None)
     return replace(model, federation=name, own_upload_id=own_id, blend=blend)
 
 
