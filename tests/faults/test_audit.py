@@ -67,7 +67,8 @@ def swap_weights(lineage: list[LineageEntry]) -> list[LineageEntry]:
     [
         (swap_weights, "the inputs give digest"),
         (lambda lineage: lineage[:1], "with sum 1"),
-        (lambda lineage: [], "the first input is not"),
+        (lambda lineage: [], "the inputs give digest"),
+        (lambda lineage: lineage[::-1], "the first input is not"),
         (lambda lineage: [replace(lineage[0], sequence=1), *lineage[1:]], "upload 1 of store-4 has digest"),
         (lambda lineage: [*lineage[:-1], replace(lineage[-1], sequence=9)], "does not exist"),
     ],

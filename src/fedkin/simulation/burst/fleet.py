@@ -94,7 +94,7 @@ class SyntheticFleet:
         window = (client_index * 104_729 + sequence * 7_919) % _SEQUENCE_WINDOW_COUNT
         noise: NDArray[Any] = get_window(self._sequence_pool, window)
         if self._workload.has_hub and client_index == HUB_INDEX:
-            return (noise * np.float32(0.1)).astype(np.float32)
+            return np.asarray(noise * np.float32(0.1))
         values: NDArray[Any] = noise + get_window(self._client_pool, client_index)
         if self._workload.fleet == "clustered":
             values += get_window(self._position_pool, self.groups[client_index])
