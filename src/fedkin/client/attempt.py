@@ -27,6 +27,8 @@ from fedkin.protocol.schema import Buffer, view_bytes
 CHUNK_BYTES = 256 * 2**10
 MAX_RETRY_AFTER_S = 60.0
 MAX_RESPONSE_TIME_S = 2.0
+LATE_STEP_COUNT = 4
+"""About half of the event loop's iterations between a request's start and its first reply."""
 
 
 @dataclass(slots=True)
@@ -117,6 +119,10 @@ class Attempt:
         self.response_time_s = min(
             MAX_RESPONSE_TIME_S, max(self.response_time_s, time.monotonic() - started_at)
         )
+
+    def record_timer_lateness(self, due_time: float) -> None:
+        """A process that is short of CPU time sees each reply late too, and more connections would not help."""
+        self.record_response_time(time.monotonic() - LATE_STEP_COUNT * (time.monotonic() - due_time))
 
     def _create_headers(self, token: str) -> dict[str, str]:
         request = self.request

@@ -217,13 +217,14 @@ class Call(Generic[T]):
         probed_at = ready_at = attempt.started_at
         while True:
             delay_s = get_probe_delay_s(attempt, probed_at - attempt.progressed_at)
-            if (remaining_s := max(probed_at, attempt.progressed_at) + delay_s - time.monotonic()) > 0:
-                await asyncio.sleep(min(remaining_s, MAX_PROBE_INTERVAL_S))
-                continue
-            # Until then the unanswered connections of the race are the probes.
-            race_end = attempt.started_at + ACCEPT_TIMEOUT_S + 2 * attempt.response_time_s
-            if not attempt.is_dispatched and time.monotonic() < min(race_end, self._deadline):
-                await asyncio.sleep(RACE_DELAYS_S[0])
+            probe_time = max(probed_at, attempt.progressed_at) + delay_s
+            if not attempt.is_dispatched:  # The unanswered connections of the race are the first probes.
+                race_end = attempt.started_at + ACCEPT_TIMEOUT_S + 2 * attempt.response_time_s
+                probe_time = max(probe_time, min(race_end, self._deadline))
+            if (now := time.monotonic()) < probe_time:
+                wake_time = min(probe_time, now + (MAX_PROBE_INTERVAL_S if attempt.is_accepted else delay_s))
+                await asyncio.sleep(wake_time - now)
+                attempt.record_timer_lateness(wake_time)
                 continue
             is_ready, alternative = await self._probe_endpoints(attempt)
             probed_at = now = time.monotonic()

@@ -30,10 +30,10 @@ async def race_endpoints(
     """
     tasks = {asyncio.create_task(open_connection(attempt.endpoint)): attempt.endpoint}
     alternatives = list(zip(attempt.alternatives, RACE_DELAYS_S, strict=False))
-    joined_at, lag_s = time.monotonic(), 0.0
+    joined_at = time.monotonic()
 
     def get_remaining_s() -> float:
-        allowance_s = HANDSHAKE_ALLOWANCE_S * attempt.has_handshake + 2 * attempt.response_time_s + lag_s
+        allowance_s = HANDSHAKE_ALLOWANCE_S * attempt.has_handshake + 2 * attempt.response_time_s
         return joined_at + alternatives[0][1] + allowance_s - time.monotonic()
 
     try:
@@ -49,12 +49,9 @@ async def race_endpoints(
                     return task.result()
                 endpoint.avoid()
                 joined_at = 0.0
-            if not alternatives or (overdue_s := -get_remaining_s()) < 0:
-                continue
-            if joined_at and not lag_s:
-                # If the timer is late, so are the replies: this process is short of CPU time.
-                lag_s = 4 * overdue_s + 0.001
-            else:
+            if alternatives and joined_at and (remaining_s := get_remaining_s()) < 0:
+                attempt.record_timer_lateness(time.monotonic() + remaining_s)
+            if alternatives and get_remaining_s() <= 0:
                 endpoint, _ = alternatives.pop(0)
                 tasks[asyncio.create_task(open_connection(endpoint))] = endpoint
                 joined_at = time.monotonic()

@@ -23,9 +23,10 @@ MAX_CLIENT_REQUEST_COUNT = 8
 MAX_PROCESSING_COUNTS: dict[RequestKind, int] = {"upload": 256, "read": 96, "query": 1024}
 MIN_QUEUED_COUNT = 16
 """With this many requests of a kind in processing, the node completes them at its service rate."""
-SHEDDING_UPLOAD_COUNT = 128
+MAX_QUEUE_DELAY_S = 3.0
+"""A slow node takes fewer requests, since an upload that waits until its deadline has wasted its body."""
 SHEDDING_BACKLOG_S = 5.0
-"""Handshakes are declined while this many uploads are in processing and this much work was refused."""
+"""Handshakes are declined while this much work was refused and the upload queue is half full."""
 MIN_REQUEST_BYTES = 128 * 2**10
 """The least that a request is charged, which bounds the number of admitted requests."""
 BURST_DURATION_S = 4.0
@@ -178,10 +179,16 @@ class Admission:
         if not self._request_limiter.try_acquire(client_key, time.monotonic()):
             raise RateLimitedError(f"client exceeds client_rate_per_s, {self._client_rate_per_s:g}")
 
+    def _get_processing_limit(self, kind: RequestKind) -> int:
+        if kind != "upload":
+            return MAX_PROCESSING_COUNTS[kind]
+        timely_count = MAX_QUEUE_DELAY_S / max(self._retry_schedules[kind].service_interval_s, 1e-6)
+        return int(min(MAX_PROCESSING_COUNTS[kind], max(2 * MIN_QUEUED_COUNT, timely_count)))
+
     def _make_room(self, kind: RequestKind, size_bytes: int) -> str | None:
         """Abort slow bodies as necessary. Return the reason if the request cannot be admitted."""
-        if len(self._processing[kind]) >= MAX_PROCESSING_COUNTS[kind]:
-            return f"node is processing its limit of {MAX_PROCESSING_COUNTS[kind]} {kind} requests"
+        if len(self._processing[kind]) >= (limit := self._get_processing_limit(kind)):
+            return f"node is processing its limit of {limit} {kind} requests"
         if kind != "upload" and self._read_count:
             if 2 * self._read_count >= self._max_request_count:
                 return "reads use half of the connections that the node's limit on open files allows"
@@ -215,7 +222,7 @@ class Admission:
 
     def _update_shedding(self) -> None:
         self.set_shedding(
-            len(self._processing["upload"]) >= SHEDDING_UPLOAD_COUNT
+            2 * len(self._processing["upload"]) >= self._get_processing_limit("upload")
             and self._retry_schedules["upload"].get_backlog_s(time.monotonic()) >= SHEDDING_BACKLOG_S
         )
 

@@ -17,7 +17,7 @@ class RetrySchedule:
     """A virtual queue: each refused request gets the next free time. See journal/admission.md."""
 
     def __init__(self) -> None:
-        self._service_interval_s = INITIAL_INTERVAL_S
+        self.service_interval_s = INITIAL_INTERVAL_S
         self._busy_since: float | None = None
         self._last_retry_time = -math.inf
 
@@ -25,7 +25,7 @@ class RetrySchedule:
         """Only a time in which requests were queued measures the service rate and not the arrival rate."""
         if self._busy_since is not None:
             interval_s = min(now - self._busy_since, MAX_INTERVAL_S)
-            self._service_interval_s += (interval_s - self._service_interval_s) / SMOOTHING_COUNT
+            self.service_interval_s += (interval_s - self.service_interval_s) / SMOOTHING_COUNT
         self._busy_since = now if has_queue else None
 
     def get_backlog_s(self, now: float) -> float:
@@ -33,7 +33,7 @@ class RetrySchedule:
 
     def reserve_delay_s(self, now: float) -> int:
         """Return the `Retry-After` of one refused request."""
-        backlog_s = self.get_backlog_s(now) + self._service_interval_s / RETRY_RATE_FACTOR
+        backlog_s = self.get_backlog_s(now) + self.service_interval_s / RETRY_RATE_FACTOR
         if backlog_s + MAX_JITTER_S > MAX_RETRY_AFTER_S:
             return random.randint(MAX_RETRY_AFTER_S // 2, MAX_RETRY_AFTER_S)
         self._last_retry_time = now + backlog_s
