@@ -91,18 +91,21 @@ def test_upload_queue_holds_what_the_node_completes_in_time(clock, rate_per_s, e
     assert len(reservations) + 1 == pytest.approx(expected_count, abs=1)
 
 
-def test_handshakes_are_declined_only_with_a_long_queue_and_a_long_backlog(clock):
+def test_handshakes_are_declined_only_with_a_long_queue_and_many_refusals(clock):
     admission, states = Admission(1024 * MIB, 1000.0, MAX_REQUEST_COUNT), []
     admission.set_shedding = states.append
     reservations = [admission.admit(None, "upload", 0) for _ in range(MAX_PROCESSING_COUNT)]
     assert not any(states)
-    for _ in range(2000):
+    for _ in range(300):
         with pytest.raises(OverloadedError):
             admission.admit(None, "upload", 0)
     admission.release(reservations.pop())
     assert states[-1]
     for reservation in reservations:
         admission.release(reservation)
+    assert not states[-1]
+    for _ in range(MAX_PROCESSING_COUNT):
+        admission.admit(None, "upload", 0)
     assert not states[-1]
 
 

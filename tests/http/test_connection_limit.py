@@ -1,12 +1,15 @@
 """Connections without a token, against a node that may open few files."""
 
 import contextlib
+import errno
+import os
 import socket
 import sys
 
 import psutil
 import pytest
 
+from fedkin.protocol.files import write_atomically
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.http.raw_client import RawClient, create_body, create_parameters, read_response
@@ -14,6 +17,19 @@ from tests.http.raw_client import RawClient, create_body, create_parameters, rea
 OPEN_FILE_LIMIT = 256
 CONNECTION_COUNT = 3 * OPEN_FILE_LIMIT
 BODY = create_body(1.0)
+
+
+def test_opening_a_file_waits_for_a_free_descriptor(monkeypatch, tmp_path):
+    real_open, errors = os.open, [OSError(errno.EMFILE, "Too many open files")] * 3
+
+    def open_after_errors(*arguments):
+        if errors:
+            raise errors.pop()
+        return real_open(*arguments)
+
+    monkeypatch.setattr(os, "open", open_after_errors)
+    write_atomically(tmp_path / "file", b"content")
+    assert ((tmp_path / "file").read_bytes(), errors) == (b"content", [])
 
 
 @pytest.mark.parametrize("tls", [False, True])
@@ -40,3 +56,22 @@ def test_connections_beyond_the_open_file_limit_starve_neither_the_node_nor_its_
         slow_upload.sendall(BODY)
         assert read_response(slow_upload).status == 200
         assert node.is_node_running(0)
+
+
+def test_burst_that_takes_the_last_descriptor_neither_stops_nor_blocks_the_node():
+    command = ["prlimit", f"--nofile={OPEN_FILE_LIMIT}", sys.executable, "-m", "fedkin"]
+    settings = {"client_timeout_s": 3600}
+    with (
+        LocalCluster(1, tls=True, node_command=command, node_settings=settings) as node,
+        contextlib.ExitStack() as stack,
+    ):
+        node.create_federation("chain", create_parameters())
+        client = node.create_client("chain", "store", keep_alive=False)
+        member = node.configs[0].member
+        for sequence in (1, 2, 3):
+            node.pause_node(0)  # All the connections are then accepted at once.
+            for _ in range(OPEN_FILE_LIMIT + 40):
+                stack.enter_context(socket.create_connection((member.host, member.http_port))).send(b"\x16")
+            node.resume_node(0)
+            wait_until(lambda: node.is_node_ready(0), "the node accepts connections again")
+            assert client.sync(create_parameters(sequence)).version == sequence

@@ -20,12 +20,13 @@ async def test_declined_handshake_is_an_overload_and_the_server_accepts_only_aft
         endpoint.proxy = None
         shedder = HandshakeShedder(listener, lambda: declined.append(True))
         with socket.socket(fileno=shedder.create_descriptor()) as server:
-            shedder.set_shedding(True)
+            shedder.set_shedding("overload", True)
+            shedder.set_shedding("descriptors", False)
             with pytest.raises(OverloadedError):
                 await ConnectionPool().acquire(endpoint)
             with pytest.raises(BlockingIOError):
                 server.accept()
-            shedder.set_shedding(False)
+            shedder.set_shedding("overload", False)
             with socket.create_connection(listener.getsockname()) as connection:
                 connection.sendall(b"hello")
                 server.setblocking(False)

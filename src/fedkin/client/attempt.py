@@ -121,7 +121,7 @@ class Attempt:
         )
 
     def record_timer_lateness(self, due_time: float) -> None:
-        """A process that is short of CPU time sees each reply late too, and more connections would not help."""
+        """A process that is short of CPU time sees replies late too. More connections would not help."""
         self.record_response_time(time.monotonic() - LATE_STEP_COUNT * (time.monotonic() - due_time))
 
     def _create_headers(self, token: str) -> dict[str, str]:

@@ -1,12 +1,30 @@
 """Durable file writes."""
 
+import errno
+import functools
 import glob
 import os
 import secrets
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import BinaryIO
+
+DESCRIPTOR_TIMEOUT_S = 10.0
+_DESCRIPTOR_RETRY_DELAY_S = 0.005
+
+
+def open_descriptor(path: str | Path, flags: int, mode: int = 0o600) -> int:
+    """`os.open`, which waits while a burst of connections has used up the process's descriptors."""
+    deadline = time.monotonic() + DESCRIPTOR_TIMEOUT_S
+    while True:
+        try:
+            return os.open(path, flags, mode)
+        except OSError as error:
+            if error.errno != errno.EMFILE or time.monotonic() > deadline:
+                raise
+        time.sleep(_DESCRIPTOR_RETRY_DELAY_S)
 
 
 def write_atomically(path: Path, content: bytes, mode: int = 0o666) -> None:
@@ -22,7 +40,7 @@ def open_atomically(path: Path, mode: int = 0o666) -> Iterator[BinaryIO]:
     """
     temporary_path = path.with_name(f".{path.name}.{secrets.token_hex(4)}.tmp")
     try:
-        with open(temporary_path, "xb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
+        with open(temporary_path, "xb", opener=functools.partial(open_descriptor, mode=mode)) as file:
             yield file
             file.flush()
             os.fsync(file.fileno())
@@ -56,7 +74,7 @@ def sync_directory(directory: Path) -> None:
 
 
 def sync_path(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
+    descriptor = open_descriptor(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)
     finally:

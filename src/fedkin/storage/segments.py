@@ -28,7 +28,7 @@ from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
 from fedkin.protocol.errors import ConfigurationError
-from fedkin.protocol.files import sync_path
+from fedkin.protocol.files import open_descriptor, sync_path
 from fedkin.protocol.schema import Bytes
 
 FORMAT_VERSION = 1
@@ -65,11 +65,11 @@ def allocate_aligned(size: int) -> Bytes:
 def open_direct(path: Path, flags: int) -> int:
     """Open `path` for direct I/O, or for buffered I/O if its file system has no direct I/O."""
     try:
-        return os.open(path, flags | os.O_DIRECT, 0o600)
+        return open_descriptor(path, flags | os.O_DIRECT)
     except OSError as error:
         if error.errno != errno.EINVAL:
             raise
-        return os.open(path, flags, 0o600)
+        return open_descriptor(path, flags)
 
 
 @dataclass(frozen=True)

@@ -25,8 +25,9 @@ MIN_QUEUED_COUNT = 16
 """With this many requests of a kind in processing, the node completes them at its service rate."""
 MAX_QUEUE_DELAY_S = 3.0
 """A slow node takes fewer requests, since an upload that waits until its deadline has wasted its body."""
-SHEDDING_BACKLOG_S = 5.0
-"""Handshakes are declined while this much work was refused and the upload queue is half full."""
+REFUSALS_PER_COMPLETION = 0.25
+MAX_EXCESS_REFUSAL_COUNT = 256
+"""With this many refusals beyond `REFUSALS_PER_COMPLETION`, a half-full queue declines handshakes."""
 MIN_REQUEST_BYTES = 128 * 2**10
 """The least that a request is charged, which bounds the number of admitted requests."""
 BURST_DURATION_S = 4.0
@@ -108,6 +109,7 @@ class Admission:
         self._client_request_counts: dict[Hashable, int] = {}
         self._read_bytes = 0
         self._read_count = 0
+        self._excess_refusal_count = 0.0
         self._receiving: dict[Reservation, tuple[float, asyncio.Timeout]] = {}
         self._processing: dict[RequestKind, dict[Reservation, float]] = {
             kind: {} for kind in MAX_PROCESSING_COUNTS
@@ -143,6 +145,9 @@ class Admission:
         if processing.pop(reservation, None) is not None:
             has_queue = len(processing) >= MIN_QUEUED_COUNT
             self._retry_schedules[reservation.kind].record_completion(time.monotonic(), has_queue)
+            if reservation.kind == "upload":
+                excess_count = self._excess_refusal_count - REFUSALS_PER_COMPLETION
+                self._excess_refusal_count = max(0.0, excess_count) if processing else 0.0
             self._update_shedding()
 
     def release(self, reservation: Reservation) -> None:
@@ -151,15 +156,17 @@ class Admission:
 
     def reserve_retry_delay_s(self, kind: RequestKind) -> int:
         """Return the `Retry-After` of a request that was refused for overload."""
+        if kind == "upload":
+            self._excess_refusal_count = min(self._excess_refusal_count + 1, 2 * MAX_EXCESS_REFUSAL_COUNT)
         return self._retry_schedules[kind].reserve_delay_s(time.monotonic())
 
     @contextlib.asynccontextmanager
     async def track_receive(self, reservation: Reservation, timeout_s: float) -> AsyncIterator[None]:
         """Enclose the reading of a body. Raises `TimeoutError` after `timeout_s` or on eviction."""
         del self._processing[reservation.kind][reservation]
-        self._update_shedding()
         async with asyncio.timeout(timeout_s) as timeout:
             self._receiving[reservation] = time.monotonic(), timeout
+            self._update_shedding()
             try:
                 yield
             finally:
@@ -221,9 +228,18 @@ class Admission:
         self._update_shedding()
 
     def _update_shedding(self) -> None:
+        if self._excess_refusal_count < MAX_EXCESS_REFUSAL_COUNT:
+            self.set_shedding(False)
+            return
+        # A body that began a moment ago is about to join the queue.
+        now = time.monotonic()
+        recent = itertools.takewhile(
+            lambda entry: now - entry[0] < EVICTION_AGE_S, reversed(self._receiving.values())
+        )
+        upload_count = len(self._processing["upload"])
         self.set_shedding(
-            2 * len(self._processing["upload"]) >= self._get_processing_limit("upload")
-            and self._retry_schedules["upload"].get_backlog_s(time.monotonic()) >= SHEDDING_BACKLOG_S
+            upload_count > 0
+            and 2 * (upload_count + len(list(recent))) >= self._get_processing_limit("upload")
         )
 
     def _abort_upload(self, reservation: Reservation) -> None:

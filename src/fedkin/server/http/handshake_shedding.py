@@ -1,4 +1,4 @@
-"""Declines connections before their TLS handshake while the node is far over its capacity.
+"""Declines connections before their TLS handshake, while the node is short of CPU time or descriptors.
 
 A refusal with `Retry-After` needs a handshake, and costs ten times as much. See journal/admission.md.
 """
@@ -23,6 +23,7 @@ class HandshakeShedder:
         self._listener = listener
         self._on_decline = on_decline
         self._descriptors: list[int] = []
+        self._causes: set[str] = set()
         self._timer: asyncio.TimerHandle | None = None
         self._unused_listener = socket.socket(socket.AF_UNIX)
         self._unused_listener.bind("")
@@ -34,7 +35,13 @@ class HandshakeShedder:
         self._descriptors.append(os.dup(self._listener.fileno()))
         return self._descriptors[-1]
 
-    def set_shedding(self, is_shedding: bool) -> None:
+    def set_shedding(self, cause: str, is_present: bool) -> None:
+        """Decline connections while any cause is present."""
+        if is_present:
+            self._causes.add(cause)
+        else:
+            self._causes.discard(cause)
+        is_shedding = bool(self._causes)
         if is_shedding == (self._timer is not None) or not self._descriptors:
             return
         source = self._unused_listener if is_shedding else self._listener
@@ -48,7 +55,8 @@ class HandshakeShedder:
             self._decline_connections()  # Granian has already had their readiness events.
 
     def close(self) -> None:
-        self.set_shedding(False)
+        for cause in list(self._causes):
+            self.set_shedding(cause, False)
         self._descriptors.clear()
         self._unused_listener.close()
 

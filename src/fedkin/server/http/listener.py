@@ -5,6 +5,7 @@ journal/http-server.md has the measurements behind the choices here.
 
 import asyncio
 import contextlib
+import functools
 import os
 import socket
 from pathlib import Path
@@ -57,7 +58,8 @@ async def serve_http(node: Node, stop_event: asyncio.Event) -> None:
     listener = _create_listener(config)
     shedder = HandshakeShedder(listener, application.record_declined_handshake)
     if config.tls:
-        application.admission.set_shedding = shedder.set_shedding
+        application.admission.set_shedding = functools.partial(shedder.set_shedding, "overload")
+    application.connection_limit.set_shedding = functools.partial(shedder.set_shedding, "descriptors")
     servers = [_create_server(config, shedder.create_descriptor(), application) for _ in range(thread_count)]
     serving = asyncio.gather(*(server.serve() for server in servers))
     stopping = asyncio.create_task(stop_event.wait())

@@ -28,12 +28,9 @@ class RetrySchedule:
             self.service_interval_s += (interval_s - self.service_interval_s) / SMOOTHING_COUNT
         self._busy_since = now if has_queue else None
 
-    def get_backlog_s(self, now: float) -> float:
-        return max(self._last_retry_time - now, 0.0)
-
     def reserve_delay_s(self, now: float) -> int:
         """Return the `Retry-After` of one refused request."""
-        backlog_s = self.get_backlog_s(now) + self.service_interval_s / RETRY_RATE_FACTOR
+        backlog_s = max(self._last_retry_time - now, 0.0) + self.service_interval_s / RETRY_RATE_FACTOR
         if backlog_s + MAX_JITTER_S > MAX_RETRY_AFTER_S:
             return random.randint(MAX_RETRY_AFTER_S // 2, MAX_RETRY_AFTER_S)
         self._last_retry_time = now + backlog_s
