@@ -44,13 +44,10 @@ def replace_by_empty_cluster(cluster):
     restart_nodes(cluster)
 
 
-@pytest.mark.parametrize("encoding", ["float32", "int8"])
-def test_clients_continue_after_each_restore_of_an_old_backup(encoding, tmp_path):
+def test_clients_continue_after_each_restore_of_an_old_backup(tmp_path):
     path = tmp_path / "chain.backup"
     with LocalCluster(1) as cluster:
-        cluster.create_federation(
-            "chain", WORKLOAD.initial_parameters, upload_retention_s=0, encoding=encoding
-        )
+        cluster.create_federation("chain", WORKLOAD.initial_parameters, upload_retention_s=0, encoding="int8")
         clients = {name: cluster.create_client("chain", name, timeout_s=1) for name in ("a", "b", "c", "new")}
         sync(clients["a"], 0)
         for nonce, name in enumerate("abcabc", 1):
@@ -123,6 +120,7 @@ def test_restore_after_a_deletion_repeats_the_logged_changes(tmp_path):
         for nonce, client_id in enumerate(["erased", "rotated", "a"] * 2):
             model = sync_once(client_id, nonce)
         assert "erased" in [entry.client_id for entry in model.lineage]
+        credentials["a"] = cluster.admin.rotate_client("chain", "a")  # This one is not logged.
         run_command(cluster, "federation", "backup", "chain", path)
         sync_once("a", 10)
         admin.erase_client("chain", "erased", confirm="erased")

@@ -328,7 +328,7 @@ class AdminClient:
         for start in range(0, len(items), MAX_CREDENTIAL_COUNT):
             update = CredentialsUpdate(dict(items[start : start + MAX_CREDENTIAL_COUNT]), replace)
             self._fetch(Request("POST", path, [msgspec.json.encode(update)], "application/json"))
-            self._log_change(federation, "set_credentials", update.token_hashes)
+            self._log_change(federation, "set_credentials" if replace else "enroll", update.token_hashes)
 
     def _log_change(self, federation: str, action: Action, token_hashes: Mapping[str, str | None]) -> None:
         if self.change_log_path:

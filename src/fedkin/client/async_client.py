@@ -242,6 +242,8 @@ class AsyncClient:
                 f"it has version {state.version} and sequence {state.acknowledged_sequence}, but the cluster "
                 f"has only version {status.version} and sequence {status.highest_sequence}"
             )
+        if status.restored_sequence is not None:
+            await self.transport.accept_any_node_count()
         # After a restore, a client with its own state continues its sequence, which shows what was lost.
         is_continued = status.restored_sequence is not None and state.highest_sequence >= max(
             1, status.restored_sequence

@@ -15,7 +15,7 @@ import msgspec
 from fedkin.protocol.admin import ClientSummary
 from fedkin.protocol.errors import ConfigurationError
 
-Action = Literal["set_credentials", "erase", "delete"]
+Action = Literal["enroll", "set_credentials", "erase", "delete"]
 
 CLOCK_TOLERANCE_S = 300.0
 """Changes this long before a backup are compared with it too, since another clock gave its time."""
@@ -84,8 +84,10 @@ def find_missing_changes(changes: Iterable[Change], clients: Iterable[ClientSumm
     hashes_since_erasure: dict[str, set[str]] = {}
     for change in changes:
         missing.is_deleted |= change.action == "delete"
-        final_hashes |= change.token_hashes
         for client_id, token_hash in change.token_hashes.items():
+            if change.action == "enroll" and client_id in restored:
+                continue  # The backup has this token or a later one.
+            final_hashes[client_id] = token_hash
             if change.action == "erase":
                 hashes_since_erasure[client_id] = set()
             elif token_hash and client_id in hashes_since_erasure:

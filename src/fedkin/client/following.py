@@ -21,6 +21,7 @@ T = TypeVar("T")
 FILE_NAME = "endpoints.json"
 MAX_REDIRECT_COUNT = 8
 _REDIRECT_BACKOFF_S = 0.25
+_MAX_NODE_COUNT = 31
 
 _logger = logging.getLogger("fedkin.client")
 
@@ -31,7 +32,7 @@ class LearnedEndpoints(msgspec.Struct, frozen=True):
     """Of the endpoints and CA in the credentials. A file with others overrides what was learned."""
     endpoints: Annotated[list[str], msgspec.Meta(min_length=1)]
     node_count: int
-    """The number of endpoints in the credentials, or in the last move's location."""
+    """The number of endpoints in the credentials, or in the last move's location. See `merge_endpoints`."""
     ca_certificate: str | None
 
 
@@ -99,6 +100,11 @@ class FollowingTransport(Transport):
                 await self._use_endpoints(replace(learned, endpoints=endpoints))
             return result
         raise UnavailableError(f"the request was redirected {MAX_REDIRECT_COUNT} times")
+
+    async def accept_any_node_count(self) -> None:
+        """Learn every node from now on. A restored federation can be in a larger cluster."""
+        if self._learned.node_count != _MAX_NODE_COUNT:
+            await self._use_endpoints(replace(self._learned, node_count=_MAX_NODE_COUNT))
 
     async def _follow_move(self, location: Location) -> None:
         endpoints = location.endpoints
