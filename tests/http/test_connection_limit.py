@@ -73,5 +73,5 @@ def test_burst_that_takes_the_last_descriptor_neither_stops_nor_blocks_the_node(
             for _ in range(OPEN_FILE_LIMIT + 40):
                 stack.enter_context(socket.create_connection((member.host, member.http_port))).send(b"\x16")
             node.resume_node(0)
-            wait_until(lambda: node.is_node_ready(0), "the node accepts connections again")
+            assert RawClient(node).send("GET", "/healthz").status == 200
             assert client.sync(create_parameters(sequence)).version == sequence

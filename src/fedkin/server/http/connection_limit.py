@@ -1,7 +1,7 @@
 """Bounds the connections that have shown no token, so that they cannot use up the node's descriptors.
 
 Granian accepts without a limit and does not list its connections. So the node finds them in its own
-descriptor table, and shuts down those that have been idle longest. A burst can still take the
+descriptor table, and shuts down those that have been silent longest. A burst can still take the
 last descriptor for a moment, which `open_descriptor` waits out.
 """
 
@@ -22,15 +22,15 @@ MAX_CONNECTION_COUNT = 8192
 MAX_ACCEPT_RATE_PER_S = 100_000
 """More than Granian reaches. The descriptors are checked before this rate can use up the spare ones."""
 MAX_CHECK_INTERVAL_S = 0.1
-SHEDDING_FACTOR = 1.75
+PAUSE_FACTOR = 1.75
 RESERVE_COUNT = 16
 _CLOSE_WAIT_S = 0.01
 _SCAN_BATCH_SIZE = 512
-_LAST_DATA_SENT = struct.Struct("44xI")  # `tcpi_last_data_sent` of `struct tcp_info`, in milliseconds.
+_LAST_DATA_RECEIVED = struct.Struct("52xI")  # `tcpi_last_data_recv` of `struct tcp_info`, in ms.
 
 
 class _Connection(NamedTuple):
-    idle_ms: int
+    received_at: float
     descriptor: int
     peer: str
 
@@ -39,7 +39,7 @@ class ConnectionLimit:
     """Gives HTTP connections half of the descriptors that the rest of the node does not use."""
 
     def __init__(self, port: int) -> None:
-        self.set_shedding: Callable[[bool], None] = lambda is_shedding: None
+        self.set_paused: Callable[[bool], None] = lambda is_paused: None
         """Told whether connections arrive faster than they are closed, so that accepting must stop."""
         self._port = port
         self._descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
@@ -64,15 +64,15 @@ class ConnectionLimit:
             now = time.monotonic()
             self._protected_until = {peer: end for peer, end in self._protected_until.items() if end > now}
             connection_count = _find_free_descriptor(listener) - self._other_count
-            if connection_count >= SHEDDING_FACTOR * self.max_connection_count:
-                self.set_shedding(True)
+            if connection_count >= PAUSE_FACTOR * self.max_connection_count:
+                self.set_paused(True)
                 # Without a free descriptor Granian retries `accept` forever, and closes no connection.
                 while self._reserve:
                     os.close(self._reserve.pop())
                 while await self._close_idle_connections() >= self.max_connection_count:
                     await asyncio.sleep(_CLOSE_WAIT_S)
                 self._fill_reserve()
-                self.set_shedding(False)
+                self.set_paused(False)
             elif connection_count >= self.max_connection_count:
                 await self._close_idle_connections()
 
@@ -98,7 +98,7 @@ class ConnectionLimit:
         unprotected = [
             entry for entry in connections if entry.peer and entry.peer not in self._protected_until
         ]
-        for entry in sorted(unprotected, reverse=True)[:excess_count]:
+        for entry in sorted(unprotected)[:excess_count]:
             with contextlib.suppress(OSError), _borrow_socket(entry.descriptor) as connection:
                 if format_address(*connection.getpeername()[:2]) == entry.peer:
                     connection.shutdown(socket.SHUT_RDWR)
@@ -108,11 +108,12 @@ class ConnectionLimit:
         with contextlib.suppress(OSError), _borrow_socket(descriptor) as connection:
             address = connection.getsockname()
             if isinstance(address, tuple) and address[1] == self._port:
-                info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_SENT.size)
+                info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_RECEIVED.size)
                 peer = ""  # A listener, or a connection that has ended.
                 with contextlib.suppress(OSError):
                     peer = format_address(*connection.getpeername()[:2])
-                return _Connection(_LAST_DATA_SENT.unpack(info)[0], descriptor, peer)
+                (silence_ms,) = _LAST_DATA_RECEIVED.unpack(info)
+                return _Connection(time.monotonic() - silence_ms / 1000, descriptor, peer)
         return None
 
 

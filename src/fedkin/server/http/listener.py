@@ -5,7 +5,6 @@ journal/http-server.md has the measurements behind the choices here.
 
 import asyncio
 import contextlib
-import functools
 import os
 import socket
 from pathlib import Path
@@ -21,9 +20,9 @@ from granian.server.embed.asyncio import Server
 from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.sockets import LISTEN_BACKLOG, create_listener
 from fedkin.protocol.errors import ConfigurationError
+from fedkin.server.http.accept_control import AcceptControl
 from fedkin.server.http.application import Application
 from fedkin.server.http.exchange import CONNECTION_BUFFER_BYTES
-from fedkin.server.http.handshake_shedding import HandshakeShedder
 from fedkin.server.node import Node
 
 MAX_TLS_THREAD_COUNT = 4
@@ -56,11 +55,11 @@ async def serve_http(node: Node, stop_event: asyncio.Event) -> None:
     # TLS with a new connection per sync saturates a thread at a few hundred syncs per second.
     thread_count = min(MAX_TLS_THREAD_COUNT, (len(os.sched_getaffinity(0)) + 1) // 2) if config.tls else 1
     listener = _create_listener(config)
-    shedder = HandshakeShedder(listener, application.record_declined_handshake)
+    control = AcceptControl(listener, application.record_declined_handshake)
     if config.tls:
-        application.admission.set_shedding = functools.partial(shedder.set_shedding, "overload")
-    application.connection_limit.set_shedding = functools.partial(shedder.set_shedding, "descriptors")
-    servers = [_create_server(config, shedder.create_descriptor(), application) for _ in range(thread_count)]
+        application.admission.set_shedding = control.set_shedding
+    application.connection_limit.set_paused = control.set_paused
+    servers = [_create_server(config, control.create_descriptor(), application) for _ in range(thread_count)]
     serving = asyncio.gather(*(server.serve() for server in servers))
     stopping = asyncio.create_task(stop_event.wait())
     background = asyncio.create_task(application.run(listener))
@@ -73,7 +72,7 @@ async def serve_http(node: Node, stop_event: asyncio.Event) -> None:
     finally:
         stopping.cancel()
         background.cancel()
-        shedder.close()
+        control.close()
         listener.close()
         for server in servers:
             server.stop()  # type: ignore[no-untyped-call]

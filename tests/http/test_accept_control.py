@@ -1,4 +1,4 @@
-"""Declined handshakes, between the real shedder and the client's connection pool."""
+"""Declined handshakes, between the real listener and the client's connection pool."""
 
 import asyncio
 import socket
@@ -8,7 +8,7 @@ import pytest
 from fedkin import OverloadedError
 from fedkin.client.connections import ConnectionPool
 from fedkin.client.endpoints import create_endpoint
-from fedkin.server.http.handshake_shedding import HandshakeShedder
+from fedkin.server.http.accept_control import AcceptControl
 
 
 async def test_declined_handshake_is_an_overload_and_the_server_accepts_only_afterwards():
@@ -18,19 +18,19 @@ async def test_declined_handshake_is_an_overload_and_the_server_accepts_only_aft
         listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 1)
         endpoint = create_endpoint(f"https://127.0.0.1:{listener.getsockname()[1]}", None)
         endpoint.proxy = None
-        shedder = HandshakeShedder(listener, lambda: declined.append(True))
-        with socket.socket(fileno=shedder.create_descriptor()) as server:
-            shedder.set_shedding("overload", True)
-            shedder.set_shedding("descriptors", False)
+        control = AcceptControl(listener, lambda: declined.append(True))
+        with socket.socket(fileno=control.create_descriptor()) as server:
+            control.set_shedding(True)
+            control.set_paused(False)
             with pytest.raises(OverloadedError):
                 await ConnectionPool().acquire(endpoint)
             with pytest.raises(BlockingIOError):
                 server.accept()
-            shedder.set_shedding("overload", False)
+            control.set_shedding(False)
             with socket.create_connection(listener.getsockname()) as connection:
                 connection.sendall(b"hello")
                 server.setblocking(False)
                 accepted, _ = await asyncio.get_running_loop().sock_accept(server)
                 accepted.close()
-            shedder.close()
+            control.close()
     assert len(declined) == 1
