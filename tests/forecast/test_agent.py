@@ -6,6 +6,7 @@ import io
 import json
 import os
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -20,6 +21,7 @@ from fedkin.cli import main
 from fedkin.client.client import Client
 from fedkin.client.credentials import save_credentials
 from fedkin.forecast.agent import AgentSettings, Cycle, lock_agent
+from fedkin.forecast.agent_state import load_model
 from fedkin.forecast.catalog import FINGERPRINT_NAME, Catalog, read_catalog
 from fedkin.forecast.model import create_initial_parameters
 from fedkin.forecast.sales import read_sales
@@ -28,6 +30,7 @@ from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.schema import Schema
 from fedkin.testing.node_process import wait_until
 from tests.client.fixtures import create_federation, single_node
+from tests.compatibility.write_store_fixture import FIXTURE_PATH
 
 __all__ = ["create_federation", "single_node"]
 
@@ -177,6 +180,8 @@ def test_held_out_days_do_not_reach_the_upload(store):
     changed_sales = create_sales().with_columns(units=pl.col("units") * (1 + is_held_out))
     changed_sales.write_csv(store.directory / "sales.csv")
     save_credentials(store.federation.get_credentials("b"), store.directory / "b.toml")
+    (store.directory / "b.state").mkdir()
+    shutil.copy("a.state/secret.msgpack", "b.state")
     store.run_command("--credentials", "b.toml")
     np.testing.assert_equal(store.federation.get_upload(1, "b"), store.federation.get_upload(1, "a"))
 
@@ -309,7 +314,8 @@ def get_uploaded_catalog_size(federation, sequence, client_id):
     return size
 
 
-def test_appended_products_are_shared_only_as_head_office_registered_them(store):
+def test_appended_products_are_shared_only_as_head_office_registered_them(store, monkeypatch):
+    monkeypatch.setattr("fedkin.forecast.product_sharing.SHARED_FRACTION", 1)
     sales = create_sales()
     new_sales = [sales.filter(product="item-8").with_columns(product=pl.lit(code)) for code in ("x", "y")]
     pl.concat([sales, *new_sales]).write_csv("sales.csv")
@@ -416,3 +422,75 @@ def test_second_location_is_refused_until_a_filter_selects_one(store):
     assert "--where 'Location=North'" in store.run_command(exit_code=1)
     store.run_command("--where", "Location=North")
     assert store.read_forecast().filter(product="item-8")["units"].median() == pytest.approx(40, rel=0.25)
+
+
+def test_missing_products_are_forecast_or_listed_and_the_lead_time_is_covered(store):
+    date, product = pl.col("date"), pl.col("product")
+    sales = create_sales().filter(
+        (product != "item-8") | (date <= LAST_DATE - datetime.timedelta(days=14)),
+        (product != "item-7") | (date < datetime.date(2024, 5, 1)),
+    )
+    is_sold_out = (product == "00731") & (date == LAST_DATE)
+    sales.with_columns(in_stock=~is_sold_out, units=pl.col("units") * ~is_sold_out).write_csv("sales.csv")
+    store.run_command("--lead-time-days", "10", "--service-level", "97.5", "--service-level", "60")
+    report = store.read_report()
+    assert report["out_of_stock_products"] == ["00731", "item-8"]
+    assert report["discontinued_products"] == ["item-7"] and abs(report["backtest"]["bias"]) < 0.05
+    assert sum("item-8" in warning or "item-7" in warning for warning in report["warnings"]) == 2
+    assert store.read_forecast().filter(product="item-8")["units"].median() == pytest.approx(40, rel=0.1)
+    rows = pl.read_csv("forecast.lead-time.csv", try_parse_dates=True).rows_by_key(
+        "product", named=True, unique=True
+    )
+    row = rows["item-8"]
+    assert (row["first_date"], row["last_date"]) == (datetime.date(2024, 7, 1), datetime.date(2024, 7, 10))
+    assert row["mean_units"] == pytest.approx(40 * 10.8, rel=0.1) and row["state"] == "out_of_stock"
+    assert row["units_60"] < row["units_97.5"] < 1.25 * row["mean_units"] < 1.25 * row["units_97.5"]
+    assert rows["item-7"]["units_97.5"] == 0 and rows["item-7"]["state"] == "discontinued"
+
+
+def test_uploads_change_the_same_quarter_of_the_product_rows(store):
+    for _ in range(2):
+        store.run_command()
+    uploads = [store.federation.get_upload(sequence) for sequence in (1, 2)]
+    names = ("demand1.embedding", "demand2.relative_levels")
+    changed_rows = {tuple(np.flatnonzero(upload[name].any(axis=1))) for upload in uploads for name in names}
+    assert [len(rows) for rows in changed_rows] == [3]
+
+
+def test_new_product_is_forecast_from_another_stores_sales(store, monkeypatch):
+    monkeypatch.setattr("fedkin.forecast.product_sharing.SHARED_FRACTION", 1)
+    product, units = pl.col("product"), pl.col("units")
+    create_sales().with_columns(units=units * (1 + 4 * (product == "item-8"))).write_csv("other.csv")
+    create_sales().filter(product != "item-8").with_columns(units=2 * units).write_csv("sales.csv")
+    save_credentials(store.federation.get_credentials("b"), store.directory / "b.toml")
+    for _ in range(2):
+        store.run_command("--credentials", "b.toml", "--sales", "other.csv")
+        store.run_command("--new-product", "item-8")
+    assert store.read_report()["new_products"] == ["item-8"]
+    # This store sells twice as much as the other, which sells 200 a day. Its own mean is about 40.
+    assert store.read_forecast().filter(product="item-8")["units"].median() == pytest.approx(400, rel=0.3)
+
+
+def test_holiday_on_which_the_store_was_closed_is_forecast_as_zero(store):
+    sales = create_sales(400, last_date=datetime.date(2024, 3, 24))
+    sales.filter(pl.col("date") != datetime.date(2023, 4, 7)).write_csv("sales.csv")
+    assert "no holiday calendar for region 'DE-XX'" in store.run_command("--holidays", "DE-XX", exit_code=1)
+    store.run_command("--holidays", "de-by")
+    assert set(store.read_forecast().filter(units=0)["date"]) == {datetime.date(2024, 3, 29)}
+
+
+def test_federation_and_state_of_release_0_1_0_keep_working(
+    single_node, create_federation, tmp_path, monkeypatch
+):
+    monkeypatch.chdir(tmp_path)
+    released = load_model(FIXTURE_PATH).parameters
+    initial = {name: tensor for name, tensor in create_federation_parameters().items() if name in released}
+    store = Store(create_federation(single_node, initial), tmp_path)
+    with Client.from_credentials("a.toml", "a.state") as client:
+        client.sync(released)
+    for name in ("adopted_model", "cloud_model"):
+        shutil.copy(FIXTURE_PATH, f"a.state/{name}.msgpack")
+    assert "synced to version 2" in store.run_command()
+    report, upload = store.read_report(), store.federation.get_upload(2)
+    assert report["holdout_wapes"]["previous"] < 0.6 * report["backtest"]["seasonal_naive_wape"]
+    assert (upload["demand1.embedding"] == released["demand1.embedding"]).all(axis=1).sum() == 28 - 3

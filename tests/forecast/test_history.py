@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from fedkin.forecast.accuracy import compute_wape, forecast_seasonal_naive
+from fedkin.forecast.accuracy import compute_bias, compute_total_wape, compute_wape, forecast_seasonal_naive
 from fedkin.forecast.history import MAX_HISTORY_DAYS, SalesHistory
 from fedkin.protocol.errors import ConfigurationError
 
@@ -80,3 +80,10 @@ def test_seasonal_naive_repeats_the_last_open_weekday():
 def test_wape_ignores_unobserved_cells():
     assert compute_wape(np.float32([3, 100, 1]), np.float32([4, np.nan, 0])) == 0.5
     assert np.isnan(compute_wape(np.float32([1]), np.float32([0])))
+
+
+def test_total_wape_and_bias_net_errors_within_a_product_and_backtest():
+    forecasts = [np.float32([[3, 1], [1, 9]]), np.float32([[1, 4]])]
+    units = [np.float32([[2, 2], [2, np.nan]]), np.float32([[3, 1]])]
+    assert compute_total_wape(forecasts, units) == (0 + 1 + 2 + 3) / 10
+    assert compute_bias(np.vstack(forecasts) + 1, np.vstack(units)) == 0.5

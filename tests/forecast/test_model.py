@@ -1,18 +1,20 @@
 """Features, training and forecasts of the demand model."""
 
 import dataclasses
+import functools
 
 import jax
 import numpy as np
 import pytest
 
 from fedkin.forecast.accuracy import compute_wape, forecast_seasonal_naive
-from fedkin.forecast.features import MONTH_FEATURES, SEASON_FEATURES, FeatureTable
+from fedkin.forecast.features import FeatureTable
 from fedkin.forecast.history import SalesHistory
+from fedkin.forecast.inputs import INPUT_SLICES
 from fedkin.forecast.model import (
     CALENDAR_NAME,
     EMBEDDING_NAME,
-    LINEAR_NAME,
+    LINEAR_NAMES,
     add_local_correction,
     create_initial_parameters,
     forecast_demand,
@@ -66,12 +68,11 @@ def test_forecasts_of_mostly_zero_sales_estimate_the_mean():
 @pytest.mark.parametrize(("period_days", "origin"), [(1, 1), (1, 9), (1, 400), (7, 3), (7, 400)])
 def test_features_do_not_depend_on_sales_from_the_origin_on(period_days, origin):
     history, _ = generate_history(period_count=430, period_days=period_days)
-    steps, columns = np.indices((HORIZON, PRODUCT_COUNT)).reshape(2, -1)
-    arguments = (columns, np.full(len(steps), origin), origin + steps)
-    examples = FeatureTable(history).create_examples(*arguments)
-    expected = FeatureTable(history.slice_periods(0, origin)).create_examples(*arguments)
+    history.units[max(1, origin - 1) : origin + 20, 0] = 0
+    examples = FeatureTable(history).truncate(origin).create_forecast_examples(HORIZON)
+    expected = FeatureTable(history.slice_periods(0, origin)).create_forecast_examples(HORIZON)
     np.testing.assert_array_equal(examples.features, expected.features)
-    np.testing.assert_array_equal(examples.levels, expected.levels)
+    np.testing.assert_array_equal(examples.baselines, expected.baselines)
 
 
 def test_a_truncated_table_trains_on_no_later_sales():
@@ -101,6 +102,7 @@ def test_the_proximal_term_keeps_the_upload_near_the_cloud_model():
     assert compute_distance(constrained, cloud_model) < 0.3 * compute_distance(free, cloud_model)
 
 
+@functools.cache
 def train_repeatedly_on_a_short_noisy_history():
     """Return the errors after 3 and after 200 trainings."""
     history, means = generate_history(period_count=12 + HORIZON, period_days=7)
@@ -114,7 +116,6 @@ def train_repeatedly_on_a_short_noisy_history():
     return errors
 
 
-@pytest.mark.xfail(strict=True, reason="the error grows by a factor of 1.1005")
 def test_repeated_training_on_a_short_noisy_history_does_not_overfit():
     errors = train_repeatedly_on_a_short_noisy_history()
     assert errors[1] < 1.1 * errors[0]
@@ -131,26 +132,54 @@ def test_the_prior_grows_with_the_noise():
 def test_date_effects_are_trained_only_with_a_long_enough_history(period_count, expected):
     cloud_model = {name: tensor + np.float32(0.01) for name, tensor in INITIAL_PARAMETERS.items()}
     trained = train_model(cloud_model, FeatureTable(generate_history(period_count)[0]), seed=0)
-    changes = trained[LINEAR_NAME] - cloud_model[LINEAR_NAME]
-    assert (changes[MONTH_FEATURES].any(), changes[SEASON_FEATURES].any()) == expected
+    changes = trained[LINEAR_NAMES[0]] - cloud_model[LINEAR_NAMES[0]]
+    assert (changes[INPUT_SLICES["month"]].any(), changes[INPUT_SLICES["season"]].any()) == expected
     assert (trained[CALENDAR_NAME] != cloud_model[CALENDAR_NAME]).any() == expected[1]
 
 
 def test_the_local_correction_grows_with_the_evidence():
     history, _ = generate_history()
+    index = INPUT_SLICES["intercept"].start
+    biased = INITIAL_PARAMETERS | {LINEAR_NAMES[0]: INITIAL_PARAMETERS[LINEAR_NAMES[0]].copy()}
+    biased[LINEAR_NAMES[0]][index] = 0.1
     short, long = (
-        add_local_correction(INITIAL_PARAMETERS, FeatureTable(history.slice_periods(0, period_count)))
+        add_local_correction(biased, FeatureTable(history.slice_periods(0, period_count)))[LINEAR_NAMES[0]]
         for period_count in (4, 120)
     )
-    # The initial promotion coefficient is 0.2 and the true one log(1.6) = 0.47.
-    assert 0.2 < short[LINEAR_NAME][2] < long[LINEAR_NAME][2] < 0.5
-    assert INITIAL_PARAMETERS[LINEAR_NAME][2] == np.float32(0.2)
+    assert 0 < long[index] < short[index] < 0.1
+    assert biased[LINEAR_NAMES[0]][index] == np.float32(0.1)
+
+
+def test_lumpy_demand_is_forecast_at_its_mean():
+    generator = np.random.default_rng(0)
+    units = (generator.random((200, 400)) < 0.15) * generator.geometric(1 / 12, (200, 400))
+    days, columns = np.indices(units.shape).reshape(2, -1)
+    history = SalesHistory.from_rows(
+        np.datetime64("2025-01-06") + days.astype("m8[D]"), columns, units.ravel()
+    )
+    table = FeatureTable(history)
+    forecast = forecast_demand(train_model(create_initial_parameters(400), table, seed=0), table, 28)
+    assert forecast.mean() == pytest.approx(0.15 * 12, rel=0.05)
+
+
+def test_each_product_repeats_its_own_season():
+    generator = np.random.default_rng(0)
+    shape = (2 * 52 + 20, PRODUCT_COUNT)
+    phases = np.arange(shape[0])[:, None] / 52 + np.arange(PRODUCT_COUNT) / PRODUCT_COUNT
+    means = 200 * np.exp(0.8 * np.sin(2 * np.pi * phases))
+    arrays = (
+        values.astype(np.float32) for values in (generator.poisson(means), np.ones(shape), np.zeros(shape))
+    )
+    history = SalesHistory(np.datetime64("2025-01-06"), 7, np.arange(PRODUCT_COUNT), *arrays)
+    naive_forecast = forecast_seasonal_naive(history.slice_periods(0, shape[0] - HORIZON), HORIZON)
+    assert compute_wape(train_and_forecast(history), means[-HORIZON:]) < 0.07
+    assert compute_wape(naive_forecast, means[-HORIZON:]) > 0.2
 
 
 def test_closed_weekdays_and_discontinued_products_get_zero_and_new_products_a_forecast():
     history, means = generate_history(period_count=98 + 7)
     history.units[6::7] = np.nan
-    history.units[70:, 0] = np.nan
+    history.units[40:, 0] = np.nan
     history.units[:92, 1] = np.nan
     history.units[:, 2] = np.nan
     forecast = train_and_forecast(history, 7)

@@ -1,10 +1,13 @@
 """The synthetic retail fleet and the split of a multi-store sales file."""
 
 import collections
+import json
 
 import numpy as np
 import pytest
+from click.testing import CliRunner
 
+from fedkin.cli import main
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.simulation.retail import STORE_TYPES, create_retail_task, get_store_type
 from fedkin.simulation.sales_file import create_sales_task
@@ -62,3 +65,17 @@ def test_a_file_without_enough_stores_is_refused(tmp_path):
         create_sales_task(write_sales(tmp_path / "one.csv", {"a": range(50)}), 0)
     with pytest.raises(ConfigurationError, match="only 1 stores have sales in at least 4"):
         create_sales_task(write_sales(tmp_path / "two.csv", {"a": range(50), "b": [49]}), 0)
+
+
+def test_evaluation_reports_total_error_and_bias_beside_lightgbm(tmp_path):
+    path = write_sales(tmp_path / "sales.csv", {"a": range(120), "b": range(120)})
+    options = ["--sales", path, "--rounds", "2", "--holidays", "DE", "--output-directory", tmp_path]
+    result = CliRunner().invoke(
+        main, ["evaluate", *map(str, options), "--method=fedkin", "--method=lightgbm"]
+    )
+    assert result.exit_code == 0 and "total_error" in result.output, result.output
+    results = json.loads((tmp_path / "results.json").read_text())["fleets"]["sales.csv"]
+    for method in ("fedkin", "lightgbm"):
+        (run,) = results[method]["runs"]
+        # The sales keep rising, so every forecast is too low.
+        assert 0 < -run["bias"] <= run["total_error"] + 1e-6 <= run["error"] + 2e-6 < 0.5

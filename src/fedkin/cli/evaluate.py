@@ -8,10 +8,11 @@ from pathlib import Path
 
 import click
 
+from fedkin.cli.holiday_option import pass_holiday_region
 from fedkin.cli.output_directory import create_output_directory
 from fedkin.cli.parameter_types import DIRECTORY_PATH, EXISTING_FILE, POSITIVE_INTEGER
 from fedkin.forecast.dates import DateOrder
-from fedkin.simulation.evaluation.comparison import METHODS, SIMPLE_BASELINES
+from fedkin.simulation.evaluation.comparison import LIGHTGBM_METHOD, METHODS, SIMPLE_BASELINES
 from fedkin.simulation.evaluation.fleets import FLEETS, LARGE_FLEETS, create_fleet
 from fedkin.simulation.evaluation.report import format_report, write_report
 from fedkin.simulation.evaluation.task import DEFAULT_ROUND_COUNT, Fleet, Task
@@ -43,11 +44,12 @@ _DEFAULT_FLEETS = ("types", "changes")
 @click.option("--history-days", type=POSITIVE_INTEGER, help="With --sales: train on only this many days.")
 @click.option("--stores", "store_count", type=click.IntRange(min=2), help="With --sales: sample this many.")
 @click.option("--date-order", type=click.Choice(typing.get_args(DateOrder)), help="With --sales.")
+@pass_holiday_region
 @click.option(
     "--method",
     "methods",
     multiple=True,
-    type=click.Choice(list(METHODS)),
+    type=click.Choice([*METHODS, LIGHTGBM_METHOD]),
     help="Repeatable.  [default: all; with --sales, local, fedavg, fedavg_finetuned, fedkin and fedkin_int8]",
 )
 @click.option("--rounds", "round_count", type=POSITIVE_INTEGER, default=DEFAULT_ROUND_COUNT)
@@ -61,6 +63,7 @@ def command(
     history_days: int | None,
     store_count: int | None,
     date_order: DateOrder | None,
+    holiday_region: str | None,
     methods: tuple[str, ...],
     round_count: int,
     seed_count: int,
@@ -70,11 +73,14 @@ def command(
 
     In each round 70% of the stores train and then sync one at a time. Each baseline is tuned on the
     held-out error of the first seed; fedkin is not tuned. fedkin_int8 is fedkin with the encoding int8.
+    lightgbm is a gradient-boosted model that each store fits alone.
     """
     factories: dict[str, Callable[[int], Fleet]]
     if sales_path is None:
-        if history_days or store_count or date_order:
-            raise click.UsageError("--history-days, --stores and --date-order need --sales")
+        if history_days or store_count or date_order or holiday_region or LIGHTGBM_METHOD in methods:
+            raise click.UsageError(
+                "--history-days, --stores, --date-order, --holidays and --method lightgbm need --sales"
+            )
         factories = {
             name: functools.partial(create_fleet, name, round_count=round_count)
             for choice in fleet_names or _DEFAULT_FLEETS
@@ -90,13 +96,14 @@ def command(
             history_days=history_days,
             store_count=store_count,
             date_order=date_order,
+            holiday_region=holiday_region,
         )
         create_task(1)  # Reports a bad file before the workers start.
         factories = {sales_path.name: functools.partial(_create_sales_fleet, create_task, round_count)}
         methods = methods or (*SIMPLE_BASELINES, "fedkin", "fedkin_int8")
     create_output_directory(output_directory)
 
-    selected_methods = [name for name in METHODS if name in methods]
+    selected_methods = [name for name in (*METHODS, LIGHTGBM_METHOD) if name in methods]
     job_count = len(factories) * len(selected_methods)
     with click.progressbar(length=job_count, label="Evaluating", show_pos=True, file=sys.stderr) as bar:
         results = evaluate_fleets(

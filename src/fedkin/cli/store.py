@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Any
 import click
 import polars as pl
 
+from fedkin.cli.holiday_option import pass_holiday_region
 from fedkin.cli.parameter_types import DIRECTORY_PATH, EXISTING_FILE, FILE_PATH
 from fedkin.cli.table_options import SalesReader, pass_catalog_options, pass_sales_reader
 from fedkin.forecast.catalog import normalize_code, read_catalog
@@ -87,7 +88,7 @@ def inspect_sales(
     "output_path",
     type=FILE_PATH,
     default="forecast.csv",
-    help="The forecast, as .csv or .xlsx. The backtest goes beside it, to NAME.report.json.",
+    help="The forecast, as .csv or .xlsx. NAME.lead-time.csv and NAME.report.json go beside it.",
 )
 @click.option(
     "--state-directory",
@@ -95,6 +96,25 @@ def inspect_sales(
     help="Holds the outbox and the adopted model.  [default: NAME.state beside the credentials file]",
 )
 @click.option("--horizon-days", type=click.IntRange(1, 28), default=14, help="Days to forecast.")
+@click.option(
+    "--lead-time-days", type=click.IntRange(1, 28), default=7, help="Days that an order must cover."
+)
+@click.option(
+    "--service-level",
+    "service_levels",
+    type=click.FloatRange(1, 99.9),
+    multiple=True,
+    default=(50, 80, 95),
+    help="The probability, in percent, with which the lead time's demand is covered. Repeatable.",
+)
+@pass_holiday_region
+@click.option(
+    "--new-product",
+    "new_products",
+    metavar="CODE",
+    multiple=True,
+    help="Also forecast this product, which the store has not sold yet. Repeatable.",
+)
 @click.option(
     "--interval-minutes",
     type=click.FloatRange(0, 7 * 24 * 60, min_open=True),
@@ -119,6 +139,10 @@ def run_agent(
     output_path: Path,
     state_directory: Path | None,
     horizon_days: int,
+    lead_time_days: int,
+    service_levels: tuple[float, ...],
+    holiday_region: str | None,
+    new_products: tuple[str, ...],
     interval_minutes: float,
     include_today: bool,
     accept_smaller_export: bool,
@@ -134,11 +158,13 @@ def run_agent(
     from fedkin.client.credentials import load_credentials
     from fedkin.forecast.agent import AgentSettings, Cycle, open_state
     from fedkin.forecast.completeness import read_unchanged_file
+    from fedkin.forecast.output import get_lead_time_path
 
-    if output_path.exists() and any(map(output_path.samefile, (credentials_path, sales_path, catalog_path))):
-        raise click.BadParameter(f"{output_path} is an input file", param_hint="--output")
     if output_path.suffix.lower() not in (".csv", ".xlsx"):
         raise click.BadParameter(f"{output_path} must end in .csv or .xlsx", param_hint="--output")
+    for path in (output_path, get_lead_time_path(output_path)):
+        if path.exists() and any(map(path.samefile, (credentials_path, sales_path, catalog_path))):
+            raise click.BadParameter(f"{path} is an input file", param_hint="--output")
     logging.basicConfig(format="%(asctime)s %(levelname)s %(message)s")
     state_directory = state_directory or credentials_path.with_suffix(".state")
 
@@ -148,7 +174,16 @@ def run_agent(
             sales = read_unchanged_file(sales_path, read_file)
             catalog = read_catalog(catalog_path, sales, **catalog_options)
             settings = AgentSettings(
-                directory, output_path, horizon_days, include_today, accept_smaller_export
+                directory,
+                output_path,
+                horizon_days,
+                include_today,
+                accept_smaller_export,
+                lead_time_days,
+                sorted(set(service_levels)),
+                holiday_region,
+                new_products,
+                state_directory,
             )
             cycle = Cycle(client, sales, catalog, settings)
             notes = [_describe_headers(sales), *(f"rows left out: {issue}" for issue in sales.excluded)]
@@ -193,7 +228,7 @@ def _print_report(report: "CycleReport", output_path: Path, credentials: "Creden
     if backtest := report.backtest:
         click.echo(
             f"  backtest {backtest.first_date} to {backtest.last_date}: WAPE {backtest.wape:.1%}, "
-            f"seasonal naive {backtest.seasonal_naive_wape:.1%}"
+            f"seasonal naive {backtest.seasonal_naive_wape:.1%}, bias {backtest.bias:+.1%}"
         )
 
 

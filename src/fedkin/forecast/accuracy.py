@@ -1,4 +1,6 @@
-"""The seasonal-naive reference forecast and the error measure."""
+"""The seasonal-naive reference forecast and the error measures."""
+
+from collections.abc import Sequence
 
 import numpy as np
 
@@ -22,7 +24,20 @@ def compute_wape(forecast: Floats, units: Floats) -> float:
 
     The result is NaN if no unit was sold.
     """
+    return _divide_by_sales(np.abs(forecast - units), units)
+
+
+def compute_bias(forecast: Floats, units: Floats) -> float:
+    """Return the sum of errors divided by the sum of `units`, which is positive for too high a forecast."""
+    return _divide_by_sales(forecast - units, units)
+
+
+def compute_total_wape(forecasts: Sequence[Floats], units: Sequence[Floats]) -> float:
+    """Return the WAPE of each product's total over each of several backtests."""
+    errors = [np.nansum(forecast - actual, axis=0) for forecast, actual in zip(forecasts, units, strict=True)]
+    return _divide_by_sales(np.abs(errors), np.vstack(units))
+
+
+def _divide_by_sales(errors: Floats, units: Floats) -> float:
     total_units = np.nansum(units, dtype=np.float64)
-    if not total_units:
-        return float("nan")
-    return float(np.nansum(np.abs(forecast - units), dtype=np.float64) / total_units)
+    return float(np.nansum(errors, dtype=np.float64) / total_units) if total_units else float("nan")

@@ -3,7 +3,7 @@
 import concurrent.futures
 import dataclasses
 import datetime
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 from typing import TypeVar
@@ -14,10 +14,17 @@ from fedkin.client.client import Client
 from fedkin.client.credentials import Credentials
 from fedkin.client.model import Model
 from fedkin.client.state import ForeignStateError
-from fedkin.forecast.agent_state import SavedModel, load_export_record, load_model, save_file, save_model
+from fedkin.forecast.agent_state import (
+    SavedModel,
+    load_export_record,
+    load_model,
+    load_or_create_secret,
+    save_file,
+    save_model,
+)
 from fedkin.forecast.catalog import FINGERPRINT_NAME, Catalog, decode_fingerprint, normalize_code
 from fedkin.forecast.completeness import ExportRecord, ExportSummary, exclude_running_period
-from fedkin.forecast.local_data import LocalData
+from fedkin.forecast.local_data import LocalData, add_new_products
 from fedkin.forecast.model import create_initial_parameters, get_product_capacity
 from fedkin.forecast.output import CycleReport, write_forecast
 from fedkin.forecast.sales import SalesTable
@@ -41,6 +48,13 @@ class AgentSettings:
     horizon_days: int = 14
     includes_today: bool = False
     accepts_smaller_export: bool = False
+    lead_time_days: int = 7
+    service_levels: Sequence[float] = (50, 80, 95)
+    """In percent."""
+    holiday_region: str | None = None
+    new_products: Sequence[str] = ()
+    secret_directory: Path | None = None
+    """Common to all federations of the store. The default is `state_directory`."""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -102,9 +116,10 @@ class Cycle:
         self._cloud_path = settings.state_directory / "cloud_model.msgpack"
         self._export_summary = ExportSummary.from_sales(sales)
         sales = exclude_running_period(sales, datetime.date.today(), settings.includes_today)
+        sales = add_new_products(sales, settings.new_products)
         self._sales: SalesTable | None = sales
         """None once the shared catalog is settled, which frees the rows before training."""
-        self.data = LocalData(sales, catalog)
+        self.data = LocalData(sales, catalog, settings.holiday_region)
         self.candidates: dict[str, Candidate] = {}
         self._fingerprint: Parameters = {}
         self._has_forecast = False
@@ -136,15 +151,21 @@ class Cycle:
     def _train_model(self) -> None:
         start = self._choose_start()
         if self.data.is_trainable:
-            trained = self.data.train(start.parameters, seed=start.cloud_version or 0)
+            secret = None
+            with self._report_errors("no product shared"):
+                directory = self._settings.secret_directory or self._settings.state_directory
+                secret = load_or_create_secret(directory / "secret.msgpack")
+            trained = self.data.train(start.parameters, start.cloud_version or 0, secret)
             self._add_candidate("trained", trained, start.cloud_version)
 
     def _write_forecast(self) -> CycleReport:
         name = min(self.candidates, key=lambda name: self.candidates[name].error)
-        forecast = self.data.forecast(self.candidates[name].parameters, self._settings.horizon_days)
+        parameters, settings = self.candidates[name].parameters, self._settings
+        forecast = self.data.forecast(parameters, settings.horizon_days)
+        lead_time = self.data.forecast_lead_time(parameters, settings.lead_time_days, settings.service_levels)
         self._save_candidate(name, self._adopted_path)
         report = self._create_report(name, forecast)
-        write_forecast(self._settings.output_path, forecast, report)
+        write_forecast(settings.output_path, forecast, lead_time, report)
         self._has_forecast = True
         return report
 
@@ -178,7 +199,7 @@ class Cycle:
             return
         if count != len(self._catalog):
             catalog = Catalog(self._catalog_file.products[:count])
-            self.data, self._catalog = LocalData(self._sales, catalog), catalog
+            self.data, self._catalog = LocalData(self._sales, catalog, self._settings.holiday_region), catalog
             for name, candidate in list(self.candidates.items()):
                 self._add_candidate(name, candidate.parameters, candidate.cloud_version)
         self._fingerprint = {FINGERPRINT_NAME: fingerprint}
@@ -271,7 +292,18 @@ class Cycle:
             )
         if (datetime.date.today() - first_date).days > MAX_EXPORT_AGE_DAYS:
             warnings.append(f"the sales end before {first_date}, so the forecast starts in the past")
-        backtest = self.data.create_backtest(self.candidates[adopted_name].error)
+        states = self.data.list_products_by_state()
+        if products := states["out_of_stock"]:
+            warnings.append(
+                f"{len(products)} products are taken as out of stock and forecast at their earlier demand, "
+                f"for example {products[:5]}"
+            )
+        if products := states["discontinued"]:
+            warnings.append(
+                f"{len(products)} products are taken as discontinued and forecast as 0, "
+                f"for example {products[:5]}"
+            )
+        backtest = self.data.create_backtest(self.candidates[adopted_name].parameters)
         return CycleReport(
             created_at=datetime.datetime.now().astimezone(),
             product_count=len(self.data.products),
@@ -282,6 +314,9 @@ class Cycle:
             holdout_wapes={name: model.error for name, model in self.candidates.items() if backtest},
             backtest=backtest,
             cloud_version=blended.cloud_version if (blended := self.candidates.get("blended")) else None,
+            out_of_stock_products=states["out_of_stock"],
+            discontinued_products=states["discontinued"],
+            new_products=states["new"],
             warnings=warnings,
         )
 

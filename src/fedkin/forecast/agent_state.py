@@ -1,6 +1,7 @@
-"""What the store agent keeps between cycles: models, each with its catalog, and the last export's summary."""
+"""What the store agent keeps between cycles: its models, the last export's summary and a secret."""
 
 import logging
+import secrets
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
@@ -8,6 +9,7 @@ from typing import Literal
 import msgspec
 
 from fedkin.forecast.completeness import ExportRecord
+from fedkin.forecast.product_sharing import SECRET_SIZE_BYTES
 from fedkin.protocol.errors import ConfigurationError, InvalidUploadError
 from fedkin.protocol.files import remove_temporary_files, write_atomically
 from fedkin.protocol.schema import Parameters, Schema, compute_digest, load_parameters
@@ -33,6 +35,25 @@ class _SavedModelFile(msgspec.Struct):
     body: bytes
     digest: str
     format_version: Literal[1] = 1
+
+
+class _SecretFile(msgspec.Struct):
+    secret: bytes
+    format_version: Literal[1] = 1
+
+
+def load_or_create_secret(path: Path) -> bytes:
+    """Return the secret that chooses the shared products. A new one would show another part of the range."""
+    try:
+        return msgspec.msgpack.decode(path.read_bytes(), type=_SecretFile).secret
+    except FileNotFoundError:
+        content = _SecretFile(secrets.token_bytes(SECRET_SIZE_BYTES))
+        save_file(path, content)
+        return content.secret
+    except (OSError, ValueError) as error:
+        raise ConfigurationError(
+            f"cannot read {path}: {error}. Restore it, or delete it for a new one"
+        ) from error
 
 
 def save_model(path: Path, model: SavedModel) -> None:

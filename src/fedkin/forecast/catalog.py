@@ -97,6 +97,7 @@ class Catalog:
             rows["units"].to_numpy(),
             rows["price"].to_numpy(),
             rows["promotion"].fill_null(0).to_numpy(),
+            in_stock=rows["in_stock"].cast(pl.Float32).to_numpy() if rows["in_stock"].count() else None,
         )
 
 

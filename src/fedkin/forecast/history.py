@@ -1,6 +1,7 @@
 """One store's sales as dense arrays with a row per period and a column per product."""
 
 import dataclasses
+import functools
 from dataclasses import dataclass
 from typing import Self, TypeAlias
 
@@ -14,8 +15,10 @@ Indexes: TypeAlias = NDArray[np.int64]
 Dates: TypeAlias = NDArray[np.datetime64]
 
 MAX_HISTORY_DAYS = 4 * 366
-_DISCONTINUED_MIN_DAYS = 14
-_DISCONTINUED_MIN_EXPECTED_SALE_COUNT = 8
+MAX_HORIZON = {1: 28, 7: 8}
+"""The longest forecast, in periods, by `period_days`."""
+_MISSING_MIN_DAYS = 14
+_MISSING_MIN_EXPECTED_SALE_COUNT = 8
 
 
 @dataclass(frozen=True)
@@ -26,11 +29,13 @@ class SalesHistory:
     product_indexes: Indexes
     """The catalog index of each column."""
     units: Floats
-    """NaN where demand was not observed: the store was closed or the product was not listed."""
+    """NaN where demand was not observed: the store was closed, or the product not listed or out of stock."""
     prices: Floats
     """NaN where unknown. Rows past those of `units` are planned prices."""
     promotions: Floats
     """From 0 (none) to 1, with the shape of `prices`."""
+    stock: NDArray[np.int8] | None = None
+    """With the shape of `units`: 1 where a product is stated to be in stock, -1 out of stock, else 0."""
 
     @classmethod
     def from_rows(
@@ -41,20 +46,22 @@ class SalesHistory:
         prices: ArrayLike | None = None,
         promotions: ArrayLike | None = None,
         *,
+        in_stock: ArrayLike | None = None,
         period_days: int | None = None,
     ) -> Self:
         """Build a history from the last `MAX_HISTORY_DAYS` of parallel columns.
 
         Rows of one product and period are summed, and a negative sum counts as 0. A row whose `units` is
         NaN only states a price or promotion, and may lie in the future. A period without any sale counts
-        as closed. In an open period, a product without a row sold 0, unless it is new or discontinued.
+        as closed. In an open period, a product without a row sold 0, unless it is new or missing.
+        `in_stock` is 1, 0 or NaN (not stated).
         """
         row_dates = np.asarray(dates, "datetime64[D]")
         row_units = np.asarray(units, np.float64)
         sale_dates = np.unique(row_dates[row_units > 0])
         if not len(sale_dates):
             raise ConfigurationError(f"none of the {len(row_dates)} sales rows has units above 0")
-        sale_dates = sale_dates[sale_dates > sale_dates[-1] - MAX_HISTORY_DAYS]
+        sale_dates = sale_dates[sale_dates > sale_dates[-1] - np.timedelta64(MAX_HISTORY_DAYS, "D")]
         period_days = period_days or detect_period_days(sale_dates)
         start_date = sale_dates[0]
         periods = _get_periods(row_dates, start_date, period_days)
@@ -78,18 +85,39 @@ class SalesHistory:
         if promotions is not None:
             row_promotions = np.nan_to_num(np.asarray(promotions, np.float64))
             np.maximum.at(cell_promotions, cells, row_promotions[is_kept].clip(0, 1))
+        cell_units = sum_cells(row_units)[:period_count].clip(0)
+        stock = None
+        if in_stock is not None and not np.isnan(row_stock := np.asarray(in_stock, np.float64)).all():
+            is_stocked, is_sold_out = (sum_cells(row_stock == value)[:period_count] > 0 for value in (1, 0))
+            stock = np.where(is_sold_out, -1, is_stocked).astype(np.int8)
+        # A product that the export has listed for weeks without a sale or a plan has no demand.
+        has_row = sum_cells(~np.isnan(row_units))[:period_count] > 0
+        is_planned = np.bincount(columns[np.isnan(row_units[is_kept])], minlength=shape[1]) > 0
+        is_listed = has_row if stock is None else has_row & (stock >= 0)
+        is_unsold = ~cell_units.any(axis=0) & ~is_planned
+        is_unsold &= is_listed.sum(axis=0) * period_days >= _MISSING_MIN_DAYS
         return cls(
             start_date,
             period_days,
             catalog_indexes.astype(np.int64),
-            _mask_unobserved(sum_cells(row_units)[:period_count].clip(0), period_days),
+            _mask_unobserved(cell_units, stock, is_unsold, period_days),
             cell_prices.astype(np.float32),
             cell_promotions.reshape(shape).astype(np.float32),
+            stock,
         )
 
     @property
     def period_count(self) -> int:
         return len(self.units)
+
+    @functools.cached_property
+    def observed_count(self) -> int:
+        return int(np.count_nonzero(~np.isnan(self.units)))
+
+    @functools.cached_property
+    def trading_day_count(self) -> int:
+        """The days that the history spans, without long closures. A week with five open days counts whole."""
+        return min(self.period_count, 7 * int(self.is_open.sum()) // 5) * self.period_days
 
     @property
     def is_open(self) -> NDArray[np.bool_]:
@@ -109,6 +137,7 @@ class SalesHistory:
             units=self.units[start:stop],
             prices=self.prices[start:],
             promotions=self.promotions[start:],
+            stock=None if self.stock is None else self.stock[start:stop],
         )
 
     def fill_regular_prices(self, horizon: int) -> Self:
@@ -143,8 +172,10 @@ def _get_periods(dates: Dates, start_date: np.datetime64, period_days: int) -> I
     return ((dates - start_date).astype(np.int64) + period_days // 2) // period_days
 
 
-def _mask_unobserved(units: NDArray[np.float64], period_days: int) -> Floats:
-    """Set closed periods, and periods before a product's first or after its final sale, to NaN.
+def _mask_unobserved(
+    units: NDArray[np.float64], stock: NDArray[np.int8] | None, is_unsold: NDArray[np.bool_], period_days: int
+) -> Floats:
+    """Set to NaN closed and out-of-stock periods, and those before a first or after a final sale.
 
     A sale is final if the product has since missed so many open periods that chance is implausible at its
     earlier sale frequency. Slow sellers therefore keep their zeros.
@@ -155,8 +186,14 @@ def _mask_unobserved(units: NDArray[np.float64], period_days: int) -> Floats:
     is_trailing = ~np.logical_or.accumulate(has_sale[::-1], axis=0)[::-1]
     sale_frequency = has_sale.sum(axis=0) / (is_open & is_launched & ~is_trailing).sum(axis=0).clip(1)
     trailing_count = (is_open & is_trailing).sum(axis=0)
-    is_discontinued = (trailing_count * period_days >= _DISCONTINUED_MIN_DAYS) & (
-        trailing_count * sale_frequency >= _DISCONTINUED_MIN_EXPECTED_SALE_COUNT
+    is_missing = (trailing_count * period_days >= _MISSING_MIN_DAYS) & (
+        trailing_count * sale_frequency >= _MISSING_MIN_EXPECTED_SALE_COUNT
     )
-    is_observed = is_open & is_launched & ~(is_trailing & is_discontinued)
+    is_observed = is_open & (is_launched | is_unsold) & ~(is_trailing & is_missing)
+    if stock is not None:
+        is_observed |= is_open & is_launched & (stock > 0)
+        # Sales of a period in which the product sold out are a lower bound, which is useful only if high.
+        is_complete = is_observed & (stock >= 0)
+        usual_units = (units * is_complete).sum(axis=0) / is_complete.sum(axis=0).clip(1)
+        is_observed &= (stock >= 0) | (units > usual_units)
     return np.where(is_observed, units, np.nan).astype(np.float32)

@@ -1,16 +1,20 @@
 """One store's sales, ready for training, backtests and forecasts."""
 
+import dataclasses
 import datetime
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
 import polars as pl
 
-from fedkin.forecast.accuracy import compute_wape, forecast_seasonal_naive
+from fedkin.forecast.accuracy import compute_bias, compute_wape, forecast_seasonal_naive
+from fedkin.forecast.availability import classify_products
 from fedkin.forecast.catalog import Catalog, normalize_code
 from fedkin.forecast.features import FeatureTable
-from fedkin.forecast.history import Floats
+from fedkin.forecast.history import MAX_HORIZON, Floats
+from fedkin.forecast.lead_time import forecast_lead_time_demand
 from fedkin.forecast.model import forecast_demand, get_product_capacity, resize_product_capacity
 from fedkin.forecast.sales import SalesTable
 from fedkin.forecast.training import train_model
@@ -28,18 +32,19 @@ class Backtest:
     last_date: datetime.date
     wape: float
     seasonal_naive_wape: float
+    bias: float
+    """The summed error divided by the units sold. Positive if the forecast was too high."""
 
 
 class LocalData:
     """Holds out the latest periods from training, so that they can judge any model without bias.
 
-    Products that the catalog or the model's capacity lacks get embedding rows that exist only during
-    training. They are forecast as an average product with their own sales history.
+    Products that the catalog or the model's capacity lacks get zero rows that exist only locally. They are
+    forecast as an average product with their own sales history.
     """
 
-    def __init__(self, sales: SalesTable, catalog: Catalog) -> None:
-        if (store_count := sales.rows["store"].drop_nulls().n_unique()) > 1:
-            raise ConfigurationError(f"the sales file has {store_count} stores, expected the rows of one")
+    def __init__(self, sales: SalesTable, catalog: Catalog, region: str | None = None) -> None:
+        sales.check_single_store()
         if (product_count := sales.rows["product"].n_unique()) > MAX_PRODUCT_COUNT:
             raise ConfigurationError(
                 f"the sales file has {product_count} products; the limit is {MAX_PRODUCT_COUNT}"
@@ -63,15 +68,18 @@ class LocalData:
         self._local_capacity = len(local_catalog)
         holdout_count = min(HOLDOUT_PERIOD_COUNTS[history.period_days], history.period_count // 4)
         self._training_count = history.period_count - holdout_count
-        self._training_table = FeatureTable(history.slice_periods(0, self._training_count))
+        self._table = FeatureTable(history.fill_regular_prices(MAX_HORIZON[history.period_days]), region)
+        self._training_table = self._table.truncate(self._training_count)
+        self._training_table.assumes_restocking = False
         self._holdout_units = history.units[self._training_count :]
 
     @property
     def is_trainable(self) -> bool:
         return len(self._holdout_units) > 0 and self._training_table.is_trainable
 
-    def train(self, parameters: Parameters, seed: int) -> Parameters:
-        trained = train_model(self._add_local_rows(parameters), self._training_table, seed=seed)
+    def train(self, parameters: Parameters, seed: int, secret: bytes | None) -> Parameters:
+        local_parameters = self._add_local_rows(parameters)
+        trained = train_model(local_parameters, self._training_table, seed=seed, secret=secret)
         listed = resize_product_capacity(trained, self._catalog_size)
         return resize_product_capacity(listed, get_product_capacity(parameters))
 
@@ -79,35 +87,84 @@ class LocalData:
         """Return the WAPE on the held-out periods: infinite for a broken model, 0 without such periods."""
         if not len(self._holdout_units):
             return 0.0
-        forecast = forecast_demand(
-            self._add_local_rows(parameters), self._training_table, len(self._holdout_units)
-        )
+        forecast = self._forecast_holdout(parameters)
         return compute_wape(forecast, self._holdout_units) if np.isfinite(forecast).all() else math.inf
 
-    def create_backtest(self, wape: float) -> Backtest | None:
-        if not len(self._holdout_units):
+    def create_backtest(self, parameters: Parameters) -> Backtest | None:
+        if not len(units := self._holdout_units):
             return None
-        naive_forecast = forecast_seasonal_naive(self._training_table.history, len(self._holdout_units))
+        forecast = self._forecast_holdout(parameters)
+        naive_forecast = forecast_seasonal_naive(self._training_table.history, len(units))
         first_date, last_date = self.history.get_dates([self._training_count, self.history.period_count - 1])
-        return Backtest(
-            first_date.item(), last_date.item(), wape, compute_wape(naive_forecast, self._holdout_units)
-        )
+        wapes = compute_wape(forecast, units), compute_wape(naive_forecast, units)
+        return Backtest(first_date.item(), last_date.item(), *wapes, compute_bias(forecast, units))
+
+    def list_products_by_state(self) -> dict[str, list[str]]:
+        """Return the products that are "out_of_stock", "discontinued" and "new"."""
+        states = classify_products(self.history, self._table.reader.zero_runs)
+        return {
+            name.removeprefix("is_"): [self.products[column] for column in np.flatnonzero(is_in_state)]
+            for name, is_in_state in states._asdict().items()
+        }
 
     def forecast(self, parameters: Parameters, horizon_days: int) -> pl.DataFrame:
         """Return `date`, `product` and `units` for the periods after the last sale, from all the sales."""
         horizon = math.ceil(horizon_days / self.history.period_days)
-        table = FeatureTable(self.history.fill_regular_prices(horizon))
-        units: Floats = forecast_demand(self._add_local_rows(parameters), table, horizon)
+        units = forecast_demand(self._add_local_rows(parameters), self._table, horizon)
         dates = self.history.get_dates(self.history.period_count + np.arange(horizon))
         return pl.DataFrame(
             {
                 "date": dates.repeat(len(self.products)),
                 "product": self.products * horizon,
-                "units": units.ravel().astype(np.float64).round(3),
+                "units": _round_units(units.ravel()),
             }
+        )
+
+    def forecast_lead_time(
+        self, parameters: Parameters, lead_time_days: int, service_levels: Sequence[float]
+    ) -> pl.DataFrame:
+        """Return a row per product, with a column `units_95` for a service level of 95 percent."""
+        period_count = math.ceil(lead_time_days / self.history.period_days)
+        probabilities = [level / 100 for level in service_levels]
+        demand = forecast_lead_time_demand(
+            self._add_local_rows(parameters), self._table, period_count, probabilities
+        )
+        first_date, stop_date = self.history.get_dates(
+            self.history.period_count + np.array([0, period_count])
+        )
+        states = {code: state for state, codes in self.list_products_by_state().items() for code in codes}
+        return pl.DataFrame(
+            {
+                "product": self.products,
+                "first_date": first_date.item(),
+                "last_date": stop_date.item() - datetime.timedelta(days=1),
+                "mean_units": _round_units(demand.means),
+                **{
+                    f"units_{level:g}": _round_units(units)
+                    for level, units in zip(service_levels, demand.quantiles, strict=True)
+                },
+                "state": [states.get(code, "selling") for code in self.products],
+            }
+        )
+
+    def _forecast_holdout(self, parameters: Parameters) -> Floats:
+        return forecast_demand(
+            self._add_local_rows(parameters), self._training_table, len(self._holdout_units)
         )
 
     def _add_local_rows(self, parameters: Parameters) -> Parameters:
         # Rows past this store's catalog may belong to products that a newer catalog lists.
         capacity = max(get_product_capacity(parameters), self._local_capacity)
         return resize_product_capacity(resize_product_capacity(parameters, self._catalog_size), capacity)
+
+
+def add_new_products(sales: SalesTable, products: Sequence[str]) -> SalesTable:
+    """Return `sales` with a row without units for each of `products`, which gives it a forecast."""
+    if not products:
+        return sales
+    rows = pl.DataFrame({"product": products, "date": sales.rows["date"].max()})
+    return dataclasses.replace(sales, rows=pl.concat([sales.rows, rows], how="diagonal_relaxed"))
+
+
+def _round_units(units: Floats) -> pl.Series:
+    return pl.Series(units.astype(np.float64).round(3))

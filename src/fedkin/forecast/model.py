@@ -1,50 +1,67 @@
 """The demand model: its parameters, its forward pass and multi-period forecasts."""
 
+import functools
 import math
 from collections.abc import Mapping
 from typing import Any, Literal, TypeAlias
 
 import jax
+import jax.numpy as jnp
 import numpy as np
 
-from fedkin.forecast.calendar_features import CALENDAR_SIZE
-from fedkin.forecast.features import (
-    FEATURE_COUNT,
-    MONTH_FEATURES,
-    PRIMARY_FEATURE_COUNT,
-    PRIOR_COEFFICIENTS,
-    SEASON_FEATURES,
-    Examples,
-    FeatureTable,
-)
+from fedkin.forecast.availability import classify_products
+from fedkin.forecast.calendar_features import CALENDAR_SIZE, EVENT_COUNT
+from fedkin.forecast.closures import predict_closures
+from fedkin.forecast.features import Examples, FeatureTable
 from fedkin.forecast.history import Floats, SalesHistory
+from fedkin.forecast.inputs import (
+    BASE_INPUT_COUNT,
+    INITIAL_COEFFICIENTS,
+    INPUT_COUNT,
+    INPUT_SLICES,
+    list_input_values,
+)
 from fedkin.forecast.objective import fit_local_correction
+from fedkin.forecast.product_sharing import decode_relative_levels
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.schema import Parameters
 
 ModelSize: TypeAlias = Literal["tiny", "small", "large"]
 
-# The prefix versions the meaning of the features. A model with other inputs needs another prefix.
-_PREFIX = "demand1."
-EMBEDDING_NAME = _PREFIX + "embedding"
-INTERACTION_NAME = _PREFIX + "interaction"
-CALENDAR_NAME = _PREFIX + "calendar"
-LINEAR_NAME = _PREFIX + "linear"
-FIRST_HIDDEN_NAME = _PREFIX + "hidden1"
+# A prefix versions the meaning of its tensors. Tiny models and federations of release 0.1.0 have no
+# "demand2." tensors, which then keep their initial values.
+EMBEDDING_NAME = "demand1.embedding"
+INTERACTION_NAME = "demand1.interaction"
+CALENDAR_NAME = "demand1.calendar"
+LINEAR_NAMES = ("demand1.linear", "demand2.linear")
+FIRST_HIDDEN_NAMES = ("demand1.hidden1", "demand2.hidden1")
+SECOND_HIDDEN_NAME = "demand1.hidden2"
+OUTPUT_NAME = "demand1.output"
+EVENTS_NAME = "demand2.events"
+RELATIVE_LEVELS_NAME = "demand2.relative_levels"
+PRODUCT_TENSOR_NAMES = (EMBEDDING_NAME, RELATIVE_LEVELS_NAME)
+"""The tensors that have a row per product."""
+
 _WIDTHS: dict[ModelSize, tuple[int, int]] = {"tiny": (4, 8), "small": (8, 32), "large": (48, 128)}
 _LARGE_MIN_PRODUCT_COUNT = 500
 _PREDICTION_BATCH_SIZE = 1024
-_CORRECTION_EXAMPLE_COUNT = 2048
+_CORRECTION_EXAMPLE_COUNT = 4096
 _MAX_LOG_RATIO = 6.0
-_INITIAL_COEFFICIENTS = np.pad(PRIOR_COEFFICIENTS, (0, FEATURE_COUNT - len(PRIOR_COEFFICIENTS)))
-# A product's own response to a secondary feature is easily fitted to chance, so it is learned slowly.
-_INTERACTION_SCALES = np.where(np.arange(FEATURE_COUNT) < PRIMARY_FEATURE_COUNT, 1, 0.2).astype(np.float32)
+# An embedding modifies the effects of price, promotion and weekday, as far as the product's own sales leave
+# them undetermined. These are their columns in the interaction, and the scales of their inputs.
+_INTERACTION_COLUMNS = np.r_[
+    INPUT_SLICES["undetermined_price"],
+    INPUT_SLICES["undetermined_promotion"],
+    INPUT_SLICES["undetermined_weekday"],
+]
+_INTERACTION_SCALES = np.array([1.5] + [1] * 8, np.float32)
+_HIDDEN_EMBEDDING_SCALE = 0.2
 
 
 def create_initial_parameters(
     product_count: int, *, product_capacity: int | None = None, size: ModelSize | None = None
 ) -> Parameters:
-    """Return a federation's initial parameters, which apply only `PRIOR_COEFFICIENTS` to the level.
+    """Return a federation's initial parameters, which apply only the initial coefficients of `INPUTS`.
 
     `product_capacity` is the number of products to which the catalog can grow. The default leaves 10% spare,
     and at least 16. `size` defaults to "large" from 500 products, and to "small" below.
@@ -56,15 +73,21 @@ def create_initial_parameters(
             f"product_count {product_count} is outside the range 1 to product_capacity {product_capacity}"
         )
     default_size: ModelSize = "large" if product_count >= _LARGE_MIN_PRODUCT_COUNT else "small"
-    return _create_tensors(product_capacity, *_WIDTHS[size or default_size])
+    tensors = _create_tensors(product_capacity, *_WIDTHS[size or default_size])
+    return {
+        name: tensor.copy()
+        for name, tensor in tensors.items()
+        if size != "tiny" or name.startswith("demand1.")
+    }
 
 
 def recreate_initial_parameters(parameters: Mapping[str, Any]) -> Parameters:
-    """Return the initial parameters that have the shapes of `parameters`."""
+    """Return all initial tensors, read-only, for the sizes of `parameters`."""
     product_capacity, embedding_size = parameters[EMBEDDING_NAME].shape
-    return _create_tensors(product_capacity, embedding_size, len(parameters[_PREFIX + "output"]))
+    return _create_tensors(product_capacity, embedding_size, len(parameters[OUTPUT_NAME]))
 
 
+@functools.lru_cache(maxsize=4)
 def _create_tensors(product_capacity: int, embedding_size: int, hidden_size: int) -> Parameters:
     # Every store derives the same values. Unlike Generator, RandomState keeps its stream in all versions.
     generator = np.random.RandomState(0)
@@ -74,18 +97,27 @@ def _create_tensors(product_capacity: int, embedding_size: int, hidden_size: int
 
     tensors = {
         # A product that no store has trained keeps a zero embedding and behaves as an average product.
-        "embedding": np.zeros((product_capacity, embedding_size)),
-        "calendar": np.zeros(CALENDAR_SIZE),
-        "linear": _INITIAL_COEFFICIENTS,
-        "interaction": draw_weights(embedding_size, FEATURE_COUNT) / 2,
-        "hidden1": draw_weights(FEATURE_COUNT + embedding_size, hidden_size),
-        "hidden2": draw_weights(hidden_size, hidden_size),
-        "output": np.zeros(hidden_size),
+        EMBEDDING_NAME: np.zeros((product_capacity, embedding_size)),
+        CALENDAR_NAME: np.zeros(CALENDAR_SIZE),
+        LINEAR_NAMES[0]: INITIAL_COEFFICIENTS[:BASE_INPUT_COUNT],
+        INTERACTION_NAME: draw_weights(embedding_size, BASE_INPUT_COUNT) / 2,
+        FIRST_HIDDEN_NAMES[0]: draw_weights(BASE_INPUT_COUNT + embedding_size, hidden_size),
+        SECOND_HIDDEN_NAME: draw_weights(hidden_size, hidden_size),
+        OUTPUT_NAME: np.zeros(hidden_size),
+        LINEAR_NAMES[1]: INITIAL_COEFFICIENTS[BASE_INPUT_COUNT:],
+        FIRST_HIDDEN_NAMES[1]: draw_weights(INPUT_COUNT - BASE_INPUT_COUNT, hidden_size),
+        EVENTS_NAME: np.zeros(EVENT_COUNT),
+        RELATIVE_LEVELS_NAME: np.zeros((product_capacity, 2)),
     }
-    # These features have no effect until a store with a long enough history trains them.
-    for features in (SEASON_FEATURES, MONTH_FEATURES):
-        tensors["interaction"][:, features] = tensors["hidden1"][features] = 0
-    return {_PREFIX + name: tensor.astype(np.float32) for name, tensor in tensors.items()}
+    # These inputs have no effect until a store with a long enough history trains them.
+    is_dormant, is_extra_dormant = np.split(list_input_values("min_history_days") > 0, [BASE_INPUT_COUNT])
+    tensors[INTERACTION_NAME][:, is_dormant] = 0
+    tensors[FIRST_HIDDEN_NAMES[0]][:BASE_INPUT_COUNT][is_dormant] = 0
+    tensors[FIRST_HIDDEN_NAMES[1]][is_extra_dormant] = 0
+    parameters = {name: tensor.astype(np.float32) for name, tensor in tensors.items()}
+    for tensor in parameters.values():
+        tensor.flags.writeable = False
+    return parameters
 
 
 def get_product_capacity(parameters: Mapping[str, Any]) -> int:
@@ -97,14 +129,17 @@ def get_product_capacity(parameters: Mapping[str, Any]) -> int:
 
 
 def resize_product_capacity(parameters: Parameters, product_capacity: int) -> Parameters:
-    """Return `parameters` with embeddings dropped from the end, or with zero embeddings appended."""
-    embedding = parameters[EMBEDDING_NAME][:product_capacity]
-    padding = ((0, product_capacity - len(embedding)), (0, 0))
-    return parameters | {EMBEDDING_NAME: np.pad(embedding, padding)}
+    """Return `parameters` with product rows dropped from the end, or with zero rows appended."""
+    padding = ((0, max(0, product_capacity - get_product_capacity(parameters))), (0, 0))
+    return parameters | {
+        name: np.pad(parameters[name][:product_capacity], padding)
+        for name in PRODUCT_TENSOR_NAMES
+        if name in parameters
+    }
 
 
 def is_untrained(parameters: Parameters) -> bool:
-    return not parameters[_PREFIX + "output"].any()
+    return not parameters[OUTPUT_NAME].any()
 
 
 def check_product_capacity(parameters: Parameters, history: SalesHistory) -> None:
@@ -118,15 +153,23 @@ def check_product_capacity(parameters: Parameters, history: SalesHistory) -> Non
 
 
 def compute_log_ratios(parameters: Mapping[str, Any], examples: Examples) -> jax.Array:
-    """Return the logarithm of expected sales divided by the level."""
-    tensors = {name.removeprefix(_PREFIX): tensor for name, tensor in parameters.items()}
-    embeddings = tensors["embedding"][examples.product_indexes]
-    coefficients = tensors["linear"] + embeddings @ tensors["interaction"] * _INTERACTION_SCALES
-    hidden = jax.nn.relu(jax.numpy.hstack([examples.features, embeddings]) @ tensors["hidden1"])
-    hidden = jax.nn.relu(hidden @ tensors["hidden2"])
-    log_ratios = (coefficients * examples.features).sum(axis=1) + hidden @ tensors["output"]
-    log_ratios += tensors["calendar"][examples.calendar_indexes]
-    return _MAX_LOG_RATIO * jax.numpy.tanh(log_ratios / _MAX_LOG_RATIO)
+    """Return the logarithm of expected sales divided by the baseline."""
+    tensors = {**recreate_initial_parameters(parameters), **parameters}
+    features, embeddings = (
+        examples.features.astype(np.float32),
+        tensors[EMBEDDING_NAME][examples.product_indexes],
+    )
+    base_features, extra_features = features[:, :BASE_INPUT_COUNT], features[:, BASE_INPUT_COUNT:]
+    hidden_inputs = jnp.hstack([base_features, _HIDDEN_EMBEDDING_SCALE * embeddings, extra_features])
+    hidden = jax.nn.relu(hidden_inputs @ jnp.vstack([tensors[name] for name in FIRST_HIDDEN_NAMES]))
+    log_ratios = jax.nn.relu(hidden @ tensors[SECOND_HIDDEN_NAME]) @ tensors[OUTPUT_NAME]
+    log_ratios += features @ jnp.concatenate([tensors[name] for name in LINEAR_NAMES])
+    product_effects = embeddings @ tensors[INTERACTION_NAME][:, _INTERACTION_COLUMNS] * _INTERACTION_SCALES
+    log_ratios += (product_effects * features[:, INPUT_SLICES["product_remainders"]]).sum(axis=1)
+    log_ratios += tensors[CALENDAR_NAME][examples.calendar_indexes]
+    events = jnp.asarray(tensors[EVENTS_NAME])[examples.event_indexes]
+    log_ratios += (events * (examples.event_indexes > 0)).sum(axis=1)
+    return _MAX_LOG_RATIO * jnp.tanh(log_ratios / _MAX_LOG_RATIO)
 
 
 _compute_log_ratios_compiled = jax.jit(compute_log_ratios)
@@ -134,48 +177,51 @@ _compute_log_ratios_compiled = jax.jit(compute_log_ratios)
 
 def predict_units(parameters: Parameters, examples: Examples) -> Floats:
     """Return expected sales. Batches are padded to one size, so one compilation serves every store."""
+    parameters = recreate_initial_parameters(parameters) | parameters
     example_count = len(examples.levels)
     log_ratios = np.empty(example_count, np.float32)
     for start in range(0, example_count, _PREDICTION_BATCH_SIZE):
         rows = np.arange(start, start + _PREDICTION_BATCH_SIZE).clip(max=example_count - 1)
-        batch = Examples(*(values[rows] for values in examples))
-        log_ratios[rows] = _compute_log_ratios_compiled(parameters, batch)
-    return examples.levels * np.exp(log_ratios)
+        log_ratios[rows] = _compute_log_ratios_compiled(parameters, examples.select_rows(rows))
+    # The level of a product without sales is the store's mean, until other stores say how it compares.
+    relative_levels = decode_relative_levels(parameters[RELATIVE_LEVELS_NAME])[examples.product_indexes]
+    return examples.baselines * np.exp(log_ratios + examples.get_feature("is_new") * relative_levels)
 
 
 def add_local_correction(parameters: Parameters, table: FeatureTable) -> Parameters:
-    """Return `parameters` with the linear coefficients moved toward this store's own. Never uploaded."""
+    """Return all tensors, with the linear coefficients moved toward this store's own. Never uploaded."""
+    check_product_capacity(parameters, table.history)
+    parameters = recreate_initial_parameters(parameters) | parameters
     if not table.is_trainable:
         return parameters
     examples = table.sample_examples(_CORRECTION_EXAMPLE_COUNT, np.random.default_rng(0))
-    means, coefficients = predict_units(parameters, examples), parameters[LINEAR_NAME]
-    correction = fit_local_correction(table, examples, means, coefficients - _INITIAL_COEFFICIENTS)
-    return parameters | {LINEAR_NAME: coefficients + correction}
+    means = predict_units(parameters, examples)
+    coefficients = np.concatenate([parameters[name] for name in LINEAR_NAMES])
+    coefficients += fit_local_correction(table, examples, means, coefficients - INITIAL_COEFFICIENTS)
+    return parameters | dict(zip(LINEAR_NAMES, np.split(coefficients, [BASE_INPUT_COUNT]), strict=True))
 
 
 def forecast_demand(parameters: Parameters, table: FeatureTable, horizon: int) -> Floats:
-    """Return expected sales in the `horizon` periods after the history, as (period, product).
+    """Return mean sales in the `horizon` periods after the history, as (period, product).
 
     The model gets the store's local correction first. The forecast is 0 for discontinued products, and
-    for weekdays on which the store is regularly closed.
+    for days on which the store is regularly closed.
     """
+    return predict_periods(add_local_correction(parameters, table), table, horizon)
+
+
+def predict_periods(corrected_parameters: Parameters, table: FeatureTable, horizon: int) -> Floats:
+    """Return `forecast_demand` for parameters that have their local correction."""
     history = table.history
-    check_product_capacity(parameters, history)
     if not 1 <= horizon <= table.max_horizon:
         raise ConfigurationError(
             f"horizon {horizon} is outside the range 1 to {table.max_horizon} "
             f"for periods of {history.period_days} days"
         )
-    steps, columns = np.indices((horizon, len(history.product_indexes))).reshape(2, -1)
-    origins = np.full(len(steps), history.period_count)
-    examples = table.create_examples(columns, origins, origins + steps)
-    forecast = predict_units(add_local_correction(parameters, table), examples).reshape(horizon, -1)
-    is_observed = ~np.isnan(history.units)
-    is_open = history.is_open
-    if is_open.any():
-        forecast[:, is_observed.any(axis=0) & ~is_observed[is_open][-1]] = 0
-    if history.period_days == 1 and history.period_count >= 21:
-        is_weekday_open = np.any(is_open[-21:].reshape(3, 7), axis=0)
-        if is_weekday_open.sum() >= 4:
-            forecast[~is_weekday_open[np.arange(horizon) % 7]] = 0
+    forecast = predict_units(corrected_parameters, table.create_forecast_examples(horizon)).reshape(
+        horizon, -1
+    )
+    if table.assumes_restocking:
+        forecast[:, classify_products(history, table.reader.zero_runs).is_discontinued] = 0
+    forecast[predict_closures(history, horizon, table.region)] = 0
     return forecast

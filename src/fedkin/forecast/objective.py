@@ -1,64 +1,81 @@
 """The loss and the prior that training and the local correction minimize.
 
 The minimum is a MAP estimate, so repeated training on unchanged sales converges to it and stays there.
-journal/fixed-point.md has the measurements behind the constants.
+journal/mean-forecast.md has the measurements behind the constants.
 """
 
+from typing import Any, NamedTuple
+
 import numpy as np
-from numpy.typing import NDArray
 
-from fedkin.forecast.features import (
-    FEATURE_COUNT,
-    MONTH_FEATURES,
-    SEASON_FEATURES,
-    UNITS_OFFSET,
-    Examples,
-    FeatureTable,
-)
+from fedkin.forecast.features import MAX_UNITS_RATIO, UNITS_OFFSET, Examples, FeatureTable
 from fedkin.forecast.history import Floats, SalesHistory
+from fedkin.forecast.inputs import INPUT_COUNT, list_input_values
 
-MAX_RESIDUAL = 0.35
-"""The threshold of Huber's loss, which keeps a single promotion spike from deciding a step."""
-SHARED_DEVIATION = 0.15
-"""The prior standard deviation, around its initial value, of a parameter that all products share."""
-PRODUCT_DEVIATION = 0.25
-"""The same for the embedding and the interaction."""
+LINEAR_DEVIATION = 0.15
+"""The prior standard deviation of a linear coefficient around its initial value."""
 
 _CORRECTION_DEVIATION = 0.04
 _MIN_VARIANCE = 0.002
+_MAX_STANDARD_RESIDUAL = 3.0
 # The noise of one period is correlated between products, so more products than this add little evidence.
-_MAX_INDEPENDENT_PRODUCT_COUNT = 32
-_MIN_MONTH_HISTORY_DAYS = 112
-_YEAR_DAYS = 364
+_MAX_INDEPENDENT_PRODUCT_COUNT = 8
+_PERSISTENCE = 4.0
+_PERSISTENCE_POWER = 0.75
+_IS_PERSISTENT = list_input_values("is_persistent") > 0
+_MIN_HISTORY_DAYS = list_input_values("min_history_days")
 
 
-def has_full_year(history: SalesHistory) -> bool:
-    return history.period_count * history.period_days >= _YEAR_DAYS
+class Evidence(NamedTuple):
+    """How much a store's sales say about a parameter that all products share."""
+
+    variance: float
+    """Of the relative residuals."""
+    excess_variance: float
+    """`variance` less its Poisson part, which is independent between stores, so that blending removes it."""
+    observation_count: int
+    """Counting only independent ones."""
+    persistence: float
+    """The number of observations that say as much about a persistent input as one does about another."""
+
+    @property
+    def input_counts(self) -> Floats:
+        return (self.observation_count / np.where(_IS_PERSISTENT, self.persistence, 1)).astype(np.float32)
 
 
-def create_feature_mask(history: SalesHistory) -> Floats:
-    """Return 1 for each feature whose effect `history` can identify, and 0 for the others.
+def estimate_evidence(table: FeatureTable, examples: Examples, means: Floats) -> Evidence:
+    """`means` are the model's predictions of `examples`, which are a sample of `table`."""
+    history, open_count = table.history, int(table.history.is_open.sum())
+    variance = float(np.square(compute_residuals(examples, means)).mean())
+    poisson_variance = float(np.mean(means / np.square(means + UNITS_OFFSET)))
+    # All stores share the chain's good and bad weeks, so blending does not make up for a short history.
+    shortness = 2 * 364 / history.trading_day_count
+    return Evidence(
+        variance + _MIN_VARIANCE,
+        max(0.0, variance - poisson_variance) + _MIN_VARIANCE,
+        min(history.observed_count, _MAX_INDEPENDENT_PRODUCT_COUNT * open_count),
+        _PERSISTENCE * (7 / history.period_days) ** 0.5 * shortness**_PERSISTENCE_POWER,
+    )
 
-    Within a short history, the season and the position in the month only identify individual dates.
+
+def create_input_mask(history: SalesHistory) -> Floats:
+    """Return 1 for each input whose effect `history` can identify, and 0 for the others."""
+    return (history.trading_day_count >= _MIN_HISTORY_DAYS).astype(np.float32)
+
+
+def compute_residuals(examples: Examples, means: Any) -> Any:
+    """Return the loss's derivatives by the log of `means`, which may be a NumPy or a JAX array.
+
+    The loss is a negative binomial quasi-likelihood. Huber's clipping keeps single peaks from deciding a
+    slope, but would move the forecast toward the median. So what it cuts off is spread over all examples.
     """
-    mask = np.ones(FEATURE_COUNT, np.float32)
-    mask[SEASON_FEATURES] = has_full_year(history)
-    mask[MONTH_FEATURES] = history.period_count * history.period_days >= _MIN_MONTH_HISTORY_DAYS
-    return mask
-
-
-def count_independent_cells(table: FeatureTable) -> int:
-    """Return the number of observations that count as evidence on a parameter that all products share."""
-    return min(len(table.observed_cells), _MAX_INDEPENDENT_PRODUCT_COUNT * int(table.history.is_open.sum()))
-
-
-def estimate_excess_variance(examples: Examples, means: Floats) -> float:
-    """Return the variance of the residuals less its Poisson part.
-
-    Poisson noise is independent between stores, so blending removes it. The rest may be common to all.
-    """
-    poisson_variance = np.mean(means / np.square(means + UNITS_OFFSET))
-    return max(0.0, _estimate_variance(examples, means) - float(poisson_variance)) + _MIN_VARIANCE
+    scales = means + UNITS_OFFSET
+    units = examples.units.clip(max=MAX_UNITS_RATIO * (means.clip(examples.levels) + UNITS_OFFSET))
+    residuals = (means - units) / scales
+    noise = examples.get_feature("noise").astype(np.float32)
+    limits = _MAX_STANDARD_RESIDUAL * ((noise * means) ** 2 + means + 1) ** 0.5 / scales
+    clipped = residuals.clip(-limits, limits)
+    return clipped + limits * (residuals - clipped).mean() / limits.mean()
 
 
 def fit_local_correction(
@@ -69,22 +86,12 @@ def fit_local_correction(
     `means` are the model's predictions of `examples`, and `coefficient_changes` its linear coefficients
     less the initial ones. Their prior takes part, or the step would fit the noise that it has kept out.
     """
-    cell_count, mask = count_independent_cells(table), create_feature_mask(table.history)
-    prior_weight = estimate_excess_variance(examples, means) / (cell_count * SHARED_DEVIATION**2)
-    variance = _estimate_variance(examples, means) + _MIN_VARIANCE
-    ridge = variance * (1 / cell_count + 1 / len(means)) / _CORRECTION_DEVIATION**2
-    residuals = _compute_residuals(examples, means)
-    weights = MAX_RESIDUAL / np.abs(residuals).clip(MAX_RESIDUAL) / len(means)
+    evidence, mask = estimate_evidence(table, examples, means), create_input_mask(table.history)
+    prior_weights = evidence.excess_variance / (evidence.input_counts * LINEAR_DEVIATION**2)
+    ridge = evidence.variance * (1 / evidence.input_counts + 1 / len(means)) / _CORRECTION_DEVIATION**2
     features = examples.features * mask
-    gradient = features.T @ (weights * residuals) + prior_weight * mask * coefficient_changes
-    hessian = (features.T * (weights * means / (means + UNITS_OFFSET))) @ features
-    step = np.linalg.solve(hessian + (prior_weight + ridge) * np.eye(FEATURE_COUNT), -gradient)
+    gradient = compute_residuals(examples, means) @ features / len(means)
+    gradient += prior_weights * mask * coefficient_changes
+    hessian = (features.T * (means / (means + UNITS_OFFSET))) @ features / len(means)
+    step = np.linalg.solve(hessian + (prior_weights + ridge) * np.eye(INPUT_COUNT), -gradient)
     return step.astype(np.float32)
-
-
-def _compute_residuals(examples: Examples, means: Floats) -> NDArray[np.float64]:
-    return (means.astype(np.float64) - examples.units) / (means + UNITS_OFFSET)
-
-
-def _estimate_variance(examples: Examples, means: Floats) -> float:
-    return float(np.square(_compute_residuals(examples, means).clip(-1, 1)).mean())

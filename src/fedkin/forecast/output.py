@@ -26,6 +26,12 @@ class CycleReport(msgspec.Struct, kw_only=True):
     backtest: Backtest | None
     cloud_version: int | None
     """The version that this cycle's sync returned, or None if it did not sync."""
+    out_of_stock_products: list[str]
+    """Forecast at their demand before they ran out."""
+    discontinued_products: list[str]
+    """Forecast as 0."""
+    new_products: list[str]
+    """Forecast from other stores' sales."""
     warnings: list[str]
 
 
@@ -33,11 +39,19 @@ def get_report_path(forecast_path: Path) -> Path:
     return forecast_path.with_suffix(".report.json")
 
 
-def write_forecast(path: Path, forecast: pl.DataFrame, report: CycleReport) -> None:
-    """Write an Excel workbook if `path` ends in .xlsx, else CSV, and the report beside it."""
-    content = _encode_workbook(forecast) if path.suffix.lower() == ".xlsx" else _encode_csv(forecast)
-    report_content = msgspec.json.format(msgspec.json.encode(report)) + b"\n"
-    for target, data in ((path, content), (get_report_path(path), report_content)):
+def get_lead_time_path(forecast_path: Path) -> Path:
+    return forecast_path.with_suffix(".lead-time" + forecast_path.suffix)
+
+
+def write_forecast(path: Path, forecast: pl.DataFrame, lead_time: pl.DataFrame, report: CycleReport) -> None:
+    """Write Excel workbooks if `path` ends in .xlsx, else CSV, and the report beside them."""
+    encode_table = _encode_workbook if path.suffix.lower() == ".xlsx" else _encode_csv
+    contents = {
+        path: encode_table(forecast),
+        get_lead_time_path(path): encode_table(lead_time),
+        get_report_path(path): msgspec.json.format(msgspec.json.encode(report)) + b"\n",
+    }
+    for target, data in contents.items():
         try:
             target.parent.mkdir(parents=True, exist_ok=True)
             remove_temporary_files(target.parent, target.name)
@@ -58,11 +72,12 @@ def _encode_workbook(forecast: pl.DataFrame) -> bytes:
     options = {"in_memory": True, "default_date_format": "yyyy-mm-dd"}
     with xlsxwriter.Workbook(buffer, options) as workbook:
         sheet = workbook.add_worksheet("forecast")
-        sheet.set_column(0, 2, 16)
+        sheet.set_column(0, forecast.width - 1, 16)
         sheet.freeze_panes(1, 0)
         sheet.write_row(0, 0, forecast.columns)
-        for row_index, (date, product, units) in enumerate(forecast.iter_rows(), start=1):
-            sheet.write_datetime(row_index, 0, date)
-            sheet.write_string(row_index, 1, product)
-            sheet.write_number(row_index, 2, units)
+        # A writer per type, since `write` would take a product code for a formula or a link.
+        writers = {datetime.date: sheet.write_datetime, str: sheet.write_string, float: sheet.write_number}
+        for row_index, row in enumerate(forecast.iter_rows(), start=1):
+            for column_index, value in enumerate(row):
+                writers[type(value)](row_index, column_index, value)
     return buffer.getvalue()

@@ -1,6 +1,6 @@
 """Local training of the demand model, with FedAMP's proximal term.
 
-journal/forecaster.md and journal/fixed-point.md have the measurements behind the defaults.
+journal/mean-forecast.md and journal/fixed-point.md have the measurements behind the defaults.
 """
 
 import math
@@ -12,14 +12,19 @@ import jax.numpy as jnp
 import numpy as np
 import optax
 
-from fedkin.forecast.features import UNITS_OFFSET, Examples, FeatureTable
-from fedkin.forecast.history import Floats
+from fedkin.forecast.features import Examples, FeatureTable
+from fedkin.forecast.history import Floats, Indexes
+from fedkin.forecast.inputs import BASE_INPUT_COUNT
 from fedkin.forecast.model import (
     CALENDAR_NAME,
     EMBEDDING_NAME,
-    FIRST_HIDDEN_NAME,
+    EVENTS_NAME,
+    FIRST_HIDDEN_NAMES,
     INTERACTION_NAME,
-    LINEAR_NAME,
+    LINEAR_NAMES,
+    OUTPUT_NAME,
+    RELATIVE_LEVELS_NAME,
+    SECOND_HIDDEN_NAME,
     check_product_capacity,
     compute_log_ratios,
     get_product_capacity,
@@ -28,29 +33,33 @@ from fedkin.forecast.model import (
     recreate_initial_parameters,
 )
 from fedkin.forecast.objective import (
-    MAX_RESIDUAL,
-    PRODUCT_DEVIATION,
-    SHARED_DEVIATION,
-    count_independent_cells,
-    create_feature_mask,
-    estimate_excess_variance,
-    has_full_year,
+    LINEAR_DEVIATION,
+    compute_residuals,
+    create_input_mask,
+    estimate_evidence,
 )
+from fedkin.forecast.product_sharing import encode_relative_levels, select_shared_columns
 from fedkin.protocol.schema import Parameters
 
 # One compiled call runs this many steps, so stores with any amount of data share one compilation.
-_CHUNK_STEP_COUNT = 16
-_MIN_STEP_COUNT = 32
-_MAX_STEP_COUNT = 2048
+_CHUNK_STEP_COUNT = 32
+_MAX_STEP_COUNT = 256
 # The first training is longer, so that a store's first forecast and first upload already reflect its sales.
 _MIN_FIRST_STEP_COUNT = 256
 _VARIANCE_EXAMPLE_COUNT = 1024
-# A larger weight, multiplied by a gain, would make the steps diverge.
-_MAX_PRIOR_WEIGHT = 1.0
+# Prior standard deviations around the initial values.
+_HIDDEN_DEVIATION = 0.25
+_PRODUCT_DEVIATION = 0.25
+# The prior of a date or an event weighs as much as this many periods.
+_DATE_PRIOR_PERIOD_COUNT = 0.5
+_MIN_DATE_HISTORY_DAYS = 364
+# A larger product of a prior weight and a gain would make the steps diverge.
+_MAX_PRIOR_STIFFNESS = 8.0
 # The interaction multiplies embeddings that start at zero, so its gradient is small.
 _INTERACTION_GAIN = 8.0
-_HIDDEN_GAIN = 4.0
-_DAILY_CALENDAR_GAIN = 6.0
+_EMBEDDING_GAIN = 1.0
+_HIDDEN_GAIN = 8.0
+_DAILY_DATE_GAIN = 12.0
 _OPTIMIZER = optax.trace(decay=0.9)
 _CLIPPER = optax.clip_by_global_norm(1.0)
 
@@ -58,7 +67,7 @@ _CLIPPER = optax.clip_by_global_norm(1.0)
 @dataclass(frozen=True)
 class TrainingSettings:
     step_count: int | None = None
-    """Rounded up to a multiple of 16. The default is about one pass over the data: 32 to 2,048 steps."""
+    """Rounded up to a multiple of 32. The default is about one pass over the data: 32 to 256 steps."""
     learning_rate: float = 0.04
     proximal_weight: float = 0.01
     """FedAMP's lambda / alpha: the loss gains this / 2 times the squared distance from the cloud model."""
@@ -66,11 +75,10 @@ class TrainingSettings:
 
 class _Coefficients(NamedTuple):
     proximal_weight: float
-    gains: dict[str, float]
-    """By tensor, the factor of its gradient. It changes the speed of training but not the minimum."""
-    prior_weights: dict[str, float]
-    """By tensor, the loss gains this / 2 times the squared distance from the initial parameters."""
-    feature_mask: Floats
+    gains: dict[str, Floats]
+    """The factor of each gradient. It changes the speed but not the minimum; 0 freezes a value."""
+    prior_weights: dict[str, Floats]
+    """The loss gains this / 2 times the squared distance from the initial parameters."""
 
 
 def train_model(
@@ -78,68 +86,94 @@ def train_model(
     table: FeatureTable,
     *,
     seed: int | np.random.Generator,
+    secret: bytes | None = None,
     settings: TrainingSettings = TrainingSettings(),
 ) -> Parameters:
-    """Return new parameters, trained from the cloud model `parameters` and kept near it."""
+    """Return new parameters, trained from the cloud model `parameters` and kept near it.
+
+    `secret` chooses the products whose rows are trained, and must stay the same for a store. Without it no
+    product's row changes.
+    """
     check_product_capacity(parameters, table.history)
     generator = np.random.default_rng(seed)
+    shared_columns = select_shared_columns(table.history, secret)
     batch_size = 128 if get_product_capacity(parameters) < 500 else 512
-    min_step_count = _MIN_FIRST_STEP_COUNT if is_untrained(parameters) else _MIN_STEP_COUNT
-    pass_step_count = min(len(table.observed_cells) // batch_size, _MAX_STEP_COUNT)
+    min_step_count = _MIN_FIRST_STEP_COUNT if is_untrained(parameters) else 1
+    pass_step_count = min(table.history.observed_count // batch_size, _MAX_STEP_COUNT)
     chunk_count = math.ceil((settings.step_count or max(min_step_count, pass_step_count)) / _CHUNK_STEP_COUNT)
     # The rate decays linearly, so that the upload holds little noise from the last batches.
     rates = np.linspace(settings.learning_rate, 0, chunk_count * _CHUNK_STEP_COUNT, False, dtype=np.float32)
-    trained, state, coefficients = parameters, _initialize_optimizer(parameters), None
+    start = {name: parameters[name] for name in recreate_initial_parameters(parameters) if name in parameters}
+    gains = _compute_gains(start, table, shared_columns, batch_size)
+    prior_weights = _compute_prior_weights(start, table, generator)
+    for name, weights in prior_weights.items():
+        prior_weights[name] = np.minimum(weights, _MAX_PRIOR_STIFFNESS / max(1, gains[name].max()))
+    coefficients = _Coefficients(settings.proximal_weight, gains, prior_weights)
+    trained, state = start, _initialize_optimizer(start)
     for chunk_rates in rates.reshape(chunk_count, -1):
         examples = table.sample_examples(_CHUNK_STEP_COUNT * batch_size, generator)
-        coefficients = coefficients or _Coefficients(
-            settings.proximal_weight,
-            _compute_gains(parameters, table, batch_size),
-            _compute_prior_weights(parameters, table, examples),
-            create_feature_mask(table.history),
-        )
-        trained, state = _run_steps(trained, state, parameters, examples, chunk_rates, coefficients)
-    return {name: np.array(trained[name]) for name in parameters}
+        trained, state = _run_steps(trained, state, start, examples, chunk_rates, coefficients)
+    result = parameters | {name: np.array(tensor) for name, tensor in trained.items()}
+    if RELATIVE_LEVELS_NAME in result:
+        rows = result[RELATIVE_LEVELS_NAME]
+        result[RELATIVE_LEVELS_NAME] = encode_relative_levels(rows, table.history, shared_columns)
+    return result
 
 
-def _compute_gains(parameters: Parameters, table: FeatureTable, batch_size: int) -> dict[str, float]:
+def _compute_gains(
+    parameters: Parameters, table: FeatureTable, shared_columns: Indexes, batch_size: int
+) -> dict[str, Floats]:
     history = table.history
-    return dict.fromkeys(parameters, _HIDDEN_GAIN) | {
-        LINEAR_NAME: 1.0,
-        INTERACTION_NAME: _INTERACTION_GAIN,
+    base_mask, extra_mask = np.split(create_input_mask(history), [BASE_INPUT_COUNT])
+    product_capacity, embedding_size = parameters[EMBEDDING_NAME].shape
+    is_shared = np.isin(np.arange(product_capacity), history.product_indexes[shared_columns])
+    # With under a year of sales, a date's effect cannot be separated from the other effects.
+    has_year = history.trading_day_count >= _MIN_DATE_HISTORY_DAYS
+    gains = {
+        LINEAR_NAMES[0]: base_mask,
+        LINEAR_NAMES[1]: extra_mask,
+        FIRST_HIDDEN_NAMES[0]: _HIDDEN_GAIN
+        * np.pad(base_mask, (0, embedding_size), constant_values=1)[:, None],
+        FIRST_HIDDEN_NAMES[1]: _HIDDEN_GAIN * extra_mask[:, None],
+        SECOND_HIDDEN_NAME: _HIDDEN_GAIN,
+        # The curvature of the output layer grows with its width.
+        OUTPUT_NAME: _HIDDEN_GAIN * min(1, 32 / len(parameters[OUTPUT_NAME])),
+        INTERACTION_NAME: _INTERACTION_GAIN * base_mask,
         # An embedding's gradient shrinks with the number of products. The gain undoes that, up to the size
         # at which a single example would move the embedding too far.
-        EMBEDDING_NAME: min(len(history.product_indexes), batch_size / 2) / 2,
-        # With under a year of sales, a date's effect cannot be separated from the other effects.
-        CALENDAR_NAME: _DAILY_CALENDAR_GAIN / history.period_days * has_full_year(history),
+        EMBEDDING_NAME: _EMBEDDING_GAIN
+        * min(len(history.product_indexes), batch_size / 2)
+        * is_shared[:, None],
+        CALENDAR_NAME: _DAILY_DATE_GAIN / history.period_days * has_year,
+        EVENTS_NAME: _DAILY_DATE_GAIN / history.period_days * has_year,
+        RELATIVE_LEVELS_NAME: 0,
     }
+    return {name: np.asarray(gains[name], np.float32) for name in parameters}
 
 
 def _compute_prior_weights(
-    parameters: Parameters, table: FeatureTable, examples: Examples
-) -> dict[str, float]:
+    parameters: Parameters, table: FeatureTable, generator: np.random.Generator
+) -> dict[str, Floats]:
     """Return noise variance / (observation count * prior variance) for each tensor."""
-    sample = Examples._make(values[:_VARIANCE_EXAMPLE_COUNT] for values in examples)
-    variance = estimate_excess_variance(sample, predict_units(parameters, sample))
-    cell_count = count_independent_cells(table)
-    weights = dict.fromkeys(parameters, variance / (cell_count * SHARED_DEVIATION**2)) | {
-        INTERACTION_NAME: variance / (cell_count * PRODUCT_DEVIATION**2),
-        EMBEDDING_NAME: variance / (len(table.observed_cells) * PRODUCT_DEVIATION**2),
-        # The prior of a date weighs as much as one period: after one year, half of its effect is learned.
-        CALENDAR_NAME: 1 / int(table.history.is_open.sum()),
+    examples = table.sample_examples(_VARIANCE_EXAMPLE_COUNT, generator)
+    evidence = estimate_evidence(table, examples, predict_units(parameters, examples))
+    variance, history = evidence.excess_variance, table.history
+    linear_weights = np.split(variance / (evidence.input_counts * LINEAR_DEVIATION**2), [BASE_INPUT_COUNT])
+    weights = {
+        **dict.fromkeys(
+            parameters, variance * evidence.persistence / (evidence.observation_count * _HIDDEN_DEVIATION**2)
+        ),
+        **dict(zip(LINEAR_NAMES, linear_weights, strict=True)),
+        **dict.fromkeys((CALENDAR_NAME, EVENTS_NAME), _DATE_PRIOR_PERIOD_COUNT / history.is_open.sum()),
+        INTERACTION_NAME: variance / (evidence.observation_count * _PRODUCT_DEVIATION**2),
+        EMBEDDING_NAME: variance / (history.observed_count * _PRODUCT_DEVIATION**2),
     }
-    return {name: min(weight, _MAX_PRIOR_WEIGHT) for name, weight in weights.items()}
+    return {name: np.asarray(weights[name], np.float32) for name in parameters}
 
 
 def _compute_gradients(parameters: Parameters, examples: Examples) -> Any:
-    """Return the gradients of a negative binomial quasi-likelihood with Huber's clipping.
-
-    The residual is a Poisson one for small counts and a relative error for large ones, so best sellers do
-    not decide the step size. Clipping keeps a single promotion spike from doing so.
-    """
     log_ratios, backpropagate = jax.vjp(lambda values: compute_log_ratios(values, examples), parameters)
-    means = examples.levels * jnp.exp(log_ratios)
-    residuals = jnp.clip((means - examples.units) / (means + UNITS_OFFSET), -MAX_RESIDUAL, MAX_RESIDUAL)
+    residuals = compute_residuals(examples, examples.baselines * jnp.exp(log_ratios))
     return _CLIPPER.update(backpropagate(residuals / len(residuals))[0], optax.EmptyState())[0]
 
 
@@ -164,10 +198,6 @@ def _run_steps(
             gradients[name] += coefficients.prior_weights[name] * (value - initial_parameters[name])
             gradients[name] *= coefficients.gains[name]
             gradients[name] += coefficients.proximal_weight * (value - cloud_parameters[name])
-        mask = coefficients.feature_mask
-        gradients[LINEAR_NAME] *= mask
-        gradients[INTERACTION_NAME] *= mask
-        gradients[FIRST_HIDDEN_NAME] = gradients[FIRST_HIDDEN_NAME].at[: len(mask)].multiply(mask[:, None])
         directions, state = _OPTIMIZER.update(gradients, state)
         return ({name: value - rate * directions[name] for name, value in current.items()}, state), None
 

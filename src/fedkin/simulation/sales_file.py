@@ -31,19 +31,24 @@ def create_sales_task(
     store_count: int | None = None,
     size: ModelSize | None = None,
     date_order: DateOrder | None = None,
+    holiday_region: str | None = None,
 ) -> StoreTask:
     """Hold out the end of the file, and train on the `history_days` before it (default: all).
 
     `store_count` limits the task to a sample of the stores, which does not depend on `seed`.
     """
-    stores, product_count = _load_stores(path, history_days, store_count, date_order)
+    stores, product_count = _load_stores(path, history_days, store_count, date_order, holiday_region)
     parameters = create_initial_parameters(product_count, product_capacity=product_count, size=size)
     return StoreTask(len(stores), stores.__getitem__, parameters, seed)
 
 
 @functools.lru_cache(maxsize=1)
 def _load_stores(
-    path: Path, history_days: int | None, store_count: int | None, date_order: DateOrder | None
+    path: Path,
+    history_days: int | None,
+    store_count: int | None,
+    date_order: DateOrder | None,
+    region: str | None,
 ) -> tuple[list[Store], int]:
     table = read_sales(path, date_order, accepts_money=True)  # The error measures have no unit.
     for issue in table.left_out:
@@ -67,7 +72,9 @@ def _load_stores(
         if history.period_days == period_days and _is_split_usable(history, start, stop):
             history = history.slice_periods(start, history.period_count)
             client_id = f"store-{len(stores)}"
-            stores.append(Store.from_history(client_id, code, history, stop - start, HORIZONS[period_days]))
+            stores.append(
+                Store.from_history(client_id, code, history, stop - start, HORIZONS[period_days], region)
+            )
     requirement = (
         f"sales in at least {MIN_TRAINING_PERIOD_COUNT} {period_days}-day periods before "
         f"{first_held_out_date} and in one after it"

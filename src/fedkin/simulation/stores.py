@@ -1,18 +1,30 @@
 """Stores with held-out sales, and their training as a task that simulations and evaluations share."""
 
+import functools
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Self
+from typing import NamedTuple, Self
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedkin.forecast.accuracy import compute_wape, forecast_seasonal_naive
+from fedkin.forecast.accuracy import compute_bias, compute_total_wape, compute_wape, forecast_seasonal_naive
 from fedkin.forecast.features import FeatureTable
 from fedkin.forecast.history import Floats, Indexes, SalesHistory
 from fedkin.forecast.model import forecast_demand
+from fedkin.forecast.product_sharing import SECRET_SIZE_BYTES
 from fedkin.forecast.training import train_model
 from fedkin.protocol.schema import Parameters
+
+
+class Scores(NamedTuple):
+    """Fractions of the units sold in the held-out intervals."""
+
+    error: float
+    """The WAPE of single periods."""
+    total_error: float
+    """The WAPE of each product's total over an interval."""
+    bias: float
 
 
 @dataclass(frozen=True)
@@ -27,28 +39,40 @@ class Store:
 
     @classmethod
     def from_history(
-        cls, client_id: str, label: str, history: SalesHistory, training_period_count: int, horizon: int
+        cls,
+        client_id: str,
+        label: str,
+        history: SalesHistory,
+        training_period_count: int,
+        horizon: int,
+        region: str | None = None,
     ) -> Self:
         """Hold out the periods after `training_period_count`, to be forecast `horizon` periods at a time."""
-        table = FeatureTable(history)
+        table = FeatureTable(history, region, assumes_restocking=False)
         backtests = [
             (table.truncate(origin), history.units[origin : origin + horizon])
             for origin in range(training_period_count, history.period_count, horizon)
         ]
         return cls(client_id, label, backtests[0][0], backtests)
 
+    def score_forecasts(self, forecast: Callable[[FeatureTable, int], Floats]) -> Scores:
+        """`forecast` maps the sales before a held-out interval, and its length, to (period, product)."""
+        forecasts = [forecast(table, len(units)) for table, units in self.backtests]
+        units = [units for _, units in self.backtests]
+        cells = np.vstack(forecasts), np.vstack(units)
+        return Scores(compute_wape(*cells), compute_total_wape(forecasts, units), compute_bias(*cells))
+
+    def score_model(self, parameters: Parameters) -> Scores:
+        return self.score_forecasts(functools.partial(forecast_demand, parameters))
+
     def compute_error(self, parameters: Parameters) -> float:
         """Return the WAPE of the model's forecasts of the held-out sales."""
-        return self._compute_wape(lambda table, horizon: forecast_demand(parameters, table, horizon))
+        return self.score_model(parameters).error
 
     def compute_naive_error(self) -> float:
-        return self._compute_wape(lambda table, horizon: forecast_seasonal_naive(table.history, horizon))
-
-    def _compute_wape(self, forecast: Callable[[FeatureTable, int], Floats]) -> float:
-        return compute_wape(
-            np.vstack([forecast(table, len(units)) for table, units in self.backtests]),
-            np.vstack([units for _, units in self.backtests]),
-        )
+        return self.score_forecasts(
+            lambda table, horizon: forecast_seasonal_naive(table.history, horizon)
+        ).error
 
 
 @dataclass(frozen=True)
@@ -63,7 +87,8 @@ class StoreTask:
 
     def train_store(self, store_index: int, parameters: Parameters, round_index: int) -> Parameters:
         generator = np.random.default_rng([self.seed, 2, store_index, round_index])
-        return train_model(parameters, self.get_store(store_index).table, seed=generator)
+        secret = np.random.default_rng([self.seed, 6, store_index]).bytes(SECRET_SIZE_BYTES)
+        return train_model(parameters, self.get_store(store_index).table, seed=generator, secret=secret)
 
     def train(self, client_indexes: Indexes, stacked: Parameters, round_index: int) -> Parameters:
         models = [
@@ -73,8 +98,12 @@ class StoreTask:
         return {name: np.stack([model[name] for model in models]) for name in stacked}
 
     def compute_errors(self, stacked: Parameters) -> NDArray[np.floating]:
-        indexes = range(self.client_count)
-        return np.array([self.get_store(index).compute_error(_get_row(stacked, index)) for index in indexes])
+        return np.array([scores.error for scores in self.compute_scores(stacked)])
+
+    def compute_scores(self, stacked: Parameters) -> list[Scores]:
+        return [
+            self.get_store(index).score_model(_get_row(stacked, index)) for index in range(self.client_count)
+        ]
 
     def compute_naive_error(self) -> float:
         errors = [self.get_store(index).compute_naive_error() for index in range(self.client_count)]

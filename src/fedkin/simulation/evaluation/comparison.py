@@ -12,6 +12,8 @@ from fedkin.simulation.evaluation.runner import RunResult, run_rounds
 from fedkin.simulation.evaluation.task import Fleet
 
 CHECKPOINT_COUNT = 8
+LIGHTGBM_METHOD = "lightgbm"
+"""A model per store that is not federated, so it is not among `METHODS`. For sales only."""
 SIMPLE_BASELINES = ("local", "fedavg", "fedavg_finetuned")
 BASELINES = (*SIMPLE_BASELINES, "fedamp", "heurfedamp", "fedaghn")
 
@@ -80,6 +82,11 @@ class MethodResult:
 
 def evaluate_method(name: str, fleets: Sequence[Fleet]) -> MethodResult:
     """Tune method `name` on the held-out error of `fleets[0]`, then run it on all of `fleets`."""
+    if name == LIGHTGBM_METHOD:
+        # Imported here, since it loads LightGBM and JAX.
+        from fedkin.simulation.evaluation.local_lightgbm import run_local_lightgbm
+
+        return MethodResult({}, [run_local_lightgbm(fleet) for fleet in fleets], [])
     method = METHODS[name]
     hyperparameters = tune_method(method, fleets[0])
     runs, diagnostics = [], []

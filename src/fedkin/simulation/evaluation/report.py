@@ -33,6 +33,7 @@ def format_report(results: dict[str, FleetResults]) -> str:
     """Return Markdown tables. `results` maps fleet names to results for the same methods."""
     methods = list(next(iter(results.values())))
     error_rows, subgroup_rows, signal_rows, encoding_rows = [], [], [], []
+    sales_rows: list[list[str]] = []
     for fleet, by_method in results.items():
         gap_closed = compute_gap_closed(by_method)
         errors = [_format_error(result.error) for result in by_method.values()]
@@ -40,6 +41,12 @@ def format_report(results: dict[str, FleetResults]) -> str:
         for subgroup in by_method[methods[0]].runs[0].subgroup_errors:
             errors = [_format_error(result.compute_subgroup_error(subgroup)) for result in by_method.values()]
             subgroup_rows.append([fleet, subgroup, *errors])
+        for measure, template in (("total_error", "{:.4f}"), ("bias", "{:+.4f}")):
+            values = [[getattr(run, measure) for run in result.runs] for result in by_method.values()]
+            if None not in values[0]:
+                sales_rows.append(
+                    [fleet, measure, *(template.format(sum(each) / len(each)) for each in values)]
+                )
         if "fedkin" in by_method:
             signal_rows.append([fleet, *_format_diagnostics(by_method["fedkin"])])
         if {"fedkin", "fedkin_int8"} <= by_method.keys():
@@ -49,6 +56,11 @@ def format_report(results: dict[str, FleetResults]) -> str:
     signal_header = ["fleet", "self weight", "effective neighbors", "neighbor age", "turnover", "adapted"]
     sections = [
         ("Held-out error, mean over stores and seeds", ["fleet", *methods, "gap closed"], error_rows),
+        (
+            "WAPE of each product's total over a backtest, and bias",
+            ["fleet", "measure", *methods],
+            sales_rows,
+        ),
         (
             "Cost of the encoding int8 in held-out error",
             ["fleet", "float32", "int8", "change"],

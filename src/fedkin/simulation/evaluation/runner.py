@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedkin.simulation.evaluation.aggregator import Aggregator
-from fedkin.simulation.evaluation.task import Indexes, Matrix
+from fedkin.simulation.evaluation.task import ForecastTask, Indexes, Matrix
 
 HUGE_VALUE = 1e30
 
@@ -19,6 +19,10 @@ class RunResult:
     curve: dict[int, float]
     """The mean error by number of completed rounds."""
     client_errors: NDArray[np.float64]
+    total_error: float | None = None
+    """For sales: the WAPE of each product's total over a backtest, as a mean over stores."""
+    bias: float | None = None
+    """For sales: the summed error over the summed sales, as a mean over stores."""
 
 
 def run_rounds(aggregator: Aggregator, checkpoint_interval: int | None = None) -> RunResult:
@@ -47,7 +51,12 @@ def run_rounds(aggregator: Aggregator, checkpoint_interval: int | None = None) -
         name: float(errors[np.intersect1d(members, honest_clients)].mean())
         for name, members in fleet.subgroups.items()
     }
-    return RunResult(curve[fleet.round_count], subgroup_errors, curve, errors)
+    total_error = bias = None
+    if isinstance(fleet.task, ForecastTask):
+        _, total_error, bias = (
+            np.array(fleet.task.compute_scores(stacked))[honest_clients].mean(axis=0).tolist()
+        )
+    return RunResult(curve[fleet.round_count], subgroup_errors, curve, errors, total_error, bias)
 
 
 def _apply_faults(

@@ -1,8 +1,8 @@
 """What the evaluation needs to know about a learning problem and about the fleet that solves it."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
-from typing import Literal, Protocol, TypeAlias
+from typing import Literal, Protocol, TypeAlias, runtime_checkable
 
 import numpy as np
 from numpy.typing import NDArray
@@ -33,6 +33,12 @@ class Task(Protocol):
 
     def compute_errors(self, stacked: Parameters) -> NDArray[np.floating]:
         """Return each client's held-out error, given one model for every client."""
+
+
+@runtime_checkable
+class ForecastTask(Task, Protocol):
+    def compute_scores(self, stacked: Parameters) -> Sequence[tuple[float, float, float]]:
+        """Return each client's error, the error of its totals, and its bias."""
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,115 @@
+"""Runs of zero sales that chance does not explain, and that therefore mean "out of stock"."""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedkin.forecast.history import Floats, SalesHistory
+
+MIN_SURPRISE = 9.0
+"""A run counts as out of stock from this negative log probability: about once in 8,000 runs by chance."""
+
+MAX_OUT_OF_STOCK_DAYS = 42
+"""A product that has been missing for more open days than this counts as discontinued."""
+MAX_STATED_OUT_OF_STOCK_DAYS = 182
+"""The same if the export states that it is out of stock."""
+
+_HALF_LIVES = {1: 56, 7: 26}
+# The shape of the negative binomial whose probability of 0 is the prior for a product's share of zeros.
+_PRIOR_SHAPE = 4.0
+_PRIOR_LOG_ODDS = -6.0
+_MIN_AVAILABILITY = 0.02
+
+
+class CurrentRuns(NamedTuple):
+    """Per product, the run of zeros that reaches a forecast origin."""
+
+    surprises: Floats
+    day_counts: NDArray[np.int64]
+
+    @property
+    def is_out_of_stock(self) -> NDArray[np.bool_]:
+        return self.surprises >= MIN_SURPRISE
+
+
+class ZeroRuns:
+    """Answers for any origin use only the sales before it."""
+
+    def __init__(self, history: SalesHistory) -> None:
+        units, self._period_days = history.units, history.period_days
+        self._surprises = np.zeros((len(units) + 1, units.shape[1]), np.float32)
+        self._lengths = np.zeros(self._surprises.shape, np.int16)
+        decay = 0.5 ** (1 / _HALF_LIVES[history.period_days])
+        is_zero, has_sale = units == 0, units > 0
+        if history.stock is not None:
+            has_sale |= is_zero & (history.stock > 0)
+            is_zero &= ~has_sale
+        counts, zero_counts, totals, surprises, lengths = np.zeros((5, units.shape[1]))
+        for period, period_units in enumerate(np.nan_to_num(units)):
+            # The beta-binomial probability of one more zero. Few sales leave the share of zeros uncertain.
+            known_counts = counts.clip(1)
+            priors = (1 + totals / known_counts / _PRIOR_SHAPE) ** -_PRIOR_SHAPE + known_counts**-2
+            probabilities = (zero_counts + lengths + priors) / (counts + lengths + priors + 1)
+            surprises -= np.log(probabilities) * (is_zero[period] & (counts > 0))
+            lengths += is_zero[period]
+            # A run enters the statistics when it ends, and an improbable one counts as a single zero.
+            is_end = has_sale[period]
+            added_counts = np.where(surprises < MIN_SURPRISE, lengths, 1) * is_end
+            decays = decay ** (added_counts + is_end)
+            counts = counts * decays + added_counts + is_end
+            zero_counts = zero_counts * decays + added_counts + (is_end & (period_units == 0))
+            totals = totals * decays + period_units
+            surprises[is_end] = lengths[is_end] = 0
+            self._surprises[period + 1], self._lengths[period + 1] = surprises, lengths
+        self._is_zero, self._has_sale = is_zero, has_sale
+
+    def find_unavailable_cells(self, start: int, origin: int) -> NDArray[np.bool_]:
+        """Return, for the periods `start` to `origin`, which zeros belong to an improbable run."""
+        is_improbable = self._surprises[start + 1 : origin + 1] >= MIN_SURPRISE
+        periods = np.arange(origin - start, dtype=np.int16)[:, None]
+
+        def find_next_period(is_match: NDArray[np.bool_]) -> NDArray[np.int16]:
+            return np.minimum.accumulate(np.where(is_match, periods, np.int16(len(periods)))[::-1])[::-1]
+
+        is_in_run = find_next_period(is_improbable) < find_next_period(self._has_sale[start:origin])
+        return np.asarray(self._is_zero[start:origin] & is_in_run)
+
+    def get_current_runs(self, origin: int) -> CurrentRuns:
+        return CurrentRuns(
+            self._surprises[origin], self._lengths[origin].astype(np.int64) * self._period_days
+        )
+
+
+class ProductStates(NamedTuple):
+    is_out_of_stock: NDArray[np.bool_]
+    is_discontinued: NDArray[np.bool_]
+    is_new: NDArray[np.bool_]
+
+
+def classify_products(history: SalesHistory, zero_runs: ZeroRuns) -> ProductStates:
+    """Return the state of each product at the end of `history`."""
+    is_open = history.is_open
+    units = history.units[is_open] if is_open.any() else np.full((1, history.units.shape[1]), np.nan)
+    is_new = np.asarray(np.isnan(units).all(axis=0))
+    is_missing = np.isnan(units[-1]) | zero_runs.get_current_runs(history.period_count).is_out_of_stock
+    is_stated = np.zeros(len(is_new), np.bool_)
+    if history.stock is not None and is_open.any():
+        is_stated = history.stock[is_open][-1] < 0
+    missing_day_counts = (units[::-1] > 0).argmax(axis=0) * history.period_days
+    max_day_counts = np.where(is_stated, MAX_STATED_OUT_OF_STOCK_DAYS, MAX_OUT_OF_STOCK_DAYS)
+    is_discontinued = is_missing & ~is_new & (missing_day_counts > max_day_counts)
+    return ProductStates((is_missing | is_stated) & ~is_new & ~is_discontinued, is_discontinued, is_new)
+
+
+def estimate_availability(
+    surprises: Floats, day_counts: NDArray[np.int64], days_ahead: NDArray[np.float64]
+) -> Floats:
+    """Return the probability that a product with the given run of zeros is on sale `days_ahead` later.
+
+    The longer a product has been missing, the longer it stays missing.
+    """
+    out_of_stock_probability = (surprises > 0) / (1 + np.exp(-(surprises + _PRIOR_LOG_ODDS)))
+    continuation_probability = day_counts / (day_counts + days_ahead)
+    availability = 1 - out_of_stock_probability * continuation_probability
+    return np.asarray(availability.clip(_MIN_AVAILABILITY), np.float32)

@@ -1,0 +1,103 @@
+"""Quantiles of each product's demand over a lead time, calibrated on the store's own past errors."""
+
+from collections.abc import Sequence
+from statistics import NormalDist
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedkin.forecast.features import FeatureTable
+from fedkin.forecast.history import Floats
+from fedkin.forecast.model import add_local_correction, predict_periods, predict_units
+from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.schema import Parameters
+
+_CALIBRATION_DAYS = 364
+_ORIGIN_COUNT_RANGE = (6, 48)
+_MAX_ERROR_COUNT = 20_000
+_AGE_HALF_LIFE_DAYS = 180
+# The relative error that the periods of a lead time share, and that summing them does not average away.
+_LEVEL_DEVIATION = 0.06
+_COUNT_OFFSET = 0.375
+# A standard normal distribution joins the past errors, with the weight of this many of them.
+_PRIOR_ERROR_COUNT = 8
+_PRIOR_ERRORS = np.array([NormalDist().inv_cdf((index + 0.5) / 2000) for index in range(2000)])
+_MAX_GROUP_COUNT = 4
+_MIN_GROUP_ERROR_COUNT = 300
+
+
+class LeadTimeDemand(NamedTuple):
+    means: Floats
+    """By product."""
+    quantiles: Floats
+    """By (service level, product): the units that cover the demand with that probability."""
+
+
+def forecast_lead_time_demand(
+    parameters: Parameters, table: FeatureTable, period_count: int, service_levels: Sequence[float]
+) -> LeadTimeDemand:
+    """Forecast the total demand of the `period_count` periods after the history.
+
+    Errors are taken between square roots and divided by the product's expected deviation. The distribution
+    of those is then estimated from earlier origins, among products that sell about as much.
+    """
+    if not all(0 < level < 1 for level in service_levels):
+        raise ConfigurationError(f"service_levels {list(service_levels)} must lie between 0 and 1")
+    parameters = add_local_correction(parameters, table)
+    forecast = predict_periods(parameters, table, period_count)
+    means = forecast.sum(axis=0)
+    deviations = _estimate_deviations(forecast, table.create_forecast_examples(1).get_feature("noise"))
+    past_means, errors, weights = _collect_errors(parameters, table, period_count)
+    group_count = min(max(len(errors) // _MIN_GROUP_ERROR_COUNT, 1), _MAX_GROUP_COUNT)
+    boundaries = np.quantile(past_means, np.arange(1, group_count) / group_count) if len(errors) else []
+    past_groups = np.searchsorted(boundaries, past_means)
+    prior_weights = np.full(len(_PRIOR_ERRORS), _PRIOR_ERROR_COUNT / len(_PRIOR_ERRORS))
+    group_quantiles = [
+        np.quantile(
+            np.concatenate([errors[past_groups == group], _PRIOR_ERRORS]),
+            service_levels,
+            weights=np.concatenate([weights[past_groups == group], prior_weights]),
+            method="inverted_cdf",
+        )
+        for group in range(group_count)
+    ]
+    standard_errors = np.array(group_quantiles)[np.searchsorted(boundaries, means)].T
+    roots = np.sqrt(means + _COUNT_OFFSET) + standard_errors * deviations
+    quantiles = (np.square(roots.clip(0)) - _COUNT_OFFSET).clip(0) * (means > 0)
+    return LeadTimeDemand(means, quantiles.astype(np.float32))
+
+
+def _estimate_deviations(forecast: Floats, noise: NDArray[np.float16]) -> Floats:
+    """Return the standard deviation of the square root of each product's total."""
+    means = forecast.sum(axis=0)
+    variances = means + np.square(forecast * noise).sum(axis=0) + np.square(_LEVEL_DEVIATION * means)
+    deviations: Floats = np.sqrt((variances + _COUNT_OFFSET) / (means + _COUNT_OFFSET)) / 2
+    return deviations
+
+
+def _collect_errors(parameters: Parameters, table: FeatureTable, period_count: int) -> Floats:
+    """Return the forecast totals, their standardized errors and their weights at earlier origins."""
+    history = table.history
+    last_origin = history.period_count - period_count
+    # Forecasts from much less history than there is now would overstate the error.
+    first_origin = max(last_origin // 3, last_origin - _CALIBRATION_DAYS // history.period_days, 1)
+    origin_count = int(np.clip(_MAX_ERROR_COUNT // len(history.product_indexes), *_ORIGIN_COUNT_RANGE))
+    origins = np.unique(np.linspace(first_origin, last_origin, origin_count).round().astype(int))
+    # Overlapping lead times repeat their errors, and together count as one.
+    weight = min(1, (last_origin - first_origin + period_count) / (period_count * len(origins)))
+    parts = [np.zeros((3, 0), np.float32)]
+    for origin in origins.tolist() if last_origin >= first_origin else []:
+        examples = table.truncate(origin).create_forecast_examples(period_count)
+        units = examples.units.reshape(period_count, -1)
+        forecast = predict_units(parameters, examples).reshape(units.shape) * ~np.isnan(units)
+        noise, is_new = (examples.get_feature(name)[: units.shape[1]] for name in ("noise", "is_new"))
+        means = forecast.sum(axis=0)
+        errors = np.sqrt(np.nansum(units, axis=0) + _COUNT_OFFSET) - np.sqrt(means + _COUNT_OFFSET)
+        errors /= _estimate_deviations(forecast, noise)
+        decay = 0.5 ** ((last_origin - origin) * history.period_days / _AGE_HALF_LIFE_DAYS)
+        is_used = (
+            (means > 0) & (is_new == 0) & ~table.reader.zero_runs.get_current_runs(origin).is_out_of_stock
+        )
+        parts.append(np.array([means, errors, np.full(len(means), weight * decay)], np.float32)[:, is_used])
+    return np.hstack(parts)

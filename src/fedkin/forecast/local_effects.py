@@ -1,0 +1,112 @@
+"""Each product's own response to price, promotion and the calendar, by hierarchical ridge regression.
+
+These estimates are recomputed from the store's sales for every forecast origin and are never uploaded.
+"""
+
+from typing import NamedTuple, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedkin.forecast.history import Floats
+
+Doubles: TypeAlias = NDArray[np.float64]
+
+PRICE, PROMOTION, WEEKDAYS, MONTH = 0, 1, slice(2, 9), slice(9, 13)
+COVARIATE_COUNT = 13
+PRIOR_MEANS = np.array([-2, 0.2] + [0] * 11, np.float32)
+"""A price elasticity of -2 and a promotion lift of 22%."""
+
+_STORE_DEVIATIONS = (1.0, 0.4, 0.3, 0.05)
+_PRODUCT_DEVIATIONS = (0.5, 0.2, 0.12, 0.04)
+_GROUP_SIZES = (1, 1, 7, 4)
+# The part of each store-wide estimate that is used. Errors that last for weeks make them too confident.
+_STORE_SHARES = np.repeat((0.5, 0.5, 0.9, 0.5), _GROUP_SIZES)
+_LOG_OFFSET = 2.0
+_PRIOR_VARIANCE = 0.04
+_MIN_VARIANCE = 0.001
+_PRIOR_TAIL_COUNT = 6
+_FIRST_WIDENING = 3.0
+_ITERATION_COUNT = 3
+_BLOCK_DECAY = 0.85
+# The noise of one period is correlated between products, so more products than this add little evidence.
+_MAX_INDEPENDENT_PRODUCT_COUNT = 8
+
+
+class LocalEffects(NamedTuple):
+    """Coefficients of log sales, as (product, covariate)."""
+
+    own: Floats
+    """The estimate under a prior mean of 0."""
+    prior_shares: Floats
+    """The matrices by which a prior mean adds to `own`: the identity without sales, 0 with very many."""
+    store_own: Floats
+    store_prior_shares: Floats
+    """The same two for the prior mean itself, which the store's products have in common."""
+    variances: Floats
+    """Per product, the squared relative error of one period."""
+
+    @property
+    def total(self) -> Floats:
+        return self.own + self.prior_shares @ (self.store_own + self.store_prior_shares @ PRIOR_MEANS)
+
+
+def fit_local_effects(units: Floats, weights: Floats, covariates: Floats, block_length: int) -> LocalEffects:
+    """Regress `units` (product, period) on `covariates` (product, period, covariate) where `weights` is 1.
+
+    Every `block_length` periods have an intercept of their own, so that trends do not enter the effects.
+    """
+    product_count, period_count, covariate_count = covariates.shape
+    block_count = period_count // block_length
+    shape = (product_count, block_count, block_length)
+    units, weights = units.reshape(shape), weights.reshape(shape)
+    counts = weights.sum(axis=2, keepdims=True)
+    means = ((units * weights).sum(axis=(1, 2)) / counts.sum(axis=(1, 2)).clip(1)).clip(0.02)
+    offsets = _LOG_OFFSET + 0.05 * means
+    # The factor restores the slope that the offset takes from small counts.
+    responses = np.log(units + offsets[:, None, None]) * (1 + offsets / means)[:, None, None]
+    rows = np.concatenate([covariates.reshape(*shape, covariate_count), responses[..., None]], axis=3)
+    rows -= (weights / counts.clip(1))[:, :, None] @ rows
+    block_weights = np.float32(_BLOCK_DECAY) ** np.arange(block_count, dtype=np.float32)[::-1, None]
+    rows *= (weights * np.sqrt(block_weights))[..., None]
+    rows = rows.reshape(product_count, period_count, -1)
+    moments = (rows.transpose(0, 2, 1) @ rows).astype(np.float64)
+    degrees_of_freedom = ((counts - 1).clip(0) * block_weights).sum(axis=(1, 2))
+    return _solve_hierarchy(moments, degrees_of_freedom, _PRIOR_VARIANCE + 1 / means)
+
+
+def _solve_hierarchy(moments: Doubles, degrees_of_freedom: Floats, prior_variances: Floats) -> LocalEffects:
+    """Alternate between the coefficients and their variances.
+
+    A product's deviation from the store has a Student's t prior, so that one that sells only on weekends
+    keeps its pattern. The first iteration starts wide, since the pattern would otherwise pass for noise.
+    """
+    grams, products, squares = moments[:, :-1, :-1], moments[:, :-1, -1], moments[:, -1, -1]
+    identity = np.eye(COVARIATE_COUNT)
+    store_precisions = np.repeat(_STORE_DEVIATIONS, _GROUP_SIZES) ** -2.0
+    typical_squares = np.repeat(_PRODUCT_DEVIATIONS, _GROUP_SIZES) ** 2
+    groups = np.repeat(np.arange(len(_GROUP_SIZES)), _GROUP_SIZES)
+    is_same_group = (groups[:, None] == groups).astype(np.float64)
+    discount = min(1, _MAX_INDEPENDENT_PRODUCT_COUNT / max(1, int(np.count_nonzero(degrees_of_freedom))))
+    variances = (squares + 2 * prior_variances) / (degrees_of_freedom + 2)
+    precisions = np.tile(1 / (_FIRST_WIDENING**2 * typical_squares), (len(grams), 1))
+    for _ in range(_ITERATION_COUNT):
+        covariances = np.linalg.inv(grams / variances[:, None, None] + precisions[:, None] * identity)
+        own = (covariances @ products[..., None])[..., 0] / variances[:, None]
+        prior_shares = covariances * precisions[:, None]
+        # With the products' deviations integrated out, these are the normal equations of the store.
+        store_gram = discount * (precisions[..., None] * (identity - prior_shares)).sum(axis=0)
+        store_covariance = np.linalg.inv(store_gram + store_precisions * identity)
+        store_own = store_covariance @ (discount * (precisions * own).sum(axis=0))
+        store_prior_shares = store_covariance * store_precisions
+        store = store_own + store_prior_shares @ PRIOR_MEANS
+        total = own + prior_shares @ store
+        errors = squares + np.vecdot(total, (grams @ total[..., None])[..., 0] - 2 * products)
+        fitted_shares = 1 - prior_shares.diagonal(axis1=1, axis2=2)
+        residual_counts = (degrees_of_freedom - fitted_shares.sum(axis=1)).clip(0)
+        variances = (errors.clip(0) + 2 * prior_variances) / (residual_counts + 2) + _MIN_VARIANCE
+        deviation_squares = np.square(total - store) @ is_same_group + _PRIOR_TAIL_COUNT * typical_squares
+        precisions = (fitted_shares @ is_same_group + _PRIOR_TAIL_COUNT) / deviation_squares
+    store_prior_shares = identity + _STORE_SHARES[:, None] * (store_prior_shares - identity)
+    arrays = own, prior_shares, _STORE_SHARES * store_own, store_prior_shares, variances
+    return LocalEffects(*(values.astype(np.float32) for values in arrays))

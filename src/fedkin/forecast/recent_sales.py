@@ -1,0 +1,135 @@
+"""What the sales before a forecast origin say about each product: its level, its effects and its trend."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from fedkin.forecast.closures import find_trading_periods
+from fedkin.forecast.history import Floats
+from fedkin.forecast.local_effects import fit_local_effects
+from fedkin.forecast.windows import Window, WindowReader
+
+LEVEL, LATEST, SHORT, MEDIUM, LONG, LONGEST = range(6)
+"""The exponentially weighted means of `RecentSales`, by their index in `HALF_LIVES`."""
+HALF_LIVES = {1: (20, 0.7, 3, 8, 60, 200), 7: (8, 0.4, 1, 2.2, 13, 52)}
+"""In periods, by `period_days`."""
+MIN_LEVEL = 0.01
+
+_BLOCK_LENGTHS = {1: 28, 7: 13}
+_MAX_BLOCK_COUNT = 8
+_MAX_LOG_FACTOR = 3.0
+# The prior standard deviation of the log ratio between a product's sales in some periods and its level.
+_RATIO_DEVIATION = 0.2
+_LEVEL_CHANGE_DEVIATION = 0.3
+_WEEKDAY_HALF_LIFE_DAYS = 21
+
+
+class LogRatios(NamedTuple):
+    raw: Floats
+    shrunk: Floats
+    """Moved toward 0 as far as noise could explain `raw`."""
+
+
+class RecentSales:
+    """Arrays have one row per product.
+
+    A period's *exposure* is the factor by which its price, promotion and date multiply the level. Means of
+    sales divide summed units by summed exposures, so they are comparable whatever periods they cover.
+    """
+
+    def __init__(self, reader: WindowReader, origin: int, start: int) -> None:
+        self.reader, self.origin, self.start = reader, origin, start
+        periods = find_trading_periods(reader.is_open[:origin], reader.period_days)
+        periods = periods[periods >= start]
+        self._block_length = _BLOCK_LENGTHS[reader.period_days]
+        length = self._block_length * min(
+            max(1, math.ceil(len(periods) / self._block_length)), _MAX_BLOCK_COUNT
+        )
+        self.periods = np.concatenate([np.arange(-length, 0), periods])[-length:]
+        """The latest periods without long closures. Negative ones fill the first block."""
+        self.window = window = reader.read_window(self.periods, start, origin)
+        self.effects = fit_local_effects(*window, self._block_length)
+        self._coefficients = self.effects.total
+
+        self._ages = np.arange(length, dtype=np.float32)[::-1, None]
+        self.decays: Floats = np.exp2(-self._ages / np.array(HALF_LIVES[reader.period_days], np.float32))
+        self.decays[:, LEVEL] += 0.02 * self.decays[:, LONGEST]
+        self.counts = window.is_used @ self.decays
+        self.has_sales = self.counts[:, LEVEL] > 0
+        means = (window.is_used[:, None] * self.decays.T) @ window.covariates
+        means /= self.counts.clip(1e-9)[..., None]
+        self.usual_covariates = np.where(self.has_sales[:, None], means[:, LEVEL], window.covariates.mean(1))
+        self.covariate_changes = (means - self.usual_covariates[:, None]) * (self.counts > 1e-3)[..., None]
+
+        self.factors = self.compute_factors(window)
+        level_decays = self.decays[:, LEVEL]
+        plain_levels = divide_sums(window.units @ level_decays, window.is_used * self.factors @ level_decays)
+        self.dispersions = (self.effects.variances - 1 / plain_levels).clip(0.002, 4)
+        """The squared relative error of one period, less its Poisson part."""
+        self._excess_ratios = (self.dispersions * plain_levels)[:, None]
+        self.units, self.exposures = self.weigh_periods(window, self.factors)
+        known_levels = plain_levels[self.has_sales]
+        self.store_level = float(np.exp(np.log(known_levels).mean())) if len(known_levels) else MIN_LEVEL
+        means = divide_sums(self.units @ self.decays, self.exposures @ self.decays)
+        # The noisier a product's sales, the more of its history the level needs.
+        errors = self.effects.variances / (2 * self.counts[:, LEVEL]).clip(1)
+        shares = errors / (errors + _LEVEL_CHANGE_DEVIATION**2)
+        own_levels = (1 - shares) * means[:, LEVEL] + shares * means[:, LONGEST]
+        self.levels = np.where(self.has_sales, own_levels, np.float32(self.store_level))
+        self._variances = (self.dispersions + 1 / self.levels)[:, None]
+        weights = self.has_sales * self.levels**0.25 / np.sqrt(self._variances[:, 0])
+        self.store_weights = weights / weights.sum().clip(1e-9)
+        """The weight of each product in a mean over the store."""
+
+    def compute_factors(self, window: Window) -> Floats:
+        log_factors = (window.covariates @ self._coefficients[..., None])[..., 0]
+        log_factors -= (self.usual_covariates * self._coefficients).sum(axis=1, keepdims=True)
+        factors: Floats = np.exp(log_factors.clip(-_MAX_LOG_FACTOR, _MAX_LOG_FACTOR))
+        return factors
+
+    def weigh_periods(self, window: Window, factors: Floats) -> tuple[Floats, Floats]:
+        """Return units and exposures with negative binomial weights, so that no promotion decides a mean."""
+        weights = window.is_used * (1 + self._excess_ratios) / (1 + self._excess_ratios * factors)
+        return weights * window.units, weights * factors
+
+    def compare_sales(self, units: Floats, exposures: Floats, levels: Floats) -> LogRatios:
+        """Return the log ratios of `units` / `exposures` to `levels`. They are 0 without exposure."""
+        offsets = 0.1 * levels + 0.5
+        ratios = (units + offsets * exposures) / (levels + offsets)
+        raw = np.log((ratios + 0.05) / (exposures + 0.05)) * (1 + offsets / levels.clip(0.5))
+        return LogRatios(raw, raw * exposures / (exposures + self._variances / _RATIO_DEVIATION**2))
+
+    def compare_periods(self, weights: Floats) -> LogRatios:
+        """Compare the level with one mean per column of `weights`, which has a row for each of `periods`."""
+        return self.compare_sales(self.units @ weights, self.exposures @ weights, self.levels[:, None])
+
+    def compare_geometric_means(self) -> Floats:
+        """Return a counterpart of `compare_periods(decays)` that single peaks hardly change."""
+        levels = self.levels[:, None]
+        offsets = 0.1 * levels + 0.5
+        log_ratios = np.log((self.window.units + offsets) / (levels * self.factors + offsets))
+        means: Floats = log_ratios * self.window.is_used @ self.decays / (self.counts + 0.1)
+        return means
+
+    def compare_weekdays(self) -> Floats:
+        """Return, per step of the horizon, what `effects` leaves of its weekday's recent sales."""
+        targets = self.origin + np.arange(self.reader.max_horizon)
+        is_same = ((targets - self.periods[:, None]) % 7 == 0) & (self.reader.period_days == 1)
+        return self.compare_periods(is_same * 0.5 ** (self._ages / _WEEKDAY_HALF_LIFE_DAYS)).shrunk
+
+    def compare_days_of_month(self) -> LogRatios:
+        """Return, per step of the horizon, what `effects` leaves of the sales on its day of the month."""
+        days = self.reader.calendar.days_of_month
+        differences = days[self.periods.clip(0), None] - days[self.origin :][: self.reader.max_horizon]
+        is_same = (np.abs(differences) <= self.reader.period_days // 3).astype(np.float32)
+        shape = (len(self.levels), -1, self._block_length)
+        block_levels = divide_sums(self.units.reshape(shape).sum(2), self.exposures.reshape(shape).sum(2))
+        trends = block_levels.repeat(self._block_length, axis=1) / self.levels[:, None]
+        return self.compare_sales(
+            self.units @ is_same, self.exposures * trends @ is_same, self.levels[:, None]
+        )
+
+
+def divide_sums(units: Floats, exposures: Floats) -> Floats:
+    return np.asarray((units / exposures.clip(1e-9)).clip(MIN_LEVEL))

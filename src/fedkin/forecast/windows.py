@@ -1,0 +1,73 @@
+"""Ranges of periods as the regression inputs that all estimates of a product's sales start from."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fedkin.forecast.availability import ZeroRuns
+from fedkin.forecast.calendar_features import CalendarFeatures
+from fedkin.forecast.history import MAX_HORIZON, Floats, Indexes, SalesHistory
+from fedkin.forecast.local_effects import COVARIATE_COUNT, MONTH, PRICE, PROMOTION, WEEKDAYS
+
+_PADDING_PERIOD_COUNT = 7
+_MIN_LAUNCH_AGE = 4
+
+
+class Window(NamedTuple):
+    """Arrays by (product, period). `units` and `is_used` are 0 where demand was not observed."""
+
+    units: Floats
+    is_used: Floats
+    covariates: Floats
+
+
+class WindowReader:
+    """One history's arrays, extended past its end by the longest horizon."""
+
+    def __init__(self, history: SalesHistory, region: str | None) -> None:
+        self.period_days = history.period_days
+        self.max_horizon = MAX_HORIZON[history.period_days]
+        self.product_count = len(history.product_indexes)
+        self.is_open = history.is_open
+        row_count = history.period_count + self.max_horizon + _PADDING_PERIOD_COUNT
+        self.units = _resize_rows(history.units, row_count, np.nan)
+        self.promotions = _resize_rows(history.promotions, row_count, 0)
+        self.log_prices = _fill_log_prices(_resize_rows(history.prices, row_count, np.nan))
+        self.calendar = CalendarFeatures(history.get_dates(np.arange(row_count)), history.period_days, region)
+        self.zero_runs = ZeroRuns(history)
+        first_periods = (~np.isnan(history.units)).argmax(axis=0)
+        self._launch_periods = np.where(first_periods > self.is_open.argmax(), first_periods, -1)
+
+    def read_window(self, periods: Indexes, start: int, origin: int) -> Window:
+        """Return ascending `periods` as they were known at `origin`, without the sales before `start`."""
+        rows = periods.clip(0)
+        units = self.units[rows]
+        is_used = ~np.isnan(units) & (periods >= start)[:, None]
+        # A product's history starts with a sale, which would bias the mean of a slow seller.
+        is_used &= (rows[:, None] != self._launch_periods) | (rows > origin - _MIN_LAUNCH_AGE)[:, None]
+        if origin:
+            is_used &= ~self.zero_runs.find_unavailable_cells(int(rows[0]), origin)[rows - rows[0]]
+        covariates = self.read_covariates(rows[None, :], np.arange(self.product_count)[:, None])
+        return Window(np.where(is_used, units, 0).T.copy(), is_used.T.astype(np.float32, "C"), covariates)
+
+    def read_covariates(self, periods: Indexes, columns: Indexes) -> Floats:
+        log_prices = self.log_prices[periods, columns]
+        covariates = np.empty((*log_prices.shape, COVARIATE_COUNT), np.float32)
+        covariates[..., PRICE] = log_prices
+        covariates[..., PROMOTION] = self.promotions[periods, columns]
+        covariates[..., WEEKDAYS] = self.calendar.weekdays[periods]
+        covariates[..., MONTH] = self.calendar.month_positions[periods, 2:]
+        return covariates
+
+
+def _resize_rows(values: Floats, row_count: int, fill_value: float) -> Floats:
+    resized = np.full((row_count, values.shape[1]), fill_value, np.float32)
+    resized[: len(values)] = values[:row_count]
+    return resized
+
+
+def _fill_log_prices(prices: Floats) -> Floats:
+    """Return log prices. A gap takes the previous known price, or the first one if there is none."""
+    is_known = ~np.isnan(prices)
+    rows = np.where(is_known, np.arange(len(prices))[:, None], is_known.argmax(axis=0))
+    return np.nan_to_num(np.log(np.take_along_axis(prices, np.maximum.accumulate(rows, axis=0), axis=0)))
