@@ -3,6 +3,7 @@
 import concurrent.futures
 import dataclasses
 import datetime
+import math
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
@@ -25,7 +26,12 @@ from fedkin.forecast.agent_state import (
 from fedkin.forecast.catalog import FINGERPRINT_NAME, Catalog, decode_fingerprint, normalize_code
 from fedkin.forecast.completeness import ExportRecord, ExportSummary, exclude_running_period
 from fedkin.forecast.local_data import LocalData, add_new_products
-from fedkin.forecast.model import create_initial_parameters, get_product_capacity
+from fedkin.forecast.model import (
+    RELATIVE_LEVELS_NAME,
+    create_initial_parameters,
+    get_product_capacity,
+    is_untrained,
+)
 from fedkin.forecast.output import CycleReport, write_forecast
 from fedkin.forecast.sales import SalesTable
 from fedkin.protocol.errors import ConfigurationError, FedkinError
@@ -159,8 +165,22 @@ class Cycle:
             self._add_candidate("trained", trained, start.cloud_version)
 
     def _write_forecast(self) -> CycleReport:
-        name = min(self.candidates, key=lambda name: self.candidates[name].error)
+        # An untrained model can win the held-out days by chance, but has no holiday effects.
+        names = [
+            name
+            for name, model in self.candidates.items()
+            if not is_untrained(model.parameters) and math.isfinite(model.error)
+        ]
+        name = min(names or self.candidates, key=lambda name: self.candidates[name].error)
         parameters, settings = self.candidates[name].parameters, self._settings
+        # The held-out days cannot judge the levels of new products, so those come from the latest blend.
+        latest = self.candidates.get("blended") or self.candidates.get("cloud")
+        if (
+            latest
+            and RELATIVE_LEVELS_NAME in latest.parameters
+            and _have_same_shapes(latest, self.candidates[name])
+        ):
+            parameters = parameters | {RELATIVE_LEVELS_NAME: latest.parameters[RELATIVE_LEVELS_NAME]}
         forecast = self.data.forecast(parameters, settings.horizon_days)
         lead_time = self.data.forecast_lead_time(parameters, settings.lead_time_days, settings.service_levels)
         self._save_candidate(name, self._adopted_path)

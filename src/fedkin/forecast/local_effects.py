@@ -72,7 +72,10 @@ def fit_local_effects(units: Floats, weights: Floats, covariates: Floats, block_
     rows = rows.reshape(product_count, period_count, -1)
     moments = (rows.transpose(0, 2, 1) @ rows).astype(np.float64)
     degrees_of_freedom = ((counts - 1).clip(0) * block_weights).sum(axis=(1, 2))
-    return _solve_hierarchy(moments, degrees_of_freedom, _PRIOR_VARIANCE + 1 / means)
+    is_measured = degrees_of_freedom >= 1
+    excesses = moments[is_measured, -1, -1] / degrees_of_freedom[is_measured] - 1 / means[is_measured]
+    prior_variance = max(_PRIOR_VARIANCE, float(np.median(excesses)) if len(excesses) else 0)
+    return _solve_hierarchy(moments, degrees_of_freedom, prior_variance + 1 / means)
 
 
 def _solve_hierarchy(moments: Doubles, degrees_of_freedom: Floats, prior_variances: Floats) -> LocalEffects:

@@ -22,6 +22,7 @@ _MAX_LOG_FACTOR = 3.0
 # The prior standard deviation of the log ratio between a product's sales in some periods and its level.
 _RATIO_DEVIATION = 0.2
 _LEVEL_CHANGE_DEVIATION = 0.3
+_MIN_LEVEL_SPREAD = 0.1
 _WEEKDAY_HALF_LIFE_DAYS = 21
 
 
@@ -76,7 +77,12 @@ class RecentSales:
         errors = self.effects.variances / (2 * self.counts[:, LEVEL]).clip(1)
         shares = errors / (errors + _LEVEL_CHANGE_DEVIATION**2)
         own_levels = (1 - shares) * means[:, LEVEL] + shares * means[:, LONGEST]
-        self.levels = np.where(self.has_sales, own_levels, np.float32(self.store_level))
+        self.levels = np.full(len(own_levels), self.store_level, np.float32)
+        long_errors = self.effects.variances / self.counts[:, LONGEST].clip(1)
+        if len(known_levels):
+            self.levels[self.has_sales] = _pool_levels(
+                own_levels[self.has_sales], long_errors[self.has_sales]
+            )
         self._variances = (self.dispersions + 1 / self.levels)[:, None]
         weights = self.has_sales * self.levels**0.25 / np.sqrt(self._variances[:, 0])
         self.store_weights = weights / weights.sum().clip(1e-9)
@@ -129,6 +135,14 @@ class RecentSales:
         return self.compare_sales(
             self.units @ is_same, self.exposures * trends @ is_same, self.levels[:, None]
         )
+
+
+def _pool_levels(levels: Floats, errors: Floats) -> Floats:
+    """Return posterior means under a gamma prior fitted to `levels`, with relative variances `errors`."""
+    mean = levels.mean()
+    spread = np.mean(np.square(levels / mean) / (1 + errors)) - 1
+    shape = 1 / (max(spread, 0) + _MIN_LEVEL_SPREAD + 1 / len(levels))
+    return np.asarray((shape + 1 / errors) / (shape / mean + 1 / (errors * levels)))
 
 
 def divide_sums(units: Floats, exposures: Floats) -> Floats:
