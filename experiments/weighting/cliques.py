@@ -8,20 +8,17 @@ at its own optimum. Prints the mean squared error, which is 1 / CLIENT_COUNT for
 
 import numpy as np
 
+from experiments.weighting.previous_rule.attention import Attention as PreviousAttention
+from fedkin.attention import Attention
 from fedkin.simulation.evaluation.workers import start_workers
 from tests.attention.fleet import train_alike_clients
 
 # (client count, initial group count, fraction of the way to the own optimum that one pass covers)
 FLEETS = [(*sizes, rate) for sizes in ((8, 1), (24, 1), (24, 4), (80, 1), (80, 10)) for rate in (0.05, 0.3)]
-VARIANTS = {
-    "default": {},
-    "no fusion": {"fusion_strength": 0.0},
-    "no reciprocity penalty": {"reciprocity_penalty": 0.0},
-}
 
 if __name__ == "__main__":
     print("(clients, groups, rate)", *FLEETS)
     with start_workers(len(FLEETS)) as executor:
-        for name, constants in VARIANTS.items():
-            futures = [executor.submit(train_alike_clients, *fleet, 200, **constants) for fleet in FLEETS]
+        for name, rule in {"0.1.0": PreviousAttention, "fedkin": Attention}.items():
+            futures = [executor.submit(train_alike_clients, *fleet, 200, rule) for fleet in FLEETS]
             print(name, np.round([future.result() for future in futures], 3))

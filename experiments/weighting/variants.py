@@ -2,10 +2,11 @@
 
 import numpy as np
 
+from experiments.weighting.previous_rule.attention import Attention as PreviousAttention
 from fedkin.attention import Attention, Sketcher
 from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.schema import Schema
-from fedkin.simulation.evaluation.aggregator import SequentialAggregator
+from fedkin.simulation.evaluation.aggregator import SequentialAggregator, ServerAggregator
 
 
 class DistanceKernel(SequentialAggregator):
@@ -49,3 +50,22 @@ class PerTensorAttention(SequentialAggregator):
             attention.set_profile(client, profile, self._upload_count)
             model[columns] = np.float32(weights) @ self.uploads[[client, *neighbors], columns]
         return model
+
+
+def create_previous_aggregator(fleet):
+    """The default rule of release 0.1.0."""
+    aggregator = ServerAggregator(fleet)
+    aggregator.attention = PreviousAttention(FederationSettings(), aggregator.sketcher)
+    return aggregator
+
+
+def create_server_aggregator(fleet, settings=None, **changes):
+    """The default rule, with other values for some fields of `AdaptiveConstants` and `SearchLimits`."""
+    aggregator = ServerAggregator(fleet, settings)
+    attention = aggregator.attention
+    for name, value in changes.items():
+        if name in attention.constants._fields:
+            attention.constants = attention.constants._replace(**{name: float(value)})
+        else:
+            attention.search_limits = attention.search_limits._replace(**{name: value})
+    return aggregator

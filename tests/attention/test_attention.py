@@ -1,9 +1,12 @@
 """The state of `Attention`, the search in large fleets, and the selectable rules."""
 
+import struct
+
 import numpy as np
 import pytest
 
 from fedkin.attention import Attention, validate_settings
+from fedkin.attention.profiles import PROFILE_DTYPE
 from fedkin.attention.signals import compute_signals
 from fedkin.protocol.errors import InvalidRequestError
 from fedkin.protocol.messages import FederationSettings, LineageEntry
@@ -61,6 +64,62 @@ def test_model_for_a_stored_upload_uses_the_uploads_that_came_later():
         assert np.array(weights[1:]) @ (groups[neighbors] == groups[client]) > 0.5
 
 
+def test_profile_of_version_1_gives_the_state_that_it_holds():
+    groups = np.arange(60) % 3
+    draw_uploads = draw_groups(np.random.default_rng(0), groups, 64)
+    driver = AttentionDriver(np.zeros(64), weighting_rule="fedaghn")
+    for _ in range(2):
+        driver.sync_all(draw_uploads())
+    upgraded = Attention(driver.attention.settings, driver.sketcher)
+    for client, (profile, ordinal) in driver.profiles.items():
+        row = np.frombuffer(profile, PROFILE_DTYPE, 1)[0]
+        # Version 1 had 32 links with their shares, a self weight, a gain and a deviation.
+        header = struct.pack(
+            "<HBBfffqff",
+            1,
+            32,
+            20,
+            5,
+            row["noise"],
+            1,
+            *row[["base_ordinal", "residual_scale", "residual_energy"]],
+        )
+        links = row["links"].tobytes() * 2 + bytes(range(32))
+        stored = header + links + row["sketch"].tobytes() + row["residual"].tobytes()
+        assert len(stored) == 2752
+        upgraded.set_profile(client, stored + profile[PROFILE_DTYPE.itemsize :], ordinal)
+    for name in (
+        "link_count",
+        "noise",
+        "base_ordinal",
+        "residual_scale",
+        "residual_energy",
+        "links",
+        "residual",
+    ):
+        np.testing.assert_array_equal(
+            upgraded.table.arrays.rows[name], driver.attention.table.arrays.rows[name]
+        )
+    sketch = driver.compute_sketch(draw_uploads()[0])
+    assert upgraded.select_neighbors(0, sketch) == driver.attention.select_neighbors(0, sketch)
+    upgraded.settings = FederationSettings()
+    neighbors, weights, _ = upgraded.select_neighbors(0, sketch)
+    assert weights[0] < 0.2 and not groups[neighbors].any()
+
+
+@pytest.mark.parametrize("rate", [0.05, 0.3, 1.0])
+def test_profile_measures_the_rate_of_training(rate):
+    generator = np.random.default_rng(0)
+    optima, models = 3 + generator.standard_normal((6, 900)), np.zeros((6, 900))
+    driver = AttentionDriver(np.zeros(900))
+    for _ in range(9):
+        for client in range(6):
+            noise = (rate == 1) * generator.standard_normal(900)
+            upload = models[client] + rate * (optima[client] - models[client]) + noise
+            models[client] = driver.sync_model(client, upload)
+    np.testing.assert_allclose(driver.attention.table.arrays.rows["rate"][:6], rate, rtol=0.05)
+
+
 def test_removed_client_is_no_neighbor():
     driver = AttentionDriver(np.zeros(8))
     driver.sync_all(np.ones((3, 8)))
@@ -75,7 +134,7 @@ def test_search_finds_a_type_of_five_in_a_fleet_larger_than_the_scanned_window()
     draw_uploads = draw_groups(generator, groups, 128, noise=0.2)
     driver = AttentionDriver(np.zeros(128))
     driver.attention.search_limits = driver.attention.search_limits._replace(
-        window_size=125, isolated_window_size=500
+        window_size=125, wide_window_size=500
     )
     for _ in range(4):
         weights = driver.sync_all(draw_uploads())

@@ -1,15 +1,18 @@
 """The compiled routines against plain references."""
 
 import numpy as np
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedkin.attention.kernels import (
     compute_gram_matrix,
+    find_positive_median,
     find_smallest,
-    fit_nonincreasing,
-    minimize_on_simplex,
+    minimize_nonnegative,
+    quantize_vector,
 )
+from tests.attention.reference import minimize_reference
 
 property_settings = settings(derandomize=True, deadline=None, max_examples=60)
 value_lists = st.lists(st.integers(-5, 5).map(float), min_size=1, max_size=30)
@@ -25,15 +28,18 @@ def test_find_smallest_equals_a_stable_sort(values, count):
 
 @property_settings
 @given(value_lists)
-def test_nonincreasing_fit_equals_the_min_max_formula(values):
-    expected = [
-        min(
-            max(np.mean(values[start:stop]) for stop in range(index + 1, len(values) + 1))
-            for start in range(index + 1)
-        )
-        for index in range(len(values))
-    ]
-    np.testing.assert_allclose(fit_nonincreasing(np.array(values)), expected, atol=1e-12)
+def test_positive_median_ignores_zeros(values):
+    positive = sorted(abs(value) for value in values if value)
+    assert find_positive_median(np.abs(values)) == (positive[(len(positive) - 1) // 2] if positive else 0)
+
+
+@pytest.mark.parametrize("magnitude", [0, 1e-30, 1, 1e15])
+def test_quantized_vector_is_within_half_a_step(magnitude):
+    vector = np.float32(magnitude) * np.random.default_rng(0).standard_normal(512, np.float32)
+    levels = np.zeros(512, np.int8)
+    scale = quantize_vector(vector, levels)
+    assert scale == pytest.approx(np.abs(vector).max() / 127, rel=1e-6, abs=0)
+    assert np.abs(levels * scale - vector).max() <= 0.501 * scale
 
 
 @property_settings
@@ -43,9 +49,11 @@ def test_solver_reaches_the_minimum(count, seed):
     rows = generator.standard_normal((count, 40), np.float32) / np.float32(6)
     gram = compute_gram_matrix(rows)
     np.testing.assert_allclose(gram, rows @ rows.T, atol=1e-5)
-    quadratic, linear = gram + 2 * np.eye(count), generator.uniform(0, 1, count)
-    shares = minimize_on_simplex(quadratic, linear)
-    assert shares.min() >= 0 and abs(shares.sum() - 1) < 1e-9
-    # The Frank-Wolfe gap is an upper bound of the distance to the minimum.
-    gradient = 2 * quadratic @ shares + linear
-    assert shares @ gradient - gradient.min() < 0.02
+    quadratic, linear = gram + 0.05 * np.eye(count), generator.uniform(-1, 0.5, count)
+    weights = minimize_nonnegative(quadratic, linear, count)
+    # The Karush-Kuhn-Tucker conditions.
+    gradient = 2 * quadratic @ weights + linear
+    assert weights.min() >= 0 and gradient.min() > -1e-9 and np.abs(weights * gradient).max() < 1e-9
+    np.testing.assert_allclose(
+        minimize_nonnegative(quadratic, linear, 5), minimize_reference(quadratic, linear, 5), atol=1e-9
+    )

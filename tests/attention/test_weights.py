@@ -122,7 +122,6 @@ def test_slowly_training_client_follows_its_change_of_type_within_five_syncs(cli
     assert distances[1] < 0.2 * distances[0]
 
 
-@pytest.mark.xfail(strict=True, reason="the error rises to 1.12 times the initial error")
 def test_groups_that_differ_only_by_accumulated_noise_merge():
     generator = np.random.default_rng(0)
     groups = np.arange(24) % 4
@@ -144,9 +143,9 @@ def test_alike_clients_end_up_pooled_on_unchanged_data(client_count, group_count
     assert train_alike_clients(client_count, group_count, rate, 200) < 1.5 / client_count
 
 
-def test_fusion_reduces_the_noise_that_closed_groups_accumulate():
-    fleet = (80, 10, 0.05, 100)
-    assert train_alike_clients(*fleet) < 0.8 * train_alike_clients(*fleet, fusion_strength=0.0)
+def test_closed_groups_of_a_large_fleet_shed_their_accumulated_noise():
+    # The groups start at an error of 0.125. Release 0.1.0 ends at 0.16.
+    assert train_alike_clients(80, 10, 0.05, 100) < 0.125
 
 
 def test_uploads_with_little_training_get_less_weight():
@@ -155,6 +154,53 @@ def test_uploads_with_little_training_get_less_weight():
     driver = AttentionDriver(np.zeros(300))
     for _ in range(4):
         weights = driver.sync_all(1 + deviations * generator.standard_normal((40, 300)))
-    driver.attention.constants = driver.attention.constants._replace(low_noise_penalty=0.0)
-    unpenalized = driver.sync_all(1 + deviations * generator.standard_normal((40, 300)))
-    assert weights[10:, :10].sum() < 0.5 * unpenalized[10:, :10].sum()
+    np.fill_diagonal(weights, 0)
+    assert weights[10:, :10].mean() < 0.5 * weights[10:, 10:].mean()
+
+
+def test_clients_that_ignore_their_model_give_no_weight_to_other_groups():
+    groups = np.arange(300) % 3
+    draw_uploads = draw_groups(np.random.default_rng(0), groups, 1000, noise=0.25)
+    driver = AttentionDriver(np.zeros(1000))
+    driver.sync_all(draw_uploads())
+    for _ in range(5):
+        assert (driver.sync_all(draw_uploads()) * (groups[:, None] != groups)).sum(axis=1).max() < 0.01
+
+
+def test_networks_from_other_initial_parameters_are_merged_gradually():
+    generator = np.random.default_rng(0)
+    driver = AttentionDriver(generator.standard_normal(2000))
+    models = generator.standard_normal((10, 2000))
+    for _ in range(40):
+        for client, upload in enumerate(models + 0.01 * generator.standard_normal(models.shape)):
+            models[client] = driver.sync_model(client, upload)
+            assert models[client] @ upload > 0.8 * upload @ upload
+    assert models.var(axis=0).mean() < 0.01
+
+
+@pytest.mark.parametrize("rate", [0.02, 0.1])
+def test_new_client_with_little_data_joins_a_mature_fleet(rate):
+    """Its training covers `rate` of the way to an optimum that is twice as noisy as the others'."""
+    generator = np.random.default_rng(0)
+    truth = generator.standard_normal(300)
+    deviations, rates = np.array([1.0] + [0.5] * 30), np.array([rate] + [0.3] * 30)
+    optima = truth + deviations[:, None] * generator.standard_normal((31, 300))
+    driver, models = AttentionDriver(np.zeros(300)), np.zeros((31, 300))
+    for pass_index in range(30):
+        for client in range(int(pass_index < 20), 31):
+            step = rates[client] * (optima[client] - models[client])
+            models[client] = driver.sync_model(client, models[client] + step)
+    assert np.square(models[0] - truth).mean() < 0.1
+
+
+def test_nearly_exact_copies_get_little_weight():
+    """With the encoding int8, each copy has its own rounding errors."""
+    generator = np.random.default_rng(0)
+    draw_uploads = draw_groups(generator, [0] * 20, 200)
+    driver = AttentionDriver(np.zeros(200))
+    for _ in range(3):
+        uploads = draw_uploads()
+        weights = driver.sync_all(
+            np.vstack([uploads, uploads[0] + 0.003 * generator.standard_normal((8, 200))])
+        )
+    assert weights[:20, 20:].sum(axis=1).max() < 0.02 and weights[0, 1:20].sum() > 0.7

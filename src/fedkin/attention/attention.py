@@ -6,20 +6,29 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedkin.attention.adaptive import compute_adaptive_weights
+from fedkin.attention.adaptive import MIN_WEIGHT, compute_adaptive_weights, update_rate
 from fedkin.attention.constants import AdaptiveConstants
-from fedkin.attention.kernels import compute_dot
-from fedkin.attention.profiles import ProfileTable, compute_update, create_profile, set_links, set_residual
+from fedkin.attention.kernels import Vector, compile_kernel
+from fedkin.attention.profiles import (
+    LINK_COUNT,
+    PROFILE_DTYPE,
+    PROFILE_SIZE,
+    PROFILE_VERSION,
+    Clients,
+    Profile,
+    Profiles,
+    store_model,
+)
 from fedkin.attention.published import compute_fedaghn_weights, compute_fedamp_weights
-from fedkin.attention.query import Query, Weights
-from fedkin.attention.search import SearchLimits, find_candidates
+from fedkin.attention.query import Weights, create_empty_weights, create_query
+from fedkin.attention.search import SearchLimits
 from fedkin.attention.settings import get_rule_parameters, validate_settings
-from fedkin.attention.sketch import SKETCH_SIZE, Sketch, Sketcher, is_saturated
+from fedkin.attention.sketch import SKETCH_SIZE, Sketch, Sketcher
+from fedkin.attention.table import ProfileTable, TableArrays
 from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.schema import Schema
 
-MIN_NEIGHBOR_WEIGHT = 1e-3
-"""If all neighbors together would get less, the client's model is its own upload."""
+_EMPTY_PROFILE = PROFILE_VERSION.to_bytes(2, "little").ljust(PROFILE_SIZE, b"\0")
 
 
 class Selection(NamedTuple):
@@ -31,7 +40,7 @@ class Selection(NamedTuple):
 
 
 class Attention:
-    """Only `set_profile` and `remove_client` change the state. Not thread-safe.
+    """Only `set_profile`, `remove_client` and `erase_client` change the state. Not thread-safe.
 
     `settings` may be reassigned. `constants` and `search_limits` are attributes for experiments.
     """
@@ -42,78 +51,108 @@ class Attention:
         self.sketcher = sketcher
         self.constants = AdaptiveConstants()
         self.search_limits = SearchLimits()
-        self._table = ProfileTable()
+        self.table = ProfileTable()
+        self._initial_sketch = sketcher.get_initial_sketch()
 
     def select_neighbors(self, client_index: int, sketch: Sketch | None) -> Selection:
         """Choose the inputs of a model for a new upload, or for the stored one if `sketch` is None."""
-        query = self._create_query(client_index, sketch)
-        weights = self._compute_weights(query)
-        if weights is None:
-            return Selection([], [1.0], query.profile.tobytes())
-        profile = query.profile
-        set_links(profile, weights.neighbors, weights.shares, 1 - float(weights.neighbor_weight))
-        if weights.neighbor_weight < MIN_NEIGHBOR_WEIGHT:
-            return Selection([], [1.0], profile.tobytes() + weights.suffix)
-        set_residual(profile, weights.mean_offset, -float(weights.neighbor_weight))
-        return Selection(
-            weights.neighbors.tolist(),
-            [float(1 - weights.neighbor_weight), *(weights.neighbor_weight * weights.shares).tolist()],
-            profile.tobytes() + weights.suffix,
-        )
+        return self._apply_rule(client_index, sketch, has_model=True)
 
     def update_profile(self, client_index: int, sketch: Sketch) -> bytes:
         """Return the profile for an upload that requests no model, so that the cloud model stays."""
-        query = self._create_query(client_index, sketch)
-        weights = self._compute_weights(query)  # Other clients' weights need this upload's noise estimate.
-        profile = query.profile
-        set_residual(profile, query.update, 1.0)
-        for name in ("link_count", "self_weight", "links", "link_shares", "gain"):
-            profile[name] = query.previous[name]
-        return profile.tobytes() + (weights.suffix if weights else b"")
+        # The rule runs nevertheless, since other clients' weights need this upload's noise.
+        return self._apply_rule(client_index, sketch, has_model=False).profile
 
     def set_profile(self, client_index: int, profile: bytes, upload_ordinal: int) -> None:
         """Store a profile. `upload_ordinal` is the federation's upload count at the profile's upload."""
-        self._table.set(client_index, profile, upload_ordinal)
+        self.table.set(client_index, profile, upload_ordinal)
 
     def remove_client(self, client_index: int) -> None:
         """Exclude a client from all selections until its next `set_profile`."""
-        self._table.remove(client_index)
+        self.table.remove(client_index)
 
     def erase_client(self, client_index: int) -> None:
         """Like `remove_client`, and replace the client's profile by an empty one."""
-        self.set_profile(client_index, create_profile(np.zeros(SKETCH_SIZE, np.float32), 0).tobytes(), 0)
+        self.set_profile(client_index, _EMPTY_PROFILE, 0)
         self.remove_client(client_index)
 
     def get_sketches(self, client_indexes: Sequence[int]) -> NDArray[np.float32]:
         """Return one row per client. Each client must have a profile."""
-        return self._table.rows["sketch"][np.asarray(client_indexes, np.int64)]
+        return self.table.arrays.rows["sketch"][np.asarray(client_indexes, np.int64)]
 
-    def _create_query(self, client: int, sketch: Sketch | None) -> Query:
-        table = self._table
-        previous = table.get(client)
-        if sketch is not None:
-            profile = create_profile(sketch, table.ordinals[client] if previous["version"] else 0)
-        elif previous["version"]:
-            profile = create_profile(previous["sketch"], previous["base_ordinal"])
-        else:
-            raise ValueError(f"client {client} has no stored upload")
-        sketch = profile["sketch"]
-        update = compute_update(previous, sketch)
-        profile["noise"] = compute_dot(update, update)
-        count = self.settings.neighbor_count
-        candidates = find_candidates(table, client, previous, sketch, update, count, self.search_limits)
-        return Query(
-            client, sketch, update, candidates, previous, profile, table.latest_ordinal, table.eligible_count
-        )
-
-    def _compute_weights(self, query: Query) -> Weights | None:
-        if is_saturated(query.sketch) or not len(query.candidates.clients):
-            return None
-        table, settings = self._table, self.settings
+    def _apply_rule(self, client: int, sketch: Sketch | None, has_model: bool) -> Selection:
+        self.table.reserve_row(client)
+        table, settings, is_new_upload = self.table.arrays, self.settings, sketch is not None
+        if sketch is None:
+            if not table.rows[client]["version"]:
+                raise ValueError(f"client {client} has no stored upload")
+            sketch = table.rows[client]["sketch"].copy()
+        profiles, suffix = np.zeros(1, PROFILE_DTYPE), b""
+        request = (table, client, sketch, is_new_upload, settings.neighbor_count, self.search_limits)
         if settings.weighting_rule == "adaptive":
-            return compute_adaptive_weights(table.rows, query, settings.neighbor_count, self.constants)
-        compute = compute_fedamp_weights if settings.weighting_rule == "fedamp" else compute_fedaghn_weights
-        return compute(table, query, settings.neighbor_count, **get_rule_parameters(settings))
+            neighbors, values = _apply_adaptive_rule(
+                *request, self._initial_sketch, self.constants, has_model, profiles
+            )
+        else:
+            query, weights = create_query(*request, profiles[0]), create_empty_weights()
+            if len(query.candidates.clients):
+                compute = (
+                    compute_fedamp_weights if settings.weighting_rule == "fedamp" else compute_fedaghn_weights
+                )
+                weights, suffix = compute(
+                    self.table, query, settings.neighbor_count, **get_rule_parameters(settings)
+                )
+            neighbors, values = _record_weights(query.update, weights, has_model, profiles[0])
+        return Selection(neighbors.tolist(), values.tolist(), profiles.view(np.uint8).tobytes() + suffix)
+
+
+@compile_kernel
+def _apply_adaptive_rule(
+    table: TableArrays,
+    client: int,
+    sketch: Sketch,
+    is_new_upload: bool,
+    neighbor_count: int,
+    limits: SearchLimits,
+    initial_sketch: Sketch,
+    constants: AdaptiveConstants,
+    has_model: bool,
+    profiles: Profiles,
+) -> tuple[Clients, Vector]:
+    """All steps of the default rule in one call, since a call from Python costs microseconds."""
+    profile = profiles[0]
+    query = create_query(table, client, sketch, is_new_upload, neighbor_count, limits, profile)
+    if is_new_upload or not profile["rate"] > 0:
+        profile["rate"] = update_rate(table.rows[client], query.update, constants)
+    if len(query.candidates.clients):
+        weights = compute_adaptive_weights(
+            table, query, initial_sketch, neighbor_count, limits, constants, profile
+        )
+    else:
+        weights = create_empty_weights()
+    return _record_weights(query.update, weights, has_model, profile)
+
+
+@compile_kernel
+def _record_weights(
+    update: Sketch, weights: Weights, has_model: bool, profile: Profile
+) -> tuple[Clients, Vector]:
+    """Complete `profile`, and return the neighbors and the weights of a `Selection`."""
+    count = len(weights.neighbors) if has_model and weights.neighbor_weight >= MIN_WEIGHT else 0
+    neighbor_weight = weights.neighbor_weight if count else 0.0
+    offset, values = np.empty(SKETCH_SIZE, np.float32), np.empty(count + 1)
+    for index in range(SKETCH_SIZE):
+        offset[index] = (
+            np.float32(neighbor_weight) * weights.mean_offset[index] if has_model else -update[index]
+        )
+    store_model(profile, update, offset)
+    profile["link_count"] = min(len(weights.neighbors), LINK_COUNT)
+    for link in range(profile["link_count"]):
+        profile["links"][link] = weights.neighbors[link]
+    values[0] = 1 - neighbor_weight
+    for index in range(count):
+        values[index + 1] = neighbor_weight * weights.shares[index]
+    return weights.neighbors[:count], values
 
 
 def compile_attention_kernels() -> None:
@@ -122,7 +161,8 @@ def compile_attention_kernels() -> None:
         parameters = {"values": np.zeros(SKETCH_SIZE, dtype)}
         schema = Schema.from_parameters(parameters)
         sketcher = Sketcher(schema, schema.pack(parameters))
-    attention = Attention(FederationSettings(neighbor_count=1), sketcher)
-    attention.search_limits = SearchLimits(full_comparison_count=0)
-    for client, sketch in enumerate(np.eye(4, SKETCH_SIZE, dtype=np.float32)):
-        attention.set_profile(client, attention.select_neighbors(client, sketch).profile, client + 1)
+    attention = Attention(FederationSettings(), sketcher)
+    for rule in ("adaptive", "fedamp", "fedaghn"):
+        attention.settings = FederationSettings(weighting_rule=rule)
+        for client, sketch in enumerate(np.eye(3, SKETCH_SIZE, dtype=np.float32)):
+            attention.set_profile(client, attention.select_neighbors(client, sketch).profile, client + 1)

@@ -12,16 +12,18 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedkin.attention.kernel_cache import IS_CACHE_WRITABLE
+from fedkin.attention.vectors import LANE_COUNT, add_product, load_vector, store_vector
 
 Vector: TypeAlias = NDArray[np.float64]
 Floats: TypeAlias = NDArray[np.float32]
-Positions: TypeAlias = NDArray[np.int64]
+Indexes: TypeAlias = NDArray[np.int64]
 
 # Reassociation lets sums be vectorized. Infinity keeps its meaning, unlike with fastmath=True.
-compile_kernel = numba.njit(cache=IS_CACHE_WRITABLE, fastmath={"reassoc", "contract"}, error_model="numpy")
+compile_kernel = numba.njit(
+    cache=IS_CACHE_WRITABLE, nogil=True, fastmath={"reassoc", "contract"}, error_model="numpy"
+)
 
-_MAX_SOLVER_STEPS_PER_VARIABLE = 8
-_SOLVER_TOLERANCE = 1e-5
+_MAX_PIVOTS_PER_VARIABLE = 4
 
 
 @compile_kernel
@@ -29,17 +31,22 @@ def compute_dot(first: NDArray[Any], second: Floats) -> float:
     total = np.float32(0)
     for index in range(len(second)):
         total += np.float32(first[index]) * second[index]
-    return float(total)
+    return np.float64(total)  # In Numba, float() would keep float32, in which products overflow.
 
 
 @compile_kernel
 def quantize_vector(vector: Floats, output: NDArray[np.int8]) -> float:
     """Fill `output` and return the scale for which output * scale approximates `vector`."""
-    scale = 0.0
-    for value in vector:
-        scale = max(scale, abs(value) / 127.0)
+    # Magnitudes have the order of their bits. LLVM vectorizes a maximum of integers, but not of floats.
+    largest = np.zeros(1, np.int32)
+    bits, largest_bits = vector.view(np.int32), np.int32(0)
+    for index in range(len(bits)):
+        largest_bits = max(largest_bits, np.int32(bits[index] & 0x7FFFFFFF))
+    largest[0] = largest_bits
+    scale: float = largest.view(np.float32)[0] / 127.0
+    factor = 1 / scale if scale > 0 else 0.0
     for index in range(len(vector)):
-        output[index] = np.rint(vector[index] / scale) if scale > 0 else 0
+        output[index] = np.int32(np.rint(vector[index] * factor))
     return scale
 
 
@@ -65,87 +72,96 @@ def compute_gram_matrix(rows: Floats) -> Vector:
 
 
 @compile_kernel
-def minimize_on_simplex(quadratic: Vector, linear: Vector) -> Vector:
-    """Return the x >= 0 with sum 1 that minimizes x @ quadratic @ x + linear @ x.
+def minimize_nonnegative(quadratic: Vector, linear: Vector, max_count: int) -> Vector:
+    """Return the x >= 0 that minimizes x @ quadratic @ x + linear @ x, for a positive definite `quadratic`.
 
-    `quadratic` must be positive definite. Each step moves weight, by exact line search, between two
-    variables (sequential minimal optimization). The step count is bounded.
+    This is forward selection. Each step removes the most negative variable if there is one, and otherwise
+    adds the variable that lowers the minimum most, until none does or `max_count` are positive. A step
+    is one pivot of the sweep operator, after which the tableau's last row holds the selected variables.
     """
     count = len(linear)
-    start = 0
-    for index in range(count):
-        if quadratic[index, index] + linear[index] < quadratic[start, start] + linear[start]:
-            start = index
-    x = np.zeros(count)
-    x[start] = 1
-    gradient = np.empty(count)
-    for index in range(count):
-        gradient[index] = 2 * quadratic[start, index] + linear[index]
-    for _ in range(_MAX_SOLVER_STEPS_PER_VARIABLE * count):
-        level = 0.0
+    width = (count // LANE_COUNT + 1) * LANE_COUNT
+    tableau, pivot_row = np.zeros((count + 1, width)), np.zeros(width)
+    for row in range(count):
+        for column in range(count):
+            tableau[row, column] = quadratic[row, column]
+        tableau[row, count] = tableau[count, row] = -linear[row] / 2
+    solution, is_selected, selected_count = tableau[count], np.zeros(count, np.bool_), 0
+    for _ in range(_MAX_PIVOTS_PER_VARIABLE * count):
+        pivot, lowest_value, largest_gain = -1, 0.0, 0.0
         for index in range(count):
-            level += x[index] * gradient[index]
-        target, best_gain = 0, 0.0
-        for index in range(count):
-            # Dividing by the diagonal keeps distant variables, whose steps are tiny, from taking every step.
-            gain = max(level - gradient[index], 0) ** 2 / quadratic[index, index]
-            if gain > best_gain:
-                target, best_gain = index, gain
-        source, step, best_gain = -1, 0.0, _SOLVER_TOLERANCE
-        for index in range(count):
-            slope = gradient[index] - gradient[target]
-            if x[index] > 0 and slope > 0:
-                curvature = quadratic[index, index] + quadratic[target, target] - 2 * quadratic[target, index]
-                length = min(x[index], slope / (2 * max(curvature, 1e-9)))
-                gain = length * (slope - length * curvature)
-                if gain > best_gain:
-                    source, step, best_gain = index, length, gain
-        if source < 0:
+            value = solution[index]
+            if is_selected[index]:
+                if value < lowest_value:
+                    pivot, lowest_value = index, value
+            elif value > 0 and lowest_value == 0 and selected_count < max_count:
+                gain = value * value / tableau[index, index]
+                if gain > largest_gain:
+                    pivot, largest_gain = index, gain
+        if pivot < 0:
             break
-        x[source] -= step
-        x[target] += step
-        for index in range(count):
-            gradient[index] += 2 * step * (quadratic[target, index] - quadratic[source, index])
+        inverse, sign = 1 / tableau[pivot, pivot], -1 if is_selected[pivot] else 1
+        for column in range(count + 1):
+            pivot_row[column] = tableau[pivot, column]
+        for start in range(0, tableau.strides[0], LANE_COUNT * tableau.itemsize):
+            source = load_vector(np.intp(pivot_row.ctypes.data) + start, np.float64)
+            for row in range(count + 1):
+                address = np.intp(tableau.ctypes.data) + row * tableau.strides[0] + start
+                target = load_vector(address, np.float64)
+                store_vector(address, add_product(target, source, -pivot_row[row] * inverse))
+        for index in range(count + 1):
+            tableau[index, pivot] = tableau[pivot, index] = sign * pivot_row[index] * inverse
+        tableau[pivot, pivot] = -inverse
+        is_selected[pivot] = sign > 0
+        selected_count += sign
+    x = np.zeros(count)
+    for index in range(count):
+        if is_selected[index] and solution[index] > 0:
+            x[index] = solution[index]
     return x
 
 
 @compile_kernel
-def fit_nonincreasing(values: Vector) -> Vector:
-    """Return the non-increasing sequence nearest to `values`, by pooling adjacent violators."""
-    fitted = np.empty(len(values))
-    starts = np.empty(len(values), np.int64)
-    for stop in range(len(values)):
-        start, mean = stop, values[stop]
-        while start > 0 and fitted[start - 1] < mean:
-            pooled_start = starts[start - 1]
-            total = fitted[start - 1] * (start - pooled_start) + mean * (stop + 1 - start)
-            start, mean = pooled_start, total / (stop + 1 - pooled_start)
-        starts[stop], fitted[stop] = start, mean
-    for index in range(len(values) - 2, -1, -1):
-        if starts[index + 1] <= index:
-            starts[index], fitted[index] = starts[index + 1], fitted[index + 1]
-    return fitted
+def find_ranked_value(values: Vector, rank: int) -> float:
+    """Return sorted(values)[rank], by a quickselect whose loops have no branch to mispredict."""
+    remaining, count, pivot = values.copy(), len(values), np.inf
+    while count > 0:
+        pivot, lower_count, equal_count = remaining[count // 2], 0, 0
+        for index in range(count):
+            lower_count += remaining[index] < pivot
+            equal_count += remaining[index] == pivot
+        if lower_count <= rank < lower_count + equal_count:
+            break
+        is_lower, kept_count = rank < lower_count, 0
+        for index in range(count):
+            value = remaining[kept_count] = remaining[index]
+            kept_count += value < pivot if is_lower else value > pivot
+        count, rank = kept_count, rank if is_lower else rank - lower_count - equal_count
+    return pivot
 
 
 @compile_kernel
-def find_smallest(values: Vector, count: int) -> Positions:
-    """Return the positions of the `count` smallest values in ascending order; ties keep their order.
-
-    For a few hundred values, insertion runs as fast as `np.argsort` and compiles in a tenth of the time.
-    """
-    count = min(count, len(values))
-    positions = np.empty(count, np.int64)
-    for position in range(len(values)):
-        rank = min(position, count)
-        while rank > 0 and values[positions[rank - 1]] > values[position]:
-            if rank < count:
-                positions[rank] = positions[rank - 1]
-            rank -= 1
-        if rank < count:
-            positions[rank] = position
-    return positions
+def find_smallest(values: Vector, count: int) -> Indexes:
+    """Return the indexes of the `count` smallest values in ascending order; ties keep their order."""
+    indexes = np.zeros(min(count, len(values)), np.int64)
+    threshold = find_ranked_value(values, len(indexes) - 1)
+    small_indexes, small_values, small_count = np.empty(len(values), np.int64), np.empty(len(values)), 0
+    for index in range(len(values)):
+        small_indexes[small_count], small_values[small_count] = index, values[index]
+        small_count += values[index] <= threshold
+    for index in range(small_count):
+        value, rank = small_values[index], 0
+        for other in range(small_count):
+            rank += (small_values[other] < value) | ((small_values[other] == value) & (other < index))
+        if rank < len(indexes):
+            indexes[rank] = small_indexes[index]
+    return indexes
 
 
 @compile_kernel
-def find_lower_median(values: Vector) -> float:
-    return float(values[find_smallest(values, (len(values) + 1) // 2)[-1]])
+def find_positive_median(values: Vector) -> float:
+    """Return the lower median of the positive ones among the nonnegative `values`, or 0 if there is none."""
+    zero_count = 0
+    for value in values:
+        zero_count += value == 0
+    return find_ranked_value(values, (len(values) + zero_count - 1) // 2)

@@ -1,12 +1,15 @@
-"""FedAMP and FedAGHN over the nearest `neighbor_count` clients, computed on sketches."""
+"""FedAMP and FedAGHN over the nearest `neighbor_count` clients, computed on sketches.
+
+Each rule returns its weights and its state, which is appended to the profile.
+"""
 
 import numpy as np
 
 from fedkin.attention.kernels import find_smallest, quantize_vector
-from fedkin.attention.profiles import ProfileTable
 from fedkin.attention.query import Query, Weights, compute_mean_offset
 from fedkin.attention.settings import RULE_PARAMETERS
 from fedkin.attention.sketch import SKETCH_SIZE
+from fedkin.attention.table import ProfileTable
 
 _FEDAGHN_DTYPE = np.dtype(
     [
@@ -24,7 +27,7 @@ _MIN_SHARE_RATIO = 1e-6
 
 def compute_fedamp_weights(
     table: ProfileTable, query: Query, neighbor_count: int, *, sigma: float, alpha: float
-) -> Weights:
+) -> tuple[Weights, bytes]:
     """weight_j = alpha / sigma * exp(-distance_j / sigma), and the self weight is the remainder.
 
     Where the remainder would be below the largest neighbor weight, it is raised to that weight and all
@@ -37,24 +40,24 @@ def compute_fedamp_weights(
     total = alpha / sigma * np.exp(-distances[0] / sigma) * shares.sum()
     shares /= shares.sum()
     neighbors = query.candidates.clients[nearest[: len(shares)]]
-    offset = compute_mean_offset(table.rows, neighbors, shares, query.sketch)
-    return Weights(neighbors, shares, min(total, 1 / (1 + shares[0])), offset)
+    offset = compute_mean_offset(table.arrays.rows, neighbors, shares, query.sketch)
+    return Weights(neighbors, shares, float(min(total, 1 / (1 + shares[0]))), offset), b""
 
 
 def compute_fedaghn_weights(
     table: ProfileTable, query: Query, neighbor_count: int, *, p: float, q: float, learning_rate: float
-) -> Weights:
+) -> tuple[Weights, bytes]:
     """The self weight is p / (1 + p) and the shares are softmax(q * cosine of the last updates).
 
     Each client's p and q start at the given values and take one gradient step per sync, in which the
     update stands in for the negative loss gradient. There is one p and one q for all tensors.
     """
     if suffix := table.suffixes.get(query.client):
-        previous = np.frombuffer(suffix, _FEDAGHN_DTYPE)[0]
+        previous, row = np.frombuffer(suffix, _FEDAGHN_DTYPE)[0], table.arrays.rows[query.client]
         p, q = float(previous["p"]), float(previous["q"])
         # The step for an upload is taken once, also if its model is built later.
-        update = query.update.astype(np.float64) * (query.sketch != query.previous["sketch"]).any()
-        p_gradient = query.previous["residual_scale"] * (query.previous["residual"] @ update) / (1 + p)
+        update = query.update.astype(np.float64) * (query.sketch != row["sketch"]).any()
+        p_gradient = row["residual_scale"] * (row["residual"] @ update) / (1 + p)
         q_gradient = previous["q_derivative_scale"] * (previous["q_derivative"] @ update)
         p = RULE_PARAMETERS["fedaghn"]["p"].clip(p + learning_rate * p_gradient)
         q = RULE_PARAMETERS["fedaghn"]["q"].clip(q + learning_rate * q_gradient)
@@ -74,8 +77,8 @@ def compute_fedaghn_weights(
     shares /= shares.sum()
 
     share_derivatives = shares * (cosines - shares @ cosines) / (1 + p)
-    derivative = compute_mean_offset(table.rows, neighbors, share_derivatives, query.sketch)
+    derivative = compute_mean_offset(table.arrays.rows, neighbors, share_derivatives, query.sketch)
     state["p"], state["q"] = p, q
     state["q_derivative_scale"] = quantize_vector(derivative, state["q_derivative"])
-    offset = compute_mean_offset(table.rows, neighbors, shares, query.sketch)
-    return Weights(neighbors, shares, 1 / (1 + p), offset, state.tobytes())
+    offset = compute_mean_offset(table.arrays.rows, neighbors, shares, query.sketch)
+    return Weights(neighbors, shares, 1 / (1 + p), offset), state.tobytes()

@@ -4,10 +4,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedkin.attention.kernels import Vector, compile_kernel
-from fedkin.attention.profiles import Clients, Profile, Profiles
-from fedkin.attention.search import Candidates
-from fedkin.attention.sketch import SKETCH_SIZE, Sketch
+from fedkin.attention.kernels import Vector, compile_kernel, compute_dot
+from fedkin.attention.profiles import PROFILE_VERSION, Clients, Profile, Profiles, compute_update
+from fedkin.attention.search import Candidates, SearchLimits, find_candidates
+from fedkin.attention.sketch import MAX_SKETCH_MAGNITUDE, SKETCH_SIZE, Sketch
+from fedkin.attention.table import TableArrays
 
 
 class Query(NamedTuple):
@@ -16,24 +17,44 @@ class Query(NamedTuple):
     update: Sketch
     """The sketch of the upload less the client's last cloud model."""
     candidates: Candidates
-    previous: Profile
-    """All zeros for a new client."""
-    profile: Profile
-    """The client's next profile, in which a rule stores its state."""
-    latest_ordinal: int
-    fleet_size: int
+    """Empty if the sketch is saturated."""
 
 
 class Weights(NamedTuple):
     neighbors: Clients
+    """In order of decreasing weight."""
     shares: Vector
     """How `neighbor_weight` is divided among `neighbors`. The sum is 1."""
     neighbor_weight: float
     """1 less the self weight."""
     mean_offset: Sketch
     """The result of `compute_mean_offset`."""
-    suffix: bytes = b""
-    """Further state, appended to the profile's bytes."""
+
+
+@compile_kernel
+def create_query(
+    table: TableArrays,
+    client: int,
+    sketch: Sketch,
+    is_new_upload: bool,
+    neighbor_count: int,
+    limits: SearchLimits,
+    profile: Profile,
+) -> Query:
+    """Search for candidates, and fill in the fields of `profile` that no rule determines."""
+    previous = table.rows[client]
+    update = compute_update(previous, sketch)
+    profile["version"], profile["rate"] = PROFILE_VERSION, previous["rate"]
+    profile["base_ordinal"] = table.ordinals[client] if is_new_upload else previous["base_ordinal"]
+    profile["noise"] = compute_dot(update, update)
+    stored_sketch = profile["sketch"]
+    for index in range(SKETCH_SIZE):
+        stored_sketch[index] = sketch[index]
+    if sketch[0] >= np.float32(MAX_SKETCH_MAGNITUDE):
+        return Query(client, sketch, update, Candidates(np.empty(0, np.int64), np.empty(0), np.empty(0)))
+    return Query(
+        client, sketch, update, find_candidates(table, client, sketch, update, neighbor_count, limits)
+    )
 
 
 @compile_kernel
@@ -41,7 +62,12 @@ def compute_mean_offset(rows: Profiles, clients: Clients, shares: Vector, sketch
     """Return the sum over `clients` of share * (its sketch - `sketch`)."""
     offset = np.zeros(SKETCH_SIZE, np.float32)
     for position in range(len(clients)):
-        other, share = rows[clients[position]].sketch, np.float32(shares[position])
+        other, share = rows[clients[position]]["sketch"], np.float32(shares[position])
         for index in range(SKETCH_SIZE):
             offset[index] += share * (other[index] - sketch[index])
     return offset
+
+
+@compile_kernel
+def create_empty_weights() -> Weights:
+    return Weights(np.empty(0, np.int64), np.empty(0), 0.0, np.zeros(SKETCH_SIZE, np.float32))

@@ -6,35 +6,35 @@ neighbors of the best of those. Each sync continues from the result of the previ
 search converges over a few syncs, and there is no index to rebuild.
 """
 
-import math
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
-from fedkin.attention.kernels import Floats, Vector, compile_kernel, find_smallest
-from fedkin.attention.profiles import (
-    CODE_SIZE,
-    LINK_COUNT,
-    Clients,
-    Profile,
-    Profiles,
-    ProfileTable,
-    fold_sketch,
-)
+from fedkin.attention.kernels import Vector, compile_kernel, find_smallest
+from fedkin.attention.profiles import LINK_COUNT, PROFILE_SIZE, Clients, Profiles
 from fedkin.attention.sketch import SKETCH_SIZE, Sketch
+from fedkin.attention.table import CODE_BLOCK_SIZE, CODE_SIZE, RECENT_UPLOAD_COUNT, TableArrays, fold_sketch
+from fedkin.attention.vectors import prefetch_line
 
-_ISOLATED_SELF_WEIGHT = 0.6
+_CACHE_LINE_SIZE = 64
+# Numba compiles a kernel once more for each integer type and each literal that it is called with.
+_convert_integer: Any = np.int64
 
 
 class SearchLimits(NamedTuple):
+    """The budget of one sync, in clients."""
+
     full_comparison_count: int = 256
-    window_size: int = 4096
-    isolated_window_size: int = 16384
-    """Replaces `window_size` for a client whose last blend was mostly its own upload."""
+    window_size: int = 1024
+    wide_window_size: int = 16384
+    """Replaces `window_size` for a client whose last model had few neighbors or none."""
     code_match_count: int = 24
-    recent_count: int = 80
+    recent_count: int = 48
     expanded_count: int = 3
+    shortlist_count: int = 48
+    """The candidates that the default rule weighs; more if `neighbor_count` needs them."""
+    aligned_count: int = 12
+    """The part of the shortlist that is chosen by alignment with the update."""
 
 
 class Candidates(NamedTuple):
@@ -47,95 +47,103 @@ class Candidates(NamedTuple):
     """Length of the query client's update along the direction from its last cloud model to each."""
 
 
+@compile_kernel
 def find_candidates(
-    table: ProfileTable,
-    client: int,
-    previous: Profile,
-    sketch: Sketch,
-    update: Sketch,
-    neighbor_count: int,
-    limits: SearchLimits,
+    table: TableArrays, client: int, sketch: Sketch, update: Sketch, neighbor_count: int, limits: SearchLimits
 ) -> Candidates:
-    is_unseen = table.is_eligible[: table.row_count].copy()
-    is_unseen[client : client + 1] = False
-    if table.eligible_count <= max(limits.full_comparison_count, 2 * neighbor_count):
-        return Candidates(*_compare(table.rows, is_unseen.nonzero()[0], 0, is_unseen, sketch, update))
-    recent_count = max(limits.recent_count, 2 * neighbor_count)
-    ordinals = np.arange(table.latest_ordinal, table.latest_ordinal - recent_count, -1)
-    code = np.empty(CODE_SIZE, np.float32)
-    fold_sketch(sketch, code)
-    # A hash that is linear in the ordinal would give a client the same window in every fleet pass.
-    window_start = (table.latest_ordinal**2 * 2654435761 % 2**32 * table.row_count) >> 32
-    is_isolated = previous["self_weight"] > _ISOLATED_SELF_WEIGHT * 255
-    window_size = limits.isolated_window_size if is_isolated else limits.window_size
-    matches = _scan_codes(table.codes, is_unseen, code, window_start, window_size, limits.code_match_count)
-    recent_clients = table.recent_clients[ordinals % len(table.recent_clients)]
-    seeds = np.concatenate([matches, recent_clients, previous["links"][: previous["link_count"]]])
-    return Candidates(*_compare(table.rows, seeds, limits.expanded_count, is_unseen, sketch, update))
-
-
-@compile_kernel
-def _compare(
-    rows: Profiles,
-    seeds: Clients,
-    expanded_count: int,
-    is_unseen: NDArray[np.bool_],
-    sketch: Sketch,
-    update: Sketch,
-) -> tuple[Clients, Vector, Vector]:
-    """Return the fields of `Candidates` for the unseen among `seeds` and the links of the best seeds.
-
-    Those are the best aligned seed and the `expanded_count` - 1 nearest ones.
-    """
-    capacity = len(seeds) + expanded_count * LINK_COUNT
-    clients, distances, alignments = np.empty(capacity, np.int64), np.empty(capacity), np.empty(capacity)
-    count = 0
-    for is_expansion in (False, True):
-        start = count
-        for client in seeds:
-            if 0 <= client < len(is_unseen) and is_unseen[client]:
-                is_unseen[client] = False
-                clients[count] = client
+    totals, previous = table.totals[0], table.rows[client]
+    recent_count = max(limits.recent_count, neighbor_count + limits.aligned_count)
+    capacity = limits.code_match_count + recent_count + (limits.expanded_count + 1) * LINK_COUNT
+    is_full = totals["eligible_count"] <= max(limits.full_comparison_count, capacity)
+    capacity = totals["eligible_count"] if is_full else capacity
+    found = Candidates(np.empty(capacity, np.int64), np.empty(capacity), np.empty(capacity))
+    clients, count = found.clients, _convert_integer(0)
+    if is_full:
+        for other in range(totals["row_count"]):
+            if table.is_eligible[other] and other != client:
+                clients[count] = other
                 count += 1
-        for position in range(start, count):
-            other = rows[clients[position]].sketch
-            distance = offset_energy = product = np.float32(0)
-            for index in range(SKETCH_SIZE):
-                difference = other[index] - sketch[index]
-                offset = difference + update[index]
-                distance += difference * difference
-                offset_energy += offset * offset
-                product += offset * update[index]
-            distances[position] = distance
-            alignments[position] = product / math.sqrt(offset_energy) if offset_energy > 0 else 0
-        if is_expansion or not count or not expanded_count:
-            break
-        expanded = find_smallest(distances[:count], expanded_count)
-        for position in range(count):
-            if alignments[position] > alignments[expanded[-1]]:
-                expanded[-1] = position
-        seeds = np.empty(len(expanded) * LINK_COUNT, np.int64)
-        for index in range(len(seeds)):
-            row = rows[clients[expanded[index // LINK_COUNT]]]
-            seeds[index] = row.links[index % LINK_COUNT] if index % LINK_COUNT < row.link_count else -1
-    return clients[:count], distances[:count], alignments[:count]
+    else:
+        has_all_links = previous["link_count"] >= min(LINK_COUNT, neighbor_count)
+        window_size = limits.window_size if has_all_links else limits.wide_window_size
+        for other in _scan_codes(table, sketch, window_size, limits.code_match_count):
+            count = _add_client(table, client, clients, count, other)
+        for ordinal in range(totals["latest_ordinal"] - recent_count + 1, totals["latest_ordinal"] + 1):
+            other = table.recent_uploads[ordinal % RECENT_UPLOAD_COUNT, 1]
+            count = _add_client(table, client, clients, count, other)
+        for link in range(previous["link_count"]):
+            count = _add_client(table, client, clients, count, _convert_integer(previous["links"][link]))
+    _compare_sketches(table.rows, found, _convert_integer(0), count, sketch, update)
+    if count and not is_full:
+        seed_count = count
+        expanded = find_smallest(found.distances[:count], limits.expanded_count)
+        for index in range(count):
+            if found.alignments[index] > found.alignments[expanded[-1]]:
+                expanded[-1] = index
+        for index in expanded:
+            row = table.rows[clients[index]]
+            for link in range(row["link_count"]):
+                count = _add_client(table, client, clients, count, _convert_integer(row["links"][link]))
+        _compare_sketches(table.rows, found, seed_count, count, sketch, update)
+    return Candidates(clients[:count], found.distances[:count], found.alignments[:count])
 
 
 @compile_kernel
-def _scan_codes(
-    codes: Floats, is_unseen: NDArray[np.bool_], code: Floats, start: int, window_size: int, count: int
-) -> Clients:
-    """Return the `count` unseen clients with the nearest codes in a cyclic window."""
-    row_count = len(is_unseen)
-    distances = np.empty(min(window_size, row_count))
-    for position in range(len(distances)):
-        client = start + position if start + position < row_count else start + position - row_count
-        distance = np.float32(0)
-        # With a constant bound, LLVM unrolls this loop and does not vectorize it.
-        for index in range(len(code)):
-            distance += (codes[client, index] - code[index]) * (codes[client, index] - code[index])
-        distances[position] = distance if is_unseen[client] else math.inf
-    matches = find_smallest(distances, count)
-    for rank in range(len(matches)):
-        matches[rank] = (start + matches[rank]) % row_count
+def _add_client(table: TableArrays, client: int, clients: Clients, count: int, other: int) -> int:
+    """Append `other` to the first `count` of `clients` if it is new and eligible. Returns the new count."""
+    match_count = 0
+    for index in range(count):
+        match_count += clients[index] == other
+    if match_count or other == client or not (0 <= other < len(table.rows) and table.is_eligible[other]):
+        return count
+    clients[count] = other
+    return count + 1
+
+
+@compile_kernel
+def _compare_sketches(
+    rows: Profiles, found: Candidates, start: int, stop: int, sketch: Sketch, update: Sketch
+) -> None:
+    """Fill in the distances and alignments from `start` to `stop`."""
+    for position in range(start, stop):
+        # Rows are scattered over the table, which the CPU's own prefetcher cannot predict.
+        address = np.intp(rows.ctypes.data) + found.clients[min(position + 2, stop - 1)] * PROFILE_SIZE
+        for line_start in range(0, PROFILE_SIZE, _CACHE_LINE_SIZE):
+            prefetch_line(address + line_start)
+        other = rows[found.clients[position]]["sketch"]
+        distance = offset_energy = product = np.float32(0)
+        for index in range(SKETCH_SIZE):
+            difference = other[index] - sketch[index]
+            offset = difference + update[index]
+            distance += difference * difference
+            offset_energy += offset * offset
+            product += offset * update[index]
+        found.distances[position] = distance
+        found.alignments[position] = product / np.sqrt(offset_energy) if offset_energy > 0 else 0
+
+
+@compile_kernel
+def _scan_codes(table: TableArrays, sketch: Sketch, window_size: int, count: int) -> Clients:
+    """Return the `count` eligible clients with the nearest codes in a cyclic window, padded with -1."""
+    code, totals = fold_sketch(sketch), table.totals[0]
+    block_count = -(-totals["row_count"] // CODE_BLOCK_SIZE)
+    # A hash that is linear in the ordinal would give a client the same window in every fleet pass.
+    first_block = (totals["latest_ordinal"] ** 2 * 2654435761 % 2**32 * block_count) >> 32
+    matches, match_distances = np.full(count, -1), np.full(count, np.float32(np.inf))
+    distances = np.empty(CODE_BLOCK_SIZE, np.float32)
+    for step in range(min(-(-window_size // CODE_BLOCK_SIZE), block_count)):
+        block = (first_block + step) % block_count
+        codes = table.codes[block]
+        for column in range(CODE_BLOCK_SIZE):
+            distance = np.float32(0)
+            for index in range(CODE_SIZE):
+                distance += (codes[index, column] - code[index]) * (codes[index, column] - code[index])
+            distances[column] = distance
+        for column in range(CODE_BLOCK_SIZE):
+            other, rank = block * CODE_BLOCK_SIZE + column, count - 1
+            if distances[column] < match_distances[rank] and table.is_eligible[other]:
+                while rank > 0 and match_distances[rank - 1] > distances[column]:
+                    matches[rank], match_distances[rank] = matches[rank - 1], match_distances[rank - 1]
+                    rank -= 1
+                matches[rank], match_distances[rank] = other, distances[column]
     return matches

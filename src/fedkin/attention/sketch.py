@@ -45,6 +45,12 @@ class Sketcher:
         self._initial_energy = self._initial_projection @ self._initial_projection
         self._runs = self._list_runs(schema) if isinstance(schema, Int8Schema) else None
 
+    def get_initial_sketch(self) -> Sketch:
+        """Return the sketch of the initial parameters, relative to 0."""
+        return np.clip(self._initial_projection, -MAX_SKETCH_MAGNITUDE, MAX_SKETCH_MAGNITUDE).astype(
+            np.float32
+        )
+
     def validate_and_sketch(self, payload: Buffer) -> Sketch:
         """Return the sketch of any payload of the right size, or raise `InvalidUploadError`.
 

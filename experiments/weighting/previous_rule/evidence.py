@@ -5,8 +5,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedkin.attention.constants import AdaptiveConstants
-from fedkin.attention.kernels import (
+from experiments.weighting.previous_rule.constants import AdaptiveConstants
+from experiments.weighting.previous_rule.kernels import (
     Floats,
     Positions,
     Vector,
@@ -15,8 +15,8 @@ from fedkin.attention.kernels import (
     find_lower_median,
     find_smallest,
 )
-from fedkin.attention.profiles import Clients, Profiles
-from fedkin.attention.query import Query
+from experiments.weighting.previous_rule.profiles import Clients, Profiles
+from experiments.weighting.previous_rule.query import Query
 from fedkin.attention.sketch import SKETCH_SIZE
 
 MAX_AGE_PASSES = 3.0

@@ -1,0 +1,73 @@
+"""A task that is defined by a caller's functions for one client's model."""
+
+from collections.abc import Callable, Mapping
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from fedkin.client.parameters import convert_to_arrays
+from fedkin.protocol.errors import ConfigurationError, InvalidUploadError
+from fedkin.protocol.schema import FLOAT_DTYPES, Parameters, Schema
+from fedkin.simulation.evaluation.task import Indexes
+
+
+class FunctionTask:
+    """Implements `Task`. Float tensors are blended as float32, and each client keeps its other tensors."""
+
+    def __init__(
+        self,
+        initial_parameters: Mapping[str, ArrayLike],
+        train: Callable[[int, Parameters], Mapping[str, ArrayLike]],
+        compute_error: Callable[[int, Parameters], float],
+        client_count: int,
+    ) -> None:
+        arrays = convert_to_arrays(initial_parameters)
+        self._schema = Schema.from_parameters(arrays)
+        self._schema.check_finite(self._schema.pack(arrays))
+        self._dtypes = {name: array.dtype for name, array in arrays.items()}
+        self._train, self._compute_error = train, compute_error
+        self.client_count = client_count
+        self.initial_parameters = {
+            tensor.name: arrays[tensor.name].astype(np.float32)
+            for tensor in self._schema.tensors
+            if tensor.dtype in FLOAT_DTYPES
+        }
+        if not any(array.size for array in self.initial_parameters.values()):
+            raise ConfigurationError("initial_parameters has no floating-point value, so nothing is blended")
+        self._unblended = [self._copy_unblended(arrays)] * client_count
+        self.error_history: list[NDArray[np.float64]] = []
+        """The result of each call of `compute_errors`."""
+
+    def train(self, client_indexes: Indexes, stacked: Parameters, round_index: int) -> Parameters:
+        trained = {name: np.empty_like(tensor) for name, tensor in stacked.items()}
+        for row, client in enumerate(client_indexes.tolist()):
+            result = self._train(client, self._get_parameters(client, stacked, row))
+            try:
+                arrays = convert_to_arrays(result)
+                self._schema.check_finite(self._schema.pack(arrays))
+            except InvalidUploadError as error:
+                raise InvalidUploadError(
+                    f"the result of train for client {client} in round {round_index} is invalid: {error}"
+                ) from error
+            self._unblended[client] = self._copy_unblended(arrays)
+            for name, tensor in trained.items():
+                tensor[row] = arrays[name]
+        return trained
+
+    def compute_errors(self, stacked: Parameters) -> NDArray[np.floating]:
+        errors = np.array(
+            [
+                float(self._compute_error(client, self._get_parameters(client, stacked, client)))
+                for client in range(self.client_count)
+            ]
+        )
+        self.error_history.append(errors)
+        return errors
+
+    def _get_parameters(self, client: int, stacked: Parameters, row: int) -> Parameters:
+        """Return copies, in the caller's order and dtypes."""
+        tensors = {name: tensor[row] for name, tensor in stacked.items()} | self._unblended[client]
+        return {name: np.array(tensors[name], dtype) for name, dtype in self._dtypes.items()}
+
+    def _copy_unblended(self, arrays: Parameters) -> Parameters:
+        return {name: array.copy() for name, array in arrays.items() if name not in self.initial_parameters}

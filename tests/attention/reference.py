@@ -1,0 +1,76 @@
+"""The default rule in plain NumPy and float64. docs/quality.md explains each step."""
+
+import numpy as np
+
+
+def compute_reference_weights(upload, model, rate, initial, others, neighbor_count, limits, constants):
+    """Return one weight per row of `others`. The self weight is 1 less their sum.
+
+    `upload` and `model`, the client's last cloud model, are sketches relative to the initial parameters,
+    whose sketch is `initial`. `others` has the arrays `uploads`, `models`, `noises` and `ages` (in passes).
+    """
+    update, offsets, residuals = upload - model, others.uploads - upload, others.uploads - others.models
+    distances, ages = np.square(offsets).sum(axis=1), np.log1p(others.ages)
+    noises, nearest = np.minimum(others.noises, distances), distances.min()
+
+    # The shortlist and the noise level.
+    fleet_noise, max_noise = compute_median(noises), min(nearest, 4 * upload @ upload)
+    keys = distances / min(fleet_noise, max_noise) + ages + fleet_noise / noises
+    size = max(limits.shortlist_count, neighbor_count + limits.aligned_count)
+    near = np.argsort(keys)[: size - limits.aligned_count]
+    alignments = (offsets + update) @ update / np.linalg.norm(offsets + update, axis=1)
+    alignments[near] = np.inf
+    chosen = np.argsort(-alignments)[:size]
+    level = min(max(fleet_noise, compute_median(noises[near])), max_noise)
+    distances, ages, noises, residuals = distances[chosen], ages[chosen], noises[chosen], residuals[chosen]
+
+    # The objective: |weights @ positions - (gain - 1) * update|^2 / level + variances + penalties.
+    energies = np.square(residuals).sum(axis=1) + 1e-60
+    positions = (
+        offsets[chosen] - residuals * np.sqrt(np.minimum(noises, nearest) / energies).clip(max=1)[:, None]
+    )
+    gain = 1 + (constants.extrapolation / np.sqrt(rate) - 1) * min(1, nearest / (update @ update))
+    inverse_dimension = np.mean(np.square(residuals @ update) / energies) / (update @ update)
+    variance = constants.variance_penalty / rate * (1 + constants.low_dimension_penalty * inverse_dimension)
+    variance *= (len(chosen) / limits.shortlist_count) ** constants.candidate_exponent
+    factors = np.maximum(noises / level, np.minimum(level, distances / 2) / noises).clip(min=1)
+    quadratic = positions @ positions.T / level + variance * (1 + np.diag(factors))
+    linear = (constants.distance_penalty * distances - 2 * (gain - 1) * positions @ update) / level
+    linear += constants.age_penalty * ages - 2 * (constants.self_penalty * gain + variance)
+    weights = np.zeros(len(offsets))
+    weights[chosen] = minimize_reference(quadratic, linear, neighbor_count)
+    weights[weights < 1e-3] = 0
+    if not weights.any():
+        return weights
+
+    # The two bounds on the self weight.
+    shares, parameters = weights / weights.sum(), initial + upload
+    offset, energy = shares @ offsets, parameters @ parameters
+    missing = np.clip(-upload @ initial / (initial @ initial + constants.max_shrinkage**2 * energy), 0, 1)
+    shrinkage = max(missing * -(parameters @ offset) / energy, 1e-60)
+    limit = gain * max(update @ offset, 0) / (offset @ offset) + constants.max_shrinkage / shrinkage
+    return shares * min(weights.sum(), 1 / (1 + constants.self_margin * shares.max()), limit)
+
+
+def minimize_reference(quadratic, linear, max_count):
+    """Minimize x @ quadratic @ x + linear @ x over x >= 0 with at most `max_count` positive elements."""
+
+    def solve(selected):
+        x = np.zeros(len(linear))
+        x[selected] = np.linalg.solve(quadratic[np.ix_(selected, selected)], -linear[selected] / 2)
+        return x
+
+    selected, x = [], np.zeros(len(linear))
+    while True:
+        useful = [index for index in np.flatnonzero(2 * quadratic @ x + linear < 0) if index not in selected]
+        if x.min() < 0:
+            selected.remove(x.argmin())
+        elif useful and len(selected) < max_count:
+            selected.append(min(useful, key=lambda index: linear @ solve([*selected, index])))
+        else:
+            return x
+        x = solve(selected)
+
+
+def compute_median(values):
+    return np.quantile(values[values > 0], 0.5, method="lower")

@@ -1,0 +1,73 @@
+"""The compiled rule against the plain reference, over whole training runs."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from tests.attention.fleet import AttentionDriver
+from tests.attention.reference import compute_reference_weights
+
+
+def compute_expected_weights(driver, client, upload):
+    """Return the reference's weights by client, from the stored profiles and the rate of the next one."""
+    attention = driver.attention
+    rows = attention.table.arrays.rows.copy()
+    uploads = rows["sketch"].astype(np.float64)
+    models = uploads - rows["residual"] * rows["residual_scale"][:, None]
+    clients = [other for other in driver.uploads if other != client]
+    others = SimpleNamespace(
+        uploads=uploads[clients],
+        models=models[clients],
+        noises=rows["noise"][clients],
+        ages=(driver.upload_count - rows["base_ordinal"][clients]) / len(driver.uploads),
+    )
+    sketch = driver.compute_sketch(upload)
+    rate = np.frombuffer(attention.select_neighbors(client, sketch).profile, rows.dtype)[0]["rate"]
+    weights = np.zeros(len(rows))
+    weights[clients] = compute_reference_weights(
+        sketch.astype(np.float64),
+        models[client],
+        float(rate),
+        driver.sketcher.get_initial_sketch().astype(np.float64),
+        others,
+        attention.settings.neighbor_count,
+        attention.search_limits,
+        attention.constants,
+    )
+    weights[client] = 1 - weights.sum()
+    return weights
+
+
+@pytest.mark.parametrize(
+    ("client_count", "dimension", "neighbor_count", "rate", "starts_separately"),
+    [(6, 10, 32, 0.8, False), (20, 300, 32, 0.05, False), (64, 2000, 8, 0.3, False), (8, 900, 32, 0.1, True)],
+)
+def test_weights_equal_the_reference(client_count, dimension, neighbor_count, rate, starts_separately):
+    generator = np.random.default_rng(client_count)
+    initial = generator.standard_normal(dimension)
+    centers = initial + generator.standard_normal((3, dimension))
+    deviations = generator.uniform(0.2, 1.5, (client_count, 1))
+    optima = centers[np.arange(client_count) % 3] + deviations * generator.standard_normal(
+        (client_count, dimension)
+    )
+    models = np.tile(initial, (client_count, 1))
+    if starts_separately:
+        optima = models = generator.standard_normal(models.shape)
+    models, driver = models.copy(), AttentionDriver(initial, neighbor_count=neighbor_count)
+    blended_count = 0
+    for pass_index in range(5):
+        for client in generator.permutation(client_count).tolist():
+            step = optima[client] - models[client] + 0.3 * generator.standard_normal(dimension)
+            upload = models[client] + rate * step
+            expected = (
+                compute_expected_weights(driver, client, upload) if driver.uploads.keys() - {client} else None
+            )
+            neighbors, weights, _ = driver.sync(client, upload)
+            models[client] = weights @ np.array([driver.uploads[index] for index in [client, *neighbors]])
+            if expected is not None:
+                actual = np.zeros(len(expected))
+                actual[[client, *neighbors]] = weights
+                np.testing.assert_allclose(actual, expected, atol=2e-3, err_msg=f"pass {pass_index}")
+                blended_count += bool(neighbors)
+    assert blended_count > 3 * client_count
