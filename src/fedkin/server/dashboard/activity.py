@@ -1,11 +1,13 @@
 """The recent sync rate and latency of the whole cluster.
 
-Each node samples its own Prometheus counters, so the sync path does no extra work. Samples are aligned by
-their age, not by clocks. An unreachable or restarted node's samples are missing from the sum.
+Each node fetches the Prometheus counters of all nodes in every interval and appends the sum of their
+increases to its own history. So the sync path does no extra work, and a failure changes no past sample.
 """
 
 import asyncio
 import collections
+import itertools
+import time
 from collections.abc import Sequence
 
 import numpy as np
@@ -18,7 +20,11 @@ from fedkin.server import metrics
 
 INTERVAL_S = 2.0
 SAMPLE_COUNT = 300
-PEER_TIMEOUT_S = 1.0
+PEER_TIMEOUT_S = 1.5
+MAX_MISSED_COUNT = 2
+"""After more missed replies a node's increase is dropped, since it would appear as a burst."""
+_TIMER_MARGIN_S = 0.01
+"""The event loop's timers can fire a millisecond early."""
 _COLUMN_COUNT = len(metrics.DURATION_BUCKETS_S) + 2
 """A sample holds the cumulative latency buckets, the last of which counts all syncs, then the errors."""
 
@@ -41,60 +47,85 @@ class Activity(Struct, frozen=True):
 
 
 class ActivityRequest(Struct):
-    pass
+    includes_history: bool
 
 
 class ActivityReply(Struct):
-    samples: list[list[int]]
+    counters: list[int]
+    history: list[list[float]]
 
 
 class ActivityRecorder:
     def __init__(self, peers: Peers) -> None:
         self._peers = peers
-        self._samples: collections.deque[list[int]] = collections.deque(maxlen=SAMPLE_COUNT)
+        self._samples: collections.deque[list[float]] = collections.deque(maxlen=SAMPLE_COUNT)
+        self._counters: dict[int, tuple[int, NDArray[np.int64]]] = {}
+        """By node: the number of the poll that it last answered, and its counters then."""
         peers.register(ActivityRequest, self._answer_request)
 
     async def run(self) -> None:
-        previous_counts = _read_counters()
-        while True:
-            await asyncio.sleep(INTERVAL_S)
-            counts = _read_counters()
-            self._samples.append((counts - previous_counts).tolist())
-            previous_counts = counts
+        peers, needs_history = self._peers, True
+        sample_time = time.monotonic()
+        for poll_number in itertools.count():
+            request = ActivityRequest(needs_history)
+            replies = await asyncio.gather(*(self._fetch_reply(i, request) for i in range(peers.node_count)))
+            # A restarted node continues the history of a peer.
+            histories = [reply.history for reply in replies if reply]
+            if needs_history and len(histories) > 1:
+                longest_history = max(histories, key=len)
+                self._samples = collections.deque(longest_history, SAMPLE_COUNT)
+                needs_history = False
+            needs_history &= len(self._samples) < SAMPLE_COUNT
+            increase = np.zeros(_COLUMN_COUNT)
+            for node_index, reply in enumerate(replies):
+                if reply:
+                    increase += self._update_counters(node_index, poll_number, np.array(reply.counters))
+            # After a stall of this node, the increase belongs to several intervals.
+            if interval_count := int((time.monotonic() - sample_time) // INTERVAL_S):
+                self._samples.extend(
+                    [(increase / interval_count).tolist()] * min(interval_count, SAMPLE_COUNT)
+                )
+                sample_time += interval_count * INTERVAL_S
+            await asyncio.sleep(sample_time + INTERVAL_S + _TIMER_MARGIN_S - time.monotonic())
 
-    async def get_cluster_activity(self) -> Activity:
-        histories = await asyncio.gather(*map(self._fetch_samples, range(self._peers.node_count)))
-        totals = np.zeros((max(1, *map(len, histories)), _COLUMN_COUNT), np.int64)
-        for samples in filter(None, histories):
-            totals[-len(samples) :] += samples
-        recent = totals[-round(60 / INTERVAL_S) :]
+    def get_cluster_activity(self) -> Activity:
+        samples = list(self._samples) or [[0.0] * _COLUMN_COUNT]
+        recent = samples[-round(60 / INTERVAL_S) :]
         return Activity(
             INTERVAL_S,
-            [_create_point(sample, INTERVAL_S) for sample in totals.tolist()],
-            _create_point(recent.sum(axis=0).tolist(), len(recent) * INTERVAL_S),
+            [_create_point(sample, INTERVAL_S) for sample in samples],
+            _create_point(np.sum(recent, axis=0).tolist(), len(recent) * INTERVAL_S),
         )
 
-    async def _fetch_samples(self, node_index: int) -> list[list[int]]:
+    def _update_counters(
+        self, node_index: int, poll_number: int, counters: NDArray[np.int64]
+    ) -> NDArray[np.int64]:
+        """Return the increase since the node's last reply. A decrease means that the node has restarted."""
+        last_number, previous = self._counters.get(node_index, (poll_number, counters))
+        self._counters[node_index] = poll_number, counters
+        if poll_number - last_number - 1 > MAX_MISSED_COUNT:
+            return np.zeros_like(counters)
+        return counters if (counters < previous).any() else counters - previous
+
+    async def _fetch_reply(self, node_index: int, request: ActivityRequest) -> ActivityReply | None:
         try:
-            reply, _ = await self._peers.call(
-                node_index, ActivityRequest(), ActivityReply, timeout_s=PEER_TIMEOUT_S
-            )
+            reply, _ = await self._peers.call(node_index, request, ActivityReply, timeout_s=PEER_TIMEOUT_S)
         except PeerError:
-            return []
-        return reply.samples
+            return None
+        return reply
 
     async def _answer_request(
         self, request: ActivityRequest, buffers: list[Bytes]
     ) -> tuple[ActivityReply, tuple[()]]:
-        return ActivityReply(list(self._samples)), ()
+        return ActivityReply(_read_counters(), list(self._samples) if request.includes_history else []), ()
 
 
-def estimate_quantile(cumulative_counts: Sequence[int], quantile: float) -> float | None:
+def estimate_quantile(cumulative_counts: Sequence[float], quantile: float) -> float | None:
     """Interpolate as Prometheus's `histogram_quantile` does. Past the last bound, return that bound."""
     rank = quantile * cumulative_counts[-1]
     if rank == 0:
         return None
-    lower_bound, lower_count = 0.0, 0
+    lower_bound, lower_count = 0.0, 0.0
     for bound, count in zip(metrics.DURATION_BUCKETS_S, cumulative_counts, strict=False):
         if count >= rank:
             return lower_bound + (bound - lower_bound) * (rank - lower_count) / (count - lower_count)
@@ -102,7 +133,7 @@ def estimate_quantile(cumulative_counts: Sequence[int], quantile: float) -> floa
     return lower_bound
 
 
-def _create_point(sample: list[int], duration_s: float) -> ActivityPoint:
+def _create_point(sample: list[float], duration_s: float) -> ActivityPoint:
     *buckets, error_count = sample
     return ActivityPoint(
         buckets[-1] / duration_s,
@@ -112,8 +143,8 @@ def _create_point(sample: list[int], duration_s: float) -> ActivityPoint:
     )
 
 
-def _read_counters() -> NDArray[np.int64]:
+def _read_counters() -> list[int]:
     (durations,), (errors,) = metrics.SYNC_DURATION.collect(), metrics.REQUEST_ERRORS.collect()
     buckets = [sample.value for sample in durations.samples if "le" in sample.labels]
     error_count = sum(sample.value for sample in errors.samples if sample.labels["operation"] == "put_upload")
-    return np.array([*buckets, error_count], np.int64)
+    return list(map(int, [*buckets, error_count]))

@@ -6,6 +6,8 @@ from collections.abc import Awaitable, Callable
 from typing import Generic, TypeVar
 
 MIN_LIFETIME_S = 2.0
+MAX_LIFETIME_S = 120.0
+"""A pause of the process during a computation must not freeze its value for 30 times as long."""
 LIFETIME_FACTOR = 30
 """A value lives this many times as long as it took to compute, however many dashboards are open."""
 
@@ -27,8 +29,6 @@ class AdaptiveCache(Generic[T]):
             if federation not in self._entries:
                 value = await self._compute_value(federation)
                 now = time.monotonic()
-                self._entries[federation] = (
-                    now + max(MIN_LIFETIME_S, LIFETIME_FACTOR * (now - start_time)),
-                    value,
-                )
+                lifetime_s = min(MAX_LIFETIME_S, max(MIN_LIFETIME_S, LIFETIME_FACTOR * (now - start_time)))
+                self._entries[federation] = (now + lifetime_s, value)
             return self._entries[federation][1]

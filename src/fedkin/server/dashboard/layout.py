@@ -10,8 +10,12 @@ from numpy.typing import NDArray
 LANDMARK_COUNT = 320
 _COMPONENT_COUNT = 32
 _ANCHOR_COUNT = 6
-_JITTER = 0.003
-_PERPLEXITY = 20.0
+_GRID_CELL_COUNT = 64
+_POINT_RADIUS = 0.004
+_MAX_DISC_RADIUS = 0.014
+_GOLDEN_ANGLE = np.pi * (3 - np.sqrt(5))
+_PERPLEXITY = 5.0
+"""A small group has few landmarks, and a higher value draws them into other groups."""
 _STEP_COUNT = 250
 _EXAGGERATED_STEP_COUNT = 60
 
@@ -28,9 +32,25 @@ def compute_layout(sketches: Matrix) -> Matrix:
     else:
         landmarks = features[_select_landmarks(features)]
         positions = _interpolate_positions(features, landmarks, _embed_landmarks(landmarks))
+    positions = _scale_to_unit_square(positions)
+    return _scale_to_unit_square(positions + _compute_offsets(positions))
+
+
+def _scale_to_unit_square(positions: Matrix) -> Matrix:
     low, high = positions.min(axis=0), positions.max(axis=0)
     scaled: Matrix = 0.5 + (positions - (low + high) / 2) / np.maximum(high - low, 1e-12)
     return scaled.clip(0, 1)
+
+
+def _compute_offsets(positions: Matrix) -> Matrix:
+    """Spread each grid cell's points evenly over a disc, since t-SNE contracts a small group to a point."""
+    cells = (_GRID_CELL_COUNT * positions).astype(np.intp) @ [1, _GRID_CELL_COUNT + 1]
+    counts = np.bincount(cells)
+    ranks = np.argsort(np.argsort(cells, kind="stable")) - (counts.cumsum() - counts)[cells]
+    radii = np.sqrt(ranks) * np.minimum(_POINT_RADIUS, _MAX_DISC_RADIUS / np.sqrt(counts[cells]))
+    angles = _GOLDEN_ANGLE * ranks + cells
+    offsets: Matrix = (radii * [np.cos(angles), np.sin(angles)]).T.astype(np.float32)
+    return offsets
 
 
 def _normalize(sketches: Matrix) -> Matrix:
@@ -114,8 +134,4 @@ def _interpolate_positions(features: Matrix, landmarks: Matrix, landmark_positio
     weights = (anchor_distances.min(axis=1, keepdims=True) / anchor_distances) ** 4
     weights /= weights.sum(axis=1, keepdims=True)
     positions: Matrix = np.einsum("ij,ijk->ik", weights, landmark_positions[anchors])
-    # Without jitter, a group that has a single landmark would be a single point.
-    positions += np.random.default_rng(0).normal(
-        0, _JITTER * np.ptp(landmark_positions, axis=0), positions.shape
-    )
     return positions

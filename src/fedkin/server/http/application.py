@@ -55,7 +55,7 @@ class Application:
             node.config.client_rate_per_s,
             self.connection_limit.max_connection_count // 2,
         )
-        self._dashboard = DashboardRoutes(node.context)
+        self._dashboard = DashboardRoutes(node)
         self._router = Router(
             [
                 ClientRoutes(node),

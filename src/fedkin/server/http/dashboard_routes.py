@@ -3,15 +3,28 @@
 import asyncio
 import importlib.resources
 
-from fedkin.protocol.errors import NotFoundError
-from fedkin.server.context import NodeContext
+import msgspec
+
+from fedkin.protocol.errors import InvalidRequestError, NotFoundError
+from fedkin.protocol.names import MAX_SEQUENCE
 from fedkin.server.dashboard.activity import Activity, ActivityRecorder
+from fedkin.server.dashboard.client_history import (
+    MAX_PAGE_VERSION_COUNT,
+    ClientHistory,
+    HistoryReader,
+    NeighborSummary,
+)
+from fedkin.server.dashboard.client_table import ClientPage, ClientQuery
 from fedkin.server.dashboard.fleet import Fleet, FleetView
-from fedkin.server.dashboard.signals import ClientHistory, FleetSignals, SignalView
+from fedkin.server.dashboard.overview import Overview, create_overview
+from fedkin.server.dashboard.signals import FleetSignals, SignalView
 from fedkin.server.http.admin_routes import FEDERATION_PATH
 from fedkin.server.http.client_routes import CLIENT_PATH
 from fedkin.server.http.exchange import Request, Response, create_json_response
 from fedkin.server.http.routing import route
+from fedkin.server.node import Node
+
+MAX_PAGE_CLIENT_COUNT = 500
 
 _CONTENT_TYPES = {"html": "text/html", "css": "text/css", "js": "text/javascript", "svg": "image/svg+xml"}
 _FILE_HEADERS = [
@@ -25,12 +38,13 @@ _FILE_HEADERS = [
 
 
 class DashboardRoutes:
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, node: Node) -> None:
+        self._node = node
         directory = importlib.resources.files("fedkin.server.dashboard") / "static"
         self._files = {file.name: file.read_bytes() for file in directory.iterdir()}
-        self._activity = ActivityRecorder(context.peers)
-        self._fleets = FleetView(context)
-        self._signals = SignalView(context)
+        self._activity = ActivityRecorder(node.context.peers)
+        self._fleets = FleetView(node.context)
+        self._signals = SignalView(node.context)
 
     async def run(self) -> None:
         await asyncio.gather(self._activity.run(), self._signals.run())
@@ -45,26 +59,71 @@ class DashboardRoutes:
         """Get a script, style sheet or icon of the dashboard."""
         return self._create_file_response(request.parameters["file_name"] or "index.html")
 
+    @route("GET", "/v1/cluster/overview", "admin", Overview)
+    async def get_overview(self, request: Request) -> Response:
+        """Get the cluster's status and its federations as this node sees them, also without a quorum."""
+        return create_json_response(await create_overview(self._node))
+
     @route("GET", "/v1/cluster/activity", "admin", Activity)
     async def get_activity(self, request: Request) -> Response:
-        """Get the sync rate and latency of the last 10 minutes, summed over the reachable nodes."""
-        return create_json_response(await self._activity.get_cluster_activity())
+        """Get the sync rate and latency of the last 10 minutes, summed over the nodes."""
+        return create_json_response(self._activity.get_cluster_activity())
 
     @route("GET", FEDERATION_PATH + "/fleet", "admin", Fleet)
     async def get_fleet(self, request: Request) -> Response:
         """Get the clients' states and their positions on the similarity map. The answer is cached."""
         return Response(await self._fleets.get_fleet_json(request.get_name("federation")))
 
+    @route(
+        "GET",
+        FEDERATION_PATH + "/fleet/clients",
+        "admin",
+        ClientPage,
+        query=(*ClientQuery.__struct_fields__, "offset", "limit"),
+    )
+    async def find_clients(self, request: Request) -> Response:
+        """Filter, search and order all clients, and get up to `limit` of them (default and maximum 500)."""
+        try:
+            query = msgspec.convert(request.parameters, ClientQuery)
+        except msgspec.ValidationError as error:
+            raise InvalidRequestError(f"a query parameter is invalid: {str(error)[-200:]}") from None
+        offset = request.get_integer("offset", maximum=2**31)
+        limit = request.get_integer(
+            "limit", minimum=1, maximum=MAX_PAGE_CLIENT_COUNT, default=MAX_PAGE_CLIENT_COUNT
+        )
+        page = await self._fleets.get_client_page(request.get_name("federation"), query, offset, limit)
+        return create_json_response(page)
+
     @route("GET", FEDERATION_PATH + "/signals", "admin", FleetSignals)
     async def get_fleet_signals(self, request: Request) -> Response:
         """Get fleet-wide quantiles of the signals that expose bland or isolated models."""
         return create_json_response(await self._signals.get_fleet_signals(request.get_name("federation")))
 
-    @route("GET", CLIENT_PATH + "/history", "admin", ClientHistory)
+    @route("GET", CLIENT_PATH + "/history", "admin", ClientHistory, query=("max_version", "end_s", "limit"))
     async def get_client_history(self, request: Request) -> Response:
-        """Get a client's recent versions with their lineages and signals, from this node's replica."""
-        federation, client_id = request.get_name("federation"), request.get_name("client_id")
-        return create_json_response(await self._signals.get_client_history(federation, client_id))
+        """Get a client's last `limit` versions (48) up to `max_version` and before Unix time `end_s`."""
+        reader = self._create_history_reader(request)
+        max_version = request.get_integer("max_version", default=MAX_SEQUENCE)
+        limit = request.get_integer(
+            "limit", minimum=1, maximum=MAX_PAGE_VERSION_COUNT, default=MAX_PAGE_VERSION_COUNT
+        )
+        if "end_s" in request.parameters:
+            max_version = min(max_version, await reader.find_last_version(request.get_integer("end_s")))
+        return create_json_response(await reader.read_page(max_version, limit))
+
+    @route("GET", CLIENT_PATH + "/neighbors", "admin", NeighborSummary, query=("start_s", "end_s"))
+    async def summarize_neighbors(self, request: Request) -> Response:
+        """Get the mean weight of each input of a client's versions from Unix time `start_s` to `end_s`."""
+        start_s, end_s = request.get_integer("start_s"), request.get_integer("end_s", default=MAX_SEQUENCE)
+        reader = self._create_history_reader(request)
+        return create_json_response(await reader.summarize_neighbors(start_s, end_s))
+
+    def _create_history_reader(self, request: Request) -> HistoryReader:
+        name, client_id = request.get_name("federation"), request.get_name("client_id")
+        context = self._node.context
+        if not (client := context.registry.get_active_runtime(name).federation.clients.get(client_id)):
+            raise NotFoundError(f"client {client_id!r} is not enrolled in federation {name!r}")
+        return HistoryReader(context.replica, name, client)
 
     def _create_file_response(self, name: str) -> Response:
         if name not in self._files:

@@ -10,6 +10,7 @@ import msgspec
 
 from fedkin.protocol.messages import ErrorBody, ModelEnvelope
 from fedkin.protocol.names import MAX_SEQUENCE
+from fedkin.server.dashboard.client_table import ClientFilter, ClientOrder
 from fedkin.server.http.exchange import JSON_TYPE, SAFETENSORS_TYPE
 from fedkin.server.http.routing import PATH_PARAMETER_PATTERN, Access, Handler, Route, Router
 
@@ -30,6 +31,13 @@ _PARAMETERS: dict[str, tuple[str, dict[str, Any]]] = {
     "offset": ("Number of items to skip.", _COUNTER),
     "file_name": ("Name of the file.", {"type": "string"}),
     "limit": ("Largest number of items to return.", {"type": "integer", "minimum": 1}),
+    "max_version": ("Highest version to return.", _COUNTER),
+    "start_s": ("Unix time at which the period starts.", _COUNTER),
+    "end_s": ("Unix time before which the period ends.", _COUNTER),
+    "search": ("Part of a client id, in any case.", {"type": "string"}),
+    "filter": ("The clients to list.", {"enum": typing.get_args(ClientFilter), "default": "active"}),
+    "order": ("The field to sort by.", {"enum": typing.get_args(ClientOrder), "default": "client_id"}),
+    "direction": ("Direction of the order.", {"enum": ["ascending", "descending"], "default": "ascending"}),
 }
 _MODEL_HEADERS = {
     "ETag": "Names the model's version and digest, for `If-None-Match`.",

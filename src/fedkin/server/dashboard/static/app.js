@@ -1,94 +1,107 @@
-// Sign-in, routing by the URL fragment (#/FEDERATION/CLIENT_ID/VERSION), and polling.
+// Sign-in, the header, and the choice of the page. A page is {showRoute, showHealth}.
 
-import { showClient } from "./client.js";
-import { createElement, createHash } from "./elements.js";
-import { showOverview } from "./overview.js";
+import { createPath, fetchJson } from "./api.js";
+import { createClientPage } from "./client.js";
+import { replaceContent } from "./elements.js";
+import { createAlerts, watchHealth } from "./health.js";
+import { createOverviewPage } from "./overview.js";
+import { createHash, getRoute, updateRoute } from "./route.js";
+import { getToken, removeToken, storeToken, watchSession } from "./session.js";
 
-const TOKEN_KEY = "fedkin-admin-token";
-const REQUEST_TIMEOUT_MS = 30_000;
+const LAST_FEDERATION_KEY = "fedkin-federation";
 
 const getElement = (id) => document.getElementById(id);
-const errorsByPath = new Map();
+let sessionController = new AbortController();
 let pageController = new AbortController();
-let federationNames = [];
+const fleetQueries = new Map();
+let page = null;
+let health = null;
 
-function setError(path, message) {
-  if (message) errorsByPath.set(path, message);
-  else errorsByPath.delete(path);
-  getElement("errors").replaceChildren(...[...new Set(errorsByPath.values())].map((text) => createElement("p", "", text)));
-}
-
-function signOut(message) {
-  sessionStorage.removeItem(TOKEN_KEY);
-  showPage();
-  setError("token", message);
-}
-
-/** Passes the JSON at `path` to `render` every `intervalS`, while the tab is visible, until the page changes. */
-async function poll(path, intervalS, render) {
-  const { signal } = pageController;
-  while (!signal.aborted) {
-    try {
-      const response = await fetch(path, {
-        headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
-        signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]),
-      });
-      const body = await response.json();
-      if (response.status === 401) return signOut("The token is not the admin token.");
-      setError(path, response.ok ? null : body.message);
-      if (response.ok) render(body);
-    } catch (error) {
-      if (!signal.aborted) setError(path, `The node did not answer, so this page is out of date (${error.message}).`);
-    }
-    do await new Promise((resolve) => setTimeout(resolve, 1000 * intervalS));
-    while (document.hidden && !signal.aborted);
-  }
-}
-
-function parseHash() {
-  // Valid names need no percent-encoding, so the segments are not decoded.
-  const [federation, clientId, version] = location.hash.slice(2).split("/");
-  return { federation: federation || federationNames[0], clientId, version };
-}
-
-function showPage() {
-  pageController.abort();
-  pageController = new AbortController();
-  errorsByPath.clear();
-  setError("", null);
-  const page = getElement("page");
-  const isSignedIn = sessionStorage.getItem(TOKEN_KEY) !== null;
-  page.replaceChildren();
+function showSession() {
+  sessionController.abort();
+  sessionController = new AbortController();
+  page = health = null;
+  const isSignedIn = getToken() !== null;
+  for (const id of ["page", "alerts", "federation", "sign-in-error"]) getElement(id).replaceChildren();
   getElement("navigation").hidden = !isSignedIn;
   getElement("sign-in").hidden = isSignedIn;
+  document.title = "fedkin";
   if (!isSignedIn) return;
-
-  const { federation, clientId, version } = parseHash();
-  getElement("federation").replaceChildren(...federationNames.map((name) => new Option(name, name, false, name === federation)));
-  getElement("federation").hidden = getElement("search").hidden = !federation;
-  document.title = [clientId, federation, "fedkin"].filter(Boolean).join(" · ");
-  if (clientId) showClient(page, federation, clientId, version, poll);
-  else showOverview(page, federation, poll);
-  poll("/v1/federations", 10, (federations) => {
-    const names = federations.map(({ name }) => name);
-    if (names.join() === federationNames.join()) return;
-    federationNames = names;
-    showPage();
+  watchHealth(sessionController.signal, (newHealth) => {
+    health = newHealth;
+    showRoute();
   });
+}
+
+/** The URL names the federation from now on, so that a later change of the list cannot switch it. */
+function selectDefaultFederation(names) {
+  const lastName = localStorage.getItem(LAST_FEDERATION_KEY);
+  updateRoute({ federation: names.includes(lastName) ? lastName : names[0] }, { replace: true });
+}
+
+function showRoute() {
+  if (!health) return;
+  const names = health.overview?.federations.map(({ name }) => name) ?? [];
+  if (!getRoute().federation && names.length) selectDefaultFederation(names);
+  const route = getRoute();
+  const key = createHash({ federation: route.federation, clientId: route.clientId });
+  if (page?.key !== key) {
+    pageController.abort();
+    pageController = new AbortController();
+    const signal = AbortSignal.any([sessionController.signal, pageController.signal]);
+    getElement("page").replaceChildren();
+    const createPage = route.clientId ? createClientPage : createOverviewPage;
+    page = { key, ...createPage(getElement("page"), route, signal, fleetQueries.get(route.federation)) };
+    if (names.includes(route.federation)) localStorage.setItem(LAST_FEDERATION_KEY, route.federation);
+  }
+  if (!route.clientId) fleetQueries.set(route.federation, route.query);
+  page.showRoute(route);
+  page.showHealth?.(health);
+  showHeader(route, names);
+}
+
+function showHeader({ federation, clientId }, names) {
+  const select = getElement("federation");
+  replaceContent(select, ...[...new Set([...names, federation])].filter(Boolean).sort().map((name) => new Option(name)));
+  if (select.value !== federation) select.value = federation;
+  select.hidden = getElement("search").hidden = !federation;
+  getElement("brand").href = createHash({ federation });
+  const alerts = createAlerts(health, federation);
+  replaceContent(getElement("alerts"), ...alerts);
+  getElement("page").classList.toggle("outdated", !health.isCurrent);
+  const hasFailure = alerts.some((alert) => alert.className === "bad");
+  document.title = [hasFailure && "Alert", clientId, federation, "fedkin"].filter(Boolean).join(" · ");
+}
+
+/** Opens the client if `search` identifies one, and otherwise lists the matches. */
+async function searchClients(search) {
+  const { federation } = getRoute();
+  const query = { filter: "all", search };
+  const path = createPath(federation, ["fleet", "clients"], { ...query, limit: 2 });
+  // After a failure, the list repeats the request and shows the cause.
+  const { clients } = await fetchJson(path, sessionController.signal).catch(() => ({ clients: [] }));
+  const match = clients.length === 1 ? clients[0] : clients.find(({ client_id }) => client_id === search);
+  location.hash = createHash(match ? { federation, clientId: match.client_id } : { federation, query });
+  showRoute();
+  (match ? document.body : getElement("clients"))?.scrollIntoView();
 }
 
 getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
-  sessionStorage.setItem(TOKEN_KEY, encodeURIComponent(getElement("token").value.trim()));
+  storeToken(getElement("token").value.trim());
   event.target.reset();
-  showPage();
 });
 getElement("search").addEventListener("submit", (event) => {
   event.preventDefault();
-  location.hash = createHash(parseHash().federation, event.target.client_id.value.trim());
+  searchClients(event.target.search.value.trim());
   event.target.reset();
 });
-getElement("federation").addEventListener("change", (event) => (location.hash = createHash(event.target.value)));
-getElement("sign-out").addEventListener("click", () => signOut(null));
-addEventListener("hashchange", showPage);
-showPage();
+getElement("federation").addEventListener("change", ({ target }) => (location.hash = createHash({ federation: target.value })));
+// A link opens at the top. The delay lets the browser save the scroll position for Back first.
+getElement("page").addEventListener("click", ({ target, ctrlKey, metaKey }) => {
+  if (target.closest("a") && !ctrlKey && !metaKey) setTimeout(() => scrollTo(0, 0));
+});
+getElement("sign-out").addEventListener("click", removeToken);
+addEventListener("hashchange", showRoute);
+watchSession(showSession);
+showSession();

@@ -1,73 +1,155 @@
-// The page of one client: its signals, versions, and the inputs of the selected version.
+// The page of one client: the signals and inputs of the selected version, its neighbors in a period, and its versions.
 
+import { createPath, createPoller } from "./api.js";
 import { renderChart } from "./chart.js";
-import { createBadge, createCard, createElement, createLink, createNote, createTile, renderTable } from "./elements.js";
-import { SIGNALS, formatAge, formatNumber, formatPercent } from "./format.js";
+import { createBadge, createButton, createCard, createDateInput, createElement, createLink, createNote, createTile, renderTable, replaceContent } from "./elements.js";
+import { SIGNALS, formatAge, formatCount, formatDate, formatNumber, formatPercent, formatTime, parseDate } from "./format.js";
 import { FleetMap } from "./map.js";
+import { getRoute, updateRoute } from "./route.js";
 
-export function showClient(page, federation, clientId, version, poll) {
-  const heading = createElement("div", "heading span-12", createElement("h1", "", clientId));
-  const signalViews = SIGNALS.map((signal) => ({ ...signal, tile: createTile(signal.label), chart: createElement("div", "") }));
+const DEFAULT_PERIOD_DAY_COUNT = 30;
+
+export function createClientPage(page, { federation, clientId }, signal, fleetQuery) {
+  const getPath = (name, query) => createPath(federation, ["clients", clientId, name], query);
+  const title = createElement("h1", "", clientId);
+  const status = createElement("div", "heading");
+  const heading = createElement("div", "heading span-12", title, status, createLink("Back to the fleet", { federation, query: fleetQuery }));
+  const signalViews = SIGNALS.map((each) => ({ ...each, tile: createTile(each.label), chart: createElement("div", "") }));
+  for (const { tile, chart } of signalViews) tile.element.append(chart);
+  const tiles = createElement("div", "tiles signals span-12", ...signalViews.map(({ tile }) => tile.element));
   const inputsNote = createNote("");
   const inputs = createCard("Inputs", "span-5", inputsNote);
-  const versions = createCard("Versions", "span-12");
-  const map = new FleetMap(federation, "span-7", { showsLineage: true });
-  for (const { tile, chart } of signalViews) tile.element.append(chart);
-  const tiles = createElement("div", "tiles span-12", ...signalViews.map(({ tile }) => tile.element));
-  page.append(heading, tiles, map.element, inputs.element, versions.element);
+  const map = new FleetMap(federation, "span-7", signal, { showsLineage: true });
+  const neighbors = createNeighborsCard(getPath, signal);
+  const versions = createVersionsCard(getPath, signal, (models) => renderSignalCharts(signalViews, models));
+  page.append(heading, tiles, inputs.element, map.element, neighbors.element, versions.element);
 
-  const path = `/v1/federations/${encodeURIComponent(federation)}`;
-  poll(`${path}/fleet`, 30, (fleet) => map.setClients(fleet.clients));
-  poll(`${path}/clients/${encodeURIComponent(clientId)}/history`, 5, ({ client, models }) => {
-    const summary = `Version ${client.version} · last upload ${formatAge(client.upload_age_s)}`;
-    heading.replaceChildren(heading.firstChild, createBadge(client.state), createNote(summary), createLink("Back to the fleet", federation));
-    const selected = version ? models.find(({ model }) => String(model.version) === version) : models[0];
+  const selectModel = createPoller(inputs.element, 5, signal, ({ client, models: [newest] }) => {
+    const { version } = getRoute();
+    const selected = !version || String(newest?.model.version) === version ? newest : null;
     const lineage = selected?.model.lineage ?? [];
-    inputsNote.textContent = selected ? `Version ${selected.model.version}, ${lineage.length} uploads` : "No such model among the recent ones";
-    renderSignals(signalViews, models.toReversed(), selected);
-    renderInputs(inputs.body, federation, lineage);
-    renderVersions(versions.body, federation, models);
+    replaceContent(status, createBadge(client.state), createNote(describeSelection(client, selected, version)));
+    inputsNote.textContent = selected ? `Version ${selected.model.version}, ${formatCount(lineage.length, "upload")}` : "No model";
+    for (const { name, format, note, tile } of signalViews) tile.update(format(selected?.signals[name]), note);
+    const rows = [...lineage.slice(0, 1), ...lineage.slice(1).sort((left, right) => right.weight - left.weight)];
+    renderWeights(inputs.body, rows, "weight", [["Weight"], ["Sequence", "optional"], ["Round", "optional"]], (entry) => [
+      formatNumber(entry.sequence),
+      formatNumber(entry.round_id),
+    ]);
     map.setLineage(lineage);
   });
+  return {
+    showRoute(route) {
+      const selection = route.version ? { max_version: route.version } : getPageQuery(route);
+      selectModel(getPath("history", { ...selection, limit: 1 }));
+      for (const view of [map, neighbors, versions]) view.showRoute(route);
+    },
+  };
 }
 
-function renderSignals(signalViews, models, selected) {
-  for (const { name, format, note, tile, chart } of signalViews) {
-    tile.update(format(selected?.signals[name]), note);
-    if (models.length < 2) continue;
-    renderChart(chart, [{ color: "#2563eb", values: models.map(({ signals }) => signals[name]) }], {
-      formatValue: format,
-      minLimit: format === formatPercent ? 0.02 : 2,
-      firstLabel: `version ${models[0].model.version}`,
-      lastLabel: `version ${models.at(-1).model.version}`,
-    });
+function getPageQuery({ query }) {
+  return { max_version: query.max_version, end_s: parseDate(query.until, 1) };
+}
+
+function describeSelection(client, selected, version) {
+  const lastUpload = `last upload ${formatAge(client.upload_age_s)}`;
+  if (!selected) return `${version ? `Version ${version} is not retained` : "No retained version"} · ${lastUpload}`;
+  if (selected.model.version === client.version) return `Version ${client.version}, the latest · ${lastUpload}`;
+  return `Version ${selected.model.version} of ${formatTime(selected.uploaded_at_s)} · the latest is ${client.version} · ${lastUpload}`;
+}
+
+function renderSignalCharts(signalViews, models) {
+  for (const { name, format, chart } of signalViews) {
+    if (models.length < 2) chart.replaceChildren();
+    else {
+      renderChart(chart, [{ color: "#2563eb", values: models.map(({ signals }) => signals[name]).toReversed() }], {
+        formatValue: format,
+        minLimit: format === formatPercent ? 0.02 : 2,
+        firstLabel: formatAge(models.at(-1).upload_age_s),
+        lastLabel: formatAge(models[0].upload_age_s),
+      });
+    }
   }
 }
 
-function renderInputs(container, federation, lineage) {
-  const maxWeight = Math.max(...lineage.map(({ weight }) => weight));
-  const sorted = [...lineage.slice(0, 1), ...lineage.slice(1).sort((left, right) => right.weight - left.weight)];
-  const rows = sorted.map(({ client_id, sequence, round_id, weight }, index) => {
+/** The first of `entries` is the client's own. */
+function renderWeights(container, entries, weightField, columns, getOtherCells) {
+  const { federation } = getRoute();
+  const maxWeight = Math.max(...entries.map((entry) => entry[weightField]));
+  const rows = entries.map((entry, index) => {
     const bar = createElement("span", "");
-    bar.style.width = `${(100 * weight) / maxWeight}%`;
+    bar.style.width = `${(100 * entry[weightField]) / maxWeight}%`;
     return [
-      index === 0 ? `${client_id} (own)` : createLink(client_id, federation, client_id),
-      createElement("span", "", createElement("span", "bar", bar), formatPercent(weight)),
-      formatNumber(sequence),
-      formatNumber(round_id),
+      index === 0 ? createElement("span", "wrap", `${entry.client_id} (own)`) : createLink(entry.client_id, { federation, clientId: entry.client_id }),
+      createElement("span", "", createElement("span", "bar", bar), createElement("span", "weight", formatPercent(entry[weightField]))),
+      ...getOtherCells(entry),
     ];
   });
-  renderTable(container, ["Client", "Weight", "Sequence", "Round"], rows, 2);
+  renderTable(container, [["Client", "left"], ...columns], rows, "scroll");
 }
 
-function renderVersions(container, federation, models) {
-  const rows = models.map(({ model, signals, upload_age_s }) => [
-    createLink(`Version ${model.version}`, federation, model.client_id, model.version),
-    createElement("code", "", model.digest.slice(0, 12)),
-    formatAge(upload_age_s),
-    formatNumber(model.lineage.length),
-    ...SIGNALS.map(({ name, format }) => format(signals[name])),
-    formatPercent(model.omitted_weight),
-  ]);
-  renderTable(container, ["Version", "Digest", "Uploaded", "Inputs", ...SIGNALS.map(({ label }) => label), "Omitted weight"], rows, 2);
+function createNeighborsCard(getPath, signal) {
+  const from = createDateInput("From", (value) => updateRoute({ query: { from: value } }));
+  const to = createDateInput("To", (value) => updateRoute({ query: { to: value } }));
+  const card = createCard("Neighbors in a period", "span-5", createElement("div", "controls", from.element, to.element));
+  const summary = createNote("", "p");
+  card.body.after(summary);
+  const selectPath = createPoller(card.element, Infinity, signal, ({ version_count, sample_count, neighbor_count, inputs }) => {
+    const sample = sample_count < version_count ? `a sample of ${formatNumber(sample_count)} of ` : "";
+    const listed = inputs.length <= neighbor_count ? ` The heaviest ${inputs.length - 1} are listed.` : "";
+    summary.textContent = version_count
+      ? `${formatCount(neighbor_count, "neighbor")} in ${sample}${formatCount(version_count, "version")}.${listed}`
+      : "No retained version in this period.";
+    renderWeights(card.body, inputs, "mean_weight", [["Mean weight"], ["In versions", "optional"]], (entry) => [formatPercent(entry.version_fraction)]);
+  });
+  function showRoute({ query }) {
+    const endS = parseDate(query.to, 1);
+    const fromDate = query.from ?? formatDate((endS ?? Date.now() / 1000) - DEFAULT_PERIOD_DAY_COUNT * 86400);
+    from.setValue(fromDate);
+    to.setValue(query.to ?? formatDate(Date.now() / 1000));
+    selectPath(getPath("neighbors", { start_s: parseDate(fromDate), end_s: endS }));
+  }
+  return { element: card.element, showRoute };
+}
+
+function createVersionsCard(getPath, signal, showModels) {
+  let history = { models: [] };
+  const showPage = (query) => updateRoute({ version: null, query: { until: null, max_version: null, ...query } });
+  const until = createDateInput("Until", (value) => showPage({ until: value }));
+  const newest = createButton("Newest", () => showPage({}));
+  const older = createButton("Older", () => showPage({ max_version: history.models.at(-1).model.version - 1 }));
+  const card = createCard("Versions", "span-7", createElement("div", "controls", until.element, newest, older));
+  const columns = [["Version", "left"], ["Uploaded", "left"], ["Inputs", "optional"], ["Self weight"], ["Neighbors", "optional"], ["Turnover", "optional"], ["Digest", "optional"]];
+
+  function renderVersions() {
+    const route = getRoute();
+    const selectedVersion = route.version || String(history.models[0]?.model.version);
+    older.disabled = !history.has_older_models;
+    const rows = history.models.map(({ model, signals, uploaded_at_s }) => {
+      const link = createLink(`Version ${model.version}`, { ...route, version: model.version });
+      if (String(model.version) === selectedVersion) link.ariaCurrent = "true";
+      return [
+        link,
+        createElement("span", "wrap-words", formatTime(uploaded_at_s)),
+        formatNumber(model.lineage.length),
+        formatPercent(signals.self_weight),
+        formatNumber(signals.effective_neighbor_count, 1),
+        formatPercent(signals.neighbor_turnover),
+        createElement("code", "", model.digest.slice(0, 12)),
+      ];
+    });
+    renderTable(card.body, columns, rows, "scroll");
+  }
+  const selectPath = createPoller(card.element, 15, signal, (body) => {
+    history = body;
+    showModels(history.models);
+    renderVersions();
+  });
+  function showRoute(route) {
+    until.setValue(route.query.until ?? "");
+    newest.disabled = !(route.version || route.query.until || route.query.max_version);
+    selectPath(getPath("history", getPageQuery(route)));
+    renderVersions();
+  }
+  return { element: card.element, showRoute };
 }

@@ -1,5 +1,7 @@
 // Builds elements from values. Strings always become text nodes, never markup.
 
+import { createHash } from "./route.js";
+
 export function createElement(tag, className, ...children) {
   const element = document.createElement(tag);
   if (className) element.className = className;
@@ -7,10 +9,19 @@ export function createElement(tag, className, ...children) {
   return element;
 }
 
+/** Leaves equal content alone, so that a poll does not drop the focus, a text selection or an open menu. */
+export function replaceContent(container, ...elements) {
+  const { children } = container;
+  if (children.length === elements.length && elements.every((element, index) => element.isEqualNode(children[index]))) return;
+  container.replaceChildren(...elements);
+}
+
 export function createCard(title, className, ...controls) {
   const body = createElement("div", "");
   const titleRow = createElement("div", "card-title", createElement("h2", "", title), ...controls);
-  return { element: createElement("section", `card ${className}`, titleRow, body), body };
+  const element = createElement("section", `card ${className}`, titleRow, body);
+  element.setAttribute("aria-label", title);
+  return { element, body };
 }
 
 export function createNote(text, tag = "span") {
@@ -30,27 +41,42 @@ export function createTile(label) {
   return { element, update };
 }
 
-const STATE_TONES = { ready: "good", online: "good", repairing: "warning", joining: "warning", stale: "warning", never_uploaded: "neutral" };
+const STATE_TONES = {
+  good: ["ready", "online", "active"],
+  neutral: ["never_uploaded", "unknown"],
+  bad: ["unreachable", "disk_full", "revoked"],
+};
+const STATE_LABELS = { stale: "silent", never_uploaded: "never synced", disk_full: "disk full" };
 
 export function createBadge(state) {
-  return createElement("span", `badge ${STATE_TONES[state] ?? "bad"}`, state.replaceAll("_", " "));
+  const tone = Object.keys(STATE_TONES).find((name) => STATE_TONES[name].includes(state)) ?? "warning";
+  return createElement("span", `badge ${tone}`, STATE_LABELS[state] ?? state);
 }
 
-export function createLink(text, ...pathSegments) {
-  const link = createElement("a", "", text);
-  link.href = createHash(...pathSegments);
-  return link;
+export function createLink(text, route) {
+  return Object.assign(createElement("a", "wrap", text), { href: createHash(route) });
 }
 
-export function createHash(...pathSegments) {
-  return `#/${pathSegments.map(encodeURIComponent).join("/")}`;
+export function createButton(text, onClick) {
+  const button = Object.assign(createElement("button", "", text), { type: "button" });
+  button.addEventListener("click", onClick);
+  return button;
 }
 
-export function createSelect(label, optionLabels, onChange) {
-  const select = createElement("select", "", ...optionLabels.map((text) => new Option(text)));
-  select.setAttribute("aria-label", label);
-  select.addEventListener("change", onChange);
-  return select;
+export function createSelect(label, options) {
+  return Object.assign(createElement("select", "", ...options), { ariaLabel: label });
+}
+
+export function createDateInput(label, onChange) {
+  const input = Object.assign(createElement("input", ""), { type: "date", min: "1970-01-02", max: "9999-12-31" });
+  // Typing a year passes through dates that are out of range.
+  input.addEventListener("change", () => input.validity.valid && onChange(input.value));
+  let lastValue = null;
+  function setValue(value) {
+    if (value !== lastValue && value !== input.value) input.value = value;
+    lastValue = value;
+  }
+  return { element: createElement("label", "note", `${label} `, input), setValue };
 }
 
 export function createLegend(entries) {
@@ -62,12 +88,11 @@ export function createLegend(entries) {
   return createElement("div", "legend", ...items);
 }
 
-/** Replaces the table in `container` and keeps its scroll position. The first columns are left-aligned. */
-export function renderTable(container, header, rows, leftColumnCount = 1) {
-  const createRow = (tag, cells) =>
-    createElement("tr", "", ...cells.map((cell, index) => createElement(tag, index < leftColumnCount ? "left" : "", cell)));
-  const head = createElement("thead", "", createRow("th", header));
+/** Each of `columns` is [header, className]. The class `optional` hides a column on a phone. */
+export function renderTable(container, columns, rows, className = "") {
+  const createRow = (tag, cells) => createElement("tr", "", ...cells.map((cell, index) => createElement(tag, columns[index][1], cell)));
+  const head = createElement("thead", "", createRow("th", columns.map(([header]) => header)));
   const body = createElement("tbody", "", ...rows.map((cells) => createRow("td", cells)));
-  container.className = "scroll";
-  container.replaceChildren(createElement("table", "", head, body));
+  container.className = `table ${className}`;
+  replaceContent(container, createElement("table", "", head, body));
 }

@@ -5,6 +5,10 @@ export function formatNumber(value, fractionDigits = 0) {
   return value == null ? "–" : value.toLocaleString("en-US", options);
 }
 
+export function formatCount(count, noun) {
+  return `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
 export function formatPercent(fraction) {
   return fraction == null ? "–" : `${formatNumber(100 * fraction, 1)}%`;
 }
@@ -23,6 +27,26 @@ export function formatAge(ageS) {
   if (ageS == null) return "never";
   const [unit, unitS] = [["d", 86400], ["h", 3600], ["min", 60]].find(([, length]) => ageS >= 2 * length) ?? ["s", 1];
   return `${formatNumber(ageS / unitS)} ${unit} ago`;
+}
+
+const padNumber = (value) => String(value).padStart(2, "0");
+
+/** Returns YYYY-MM-DD. Dates and times are in the browser's time zone. */
+export function formatDate(timeS) {
+  const date = new Date(1000 * timeS);
+  return [date.getFullYear(), date.getMonth() + 1, date.getDate()].map(padNumber).join("-");
+}
+
+export function formatTime(timeS) {
+  const date = new Date(1000 * timeS);
+  return `${formatDate(timeS)} ${[date.getHours(), date.getMinutes(), date.getSeconds()].map(padNumber).join(":")}`;
+}
+
+/** Returns the Unix time of the start of the day `dayOffset` after YYYY-MM-DD, or null if `text` is no date. */
+export function parseDate(text, dayOffset = 0) {
+  const date = new Date(`${text}T00:00`);
+  date.setDate(date.getDate() + dayOffset);
+  return Number.isNaN(date.getTime()) ? null : Math.max(0, Math.round(date.getTime() / 1000));
 }
 
 /** The fields of `Signals`. */

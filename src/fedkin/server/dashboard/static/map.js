@@ -1,9 +1,13 @@
 // The fleet by similarity, on a canvas, which stays fast with thousands of points.
 
-import { createCard, createElement, createHash, createLegend, createNote, createSelect } from "./elements.js";
+import { createPath, createPoller } from "./api.js";
+import { createButton, createCard, createElement, createLegend, createNote, createSelect, replaceContent } from "./elements.js";
 import { formatAge, formatNumber, formatPercent } from "./format.js";
+import { createHash, updateRoute } from "./route.js";
+import { Viewport } from "./viewport.js";
 
-const PADDING = 18;
+const ZOOM_STEP = 2;
+const SAVE_DELAY_MS = 300;
 const HOVER_DISTANCE = 12;
 const SCALE = ["#f59e0b", "#84b84a", "#14a3a3", "#2563eb"];
 
@@ -17,13 +21,14 @@ function createScale(field, limits, labels) {
 
 // A client takes the first class that matches.
 const COLORINGS = {
-  "Color by state": [
+  state: [
     { label: "online", color: "#2563eb", matches: (client) => client.state === "online" },
-    { label: "stale", color: "#f59e0b", matches: () => true },
+    { label: "silent", color: "#f59e0b", matches: () => true },
   ],
-  "Color by self weight": createScale("self_weight", [0.1, 0.25, 0.5], ["under 10%", "10 to 25%", "25 to 50%", "50% or more"]),
-  "Color by effective neighbors": createScale("effective_neighbor_count", [2, 8, 16], ["under 2", "2 to 8", "8 to 16", "16 or more"]),
+  self_weight: createScale("self_weight", [0.1, 0.25, 0.5], ["under 10%", "10 to 25%", "25 to 50%", "50% or more"]),
+  effective_neighbors: createScale("effective_neighbor_count", [2, 8, 16], ["under 2", "2 to 8", "8 to 16", "16 or more"]),
 };
+const MATCH_CLASS = { label: "matches the filter", color: "#c62828" };
 const UNCLASSIFIED_COLOR = "#b9c3d2";
 const LINEAGE_CLASSES = [
   { label: "this client", color: "#c62828" },
@@ -31,38 +36,84 @@ const LINEAGE_CLASSES = [
 ];
 
 export class FleetMap {
+  #fleet = null;
   #points = [];
   #lineage = [];
+  #query = null;
+  #frameId = null;
+  #saveTimer = null;
   #canvas = createElement("canvas", "");
   #tooltip = createElement("div", "tooltip");
-  #legend = createElement("div", "card-title");
-  #select = createSelect("Map colors", Object.keys(COLORINGS), () => this.#draw());
+  #legend = createElement("div", "card-footer");
+  #select = createSelect("Map colors", Object.keys(COLORINGS).map((name) => new Option(`Color by ${name.replace("_", " ")}`, name)));
+  #viewport;
   #showsLineage;
 
-  constructor(federation, className, { showsLineage = false } = {}) {
+  constructor(federation, className, signal, { showsLineage = false } = {}) {
     this.#showsLineage = showsLineage;
-    const card = createCard("Fleet by similarity", className, ...(showsLineage ? [] : [this.#select]));
+    this.#viewport = new Viewport(this.#canvas, () => this.#saveView(signal), (event) => {
+      const point = this.#findPoint(event);
+      if (!point) return;
+      this.#writeView();
+      location.hash = createHash({ federation, clientId: point.client.client_id });
+      scrollTo(0, 0);
+    });
+    const buttons = [["+", "Zoom in", ZOOM_STEP], ["−", "Zoom out", 1 / ZOOM_STEP], ["Fit", "Fit the fleet", 0]].map(([text, ariaLabel, factor]) =>
+      Object.assign(createButton(text, () => this.#viewport.scaleZoom(factor)), { ariaLabel }),
+    );
+    const controls = createElement("div", "controls", ...(showsLineage ? [] : [this.#select]), ...buttons);
+    const card = createCard("Fleet by similarity", `map-card ${className}`, controls);
     card.body.className = "map";
-    card.body.append(this.#canvas, this.#tooltip, this.#legend);
+    card.body.append(this.#canvas, this.#tooltip);
+    card.element.append(this.#legend);
     this.element = card.element;
     this.#tooltip.hidden = true;
-    this.#canvas.addEventListener("mousemove", (event) => this.#showTooltip(this.#findPoint(event)));
+    this.#select.addEventListener("change", () => updateRoute({ query: { color: this.#select.value } }, { replace: true }));
+    this.#canvas.addEventListener("mousemove", (event) => this.#showTooltip(event.buttons ? null : this.#findPoint(event)));
     this.#canvas.addEventListener("mouseleave", () => this.#showTooltip(null));
-    this.#canvas.addEventListener("click", (event) => {
-      const point = this.#findPoint(event);
-      if (point) location.hash = createHash(federation, point.client.client_id);
-    });
-    new ResizeObserver(() => this.#draw()).observe(this.#canvas);
+    new ResizeObserver(() => this.#requestDraw()).observe(this.#canvas);
+    createPoller(this.element, 30, signal, (fleet) => {
+      this.#fleet = fleet;
+      this.#points = fleet.clients.filter((client) => client.position).map((client) => ({ client }));
+      this.#requestDraw();
+    })(createPath(federation, ["fleet"]));
   }
 
-  setClients(clients) {
-    this.#points = clients.filter((client) => client.position).map((client) => ({ client }));
-    this.#draw();
+  showRoute({ query: { color, search = "", view = "" } }) {
+    const query = { color: Object.hasOwn(COLORINGS, color) ? color : "state", search: search.trim().toLowerCase(), view };
+    if (JSON.stringify(query) === JSON.stringify(this.#query)) return;
+    if (view !== this.#query?.view && this.#saveTimer === null) {
+      const [x, y, zoom] = [0, 1, 2].map((index) => Number(view.split("_")[index]) || 0);
+      this.#viewport.setView([x, y], zoom);
+    }
+    this.#query = query;
+    this.#select.value = query.color;
+    this.#requestDraw();
   }
 
   setLineage(lineage) {
     this.#lineage = lineage;
-    this.#draw();
+    this.#requestDraw();
+  }
+
+  /** Browsers limit the rate of history changes, so a gesture is saved when it ends. */
+  #saveView(signal) {
+    this.#showTooltip(null);
+    this.#requestDraw();
+    clearTimeout(this.#saveTimer);
+    this.#saveTimer = setTimeout(() => signal.aborted || this.#writeView(), SAVE_DELAY_MS);
+  }
+
+  #writeView() {
+    const { center, zoom } = this.#viewport;
+    const view = zoom > 1 ? [...center, zoom].map((value) => Number(value.toFixed(5))).join("_") : null;
+    this.#saveTimer = null;
+    updateRoute({ query: { view } }, { replace: true });
+  }
+
+  #requestDraw() {
+    cancelAnimationFrame(this.#frameId);
+    this.#frameId = requestAnimationFrame(() => this.#draw());
   }
 
   #draw() {
@@ -71,35 +122,51 @@ export class FleetMap {
     this.#canvas.height = height * devicePixelRatio;
     const context = this.#canvas.getContext("2d");
     context.scale(devicePixelRatio, devicePixelRatio);
-    const classes = this.#showsLineage ? [] : COLORINGS[this.#select.value];
-    const radius = Math.min(5, Math.max(1.5, 70 / Math.sqrt(this.#points.length)));
+    const { color, search } = this.#query;
+    const classes = this.#showsLineage ? [] : COLORINGS[color];
+    const radius = Math.min(5, Math.max(1.3, 70 / Math.sqrt(this.#points.length)) * Math.sqrt(this.#viewport.zoom));
+    const project = this.#viewport.createProjection();
+    for (const point of this.#points) [point.x, point.y] = project(point.client.position);
+    const visiblePoints = this.#points.filter(({ x, y }) => x >= 0 && x <= width && y >= 0 && y <= height);
     context.globalAlpha = 0.65;
-    for (const point of this.#points) {
-      point.x = PADDING + point.client.position[0] * (width - 2 * PADDING);
-      point.y = PADDING + point.client.position[1] * (height - 2 * PADDING);
+    for (const point of visiblePoints) {
       fillCircle(context, point, radius, classes.find(({ matches }) => matches(point.client))?.color ?? UNCLASSIFIED_COLOR);
     }
-    this.#drawLineage(context);
-    this.#legend.replaceChildren(
-      createLegend(this.#showsLineage ? LINEAGE_CLASSES : classes),
-      createNote(`${formatNumber(this.#points.length)} clients. Close points have similar parameters. Click one to open it.`),
-    );
+    for (const point of search ? visiblePoints : []) {
+      if (point.client.client_id.toLowerCase().includes(search)) fillCircle(context, point, radius + 1, MATCH_CLASS.color);
+    }
+    const lineageNote = this.#drawLineage(context);
+    const legend = createLegend(this.#showsLineage ? LINEAGE_CLASSES : [...classes, ...(search ? [MATCH_CLASS] : [])]);
+    replaceContent(this.#legend, legend, createNote(this.#describePoints(visiblePoints.length) + lineageNote));
   }
 
+  #describePoints(visibleCount) {
+    if (!this.#fleet) return "The node is computing the map.";
+    const { counts, clients } = this.#fleet;
+    const isSample = clients.length < Object.values(counts).reduce((sum, count) => sum + count);
+    const shown = visibleCount < counts.online + counts.stale ? `${formatNumber(visibleCount)} of ` : "";
+    return `${shown}${formatNumber(counts.online + counts.stale)} clients${isSample ? ", a sample" : ""}. Close points have similar parameters.`;
+  }
+
+  /** Returns a note if the map lacks the client. */
   #drawLineage(context) {
+    if (!this.#lineage.length || !this.#fleet) return "";
     const pointsById = new Map(this.#points.map((point) => [point.client.client_id, point]));
     const [own, ...neighbors] = this.#lineage.map(({ client_id, weight }) => ({ point: pointsById.get(client_id), weight }));
-    if (!own?.point) return;
     context.strokeStyle = "#93b4f5";
     for (const { point, weight } of neighbors.filter(({ point }) => point)) {
-      context.beginPath();
-      context.moveTo(own.point.x, own.point.y);
-      context.lineTo(point.x, point.y);
-      context.stroke();
-      fillCircle(context, point, 2 + 8 * Math.sqrt(weight), LINEAGE_CLASSES[1].color);
+      if (own.point) {
+        context.beginPath();
+        context.moveTo(own.point.x, own.point.y);
+        context.lineTo(point.x, point.y);
+        context.stroke();
+      }
+      fillCircle(context, point, 3 + 10 * Math.sqrt(weight), LINEAGE_CLASSES[1].color);
     }
+    if (!own.point) return " This client is not among them.";
     context.globalAlpha = 1;
     fillCircle(context, own.point, 5, LINEAGE_CLASSES[0].color);
+    return "";
   }
 
   #findPoint({ offsetX, offsetY }) {
@@ -118,7 +185,8 @@ export class FleetMap {
     if (!point) return;
     const { client_id, upload_age_s, self_weight } = point.client;
     this.#tooltip.textContent = `${client_id} · ${formatAge(upload_age_s)} · self weight ${formatPercent(self_weight)}`;
-    Object.assign(this.#tooltip.style, { left: `${point.x}px`, top: `${point.y}px` });
+    const transform = `translate(${(-100 * point.x) / this.#canvas.clientWidth}%, -140%)`;
+    Object.assign(this.#tooltip.style, { left: `${point.x}px`, top: `${point.y}px`, transform });
   }
 }
 

@@ -1,0 +1,139 @@
+"""One client's retained versions, by number or by time, from this node's replica.
+
+The time of a version is that of the client's own upload in it. Version numbers have gaps after a restore.
+"""
+
+import asyncio
+import collections
+
+from msgspec import Struct
+
+from fedkin.attention.signals import Signals, compute_signals
+from fedkin.ledger.replica import Replica
+from fedkin.ledger.state import Client, Model
+from fedkin.protocol.messages import LineageEntry, ModelInfo
+from fedkin.server.dashboard.client_table import STEP_PAUSE_S, FleetClient, describe_client, get_age_s
+from fedkin.server.models import describe_model
+
+MAX_PAGE_VERSION_COUNT = 48
+MAX_SAMPLED_VERSION_COUNT = 256
+MAX_LISTED_NEIGHBOR_COUNT = 100
+_STEP_VERSION_COUNT = 32
+
+
+class ModelSummary(Struct, frozen=True):
+    model: ModelInfo
+    signals: Signals
+    upload_age_s: int
+    uploaded_at_s: float
+
+
+class ClientHistory(Struct, frozen=True):
+    """`models` holds up to 48 retained versions, newest first."""
+
+    client: FleetClient
+    models: list[ModelSummary]
+    has_older_models: bool
+
+
+class NeighborShare(Struct, frozen=True):
+    """`version_fraction` is the fraction of the versions that have an upload of the client as an input."""
+
+    client_id: str
+    mean_weight: float
+    version_fraction: float
+
+
+class NeighborSummary(Struct, frozen=True):
+    """The means are over `sample_count` evenly spaced ones of the period's `version_count` versions.
+
+    `inputs` has the client itself, and then the 100 heaviest of its `neighbor_count` neighbors.
+    """
+
+    version_count: int
+    sample_count: int
+    neighbor_count: int
+    inputs: list[NeighborShare]
+
+
+class HistoryReader:
+    """Each method yields to the event loop between its lookups, and raises `HistoryIncompleteError`."""
+
+    def __init__(self, replica: Replica, federation: str, client: Client) -> None:
+        self._replica = replica
+        self._federation = federation
+        self._client = client
+
+    async def read_page(self, max_version: int, limit: int) -> ClientHistory:
+        summaries = await self.summarize_models(max_version, limit + 1)
+        return ClientHistory(describe_client(self._client), summaries[:limit], len(summaries) > limit)
+
+    async def summarize_models(self, max_version: int, limit: int) -> list[ModelSummary]:
+        """Return the newest versions first. The last one has a turnover of 0, for lack of a predecessor."""
+        summaries = []
+        previous_lineage: list[LineageEntry] = []
+        for model in reversed(self._list_models(max_version, limit)):
+            if description := await self._describe_model(model):
+                info, time_s = description
+                signals = compute_signals(info.lineage, previous_lineage)
+                summaries.append(ModelSummary(info, signals, get_age_s(time_s), time_s))
+                previous_lineage = info.lineage
+        return summaries[::-1]
+
+    async def find_last_version(self, before_s: float) -> int:
+        """Return the highest number such that all retained versions up to it precede Unix time `before_s`."""
+        low, high = 0, self._client.version
+        while low < high:
+            await asyncio.sleep(STEP_PAUSE_S)
+            middle = (low + high + 1) // 2
+            models = self._list_models(middle, 1)
+            uploads = self._replica.find_uploads([model.own_upload_id for model in models])
+            if uploads and uploads[0].received_at_s >= before_s:
+                high = models[0].version - 1
+            else:
+                low = middle
+        return low
+
+    async def summarize_neighbors(self, start_s: float, end_s: float) -> NeighborSummary:
+        version_count, models = await self._sample_models(
+            await self.find_last_version(start_s), await self.find_last_version(end_s)
+        )
+        weights: collections.defaultdict[str, list[float]] = collections.defaultdict(list)
+        for model in models:
+            if description := await self._describe_model(model):
+                for entry in description[0].lineage:
+                    weights[entry.client_id].append(entry.weight)
+        own_id = self._client.client_id
+        count = len(weights.get(own_id, ()))
+        client_ids = sorted(weights, key=lambda client_id: (client_id != own_id, -sum(weights[client_id])))
+        inputs = [
+            NeighborShare(client_id, sum(weights[client_id]) / count, len(weights[client_id]) / count)
+            for client_id in client_ids[: 1 + MAX_LISTED_NEIGHBOR_COUNT]
+        ]
+        return NeighborSummary(version_count, count, len(client_ids[1:]), inputs)
+
+    async def _sample_models(self, after_version: int, max_version: int) -> tuple[int, list[Model]]:
+        """Return the number of versions in the range, and evenly spaced ones of them."""
+        sample: list[Model] = []
+        count, stride = 0, 1
+        while max_version > after_version and (models := self._list_models(max_version, _STEP_VERSION_COUNT)):
+            models_in_range = [model for model in models if model.version > after_version]
+            sample += models_in_range[-count % stride :: stride]
+            count += len(models_in_range)
+            if len(sample) > MAX_SAMPLED_VERSION_COUNT:
+                sample, stride = sample[::2], 2 * stride
+            max_version = models[-1].version - 1
+            await asyncio.sleep(STEP_PAUSE_S)
+        return count, sample
+
+    async def _describe_model(self, model: Model) -> tuple[ModelInfo, float] | None:
+        """Return the version and its time, or None if it expired after it was listed."""
+        await asyncio.sleep(STEP_PAUSE_S)
+        upload_ids = model.get_upload_ids()
+        inputs = self._replica.find_uploads(upload_ids)
+        if len(inputs) < len(upload_ids):
+            return None
+        return describe_model(model, inputs), inputs[0].received_at_s
+
+    def _list_models(self, max_version: int, limit: int) -> list[Model]:
+        return self._replica.list_models(self._federation, self._client, max_version, limit)

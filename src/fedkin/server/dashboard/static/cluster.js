@@ -1,0 +1,76 @@
+// The cluster's nodes and activity.
+
+import { createPoller } from "./api.js";
+import { renderChart } from "./chart.js";
+import { createBadge, createCard, createElement, createLegend, createNote, renderTable } from "./elements.js";
+import { formatAge, formatBytes, formatLatency, formatNumber } from "./format.js";
+
+const RATE_LINES = [
+  { label: "syncs", color: "#2563eb", field: "syncs_per_s" },
+  { label: "errors", color: "#c62828", field: "errors_per_s" },
+];
+const LATENCY_LINES = [
+  { label: "p50", color: "#2563eb", field: "p50_s" },
+  { label: "p99", color: "#f59e0b", field: "p99_s" },
+];
+const NODE_COLUMNS = [
+  ["Node", "left"],
+  ["Endpoint", "left optional"],
+  ["State", "left"],
+  ["Repair backlog"],
+  ["Lost uploads"],
+  ["Applied round", "optional"],
+  ["Fragments", "optional"],
+  ["Cache", "optional"],
+];
+
+export function createNodesCard(tiles) {
+  const note = createNote("");
+  const card = createCard("Nodes", "span-8", note);
+  function showHealth({ overview, isCurrent }) {
+    if (isCurrent) updateNodeTiles(tiles, overview);
+    else for (const tile of [tiles.failures, tiles.nodes]) tile.update("Unknown", "No current answer from this node", "neutral");
+    if (!overview) return;
+    note.textContent = `As node ${overview.node_index} sees them`;
+    renderTable(card.body, NODE_COLUMNS, overview.status.nodes.map((node) => createNodeRow(node, isCurrent)));
+  }
+  return { element: card.element, showHealth };
+}
+
+function updateNodeTiles(tiles, { status, accepts_uploads }) {
+  const { nodes, has_quorum, tolerable_failure_count: failureCount } = status;
+  const maxFailureCount = Math.floor((nodes.length - 1) / 2);
+  const tone = failureCount === maxFailureCount ? "good" : failureCount > 0 ? "warning" : "bad";
+  if (accepts_uploads) tiles.failures.update(formatNumber(failureCount), `of ${maxFailureCount} with all nodes ready`, tone);
+  else tiles.failures.update(has_quorum ? "Disks full" : "No quorum", "Uploads are refused", "bad");
+  const readyCount = nodes.filter((node) => node.state === "ready").length;
+  const backlog = nodes.reduce((sum, node) => sum + node.repair_backlog, 0);
+  tiles.nodes.update(`${readyCount} of ${nodes.length}`, `${formatNumber(backlog)} fragments to repair`, readyCount < nodes.length ? "warning" : "");
+}
+
+function createNodeRow(node, isCurrent) {
+  const isKnown = isCurrent && node.state !== "unreachable";
+  const states = [isCurrent ? node.state : "unknown", ...(isKnown && node.is_slow ? ["slow"] : [])];
+  const figures = [
+    formatNumber(node.repair_backlog),
+    createElement("span", node.lost_upload_count ? "bad" : "", formatNumber(node.lost_upload_count)),
+    formatNumber(node.applied_position),
+    formatBytes(node.fragment_bytes),
+    formatBytes(node.cache_bytes),
+  ];
+  return [node.index, node.endpoint, createElement("span", "badges", ...states.map(createBadge)), ...figures.map((figure) => (isKnown ? figure : "–"))];
+}
+
+export function createActivityCards(tiles, signal) {
+  const rate = createCard("Sync rate, all nodes", "span-6", createLegend(RATE_LINES));
+  const latency = createCard("Sync latency on the server", "span-6", createLegend(LATENCY_LINES));
+  createPoller(rate.element, 5, signal, ({ interval_s, points, last_minute }) => {
+    tiles.rate.update(formatNumber(last_minute.syncs_per_s, 1), `${formatNumber(last_minute.errors_per_s, 1)} errors/s, last minute`);
+    tiles.latency.update(formatLatency(last_minute.p99_s), `p50 ${formatLatency(last_minute.p50_s)}, last minute`);
+    const getSeries = (lines) => lines.map(({ color, field }) => ({ color, values: points.map((point) => point[field]) }));
+    const labels = { firstLabel: formatAge(points.length * interval_s), lastLabel: "now" };
+    renderChart(rate.body, getSeries(RATE_LINES), { ...labels, minLimit: 2, formatValue: (value) => `${formatNumber(value)}/s` });
+    renderChart(latency.body, getSeries(LATENCY_LINES), { ...labels, minLimit: 0.02, formatValue: formatLatency });
+  })("/v1/cluster/activity");
+  return [rate.element, latency.element];
+}

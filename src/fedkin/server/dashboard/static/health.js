@@ -1,0 +1,73 @@
+// Watches the node that serves the page, and words what an operator must know about the cluster.
+
+import { fetchJson, waitForNextPoll } from "./api.js";
+import { createElement } from "./elements.js";
+import { formatNumber, formatTime } from "./format.js";
+
+const INTERVAL_S = 2;
+const TIMEOUT_S = 4;
+const PHASE_MESSAGES = {
+  importing: "is being imported, and serves no clients yet.",
+  suspended: "was restored from a backup, and serves no clients until 'fedkin federation resume'.",
+  paused: "is paused for a move. Its clients wait.",
+  moved: "has moved, and this cluster shows its state before the move. Its clients use",
+};
+
+/**
+ * Calls `listener` with {overview, receivedAt, isCurrent, hasFailed} after each request. `overview` is the last
+ * answer. It is not current after a failure, or after a time in which the hidden tab did not ask.
+ */
+export async function watchHealth(signal, listener) {
+  let health = { overview: null, receivedAt: null };
+  while (!signal.aborted) {
+    if (health.isCurrent && Date.now() - health.receivedAt > 1000 * (INTERVAL_S + TIMEOUT_S)) {
+      listener({ ...health, isCurrent: false });
+    }
+    try {
+      const overview = await fetchJson("/v1/cluster/overview", signal, TIMEOUT_S);
+      health = { overview, receivedAt: Date.now(), isCurrent: true, hasFailed: false };
+    } catch {
+      health = { ...health, isCurrent: false, hasFailed: true };
+    }
+    if (!signal.aborted) listener(health);
+    await waitForNextPoll(INTERVAL_S, signal);
+  }
+}
+
+export function createAlerts(health, federationName) {
+  if (health.hasFailed) return [createConnectionAlert(health)];
+  if (!health.isCurrent) return [];
+  const { status, accepts_uploads, node_index, federations } = health.overview;
+  const listNodes = (matches) => status.nodes.filter(matches).map(({ index }) => `node ${index}`).join(", ");
+  const alerts = [];
+  const addAlert = (tone, ...content) => alerts.push(createElement("p", tone, ...content));
+  const fullNodes = listNodes(({ state }) => state === "disk_full");
+  if (!status.has_quorum) {
+    addAlert("bad", `Node ${node_index}, which serves this page, has no quorum or is catching up. It refuses uploads, and its data may be out of date.`);
+  } else if (!accepts_uploads) {
+    addAlert("bad", `Uploads are refused, because too few nodes have disk space. The disk is full on ${fullNodes}.`);
+  }
+  if (fullNodes && (accepts_uploads || !status.has_quorum)) addAlert("warning", `The disk is full on ${fullNodes}.`);
+  // Every node that lacks a lost upload counts it, so the sum would be too high.
+  const lostCount = Math.max(...status.nodes.map((node) => node.lost_upload_count));
+  if (lostCount) addAlert("bad", `Acknowledged uploads are lost: no node can restore at least ${formatNumber(lostCount)}.`);
+  const slowNodes = listNodes((node) => node.is_slow && node.state !== "unreachable");
+  if (slowNodes) addAlert("warning", `The other nodes skip ${slowNodes} because of late answers.`);
+  const federation = federations.find(({ name }) => name === federationName);
+  if (federation && federation.phase !== "active") {
+    addAlert("warning", `The federation ${federationName} ${PHASE_MESSAGES[federation.phase]} ${federation.moved_endpoints.join(", ")}`);
+  }
+  return alerts;
+}
+
+function createConnectionAlert({ overview, receivedAt }) {
+  const alert = createElement("p", "bad", `The node at ${location.host} does not answer, so the cluster's state is unknown.`);
+  if (!overview) return alert;
+  alert.append(` This page is out of date since ${formatTime(receivedAt / 1000)}.`);
+  const others = overview.status.nodes.filter(({ index }) => index !== overview.node_index);
+  if (others.length) alert.append(" Try");
+  for (const { index, endpoint } of others) {
+    alert.append(" ", Object.assign(createElement("a", "", `node ${index}`), { href: `${endpoint}/${location.hash}` }));
+  }
+  return alert;
+}
