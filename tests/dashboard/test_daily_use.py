@@ -137,7 +137,7 @@ def test_every_retained_version_opens_by_page_date_and_address(page, cluster):
     expect_inputs(page, cluster, "store-00", 2)
     expect(page.get_by_role("button", name="Older")).to_be_disabled()
 
-    page.get_by_label("Until").fill(OLD_DATE)
+    page.get_by_label("Until", exact=True).fill(OLD_DATE)
     expect_inputs(page, cluster, "store-00", 1)
     expect(page.locator(".heading .note")).to_contain_text(OLD_DATE)
     page.get_by_label("To", exact=True).fill(OLD_DATE)

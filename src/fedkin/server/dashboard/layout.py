@@ -44,7 +44,8 @@ def _scale_to_unit_square(positions: Matrix) -> Matrix:
 
 def _compute_offsets(positions: Matrix) -> Matrix:
     """Spread each grid cell's points evenly over a disc, since t-SNE contracts a small group to a point."""
-    cells = (_GRID_CELL_COUNT * positions).astype(np.intp) @ [1, _GRID_CELL_COUNT + 1]
+    columns, rows = (_GRID_CELL_COUNT * positions).astype(np.intp).T
+    cells = rows * (_GRID_CELL_COUNT + 1) + columns
     counts = np.bincount(cells)
     ranks = np.argsort(np.argsort(cells, kind="stable")) - (counts.cumsum() - counts)[cells]
     radii = np.sqrt(ranks) * np.minimum(_POINT_RADIUS, _MAX_DISC_RADIUS / np.sqrt(counts[cells]))
