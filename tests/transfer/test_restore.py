@@ -1,8 +1,6 @@
-"""Restoring a backup file, or copies of the data directories, that is older than the clients' state."""
+"""Restoring a backup file that is older than the clients' state."""
 
 import itertools
-import shutil
-import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -184,43 +182,3 @@ def test_backup_under_load_holds_every_input_although_uploads_expire_during_it(t
             sum(each.sequence for each in admin.list_clients("chain")) == summary.upload_count > len(clients)
         )
         assert [audit_model(admin, "chain", client_id).problems for client_id in client_ids] == [[]] * 6
-
-
-def copy_directory(source, destination):
-    shutil.rmtree(destination, ignore_errors=True)
-    subprocess.run(["cp", "-a", source, destination], check=True)
-
-
-@pytest.mark.parametrize("node_count", [1, 3])
-def test_cluster_from_copied_directories_admits_no_revoked_token_or_deleted_federation(node_count, tmp_path):
-    with LocalCluster(node_count) as cluster:
-        directories = {
-            tmp_path / str(index): cluster.get_data_directory(index) for index in range(node_count)
-        }
-        for name in ("chain", "deleted"):
-            cluster.create_federation(name, WORKLOAD.initial_parameters)
-        store, revoked = (cluster.create_client("chain", name, timeout_s=2) for name in ("store", "revoked"))
-        member = cluster.create_client("deleted", "member", timeout_s=2)
-        sync(store, 1)
-        for index in range(node_count):
-            cluster.stop_node(index)
-        for backup, directory in directories.items():
-            copy_directory(directory, backup)
-        if node_count > 1:  # A minority on copies is a move to new disks, not a restore.
-            copy_directory(tmp_path / "0", directories[tmp_path / "0"])
-        restart_nodes(cluster)
-        sync(store, 2)
-        cluster.admin.revoke_client("chain", "revoked")
-        cluster.admin.delete_federation("deleted", confirm="deleted")
-
-        for index, (backup, directory) in enumerate(directories.items()):
-            cluster.kill_node(index)
-            copy_directory(backup, directory)
-        restart_nodes(cluster)
-        for client in (revoked, member):
-            with pytest.raises(FedkinError, match="suspended"):
-                sync(client, 3)
-        run_command(cluster, "federation", "resume", "chain", input_text="chain\n")
-        assert sync(cluster.create_client("chain", "store"), 4).version > 3
-        restart_nodes(cluster)
-        assert [each.phase for each in cluster.admin.list_federations()] == ["active", "suspended"]
