@@ -42,3 +42,22 @@ Revoking every token would be safe, but 12,000 stores would need new files.
 
 **The redirect is an error body.** The first version had a route without a token for the new location. The body saves that
 route and a round trip. It arrives over TLS from a node that the old CA certifies, which is why a client may take a new CA from it.
+
+## Measurements
+
+`benchmarks/move.py`, one node to five, on 11 cores of a machine with a load average of 30 to 90. The model has 20,000
+parameters because 12,000 uploads of 200,000 need 48 GB in both clusters and the outboxes, which the disk did not have.
+No run had a violation or a failed call.
+
+| Run | Move | Pause | Longest time without a sync | p99 before / during the copy / from the pause |
+|---|---|---|---|---|
+| 12,000 clients, the sync path of 0.1.0 | 43.5 s | 1.1 s | 1.4 s | 0.13 / 2.7 / 3.6 s |
+| 12,000 clients | 37.8 s | 1.3 s | 2.6 s | 1.26 / 1.2 / 4.9 s |
+| The source killed at each step | 40.6 s | 8.0 s | 7.9 s | 0.07 / 4.9 / 15.1 s |
+| The destination killed at each step | 39.6 s | 13.8 s | 14.9 s | 0.10 / 0.27 / 21.6 s |
+| 1,500 clients with 200,000 parameters | 10.7 s | 0.24 s | 1.0 s | 0.07 / 0.25 / 1.3 s |
+
+With kills, the pause is the time that the nodes need to start again. The copy ran at 30 MB/s with small uploads and at
+140 MB/s with large ones, so work for each upload and row limits it before bytes do. It was not profiled. Syncs after the pause
+take longer than the pause: clients back off, follow the redirect with new handshakes, and arrive together. A history of
+millions of lineages was not measured.
