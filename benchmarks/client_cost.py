@@ -13,8 +13,8 @@ import numpy as np
 
 from fedkin.testing import LocalCluster
 
-PARAMETER_COUNT = 200_000
-SYNC_COUNT = 200
+PARAMETER_COUNTS = (1000, 52_500, 200_000)
+SYNC_COUNT = 100
 NEIGHBOR_COUNT = 32
 IDLE_CLIENT_COUNT = 1000
 
@@ -31,38 +31,45 @@ def measure_import_ms(statement: str) -> tuple[float, float]:
     return wall_ms, cpu_ms
 
 
-def create_parameters(generator: np.random.Generator) -> dict[str, np.ndarray]:
-    return {f"layer{index}": generator.random(PARAMETER_COUNT // 8, np.float32) for index in range(8)}
+def create_parameters(parameter_count: int) -> dict[str, np.ndarray]:
+    generator = np.random.default_rng()
+    return {f"layer{index}": generator.random(parameter_count // 4, np.float32) for index in range(4)}
+
+
+def measure_sync_ms(cluster: LocalCluster, federation: str, parameter_count: int, keep_alive: bool) -> float:
+    client = cluster.create_client(federation, "measured", keep_alive=keep_alive)
+    client.sync(create_parameters(parameter_count))
+    cpu_times = []
+    for _ in range(SYNC_COUNT):
+        parameters = create_parameters(parameter_count)
+        start = time.process_time()
+        client.sync(parameters)
+        cpu_times.append(time.process_time() - start)
+    return 1000 * statistics.median(cpu_times)
 
 
 def measure_syncs(tls: bool) -> None:
-    generator = np.random.default_rng(0)
     with LocalCluster(1, tls=tls, node_settings={"client_rate_per_s": 10_000}) as cluster:
-        cluster.create_federation("cost", create_parameters(generator))
-        for index in range(NEIGHBOR_COUNT):
-            cluster.create_client("cost", f"neighbor-{index}").upload(create_parameters(generator))
-        for keep_alive in (True, False):
-            client = cluster.create_client("cost", "measured", keep_alive=keep_alive)
-            client.sync(create_parameters(generator))
-            cpu_times = []
-            for _ in range(SYNC_COUNT):
-                parameters = create_parameters(generator)
-                start = time.process_time()
-                client.sync(parameters)
-                cpu_times.append(time.process_time() - start)
-            print(
-                f"sync, tls={tls}, keep_alive={keep_alive}: {1000 * statistics.median(cpu_times):.2f} ms CPU"
-            )
+        for parameter_count in PARAMETER_COUNTS:
+            federation = f"cost-{parameter_count}"
+            cluster.create_federation(federation, create_parameters(parameter_count))
+            for index in range(NEIGHBOR_COUNT):
+                cluster.create_client(federation, f"neighbor-{index}").upload(
+                    create_parameters(parameter_count)
+                )
+            for keep_alive in (True, False):
+                cpu_ms = measure_sync_ms(cluster, federation, parameter_count, keep_alive)
+                print(f"sync, {parameter_count=}, {tls=}, {keep_alive=}: {cpu_ms:.2f} ms CPU")
         client_ids = [f"idle-{index}" for index in range(IDLE_CLIENT_COUNT)]
-        cluster.create_credentials("cost", client_ids)
+        cluster.create_credentials(federation, client_ids)
         tracemalloc.start()
-        clients = [cluster.create_client("cost", client_id) for client_id in client_ids]
+        clients = [cluster.create_client(federation, client_id) for client_id in client_ids]
         print(f"idle client, tls={tls}: {tracemalloc.get_traced_memory()[0] / len(clients) / 1000:.1f} KB")
         tracemalloc.stop()
 
 
 if __name__ == "__main__":
-    for import_statement in ("import fedkin", "from fedkin import Client", "import numpy, aiohttp"):
+    for import_statement in ("import fedkin", "from fedkin import Client", "import numpy"):
         print("{}: {:.0f} ms, {:.0f} ms CPU".format(import_statement, *measure_import_ms(import_statement)))
     measure_syncs(tls=False)
     measure_syncs(tls=True)

@@ -79,7 +79,8 @@ class Generator:
                     task.add_done_callback(backlog.discard)
                 backlog_time = arrival_time if backlog else backlog_time
                 arrival_time += random.expovariate(rate_per_s if is_overload else light_rate_per_s)
-                await asyncio.sleep(arrival_time - time.time())
+                if (delay_s := arrival_time - time.time()) > 0:
+                    await asyncio.sleep(delay_s)
 
 
 def run_generator(clients: list[Credentials], parameter_count: int, method: str, *arguments) -> list[Sample]:
@@ -104,7 +105,9 @@ def main(factor: float, node_count: int, parameter_count: int, duration_s: float
     command = ["taskset", "--cpu-list", str(server_core), sys.executable, "-m", "fedkin"]
     count = len(generator_cores)
     with (
-        multiprocessing.Pool(count) as pool,
+        multiprocessing.Pool(
+            count, os.setsid
+        ) as pool,  # The scheduler shares cores equally between sessions.
         LocalCluster(node_count, tls=True, node_command=command) as cluster,
     ):
         cluster.create_federation("load", {"weights": np.zeros(parameter_count, np.float32)})
