@@ -85,3 +85,62 @@ a factor of N in a bound that has a factor of 100 to spare.
 Writing each of 12,000 credentials files with its own `fsync` and a directory `fsync` took 26 s, even from 32 threads.
 Writing them to a staging directory, syncing once and renaming takes 6.5 to 7.6 s for the whole command on the same
 loaded machine. In both, a token becomes valid only after its file is durable, so an interrupted run can be repeated.
+
+## Refusing is too expensive for heavy overload
+
+A refusal with `Retry-After` costs a handshake, and so does the first probe of a queued client. At five times the capacity
+there are several of each per sync. So past 256 refusals over a quarter of the completions, a node whose queue is half
+full accepts connections itself and answers with a seven-byte TLS alert. Granian's descriptors point at another listener meanwhile.
+
+| Alternative | Why not |
+|---|---|
+| Drop SYNs, or stop accepting | Silence looks like a failed node, so clients race the others and give up after 15 s |
+| Always decline when the queue is full | An ordinary front would lose `Retry-After`, and curl and 0.1.0 a clear error |
+
+The price is that health checks and scrapes on new connections are declined too.
+
+`benchmarks/overload.py`: three nodes on one core, 210 KB, one minute. Goodput per CPU second of the nodes, against the closed-loop
+peak just before. The machine's load average was 35 to 100, and the peak itself moved between 91 and 157. Each row adds to the last.
+
+| Version | Twice | Five times |
+|---|---|---|
+| 0bfaa27 (its generators reached only 0.8 times the peak, and still) | 57% | |
+| Decline once 10 s of work is refused; probes wait for the queue delay that a node states | 81% | |
+| 5 s; decline in batches; back off 2 to 10 s | | 75%, with starved generators |
+| The new sync path; clients lengthen their timers when these are late | | 91% (40 s) |
+| Queue of at most 3 s | 75% | |
+| Count refusals instead of their backlog; count bodies in transit | 92%, 137% | 52%, FINAL |
+
+At twice the capacity the backlog rule hovered at its threshold and paid one full refusal per sync. Over 100% is partly larger
+rounds and fewer probes than in the closed loop, and partly noise. In the run with 52%, three other benchmarks shared the
+generators' cores, and most syncs failed after few attempts, as they did with starved generators before. I did not prove that cause.
+In a diagnostic run at six times, a node completed about 54 syncs/s while it declined 450, against 38 at the peak. No sync over 1 s started after a
+backlog's end in any run of the last three rows. At five times, over half of the syncs reach the client's limit of 150 s, since
+the backlog is four minutes of work.
+
+## Connections without a token
+
+Granian accepts without a limit and has no list of connections. The node watches its lowest free descriptor, finds the HTTP sockets
+in its own table, and shuts down those that have been silent longest. Three wrong versions came first:
+
+| Version | Failure |
+|---|---|
+| Only close idle connections | A flood outran it at a limit of 1,024, and the scrubber's `open` stopped the node. File opens now wait |
+| Also stop accepting | At EMFILE Granian spins on `accept` and closes nothing, even on an empty listener. A reserve of 16 descriptors ends that |
+| Decline meanwhile, and order by the last reply | Real clients waited up to 18 s, and a waiting request looked older than answered ones |
+
+Two processes opening connections as fast as they can for 12 s, while one client syncs through the same node:
+
+| Open-file limit | Connections | Node | Sync, median and maximum |
+|---|---|---|---|
+| 20,000 | 60,000 | No EMFILE | 0.07, 0.56 s |
+| 1,024 | 24,000 | Runs; brief EMFILE | 2.6, 14 s |
+| 256 | 15,000 | Runs; brief EMFILE | 1.2, 2.2 s |
+
+This is no hard bound. Only owning `accept` would give one ([http-server.md](http-server.md)).
+
+## Steering
+
+A store's hints are 15 minutes old, so the node decides: it redirects the share of first attempts by which its queue delay exceeds
+1.5 times the median plus 0.1 s, to the better half of its peers. With one of five nodes running a quarter of the time, at 200 syncs/s, that
+node answered 16% of the requests and p99 was 0.9 s. I did not run that without steering, so its gain is not known.

@@ -70,3 +70,23 @@ unsent part of the body.
 
 Passing the socket overrides a private method, and Granian calls its embedded server experimental. The dependency is
 therefore limited to one minor version, and `tests/http/` checks the rows that a client can observe.
+
+## Would a server of our own be cheaper?
+
+Granian cannot limit or pause its accept loop, which [admission.md](admission.md) needs. So I measured three minimal servers on
+Python's `ssl`, with no HTTP parser, against it. CPU ms per exchange with a new connection, X25519 and `100 Continue`, in total
+and on the event loop; on a busy machine (`experiments/http_servers/minimal_servers.py`):
+
+| Server | 4 KB | 210 KB | 800 KB | Totals of a second run |
+|---|---|---|---|---|
+| Granian, 2 threads | 1.02, 0.16 | 1.32, 0.18 | 3.17, 0.44 | 0.73, 1.21, 2.07 |
+| `SSLObject` on the loop | 0.94, 0.94 | 1.43, 1.43 | 3.21, 3.21 | 0.55, 1.62, 3.88 |
+| aiofastnet on the loop | 1.02, 1.02 | 1.61, 1.61 | 3.19, 3.19 | 1.00, 1.12, 2.32 |
+| Blocking sockets on threads | 1.56, 0.08 | 2.02, 0.09 | 5.24, 0.21 | 0.66, 0.81, 1.92 |
+
+A sync already takes over 2 ms of the loop, which rules out the middle two. I rejected threads on the first run; the second
+contradicts it, so that question is open. Both had an idle loop, whereas a real thread waits for the GIL after each 16 KB
+record. Threads with our own `accept` would give a hard limit on connections. Granian stays for now. In a real node its threads took about 0.5, 1.0 and
+2.7 ms per sync at these sizes, against 0.8 ms for AES-GCM alone at 800 KB. Granian takes a response only as one `bytes`, so the join
+of header and payload stays; it was 0.2% of the samples at 4 KB. The largest gain was the client's key exchange group
+([client-transport.md](client-transport.md)).

@@ -127,10 +127,12 @@ class Admission:
             return 2 * (time.monotonic() - start_time)
         return 0.0
 
-    def admit(self, client_key: Hashable | None, kind: RequestKind, size_bytes: int) -> Reservation:
+    def admit(
+        self, client_key: Hashable | None, kind: RequestKind, size_bytes: int, *, is_repeated: bool = False
+    ) -> Reservation:
         """Reserve `size_bytes` until `release`. A `client_key` of None has no limits of its own."""
         size_bytes = min(max(size_bytes, MIN_REQUEST_BYTES), self._max_admitted_bytes)
-        if client_key is not None:
+        if client_key is not None and not is_repeated:
             self._check_client_limits(client_key)
         if cause := self._make_room(kind, size_bytes):
             raise QueueFullError(cause, self.reserve_retry_delay_s(kind))

@@ -84,7 +84,6 @@ class ClientRoutes:
         client_key = _get_client_key(caller)
         if etag and self._node.is_serving:
             request.admit(client_key, 0)
-            client_key = None  # The client's rate is charged once.
             if headers := await self._validate_etag(caller, etag, min_version):
                 return Response(b"", SAFETENSORS_TYPE, 304, headers)
         request.admit(client_key, caller.schema.declared.size_bytes)

@@ -120,11 +120,12 @@ class Request:
     def admit(self, client_key: Hashable | None, response_bytes: int) -> None:
         """Admit a request without a body. Its memory is reserved until the response has left the process.
 
-        This replaces an earlier admission of the request.
+        This replaces an earlier admission of the request, and does not count against the client's rate again.
         """
+        is_repeated = self._reservation is not None
         self.release()
         self._reservation = self._admission.admit(
-            client_key, "read" if response_bytes else "query", response_bytes
+            client_key, "read" if response_bytes else "query", response_bytes, is_repeated=is_repeated
         )
 
     async def receive_body(self, client_key: Hashable | None, max_body_bytes: int) -> bytes:
