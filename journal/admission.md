@@ -109,7 +109,7 @@ peak just before. The machine's load average was 35 to 100, and the peak itself 
 | 5 s; decline in batches; back off 2 to 10 s | | 75%, with starved generators |
 | The new sync path; clients lengthen their timers when these are late | | 91% (40 s) |
 | Queue of at most 3 s | 75% | |
-| Count refusals instead of their backlog; count bodies in transit | 92%, 137% | 52%, FINAL |
+| Count refusals instead of their backlog; count bodies in transit | 92%, 137% | 52%, 88% |
 
 At twice the capacity the backlog rule hovered at its threshold and paid one full refusal per sync. Over 100% is partly larger
 rounds and fewer probes than in the closed loop, and partly noise. In the run with 52%, three other benchmarks shared the
