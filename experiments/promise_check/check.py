@@ -15,10 +15,16 @@ from pathlib import Path
 from typing import NamedTuple
 
 MAX_REFUSAL_S = 5
-MAX_BLEND_ERROR = 1e-6
 MAX_COMPLETION_S = 60
-REFUSAL_CODES = ("upload_refused", "unavailable", "overloaded", "rate_limited", "authentication_failed")
-RETRYABLE_STATUSES = (None, 429, 503, 504)
+REFUSAL_CODES = (
+    "upload_refused",
+    "unavailable",
+    "overloaded",
+    "rate_limited",
+    "authentication_failed",
+    "federation_moved",
+)
+RETRYABLE_STATUSES = (None, 421, 429, 503, 504)
 
 
 class Commit(NamedTuple):
@@ -51,12 +57,15 @@ class Checker:
         self.case_counts, self.failures, self.figures = Counter(), defaultdict(list), defaultdict(list)
         self.attempts, self.commits, self.models, self.revoked_at = defaultdict(list), {}, {}, {}
         self.sequences, self.versions = defaultdict(list), defaultdict(list)
+        self.erasures = {}
+        """By client, the start of the first request and the end of the acknowledged one."""
 
     def run_checks(self):
         for event in self.events:
             self.index_event(event)
         self.check_commits()
         self.check_read_back()
+        self.check_version_counts()
         for event in self.events:
             if event["kind"] == "completion":
                 self.check_completion(event)
@@ -70,6 +79,8 @@ class Checker:
             if "is_stale" in event:
                 self.check_freshness(event)
                 self.check_model(event)
+            if event["status"] == 304:
+                self.check_unmodified(event)
             if state := event.get("state"):
                 is_current = state["highest_sequence"] >= get_floor(self.sequences, event)
                 is_current &= state["version"] >= get_floor(self.versions, event)
@@ -94,7 +105,11 @@ class Checker:
     def index_event(self, event):
         if "sent" in event:
             self.attempts[event["client"], event["number"]].append(event)
-        if event["kind"] == "revoke" and event["status"] in (200, 204):
+        if event["kind"] == "erase":
+            start_s, end_s = self.erasures.get(event["client"], (math.inf, math.inf))
+            end_s = min(end_s, event["end"]) if event["status"] == 200 else end_s
+            self.erasures[event["client"]] = min(start_s, event["start"]), end_s
+        if event["kind"] in ("revoke", "erase") and event["status"] in (200, 204):
             self.revoked_at.setdefault(event["client"], event["end"])
         receipts = [event["receipt"]] if event.get("receipt") else []
         for entry in receipts + event.get("model", {}).get("lineage", []):
@@ -134,7 +149,30 @@ class Checker:
             elif (event["kind"], event.get("tag"), event["status"]) == ("download", "final", 200):
                 reads[event["client"], event["number"]] = event["received"]
         for key, commit in self.commits.items():
-            self.expect("2 read back at the end", reads.get(key) == commit.digest, key)
+            if key[0] in self.erasures:
+                self.expect("an erased upload is not returned", key not in reads, key)
+            else:
+                self.expect("2 read back at the end", reads.get(key) == commit.digest, key)
+
+    def check_version_counts(self):
+        previous = {}
+        for (client, version), model in sorted(self.models.items()):
+            lineage = model["lineage"]
+            if lineage and (earlier := previous.get(client)) and earlier[0] < version:
+                is_rebuilt = earlier[0] + 1 < version or any(
+                    each["client_id"] in self.erasures for each in earlier[1]
+                )
+                is_newer = lineage[0]["sequence"] > earlier[1][0]["sequence"]
+                self.expect("10 a new version has a new upload", is_newer or is_rebuilt, model)
+            if lineage:
+                previous[client] = version, lineage
+
+    def check_unmodified(self, event):
+        version = int(event["headers"]["Fedkin-Version"])
+        self.expect("API 304 only for the stated ETag", event["headers"]["ETag"] == event["etag"], event)
+        is_stale = event["headers"]["Fedkin-Stale"] == "true"
+        model = self.models[event["client"], version]
+        self.check_freshness(event | {"model": model, "is_stale": is_stale})
 
     def check_completion(self, event):
         faults = self.find_faults(event["start"], event["end"])
@@ -152,15 +190,18 @@ class Checker:
 
     def check_status_code(self, event):
         status, tag = event["status"], event.get("tag")
-        if status is not None and status >= 300:
-            self.expect("API errors are documented", status in (401, 404, 409, 429, 503, 504), event)
+        if status is not None and status >= 400:
+            is_documented = status in (401, 404, 409, 421, 429, 503, 504)
+            is_documented |= status == 410 and event.get("client") in self.erasures
+            self.expect("API errors are documented", is_documented, event)
             has_retry_after = "Retry-After" in event["headers"]
             self.expect("API Retry-After if retryable", has_retry_after == (status >= 429), event)
         if tag == "foreign":
-            self.expect("another party's token is rejected", status in (401, None, 429, 503), event)
+            self.expect("another party's token is rejected", status in (401, None, 421, 429, 503), event)
         elif tag == "old_token":
             # docs/threat-model.md allows a stale model, and `check_freshness` requires a fault for that.
-            is_allowed = status in (401, *RETRYABLE_STATUSES) or event.get("is_stale")
+            is_allowed = status in (401, *RETRYABLE_STATUSES) and "receipt" not in event
+            is_allowed |= event.get("headers", {}).get("Fedkin-Stale") == "true"
             self.expect("an old token is rejected", is_allowed, event)
             self.expect("an old token uploads nothing", (event["client"], 2) not in self.commits, event)
             self.figures[f"old token, {status}"].append(event["end"] - event["start"])
@@ -169,7 +210,7 @@ class Checker:
 
     def check_upload(self, event):
         status = event["status"]
-        if status == 200:
+        if "receipt" in event:
             receipt = event["receipt"]
             is_same = (receipt["client_id"], receipt["sequence"]) == (event["client"], event["number"])
             self.expect("1 a receipt names the upload", is_same and receipt["digest"] == event["sent"], event)
@@ -187,7 +228,7 @@ class Checker:
 
     def check_download(self, event):
         attempts = self.attempts[event["client"], event["number"]]
-        if commit := self.find_earlier_commit(event):
+        if (commit := self.find_earlier_commit(event)) and event["client"] not in self.erasures:
             self.expect("2 a committed upload is returned", event.get("received") == commit.digest, event)
         if all(item.get("code") in REFUSAL_CODES for item in attempts):
             self.expect("6 a refused upload does not exist", event["status"] == 404, event)
@@ -209,6 +250,11 @@ class Checker:
             self.expect("7 stale only with min_version", has_min_version, event)
             self.expect("7 stale only during a fault", self.find_faults(event["start"], event["end"]), event)
             return
+        is_excluded = all(
+            self.erasures.get(each["client_id"], (0, math.inf))[1] > event["start"]
+            for each in model["lineage"]
+        )
+        self.expect("current models exclude erased clients", is_excluded, event)
         self.expect("4 the version is current", model["version"] >= get_floor(self.versions, event), event)
         own_sequence = model["lineage"][0]["sequence"] if model["lineage"] else 0
         floor = max(get_floor(self.sequences, event), event["number"] if event["kind"] == "sync" else 0)
@@ -233,11 +279,9 @@ class Checker:
             "5 weights are positive with sum 1", min(weights) > 0 and abs(sum(weights) - 1) < 1e-6, event
         )
         self.figures["inputs"].append(len(weights))
-        if model["omitted_weight"] > 0.1:
-            self.figures["omitted_weight above 0.1"].append(model["omitted_weight"])
-        if "error" in event:
-            self.expect("5 every element is the weighted sum", 0 <= event["error"] < MAX_BLEND_ERROR, event)
-            self.figures["blend error in 1e-9"].append(event["error"] * 1e9)
+        self.expect("10 no weight is omitted", model["omitted_weight"] == 0, event)
+        if "reproduced" in event:
+            self.expect("5 the lineage reproduces every bit", event["reproduced"] == event["received"], event)
         if event["kind"] == "sync":
             start_s = min(item["start"] for item in self.attempts[event["client"], own["sequence"]])
             is_excluded = all(

@@ -22,7 +22,12 @@ MUTATIONS = {
     "second round id": (lambda e: is_ok(e, "upload", "follow_up"), lambda e: e["receipt"].update(round_id=1)),
     "refused but applied": (lambda e: is_ok(e, "sync", "probe"), lambda e: e.update(code="upload_refused")),
     "older version": (lambda e: is_ok(e, "model", "follow_up"), lambda e: e["model"].update(version=0)),
-    "wrong blend": (lambda e: "error" in e, lambda e: e.update(error=1e-5)),
+    "wrong blend": (lambda e: "reproduced" in e, lambda e: e.update(reproduced="0")),
+    "omitted neighbor": (lambda e: is_ok(e, "sync"), lambda e: e["model"].update(omitted_weight=0.01)),
+    "old 304": (
+        lambda e: e.get("status") == 304 and int(e["headers"]["Fedkin-Version"]) > 1,
+        lambda e: e["headers"].update({"Fedkin-Version": "1"}),
+    ),
     "stale sync": (lambda e: is_ok(e, "sync"), lambda e: e.update(is_stale=True)),
     "old token accepted": (
         lambda e: e.get("tag") == "old_token" and e["kind"] == "status",

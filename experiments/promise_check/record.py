@@ -1,6 +1,7 @@
 """Records raw HTTP exchanges with a cluster. It imports nothing from fedkin, only what docs/api.md describes.
 
-usage: record.py ADMIN_FILE HISTORY load DURATION_S PARAMETER_COUNT | record.py ADMIN_FILE HISTORY read-back
+usage: record.py ADMIN_FILE HISTORY load DURATION_S PARAMETER_COUNT ENCODING
+       record.py ADMIN_FILE HISTORY read-back
 The federation is named after HISTORY. All requests come from one process, so their times are comparable.
 """
 
@@ -13,20 +14,20 @@ import ssl
 import sys
 import time
 import tomllib
-import zlib
 from pathlib import Path
-from urllib.parse import urlsplit
+from urllib.parse import quote, urlsplit
 
 import aiohttp
-import blake3
-import numpy as np
 import safetensors.numpy
+from uploads import UPLOAD_CLASSES, compute_digest
 
 WRITER_COUNT = 120
 WRITES_PER_S = 12
 PROBES_PER_S = 4
 PROBER_COUNT = 100
 REVOCATION_INTERVAL_S = 3
+FIRST_ERASURE_S = 90
+"""Release 0.1.0 has no erasure, so an upgrade must end before this time."""
 REQUEST_TIMEOUT_S = 20
 REQUESTS = [
     ("sync", 2),
@@ -38,41 +39,7 @@ REQUESTS = [
     ("download", 1),
 ]
 FULL_COMPARISON_SHARE = 0.25
-RETRYABLE_STATUSES = (None, 429, 503, 504)
-
-
-class Uploads:
-    """Parameters as a function of (client_id, sequence, variant), so that any input can be recomputed."""
-
-    def __init__(self, parameter_count):
-        generator = np.random.default_rng(7)
-        self.parameter_count = parameter_count
-        self.centers = generator.standard_normal((3, parameter_count), np.float32)
-        self.noise = generator.standard_normal(parameter_count + 2**20, np.float32) / 10
-        self.keys_by_digest = {}
-
-    def create_values(self, client_id, sequence, variant):
-        offset = zlib.crc32(f"{client_id}/{sequence}/{variant}".encode()) % 2**20
-        values = (
-            self.centers[zlib.crc32(client_id.encode()) % 3] + self.noise[offset:][: self.parameter_count]
-        )
-        values[0] = (2 * sequence + variant) / 2**16
-        return values
-
-    def create_body(self, *key):
-        values = self.create_values(*key)
-        digest = blake3.blake3(values.tobytes()).hexdigest()
-        self.keys_by_digest[digest] = key
-        return safetensors.numpy.save({"w": values}), digest
-
-    def compute_blend_error(self, values, lineage):
-        """Return the largest difference between `values` and the lineage's weighted sum, or -1."""
-        if any(entry["digest"] not in self.keys_by_digest for entry in lineage):
-            return -1.0
-        total = np.zeros(self.parameter_count)
-        for entry in lineage:
-            total += np.float64(entry["weight"]) * self.create_values(*self.keys_by_digest[entry["digest"]])
-        return float(np.abs(total - values).max())
+RETRYABLE_STATUSES = (None, 421, 429, 503, 504)
 
 
 async def forbid_retry(request, handler):
@@ -83,13 +50,14 @@ async def forbid_retry(request, handler):
 
 
 class Recorder:
-    def __init__(self, admin_path, history_path, parameter_count):
+    def __init__(self, admin_path, history_path, parameter_count, encoding="float32"):
         admin = tomllib.loads(admin_path.read_text())
         self.endpoints, self.admin_token = admin["endpoints"], admin["admin_token"]
         self.nodes = range(len(self.endpoints))
+        self.encoding = encoding
         self.prefix = f"/v1/federations/{history_path.stem}"
         self.context = ssl.create_default_context(cadata=admin["ca_certificate"])
-        self.uploads = Uploads(parameter_count)
+        self.uploads = UPLOAD_CLASSES[encoding](parameter_count)
         self.file = history_path.open("a", buffering=1)
         self.random = random.Random(1)
         connector = aiohttp.TCPConnector(limit=0, keepalive_timeout=2, ssl=self.context)
@@ -104,14 +72,15 @@ class Recorder:
         self.file.write(json.dumps(event) + "\n")
         return event
 
-    async def send_request(self, node, method, path, token, body=None, **event):
-        event |= {"node": node, "status": None, "start": time.time()}
+    async def send_request(self, node, method, path, token, body=None, headers=(), **event):
+        node %= len(self.endpoints)
+        event |= {"node": node, "node_count": len(self.nodes), "status": None, "start": time.time()}
         try:
             async with self.session.request(
                 method,
                 self.endpoints[node] + self.prefix + path,
                 data=body,
-                headers={"Authorization": f"Bearer {token}"}
+                headers={"Authorization": f"Bearer {token}", **dict(headers)}
                 | ({"Content-Type": "application/json"} if method == "POST" else {}),
                 timeout=aiohttp.ClientTimeout(total=REQUEST_TIMEOUT_S),
             ) as response:
@@ -121,22 +90,22 @@ class Recorder:
         event |= {"status": response.status, "end": time.time()}
         event["headers"] = {
             name: response.headers[name]
-            for name in ("Fedkin-Version", "Fedkin-Stale", "Fedkin-Round-Id", "Retry-After")
+            for name in ("Fedkin-Version", "Fedkin-Stale", "Fedkin-Round-Id", "Retry-After", "ETag")
             if name in response.headers
         }
-        if response.status >= 300:
+        if response.status >= 400:
             event |= json.loads(content)
-        elif event["kind"] in ("sync", "model", "download"):
-            values = safetensors.numpy.load(content)["w"]
-            event["received"] = blake3.blake3(values.tobytes()).hexdigest()
+            if location := event.pop("location", None):
+                self.endpoints, self.nodes = location["endpoints"], range(len(location["endpoints"]))
+        elif event["kind"] in ("sync", "model", "download") and response.status != 304:
+            (tensor,) = safetensors.numpy.load(content).values()
+            event["received"] = compute_digest(tensor)
             if event["kind"] != "download":
                 header = json.loads(content[8 : 8 + int.from_bytes(content[:8], "little")])
                 event |= json.loads(header["__metadata__"]["fedkin"])
                 if event["model"]["lineage"] and self.random.random() < FULL_COMPARISON_SHARE:
                     lineage = event["model"]["lineage"]
-                    event["error"] = await asyncio.to_thread(
-                        self.uploads.compute_blend_error, values, lineage
-                    )
+                    event["reproduced"] = await asyncio.to_thread(self.uploads.compute_blend_digest, lineage)
         elif name := {"upload": "receipt", "lineage": "model", "status": "state"}.get(event["kind"]):
             event[name] = json.loads(content)
         return self.write_event(event)
@@ -151,10 +120,12 @@ class Recorder:
             "lineage": f"/models/{number}/lineage",
             "status": "",
         }[kind]
-        body = None
+        body, headers = None, {"If-None-Match": event["etag"]} if event.get("etag") else {}
         if kind in ("sync", "upload"):
             body, event["sent"] = self.uploads.create_body(client, number, variant)
             event["variant"] = variant
+            if self.random.random() < 0.5:
+                headers["Fedkin-Digest"] = event["sent"]
         node = self.random.choice(self.nodes) if node is None else node
         return await self.send_request(
             node,
@@ -162,6 +133,7 @@ class Recorder:
             f"/clients/{client}{path}",
             token or self.get_token(client),
             body,
+            headers,
             kind=kind,
             client=client,
             number=number,
@@ -171,11 +143,12 @@ class Recorder:
     async def retry(self, send_once):
         """Try one node after another, with a new attempt after each second without a response."""
         deadline, attempts = time.time() + 120, set()
-        for node in itertools.cycle(self.random.sample(self.nodes, len(self.nodes))):
+        for node in itertools.count(self.random.randrange(2**16)):
             attempts.add(start_task(send_once(node)))
             done, attempts = await asyncio.wait(attempts, timeout=1, return_when=asyncio.FIRST_COMPLETED)
             for event in (task.result() for task in done):
-                if event["status"] not in RETRYABLE_STATUSES or time.time() > deadline:
+                is_saved = event.get("code") == "model_pending"
+                if is_saved or event["status"] not in RETRYABLE_STATUSES or time.time() > deadline:
                     return event
             await asyncio.sleep(0.1)
 
@@ -219,7 +192,7 @@ class Recorder:
         await self.send_with_retries("download", client, sequence, tag="after_disconnect")
 
     async def run_writer(self, client, deadline):
-        sequence, version = 0, 0
+        sequence, version, etags = 0, 0, [None]
         while (delay_s := self.random.expovariate(WRITES_PER_S / WRITER_COUNT)) < deadline - time.time():
             await asyncio.sleep(delay_s)
             sequence += 1
@@ -228,11 +201,14 @@ class Recorder:
                 await self.upload_and_disconnect(client, sequence)
                 continue
             event = await self.send_with_retries("upload" if choice < 0.12 else "sync", client, sequence)
+            if event.get("code") == "model_pending":
+                event = await self.send_with_retries("model", client)
             self.write_event(
                 {"kind": "completion", "start": start, "end": time.time(), "status": event["status"]}
             )
             version = event["model"]["version"] if "model" in event else version
-            old_sequence = self.random.randint(1, sequence)
+            etags = [etags[-1], event.get("headers", {}).get("ETag")]
+            old_sequence = self.random.choice([sequence, self.random.randint(1, sequence)])
             follow_up = self.random.choice(
                 [
                     ("model",),
@@ -250,7 +226,8 @@ class Recorder:
                 ]
             )
             if follow_up:
-                start_task(self.send(None, follow_up[0], client, *follow_up[1:], tag="follow_up"))
+                etag = self.random.choice([None, *etags]) if follow_up[0] == "model" else None
+                start_task(self.send(None, follow_up[0], client, *follow_up[1:], tag="follow_up", etag=etag))
 
     async def run_probes(self, deadline):
         """Send uploads that are never retried, and reads, at a fixed rate however the cluster responds."""
@@ -267,7 +244,7 @@ class Recorder:
     async def revoke_or_rotate(self, index):
         client = f"revoked-{index}"
         await self.set_credentials([client], kind="enroll", client=client)
-        await self.send_with_retries("sync", client, 1)
+        etag = (await self.send_with_retries("sync", client, 1)).get("headers", {}).get("ETag")
         neighbor = f"writer-{index % WRITER_COUNT}"
         kind, *numbers = REQUESTS[index % len(REQUESTS)]
         start_task(self.send(None, kind, neighbor, *numbers, token=self.get_token(client), tag="foreign"))
@@ -275,6 +252,9 @@ class Recorder:
         await asyncio.sleep(REVOCATION_INTERVAL_S)
         if index % 2:
             event = await self.set_credentials([client], 1, kind="rotate", client=client)
+        elif index % 4 and index * REVOCATION_INTERVAL_S > FIRST_ERASURE_S:
+            path = f"/clients/{client}/data?confirm={client}"
+            event = await self.send_admin_request("DELETE", path, kind="erase", client=client)
         else:
             event = await self.send_admin_request(
                 "DELETE", f"/clients/{client}/credential", kind="revoke", client=client
@@ -282,26 +262,28 @@ class Recorder:
         assert event["status"] < 300, event
         for node in self.nodes:
             kind, *numbers = REQUESTS[(index + node) % len(REQUESTS)]
-            start_task(self.send(node, kind, client, *numbers, tag="old_token"))
+            start_task(self.send(node, kind, client, *numbers, tag="old_token", etag=etag))
             if index % 2:
                 start_task(
                     self.send(node, "status", client, token=self.get_token(client, 1), tag="new_token")
                 )
 
     async def run_load(self, duration_s):
-        initial = np.zeros(self.uploads.parameter_count, np.float32)
+        initial = self.uploads.initial
         self.write_event(
             {
                 "kind": "header",
                 "parameter_count": initial.size,
                 "node_count": len(self.nodes),
+                "encoding": self.encoding,
                 "end": 0,
-                "initial_digest": blake3.blake3(initial.tobytes()).hexdigest(),
+                "initial_digest": compute_digest(initial),
             }
         )
         writers = [f"writer-{index}" for index in range(WRITER_COUNT)]
+        query = "?settings=" + quote('{"encoding": "int8"}') if self.encoding == "int8" else ""
         created = await self.send_admin_request(
-            "PUT", "", safetensors.numpy.save({"w": initial}), kind="create"
+            "PUT", query, safetensors.numpy.save({"w": initial}), kind="create"
         )
         enrolled = await self.set_credentials(
             writers + [f"probe-{i}" for i in range(PROBER_COUNT)], kind="enroll"
@@ -341,12 +323,12 @@ def start_task(coroutine):
     return task
 
 
-async def main(admin_file, history_file, command, duration_s=0, parameter_count=0):
+async def main(admin_file, history_file, command, duration_s=0, parameter_count=0, encoding="float32"):
     events = []
     if command == "read-back":
         events = [json.loads(line) for line in Path(history_file).read_text().splitlines()]
-        parameter_count = events[0]["parameter_count"]
-    recorder = Recorder(Path(admin_file), Path(history_file), int(parameter_count))
+        parameter_count, encoding = events[0]["parameter_count"], events[0]["encoding"]
+    recorder = Recorder(Path(admin_file), Path(history_file), int(parameter_count), encoding)
     async with recorder.session:
         await (recorder.read_back(events) if events else recorder.run_load(float(duration_s)))
         while TASKS:
