@@ -2,14 +2,16 @@
 
 import asyncio
 import itertools
+import time
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
 
-from fedkin.protocol.errors import AuthenticationError, ModelPendingError, NotFoundError
+from fedkin.protocol.errors import AuthenticationError, ModelPendingError, NotFoundError, UnavailableError
 from fedkin.server.authentication import Caller, get_client
 from fedkin.server.federations import FederationRegistry
+from fedkin.server.models import ModelReader
 from fedkin.server.service import SyncService
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
@@ -64,3 +66,19 @@ def test_deletion_after_authentication_invalidates_only_a_client_token(generatio
     context = SimpleNamespace(registry=FederationRegistry(replica))
     with pytest.raises(error_type, match="was deleted"):
         get_client(context, Caller("f", "store", None, generation))
+
+
+async def test_node_with_a_quorum_refuses_a_read_instead_of_answering_it_with_an_older_model(monkeypatch):
+    client = SimpleNamespace(version=3, has_erased_input=False)
+    monkeypatch.setattr("fedkin.server.models.get_client", lambda context, caller: (None, client))
+    ledger = SimpleNamespace(wait_until_current=AsyncMock(), confirmed_at=time.monotonic())
+    context = SimpleNamespace(
+        ledger=ledger, has_peer_quorum=True, config=SimpleNamespace(max_stale_read_s=60)
+    )
+    models = ModelReader(context, None)
+    models.read_current_model = AsyncMock(side_effect=UnavailableError("the inputs were not loaded"))
+    models._recompute_model = AsyncMock(return_value=(None, b""))
+    with pytest.raises(UnavailableError, match="not loaded"):
+        await models.get_model(None, min_version=3)
+    ledger.wait_until_current.side_effect = UnavailableError("no quorum")
+    assert (await models.get_model(None, min_version=3)).envelope.is_stale

@@ -11,7 +11,7 @@ from fedkin.client.audit import audit_uploads
 from fedkin.protocol.errors import ExpiredError
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
-from tests.http.raw_client import RawClient, read_metrics
+from tests.http.raw_client import PARAMETER_COUNT, RawClient, create_body, read_metrics
 
 UPLOAD_COUNT = 24
 # Repair takes several seconds, as it does with a real amount of data.
@@ -77,3 +77,27 @@ def test_unrecoverable_uploads_are_reported_and_block_neither_readiness_nor_new_
         ).assert_error(410, "expired", "unrecoverable")
         for seed, client in enumerate(clients):
             assert {entry.sequence for entry in client.sync(create_parameters(10 + seed)).lineage} == {2}
+
+
+def test_node_with_a_full_disk_serves_but_is_not_ready():
+    with LocalCluster(1, node_settings={"max_fragment_bytes": 2_000_000}) as cluster:
+        cluster.create_federation("f", {"weight": np.zeros(PARAMETER_COUNT, "f4"), "bias": np.zeros(3, "f4")})
+        client, monitor = RawClient.enroll(cluster, "f"), RawClient(cluster)
+        statuses = [client.send("PUT", f"/uploads/{index}", create_body(index)).status for index in (1, 2, 3)]
+        assert statuses == [200, 200, 503]
+        wait_until(lambda: monitor.send("GET", "/readyz").status == 503, "the node is not ready", 10)
+        assert monitor.send("GET", "/servingz").status == 200
+
+
+def test_erasure_starts_no_repair_scan():
+    with LocalCluster(1) as cluster:
+        cluster.create_federation("f", create_parameters(0))
+        clients = [cluster.create_client("f", f"c{index}") for index in range(4)]
+        models = [client.sync(create_parameters(seed)) for seed, client in enumerate(clients)]
+        erased_id = models[-1].lineage[1].client_id
+        cluster.admin.erase_client("f", erased_id, confirm=erased_id)
+        for _ in range(50):
+            assert cluster.is_node_ready(0)
+            lineage = clients[-1].sync(create_parameters(3)).lineage
+            assert erased_id not in [entry.client_id for entry in lineage]
+        assert cluster.get_log_path(0).read_text().count("repair_scan_finished") == 1

@@ -14,7 +14,7 @@ from fedkin.client.transfer import back_up_federation, restore_federation
 from fedkin.protocol.errors import AuthenticationError, ExpiredError, FedkinError
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
-from tests.http.raw_client import RawClient
+from tests.http.raw_client import RawClient, create_body, create_parameters, read_response
 from tests.transfer.commands import restart_nodes, run_command
 
 WORKLOAD = Workload(2000)
@@ -182,3 +182,18 @@ def test_backup_under_load_holds_every_input_although_uploads_expire_during_it(t
             sum(each.sequence for each in admin.list_clients("chain")) == summary.upload_count > len(clients)
         )
         assert [audit_model(admin, "chain", client_id).problems for client_id in client_ids] == [[]] * 6
+
+
+def test_upload_that_began_before_a_deletion_does_not_enter_the_restored_federation(tmp_path):
+    path, body = tmp_path / "chain.backup", create_body(1.0, size=4)
+    with LocalCluster(1) as cluster, LocalCluster(1) as other:
+        for each in (other, cluster):
+            each.create_federation("chain", create_parameters(size=4))
+            client = RawClient.enroll(each, "chain", "store")
+        run_command(other, "federation", "backup", "chain", path)
+        with client.start_upload(1, len(body)) as connection:
+            cluster.admin.delete_federation("chain", confirm="chain")
+            run_command(cluster, "federation", "restore", path)
+            run_command(cluster, "federation", "resume", "chain", "--undelete", input_text="chain\n")
+            connection.sendall(body)
+            read_response(connection).assert_error(401, "authentication_failed", "was deleted")

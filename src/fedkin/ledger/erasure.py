@@ -30,7 +30,7 @@ def apply_erasure(state: LedgerState, changes: Changes, record: ErasureRecord) -
     for other in _find_dependent_clients(federation, record.upload_ids):
         other.has_erased_input = True
         changes.add_client(federation, other, state.cluster.position)
-    return Outcome(Verdict.APPLIED, needs_reset=True)
+    return Outcome(Verdict.APPLIED)
 
 
 def record_erasure(state: LedgerState, changes: Changes, federation: Federation, client: Client) -> None:

@@ -23,6 +23,8 @@ class Caller:
     schema: Schema
     credential_generation: int | None
     """None for the administrator."""
+    import_position: int = 0
+    """Distinguishes the federation from one that is later restored under its name."""
     waited_s: float = 0.0
     """The time that authentication waited for the ledger, which counts toward the request's deadline."""
 
@@ -54,9 +56,10 @@ async def authenticate(
 
 def get_client(context: NodeContext, caller: Caller) -> tuple[FederationRuntime, Client]:
     """Return the caller's current state, unless its credential has changed since authentication."""
-    if caller.credential_generation is not None and caller.federation not in context.registry.runtimes:
-        raise AuthenticationError(f"federation {caller.federation!r} was deleted")
-    runtime = context.registry.get_active_runtime(caller.federation)
+    runtime = context.registry.runtimes.get(caller.federation)
+    if not runtime or runtime.federation.lifecycle.import_position != caller.import_position:
+        error_type = NotFoundError if caller.credential_generation is None else AuthenticationError
+        raise error_type(f"federation {caller.federation!r} was deleted")
     if caller.credential_generation is not None and runtime.federation.lifecycle.phase == "moved":
         raise UnavailableError(f"federation {caller.federation!r} has moved during the request")
     client = runtime.federation.clients[caller.client_id]
@@ -70,7 +73,7 @@ def _find_caller(context: NodeContext, federation: str, client_id: str, token: s
         admin_runtime = context.registry.get_active_runtime(federation)
         if client_id not in admin_runtime.federation.clients:
             raise NotFoundError(f"client {client_id!r} is not enrolled in federation {federation!r}")
-        return Caller(federation, client_id, admin_runtime.schema, None)
+        return _create_caller(admin_runtime, client_id, None)
     check_not_moved(context.state, federation)
     runtime = context.registry.runtimes.get(federation)
     client = runtime.federation.clients.get(client_id) if runtime else None
@@ -79,4 +82,11 @@ def _find_caller(context: NodeContext, federation: str, client_id: str, token: s
             f"the token is not valid for client {client_id!r} of federation {federation!r}: "
             "it is wrong or revoked, the client is not enrolled, or the federation was deleted"
         )
-    return Caller(federation, client_id, runtime.schema, client.credential_generation)
+    return _create_caller(runtime, client_id, client.credential_generation)
+
+
+def _create_caller(runtime: FederationRuntime, client_id: str, generation: int | None) -> Caller:
+    federation = runtime.federation
+    return Caller(
+        federation.name, client_id, runtime.schema, generation, federation.lifecycle.import_position
+    )

@@ -10,6 +10,7 @@ from fedkin.ledger.placement import WHOLE_FRAGMENT_PART, Placement
 from fedkin.ledger.records import (
     CredentialRecord,
     DeletionRecord,
+    ErasureRecord,
     FederationRecord,
     ImportRowsRecord,
     ModelRecord,
@@ -102,7 +103,7 @@ class FederationRegistry:
 
     def handle_applied(self, record: Record) -> None:
         match record:
-            case UploadRecord() | ModelRecord():
+            case UploadRecord() | ModelRecord() | ErasureRecord():
                 runtime = self.runtimes[record.federation]
                 runtime.index_client(runtime.federation.clients[record.client_id])
             case CredentialRecord():

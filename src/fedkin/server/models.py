@@ -99,16 +99,13 @@ class ModelReader:
         return CloudModel(describe_model(model, inputs), payload)
 
     async def get_model(self, caller: Caller, min_version: int | None) -> ModelReply:
-        """Read linearizably. If that fails and `min_version` is stated, read this node's version."""
+        """Read linearizably. Without a quorum, if `min_version` is stated, read this node's version."""
         context = self._context
         try:
             if min_version is None or context.has_peer_quorum:
                 await context.ledger.wait_until_current()
             else:
                 await context.ledger.wait_until_current(_ISOLATED_READ_TIMEOUT_S)
-            info, payload = await self.read_current_model(caller)
-        except OverloadedError:
-            raise
         except UnavailableError:
             runtime, client = get_client(context, caller)
             is_recent = time.monotonic() - context.ledger.confirmed_at < context.config.max_stale_read_s
@@ -121,6 +118,7 @@ class ModelReader:
                 raise
             info, payload = await self._recompute_model(runtime, client)
             return ModelReply(ModelEnvelope(info, is_stale=True), payload)
+        info, payload = await self.read_current_model(caller)
         if min_version is not None and info.version < min_version:
             raise ConflictError(
                 f"min_version {min_version} is above version {info.version}, "

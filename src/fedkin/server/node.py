@@ -13,7 +13,7 @@ from fedkin.cluster.peers import DEAD_TICK_COUNT, HEARTBEAT_INTERVAL_S, Peers, P
 from fedkin.cluster.snapshots import SnapshotExchange
 from fedkin.ledger.durability import get_quorum_size
 from fedkin.ledger.ledger import Ledger
-from fedkin.ledger.records import DeletionRecord, IncarnationRecord, Record
+from fedkin.ledger.records import DeletionRecord, ErasureRecord, IncarnationRecord, Record
 from fedkin.ledger.replica import open_replica
 from fedkin.ledger.state_machine import Outcome
 from fedkin.protocol.admin import Shard
@@ -137,7 +137,7 @@ class Node:
                 self.context.cache.add_latest(upload, runtime.slice_size)
             if outcome.displaced_upload:
                 self.context.cache.remove_latest(outcome.displaced_upload.attempt_id)
-        elif isinstance(record, DeletionRecord):
+        elif isinstance(record, DeletionRecord | ErasureRecord):
             self._reset_cache()
 
     def handle_reset(self) -> None:
@@ -191,7 +191,7 @@ class Node:
         while True:
             self.context.peers.local_status = status = self._get_peer_status()
             # The other nodes learn of a change from heartbeats, so this node reports readiness after them.
-            is_ready = status.is_serving and status.is_voting and status.is_repaired
+            is_ready = _classify_status(status) == "ready"
             self._ready_tick_count = self._ready_tick_count + 1 if is_ready else 0
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
