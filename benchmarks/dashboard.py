@@ -21,7 +21,7 @@ from fedkin.simulation.burst.target import enroll_fleet
 from fedkin.simulation.burst.workload import Partition, Workload, get_client_id
 from fedkin.testing import LocalCluster
 
-PROBE_PAUSE_S = 0.005
+PROBE_PAUSE_S = 0.02
 SUSTAINED_DURATION_S = 60
 
 
@@ -86,11 +86,10 @@ def main(client_count: int) -> None:
         click.echo("| Activity | Duration, ms | Node CPU, ms | Probe p99, ms | Probe maximum, ms |")
         click.echo("|---|---|---|---|---|")
         print_cost(cluster, "No dashboard", lambda: poll_like_browser(cluster, {}))
-        print_cost(cluster, "One open dashboard", lambda: poll_like_browser(cluster, intervals_s))
-        cluster.stop_node(0)  # Empties the caches.
-        cluster.start_node(0)
         for name, path in paths.items():
             print_cost(cluster, name, lambda path=path: time_request(cluster, path))
+        time.sleep(SUSTAINED_DURATION_S)  # Lets the caches expire.
+        print_cost(cluster, "One open dashboard", lambda: poll_like_browser(cluster, intervals_s))
 
 
 if __name__ == "__main__":

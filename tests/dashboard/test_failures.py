@@ -39,7 +39,8 @@ def test_dashboard_follows_failures_of_other_nodes_and_of_its_own(page):
         open_dashboard(page, cluster)
         expect(page.get_by_text("There is no federation yet")).to_be_visible()
         cluster.create_federation("chain", create_parameters(size=PARAMETER_COUNT))
-        wait_until(lambda: len(get_sync_counts(cluster, 0)) > 1, "node 0 has a baseline of all counters")
+        sample_count = len(get_sync_counts(cluster, 0))
+        wait_until(lambda: len(get_sync_counts(cluster, 0)) > sample_count + 1, "node 0 has polled all nodes")
         for index, weight in enumerate(create_groups([12])[1]):
             # Only node 2 takes syncs, so the rate on node 0 must be the cluster's.
             send_sync(RawClient.enroll(cluster, "chain").select_node(2), index + 1, weight)
