@@ -1,7 +1,50 @@
 # The dashboard
 
 It runs inside a node, so its cost is taken from syncs. It must also work when it is needed most, without a quorum.
-So its views read the local replica and peer heartbeats, and only the list of federations needs the ledger.
+So all its views read the local replica and peer heartbeats.
+
+## Never showing old data as current
+
+At 0bfaa27 a failed request added a line of text and left "3 of 3" and the green badges, and a paused node went unnoticed
+for the 30 s of the request timeout. The list of federations was a linearizable read, so without a quorum it stayed
+empty and the page said "There is no federation yet". Full disks showed only as "0 failures".
+
+Now one route, `/v1/cluster/overview`, returns the status, `accepts_uploads` and the federations from memory. The page
+asks every 2 s with a timeout of 4 s, and derives everything about health from the last result alone. In Chromium it
+turned gray 4.9, 5.4 and 5.9 s after SIGSTOP, and 0.9 s after SIGKILL. An empty list means "no federation" only with a
+quorum, since a wiped node has an empty replica too. A hidden tab does not poll, so it is gray when it returns, until
+the next answer. Failing over to another node from the script would need CORS and a wider `connect-src`; the banner
+links to the other nodes instead, and a load balancer does it by itself.
+
+## The sync rate
+
+Each node kept its own samples, and a request summed those of the reachable nodes. So a dead node took its share of the
+past with it: the test's 12 syncs vanished from the chart. Three options were considered, and the last was built:
+
+| Option | Problem |
+|---|---|
+| Keep the past in the browser | A reload loses it |
+| Count uploads in the local ledger | It has no latency or errors, and catching up or importing looks like a burst |
+| Every node polls all nodes' counters every 2 s and keeps the sums | N calls per node and interval, at 70 us for reading the counters. Heartbeats are 20 times as many |
+
+A restarted node copies a peer's history. A node that was paused spreads the increase over the intervals that it missed.
+The syncs that a node finished in its last 2 s before a crash are not counted.
+
+## The client list
+
+The browser used to sort the map's data, which is a sample above 16,000 clients and 2 MB or more for each refresh.
+Sending all of 120,000 clients would be about 18 MB. Now the node reads all clients into NumPy columns, 256 in a step,
+and filters and sorts them in a thread. The weights of a step are one `reduceat`. In a process with 120,000 synthetic
+clients and nothing else, a snapshot took 0.35 to 0.37 s of CPU, a search with a new order 20 ms, and the longest delay
+of a 2 ms timer was 5 to 8 ms (7 to 10 ms for the map). Maintaining the columns in each sync would remove the snapshot,
+but would charge the sync path for a page that is rarely open.
+
+## Old versions
+
+`models` has no time column, and versions jump to about 1.8e12 at a restore. A date is found by bisection over version
+numbers, with "the newest version up to v" as the probe, so gaps cost at most 41 lookups and no schema change. It assumes
+that a client's upload times rise; a node with a wrong clock shifts the answer. The mean weights of a period come from at
+most 256 versions: the list is thinned by half whenever it overflows, which stays even across gaps in the numbers.
 
 ## The map
 
@@ -15,15 +58,30 @@ point's 10 nearest neighbors on the map that belong to its group. One core of a 
 
 Two components follow the largest groups and pile the small ones on each other, and the small groups are what an
 operator looks for. Every other landmark is the client farthest from those chosen so far, so that a small group gets
-one. In the first screenshot a group with a single landmark was one dot, however many clients it had; positions now
-have a jitter of 0.3%. The layout is 100 lines of NumPy. scikit-learn or UMAP would add a large dependency to every
+one. The layout is 140 lines of NumPy. scikit-learn or UMAP would add a large dependency to every
 node for it, and were not tried.
+
+Small groups were still one dot with a jitter of 0.3%. Groups of 8 to 30 among 12,000 clients in 40 groups, mean of three
+seeds, on 640 by 480 pixels. The score is the share of a small group's 8 nearest points that belong to it.
+
+| Variant | Score | Distance to the nearest point of the group, pixels |
+|---|---|---|
+| Jitter, perplexity 20 | 94.7% | 1.2 |
+| A disc for each landmark's clients (one seed) | 93.8% | 1.1 |
+| A disc for each cell of a 64 by 64 grid | 88.3% | 3.1 |
+| The same with perplexity 12, 8, 5 (chosen), 3 | 90.4%, 92.6%, 95.5%, 97.6% | 3.1 to 3.3 |
+
+The first guess, that a small group has one landmark, was wrong: it gets several, and t-SNE contracts them to one point.
+Discs then overlapped, because a perplexity of 20 draws a group of few landmarks toward the others. A lower one
+fixes that, but gives large groups dense spots that mean nothing, which are visible at 5, so 3 was not taken. Drawing
+11,770 points takes 33 ms a frame without a GPU.
 
 ## Keeping the event loop free
 
-The fleet is read in steps of 128 clients with a pause between them, and the layout runs in a thread. A result is
+The fleet is read in steps of 256 clients with a pause between them, and the layout runs in a thread. A result is
 cached for 30 times as long as it took, so each view costs at most about 3% of a core with any fleet size and any
-number of open tabs, and a busy node refreshes less often.
+number of open tabs, and a busy node refreshes less often. The lifetime is capped at 2 minutes: a node that was paused for a
+minute during a computation would have kept the result for half an hour.
 
 Latency of `/healthz` in a loop, as a probe of the event loop, on three nodes of a cluster with 12,000 clients and
 18 syncs per second. The machine had a load average of 45 on 32 cores, which sets the baseline.
@@ -34,11 +92,25 @@ Latency of `/healthz` in a loop, as a probe of the event loop, on three nodes of
 | While every view is computed from a cold cache | 14, 17, 31 | 21, 28, 51 |
 
 Neighbor age and turnover need two lineages from SQLite, so the fleet-wide quantiles come from 128 random clients
-(0.3 to 0.4 s, mostly pauses). Sync rate and latency are differences of the Prometheus histogram, sampled every 2 s
-and summed over the peers on request, which adds nothing to the sync path.
+(0.3 to 0.4 s, mostly pauses). The metrics need them while nobody watches, so that loop
+sleeps 30 times as long as each federation took; with 256 federations it would otherwise never rest.
+
+With 120,000 clients the longest probe in a minute with an open dashboard was 76 ms in one run and 63 ms in another,
+against 13 and 15 ms without. Each view alone from a cold cache stayed under 15 ms in the second run, and under 50 ms
+in the first, which measured them on a node that had just restarted. With 12,000 clients the first map had a probe of
+75 ms. The machine had a load average of about 45, and the cause of these peaks was not found. docs/performance.md has
+the second run.
 
 ## Browser
 
 The page is plain modules with no build step. Elements are built from text nodes only, and the Content Security Policy
-requires Trusted Types, so an assignment to `innerHTML` would throw. The token is sent as a header from session
-storage. A cookie would have needed CSRF protection on every admin route.
+requires Trusted Types, so an assignment to `innerHTML` would throw. The token is sent as a header: a cookie that
+authenticates would need CSRF protection on every admin route.
+
+Session storage is per tab, so a new tab was signed out and a sign-out missed the others. Plain local storage leaves the
+admin token on disk for good. Passing it over a `BroadcastChannel` fails when a phone freezes the other tab. So local
+storage holds the token under a one-time pad, and a session cookie holds the pad: neither is of use alone, and the
+`storage` event signs out every tab.
+
+The page switched federations because an address without one meant "the first of the list". The first choice is now
+written into the address, like the rest of the view's state.
