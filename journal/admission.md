@@ -143,4 +143,10 @@ This is no hard bound. Only owning `accept` would give one ([http-server.md](htt
 
 A store's hints are 15 minutes old, so the node decides: it redirects the share of first attempts by which its queue delay exceeds
 1.5 times the median plus 0.1 s, to the better half of its peers. With one of five nodes running a quarter of the time, at 200 syncs/s, that
-node answered 16% of the requests and p99 was 0.9 s. I did not run that without steering, so its gain is not known.
+node answered 16% of the requests and p99 was 0.9 s. Two alternating pairs of runs show no clear gain at that
+load, where the slow node delays every round anyway. I could not measure it at saturation on separate machines, where it should matter.
+
+| p50, p99, maximum in ms | With steering | Without |
+|---|---|---|
+| First pair | 82, 884, 1,238 | 67, 1,308, 1,905 |
+| Second pair | 63, 746, 904 | 43, 729, 1,058 |
