@@ -1,0 +1,85 @@
+"""Infers a product's units on one day from the uploads before and after that day entered the training.
+
+    python -m experiments.upload_privacy.infer_units SALES_FILE [--history-days 56] [--stores 8]
+
+The observer knows all earlier sales of the store, and averages a day's uploads. The evidence is how the two
+averages differ in their forecast of that day. A regression fitted to the other stores turns it into a guess.
+Prints the error of the guess with and without the uploads. See journal/upload-privacy.md.
+"""
+
+import argparse
+import functools
+from pathlib import Path
+
+import numpy as np
+
+from fedkin.forecast import product_sharing
+from fedkin.forecast.features import UNITS_OFFSET
+from fedkin.forecast.model import RELATIVE_LEVELS_NAME, predict_units
+from fedkin.forecast.training import train_model
+from fedkin.simulation.evaluation.workers import start_workers
+from fedkin.simulation.sales_file import create_sales_task
+
+
+def observe_store(options, store_index):
+    """Return rows of (relative residual, change of the log forecast, change of the level, is shared)."""
+    task = create_sales_task(options.sales, 1, history_days=options.history_days, store_count=options.stores)
+    product_sharing.SHARED_FRACTION = options.shared_fraction
+    root, secret = task.get_store(store_index).backtests[-1][0], bytes([store_index]) * 32
+    stop = root.history.period_count
+    cloud = task.initial_parameters
+    for round_index in range(10):
+        cloud = task.train_store(store_index, cloud, round_index)
+
+    @functools.cache
+    def average_uploads(period_count):
+        table, generator = root.truncate(period_count), np.random.default_rng([store_index, period_count])
+        uploads = [train_model(cloud, table, seed=generator, secret=secret) for _ in range(options.uploads)]
+        return {name: np.mean([upload[name] for upload in uploads], axis=0) for name in cloud}
+
+    rows = []
+    for day in range(stop - options.days, stop):
+        examples = root.truncate(day).create_forecast_examples(1)
+        before, after = average_uploads(day), average_uploads(day + 1)
+        means = predict_units(before, examples)
+        levels = [
+            product_sharing.decode_relative_levels(each[RELATIVE_LEVELS_NAME]) for each in (before, after)
+        ]
+        values = [
+            ((examples.units - means) / (means + UNITS_OFFSET)).clip(-1, 1),
+            np.log(predict_units(after, examples) / means) * means / (means + UNITS_OFFSET),
+            (levels[1] - levels[0])[examples.product_indexes],
+            after[RELATIVE_LEVELS_NAME][examples.product_indexes, 1] > 0,
+        ]
+        rows.append(np.column_stack(values)[~np.isnan(examples.units)])
+    return np.vstack(rows)
+
+
+def compare_guesses(stores):
+    """Return the root mean squared residual with the uploads, divided by that without."""
+    squares = np.zeros(2)
+    for index, store in enumerate(stores):
+        others = np.vstack(stores[:index] + stores[index + 1 :])
+        for result_index, columns in enumerate(([], [1, 2])):
+            known, unknown = (
+                np.column_stack([np.ones(len(each)), each[:, columns]]) for each in (others, store)
+            )
+            coefficients = np.linalg.lstsq(known, others[:, 0])[0]
+            squares[result_index] += np.square(store[:, 0] - unknown @ coefficients).sum()
+    return (squares[1] / squares[0]) ** 0.5 if squares[0] else np.nan
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("sales", type=Path)
+    parser.add_argument("--history-days", type=int)
+    parser.add_argument("--stores", type=int, default=8)
+    parser.add_argument("--days", type=int, default=14)
+    parser.add_argument("--uploads", type=int, default=96, help="Per day.")
+    parser.add_argument("--shared-fraction", type=float, default=product_sharing.SHARED_FRACTION)
+    options = parser.parse_args()
+    with start_workers(options.stores) as executor:
+        stores = list(executor.map(functools.partial(observe_store, options), range(options.stores)))
+    for name, is_shared in (("shared", 1), ("other", 0)):
+        groups = [store[store[:, 3] == is_shared] for store in stores]
+        print(f"{name} products: {sum(map(len, groups))} guesses, error ratio {compare_guesses(groups):.3f}")
