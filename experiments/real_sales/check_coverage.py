@@ -64,9 +64,8 @@ def main() -> None:
     for length, parts in is_covered.items():
         print(f"lead time of {length} periods: {np.round(100 * np.hstack(parts).mean(axis=1), 1)}")
     _, total_error, bias = np.mean(scores, axis=0)
-    print(
-        f"total error and bias: {result.total_error:.2%} {result.bias:+.1%}, with restocking {total_error:.2%} {bias:+.1%}"
-    )
+    print(f"total error {result.total_error:.2%}, bias {result.bias:+.1%}")
+    print(f"with restocking assumed: {total_error:.2%}, {bias:+.1%}")
 
 
 if __name__ == "__main__":

@@ -15,7 +15,7 @@ from pathlib import Path
 import lightgbm
 import numpy as np
 
-from fedkin.forecast import product_sharing
+from fedkin.forecast import sharing
 from fedkin.forecast.model import EMBEDDING_NAME, FIRST_HIDDEN_NAMES, INTERACTION_NAME, RELATIVE_LEVELS_NAME
 from fedkin.simulation.evaluation.aggregator import ServerAggregator
 from fedkin.simulation.evaluation.task import Fleet
@@ -67,7 +67,7 @@ def describe_products(exchanges):
 
 
 def run_defense(options, defense):
-    product_sharing.SHARED_FRACTION, deviation = defense
+    sharing.SHARED_FRACTION, deviation = defense
     task = create_sales_task(options.sales, 1, history_days=options.history_days, store_count=options.stores)
     generator, stores = np.random.default_rng(0), []
     for store in map(task.get_store, range(task.client_count)):

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import numpy as np
 
-from fedkin.forecast import product_sharing
+from fedkin.forecast import sharing
 from fedkin.forecast.features import UNITS_OFFSET
 from fedkin.forecast.model import RELATIVE_LEVELS_NAME, predict_units
 from fedkin.forecast.training import train_model
@@ -24,12 +24,12 @@ from fedkin.simulation.sales_file import create_sales_task
 def observe_store(options, store_index):
     """Return rows of (relative residual, change of the log forecast, change of the level, is shared)."""
     task = create_sales_task(options.sales, 1, history_days=options.history_days, store_count=options.stores)
-    product_sharing.SHARED_FRACTION = options.shared_fraction
+    sharing.SHARED_FRACTION = options.shared_fraction
     root, secret = task.get_store(store_index).backtests[-1][0], bytes([store_index]) * 32
     stop = root.history.period_count
     cloud = task.initial_parameters
     for round_index in range(10):
-        cloud = task.train_store(store_index, cloud, round_index)
+        cloud = train_model(cloud, root.truncate(stop - options.days), seed=round_index, secret=secret)
 
     @functools.cache
     def average_uploads(period_count):
@@ -39,11 +39,11 @@ def observe_store(options, store_index):
 
     rows = []
     for day in range(stop - options.days, stop):
-        examples = root.truncate(day).create_forecast_examples(1)
+        examples = root.truncate(day - options.age).create_forecast_examples(1)
         before, after = average_uploads(day), average_uploads(day + 1)
         means = predict_units(before, examples)
         levels = [
-            product_sharing.decode_relative_levels(each[RELATIVE_LEVELS_NAME]) for each in (before, after)
+            sharing.decode_relative_levels(each[RELATIVE_LEVELS_NAME]) for each in (before, after)
         ]
         values = [
             ((examples.units - means) / (means + UNITS_OFFSET)).clip(-1, 1),
@@ -58,6 +58,11 @@ def observe_store(options, store_index):
 def compare_guesses(stores):
     """Return the root mean squared residual with the uploads, divided by that without."""
     squares = np.zeros(2)
+    if not sum(map(len, stores)):
+        return np.nan
+    # A few large changes would otherwise decide the regression.
+    limits = np.quantile(np.abs(np.vstack(stores)), 0.95, axis=0)
+    stores = [np.column_stack([store[:, 0], store.clip(-limits, limits)[:, 1:]]) for store in stores]
     for index, store in enumerate(stores):
         others = np.vstack(stores[:index] + stores[index + 1 :])
         for result_index, columns in enumerate(([], [1, 2])):
@@ -66,7 +71,7 @@ def compare_guesses(stores):
             )
             coefficients = np.linalg.lstsq(known, others[:, 0])[0]
             squares[result_index] += np.square(store[:, 0] - unknown @ coefficients).sum()
-    return (squares[1] / squares[0]) ** 0.5 if squares[0] else np.nan
+    return (squares[1] / squares[0]) ** 0.5
 
 
 if __name__ == "__main__":
@@ -75,8 +80,9 @@ if __name__ == "__main__":
     parser.add_argument("--history-days", type=int)
     parser.add_argument("--stores", type=int, default=8)
     parser.add_argument("--days", type=int, default=14)
+    parser.add_argument("--age", type=int, default=0, help="Guess this many periods before the new one.")
     parser.add_argument("--uploads", type=int, default=96, help="Per day.")
-    parser.add_argument("--shared-fraction", type=float, default=product_sharing.SHARED_FRACTION)
+    parser.add_argument("--shared-fraction", type=float, default=sharing.SHARED_FRACTION)
     options = parser.parse_args()
     with start_workers(options.stores) as executor:
         stores = list(executor.map(functools.partial(observe_store, options), range(options.stores)))

@@ -9,7 +9,7 @@ from typing import Literal
 import msgspec
 
 from fedkin.forecast.completeness import ExportRecord
-from fedkin.forecast.product_sharing import SECRET_SIZE_BYTES
+from fedkin.forecast.sharing import SECRET_SIZE_BYTES
 from fedkin.protocol.errors import ConfigurationError, InvalidUploadError
 from fedkin.protocol.files import remove_temporary_files, write_atomically
 from fedkin.protocol.schema import Parameters, Schema, compute_digest, load_parameters

@@ -41,6 +41,7 @@ _DRIFT_RANGE = (0.9, 1.1)
 
 class Examples(NamedTuple):
     features: NDArray[np.float16]
+    targets: NDArray[np.int32]
     product_indexes: NDArray[np.int32]
     calendar_indexes: NDArray[np.int32]
     event_indexes: NDArray[np.int32]
@@ -61,7 +62,7 @@ class _TrainingSet(NamedTuple):
     examples: Examples
     rows: Indexes
     """The usable examples, in the order of `targets`."""
-    targets: Indexes
+    targets: NDArray[np.int32]
     cumulative_weights: NDArray[np.float64]
     drifts: Floats
     """The sales of the examples up to each, divided by an untrained model's forecasts of them."""
@@ -131,6 +132,7 @@ def _create_examples(
     calendar, targets = recent.reader.calendar, recent.origin + steps
     return Examples(
         features,
+        targets.astype(np.int32),
         history.product_indexes[columns].astype(np.int32),
         calendar.indexes[targets],
         calendar.event_indexes[targets],
@@ -148,7 +150,7 @@ def _create_training_set(reader: WindowReader, history: SalesHistory) -> _Traini
     stride = 2 ** math.ceil(math.log2(max(1, (history.period_count - first_origin) / max_origin_count)))
     step_count = max(_EXAMPLES_PER_CELL * stride, _MIN_EXAMPLES_PER_ORIGIN // product_count)
     step_count = max(1, min(step_count, _MAX_EXAMPLE_COUNT // (product_count * max_origin_count)))
-    parts, target_parts = [], []
+    parts = []
     for origin in range(first_origin, max(history.period_count, first_origin + 1), stride):
         # The sales make the draws differ between stores, which would otherwise hide the same dates.
         has_risen = np.diff(reader.units[max(0, origin - 16) : origin], axis=0) > 0
@@ -163,11 +165,8 @@ def _create_training_set(reader: WindowReader, history: SalesHistory) -> _Traini
         parts.append(
             _create_examples(RecentSales(reader, origin, start), history, columns, steps.ravel(), False)
         )
-        target_parts.append(origin + steps.ravel())
-    examples, targets = (
-        Examples._make(map(np.concatenate, zip(*parts, strict=True))),
-        np.concatenate(target_parts),
-    )
+    examples = Examples._make(map(np.concatenate, zip(*parts, strict=True)))
+    targets = examples.targets
     rows = np.flatnonzero(~np.isnan(examples.units) & (examples.get_feature("is_new") == 0))
     rows = rows[targets[rows].argsort(kind="stable")]
     weights = (examples.levels[rows] + np.float64(UNITS_OFFSET)) ** _LEVEL_POWER

@@ -22,7 +22,7 @@ from fedkin.forecast.inputs import (
     list_input_values,
 )
 from fedkin.forecast.objective import fit_local_correction
-from fedkin.forecast.product_sharing import decode_relative_levels
+from fedkin.forecast.sharing import decode_relative_levels
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.schema import Parameters
 
@@ -152,8 +152,13 @@ def check_product_capacity(parameters: Parameters, history: SalesHistory) -> Non
         )
 
 
-def compute_log_ratios(parameters: Mapping[str, Any], examples: Examples) -> jax.Array:
-    """Return the logarithm of expected sales divided by the baseline."""
+def compute_log_ratios(
+    parameters: Mapping[str, Any], examples: Examples, trains_dates: Any = True
+) -> jax.Array:
+    """Return the logarithm of expected sales divided by the baseline.
+
+    Where `trains_dates` is false, an example gives the effects of its date no gradient.
+    """
     tensors = {**recreate_initial_parameters(parameters), **parameters}
     features, embeddings = (
         examples.features.astype(np.float32),
@@ -166,9 +171,10 @@ def compute_log_ratios(parameters: Mapping[str, Any], examples: Examples) -> jax
     log_ratios += features @ jnp.concatenate([tensors[name] for name in LINEAR_NAMES])
     product_effects = embeddings @ tensors[INTERACTION_NAME][:, _INTERACTION_COLUMNS] * _INTERACTION_SCALES
     log_ratios += (product_effects * features[:, INPUT_SLICES["product_remainders"]]).sum(axis=1)
-    log_ratios += tensors[CALENDAR_NAME][examples.calendar_indexes]
     events = jnp.asarray(tensors[EVENTS_NAME])[examples.event_indexes]
-    log_ratios += (events * (examples.event_indexes > 0)).sum(axis=1)
+    dates = (events * (examples.event_indexes > 0)).sum(axis=1)
+    dates += tensors[CALENDAR_NAME][examples.calendar_indexes]
+    log_ratios += jnp.where(trains_dates, dates, jax.lax.stop_gradient(dates))
     return _MAX_LOG_RATIO * jnp.tanh(log_ratios / _MAX_LOG_RATIO)
 
 

@@ -11,6 +11,7 @@ import jax
 import jax.numpy as jnp
 import numpy as np
 import optax
+from numpy.typing import NDArray
 
 from fedkin.forecast.features import Examples, FeatureTable
 from fedkin.forecast.history import Floats, Indexes
@@ -38,7 +39,12 @@ from fedkin.forecast.objective import (
     create_input_mask,
     estimate_evidence,
 )
-from fedkin.forecast.product_sharing import encode_relative_levels, select_shared_columns
+from fedkin.forecast.sharing import (
+    draw_period_weights,
+    encode_relative_levels,
+    find_old_periods,
+    select_shared_columns,
+)
 from fedkin.protocol.schema import Parameters
 
 # One compiled call runs this many steps, so stores with any amount of data share one compilation.
@@ -46,6 +52,9 @@ _CHUNK_STEP_COUNT = 32
 _MAX_STEP_COUNT = 256
 # The first training is longer, so that a store's first forecast and first upload already reflect its sales.
 _MIN_FIRST_STEP_COUNT = 256
+# A store with less history moves only part of the way. Its prior would otherwise undo what its neighbors
+# have learned, and the server would take the result for a store of its own kind.
+_FULL_STEP_DAYS = 56
 _VARIANCE_EXAMPLE_COUNT = 1024
 # Prior standard deviations around the initial values.
 _HIDDEN_DEVIATION = 0.25
@@ -81,6 +90,12 @@ class _Coefficients(NamedTuple):
     """The loss gains this / 2 times the squared distance from the initial parameters."""
 
 
+class _Batch(NamedTuple):
+    examples: Examples
+    weights: Floats
+    trains_dates: NDArray[np.bool_]
+
+
 def train_model(
     parameters: Parameters,
     table: FeatureTable,
@@ -91,8 +106,8 @@ def train_model(
 ) -> Parameters:
     """Return new parameters, trained from the cloud model `parameters` and kept near it.
 
-    `secret` chooses the products whose rows are trained, and must stay the same for a store. Without it no
-    product's row changes.
+    `secret` chooses the products whose rows are trained and the weights of the periods, and must stay the
+    same for a store. Without it no product's row changes, and all periods weigh the same.
     """
     check_product_capacity(parameters, table.history)
     generator = np.random.default_rng(seed)
@@ -109,11 +124,15 @@ def train_model(
     for name, weights in prior_weights.items():
         prior_weights[name] = np.minimum(weights, _MAX_PRIOR_STIFFNESS / max(1, gains[name].max()))
     coefficients = _Coefficients(settings.proximal_weight, gains, prior_weights)
+    period_weights, is_old = draw_period_weights(table.history, secret), find_old_periods(table.history)
     trained, state = start, _initialize_optimizer(start)
     for chunk_rates in rates.reshape(chunk_count, -1):
         examples = table.sample_examples(_CHUNK_STEP_COUNT * batch_size, generator)
-        trained, state = _run_steps(trained, state, start, examples, chunk_rates, coefficients)
-    result = parameters | {name: np.array(tensor) for name, tensor in trained.items()}
+        batches = _Batch(examples, period_weights[examples.targets], is_old[examples.targets])
+        trained, state = _run_steps(trained, state, start, batches, chunk_rates, coefficients)
+    share = 1 if is_untrained(parameters) else min(1, table.history.trading_day_count / _FULL_STEP_DAYS)
+    changes = {name: share * (np.asarray(tensor) - start[name]) for name, tensor in trained.items()}
+    result = parameters | {name: start[name] + change for name, change in changes.items()}
     if RELATIVE_LEVELS_NAME in result:
         rows = result[RELATIVE_LEVELS_NAME]
         result[RELATIVE_LEVELS_NAME] = encode_relative_levels(rows, table.history, shared_columns)
@@ -171,10 +190,13 @@ def _compute_prior_weights(
     return {name: np.asarray(weights[name], np.float32) for name in parameters}
 
 
-def _compute_gradients(parameters: Parameters, examples: Examples) -> Any:
-    log_ratios, backpropagate = jax.vjp(lambda values: compute_log_ratios(values, examples), parameters)
+def _compute_gradients(parameters: Parameters, batch: _Batch) -> Any:
+    examples, weights, trains_dates = batch
+    log_ratios, backpropagate = jax.vjp(
+        lambda values: compute_log_ratios(values, examples, trains_dates), parameters
+    )
     residuals = compute_residuals(examples, examples.baselines * jnp.exp(log_ratios))
-    return _CLIPPER.update(backpropagate(residuals / len(residuals))[0], optax.EmptyState())[0]
+    return _CLIPPER.update(backpropagate(weights * residuals / len(residuals))[0], optax.EmptyState())[0]
 
 
 _initialize_optimizer = jax.jit(_OPTIMIZER.init)
@@ -185,13 +207,13 @@ def _run_steps(
     parameters: Parameters,
     state: Any,
     cloud_parameters: Parameters,
-    examples: Examples,
+    batches: _Batch,
     rates: jax.Array,
     coefficients: _Coefficients,
 ) -> tuple[Parameters, Any]:
     initial_parameters = recreate_initial_parameters(parameters)
 
-    def run_step(carry: tuple[Parameters, Any], inputs: tuple[Examples, jax.Array]) -> tuple[Any, None]:
+    def run_step(carry: tuple[Parameters, Any], inputs: tuple[_Batch, jax.Array]) -> tuple[Any, None]:
         (current, state), (batch, rate) = carry, inputs
         gradients = _compute_gradients(current, batch)
         for name, value in current.items():
@@ -201,6 +223,6 @@ def _run_steps(
         directions, state = _OPTIMIZER.update(gradients, state)
         return ({name: value - rate * directions[name] for name, value in current.items()}, state), None
 
-    batches = jax.tree.map(lambda values: values.reshape(len(rates), -1, *values.shape[1:]), examples)
+    batches = jax.tree.map(lambda values: values.reshape(len(rates), -1, *values.shape[1:]), batches)
     result: tuple[Parameters, Any] = jax.lax.scan(run_step, (parameters, state), (batches, rates))[0]
     return result

@@ -12,7 +12,7 @@ from fedkin.forecast.accuracy import compute_bias, compute_total_wape, compute_w
 from fedkin.forecast.features import FeatureTable
 from fedkin.forecast.history import Floats, Indexes, SalesHistory
 from fedkin.forecast.model import forecast_demand
-from fedkin.forecast.product_sharing import SECRET_SIZE_BYTES
+from fedkin.forecast.sharing import SECRET_SIZE_BYTES
 from fedkin.forecast.training import train_model
 from fedkin.protocol.schema import Parameters
 

@@ -1,19 +1,22 @@
-"""Which of its products a store shares anything about, and how it shares their relative levels.
+"""What an upload may depend on, so that it shows neither a store's range nor one day's sales.
 
 An upload changes the rows of a secret, fixed quarter of the store's products. Every other row, whether the
-store sells that product or not, is returned as the cloud model had it. journal/upload-privacy.md has the
-attacks, the alternatives and what other shares cost.
+store sells that product or not, is returned as the cloud model had it. Recent periods get secret weights,
+and do not train the effects of single dates. journal/upload-privacy.md has the attacks and the costs.
 """
 
 import hashlib
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedkin.forecast.history import Floats, Indexes, SalesHistory
 
 SHARED_FRACTION = 0.25
 """An observer who recognizes every shared row ranks the store's range with an AUC of (1 + this) / 2."""
 SECRET_SIZE_BYTES = 32
+MIN_DATE_AGE_DAYS = 91
+"""A date's effect shows that day's sales. It is trained only from this age, well before the date recurs."""
 
 _LEVEL_WINDOW_DAYS = 112
 # Rounding keeps consecutive uploads from showing what one more day has added.
@@ -35,6 +38,23 @@ def select_shared_columns(history: SalesHistory, secret: bytes | None) -> Indexe
     ]
     ranks = np.frombuffer(b"".join(digests), "<u8").argsort()
     return columns[ranks[: int(SHARED_FRACTION * len(columns))]]
+
+
+def find_old_periods(history: SalesHistory) -> NDArray[np.bool_]:
+    return np.arange(history.period_count)[::-1] * history.period_days >= MIN_DATE_AGE_DAYS
+
+
+def draw_period_weights(history: SalesHistory, secret: bytes | None) -> Floats:
+    """Return each period's weight in the loss, drawn anew whenever the history grows.
+
+    Consecutive days' uploads then differ by far more than the new day's sales, and that difference does not
+    average out over a day's uploads. Between stores it is independent, so blending removes it.
+    """
+    if secret is None:
+        return np.ones(history.period_count, np.float32)
+    digest = hashlib.blake2b(str(history.get_dates([history.period_count])[0]).encode(), key=secret).digest()
+    weights = np.random.default_rng(list(digest)).exponential(size=history.period_count)
+    return np.where(find_old_periods(history), 1, weights).astype(np.float32)
 
 
 def encode_relative_levels(rows: Floats, history: SalesHistory, shared_columns: Indexes) -> Floats:
