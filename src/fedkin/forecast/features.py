@@ -14,15 +14,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedkin.forecast.history import Floats, Indexes, SalesHistory
-from fedkin.forecast.inputs import INITIAL_COEFFICIENTS, INPUT_SLICES, compute_inputs
+from fedkin.forecast.inputs import INPUT_SLICES, compute_inputs
 from fedkin.forecast.recent_sales import RecentSales
 from fedkin.forecast.windows import WindowReader
 from fedkin.protocol.errors import ConfigurationError
 
 UNITS_OFFSET = 4.0
 """Added to sales in the denominator of a relative error. Small counts then behave linearly."""
-MAX_UNITS_RATIO = 16.0
-"""In training, a sale above this multiple of its forecast counts only up to it."""
 
 _ORIGIN_COUNT_RANGE = (16, 128)
 _MAX_EXAMPLE_COUNT = 250_000
@@ -65,7 +63,7 @@ class _TrainingSet(NamedTuple):
     targets: NDArray[np.int32]
     cumulative_weights: NDArray[np.float64]
     drifts: Floats
-    """The sales of the examples up to each, divided by an untrained model's forecasts of them."""
+    """The sales of the examples up to each, divided by their plain extrapolations."""
 
 
 class FeatureTable:
@@ -150,7 +148,7 @@ def _create_training_set(reader: WindowReader, history: SalesHistory) -> _Traini
     stride = 2 ** math.ceil(math.log2(max(1, (history.period_count - first_origin) / max_origin_count)))
     step_count = max(_EXAMPLES_PER_CELL * stride, _MIN_EXAMPLES_PER_ORIGIN // product_count)
     step_count = max(1, min(step_count, _MAX_EXAMPLE_COUNT // (product_count * max_origin_count)))
-    parts = []
+    parts, extrapolation_parts = [], []
     for origin in range(first_origin, max(history.period_count, first_origin + 1), stride):
         # The sales make the draws differ between stores, which would otherwise hide the same dates.
         has_risen = np.diff(reader.units[max(0, origin - 16) : origin], axis=0) > 0
@@ -162,20 +160,17 @@ def _create_training_set(reader: WindowReader, history: SalesHistory) -> _Traini
         length = int(np.exp(generator.uniform(*np.log(_SHORT_HISTORY_LENGTHS[reader.period_days]))))
         start = max(0, origin - length) if generator.random() < _SHORT_HISTORY_SHARE else 0
         columns = np.arange(product_count).repeat(steps.shape[1])
-        parts.append(
-            _create_examples(RecentSales(reader, origin, start), history, columns, steps.ravel(), False)
-        )
+        recent = RecentSales(reader, origin, start)
+        parts.append(_create_examples(recent, history, columns, steps.ravel(), False))
+        extrapolation_parts.append(recent.extrapolate_sales(columns, steps.ravel()))
     examples = Examples._make(map(np.concatenate, zip(*parts, strict=True)))
     targets = examples.targets
     rows = np.flatnonzero(~np.isnan(examples.units) & (examples.get_feature("is_new") == 0))
     rows = rows[targets[rows].argsort(kind="stable")]
     weights = (examples.levels[rows] + np.float64(UNITS_OFFSET)) ** _LEVEL_POWER
     weights *= 2 ** (targets[rows] * reader.period_days / _AGE_HALF_LIFE_DAYS)
-    log_ratios = np.einsum("ef,f->e", examples.features, INITIAL_COEFFICIENTS)
-    means = (examples.baselines * np.exp(log_ratios))[rows]
-    scales = means + UNITS_OFFSET
-    units = np.minimum(examples.units[rows], MAX_UNITS_RATIO * scales)
-    drifts = (weights * units / scales).cumsum() / (weights * means / scales).cumsum()
+    extrapolations = np.concatenate(extrapolation_parts)[rows].cumsum(dtype=np.float64)
+    drifts = examples.units[rows].cumsum(dtype=np.float64) / extrapolations
     return _TrainingSet(
         examples, rows, targets[rows], weights.cumsum(), drifts.clip(*_DRIFT_RANGE).astype(np.float32)
     )

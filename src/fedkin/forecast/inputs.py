@@ -235,8 +235,7 @@ def _describe_products(
     is_ignored = runs.is_out_of_stock & assumes_restocking
     surprises, day_counts = (runs.surprises * ~is_ignored)[columns], (runs.day_counts * ~is_ignored)[columns]
     availability = estimate_availability(surprises, day_counts, (steps + 0.5) * reader.period_days + 0.5)
-    is_observed = ~np.isnan(reader.units[recent.periods.clip(0)].T) & (recent.periods >= recent.start)
-    available_shares = (recent.counts[:, LONG] + 1e-3) / (is_observed @ recent.decays[:, LONG] + 1e-3)
+    available_shares = (recent.counts[:, LONG] + 1e-3) / (recent.is_observed @ recent.decays[:, LONG] + 1e-3)
     zero_counts = window.is_used * (window.units == 0) @ recent.decays[:, LEVEL]
     return {
         "history_shortness": [1 / np.sqrt(1 + recent.counts[columns, LONGEST])],

@@ -8,16 +8,18 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from fedkin.forecast.features import MAX_UNITS_RATIO, UNITS_OFFSET, Examples, FeatureTable
+from fedkin.forecast.features import UNITS_OFFSET, Examples, FeatureTable
 from fedkin.forecast.history import Floats, SalesHistory
 from fedkin.forecast.inputs import INPUT_COUNT, list_input_values
 
-LINEAR_DEVIATION = 0.15
+LINEAR_DEVIATION = 0.2
 """The prior standard deviation of a linear coefficient around its initial value."""
 
-_CORRECTION_DEVIATION = 0.04
+_CORRECTION_DEVIATION = 0.06
 _MIN_VARIANCE = 0.002
 _MAX_STANDARD_RESIDUAL = 3.0
+# A sale above this multiple of the forecast counts only up to it.
+_MAX_UNITS_RATIO = 16.0
 # The noise of one period is correlated between products, so more products than this add little evidence.
 _MAX_INDEPENDENT_PRODUCT_COUNT = 8
 _PERSISTENCE = 4.0
@@ -70,7 +72,7 @@ def compute_residuals(examples: Examples, means: Any) -> Any:
     slope, but would move the forecast toward the median. So what it cuts off is spread over all examples.
     """
     scales = means + UNITS_OFFSET
-    units = examples.units.clip(max=MAX_UNITS_RATIO * (means.clip(examples.levels) + UNITS_OFFSET))
+    units = examples.units.clip(max=_MAX_UNITS_RATIO * (means.clip(examples.levels) + UNITS_OFFSET))
     residuals = (means - units) / scales
     noise = examples.get_feature("noise").astype(np.float32)
     limits = _MAX_STANDARD_RESIDUAL * ((noise * means) ** 2 + means + 1) ** 0.5 / scales

@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedkin.forecast.closures import find_trading_periods
-from fedkin.forecast.history import Floats
+from fedkin.forecast.history import Floats, Indexes
 from fedkin.forecast.local_effects import fit_local_effects
 from fedkin.forecast.windows import Window, WindowReader
 
@@ -64,6 +64,8 @@ class RecentSales:
         self.covariate_changes = (means - self.usual_covariates[:, None]) * (self.counts > 1e-3)[..., None]
 
         self.factors = self.compute_factors(window)
+        self.is_observed = ~np.isnan(reader.units[self.periods.clip(0)].T) & (self.periods >= 0)
+        """`window.is_used` with the inferred stock-outs."""
         level_decays = self.decays[:, LEVEL]
         plain_levels = divide_sums(window.units @ level_decays, window.is_used * self.factors @ level_decays)
         self.dispersions = (self.effects.variances - 1 / plain_levels).clip(0.002, 4)
@@ -93,6 +95,14 @@ class RecentSales:
         log_factors -= (self.usual_covariates * self._coefficients).sum(axis=1, keepdims=True)
         factors: Floats = np.exp(log_factors.clip(-_MAX_LOG_FACTOR, _MAX_LOG_FACTOR))
         return factors
+
+    def extrapolate_sales(self, columns: Indexes, steps: Indexes) -> Floats:
+        """Return a plain forecast that errs in total only if the store's sales grow or shrink."""
+        decays = self.decays[:, LEVEL]
+        levels = divide_sums(self.window.units @ decays, self.is_observed * self.factors @ decays)
+        changes = self.reader.read_covariates(self.origin + steps, columns) - self.usual_covariates[columns]
+        log_factors = np.vecdot(changes, self._coefficients[columns]).clip(-_MAX_LOG_FACTOR, _MAX_LOG_FACTOR)
+        return np.asarray(levels[columns] * np.exp(log_factors))
 
     def weigh_periods(self, window: Window, factors: Floats) -> tuple[Floats, Floats]:
         """Return units and exposures with negative binomial weights, so that no promotion decides a mean."""

@@ -57,7 +57,7 @@ _MIN_FIRST_STEP_COUNT = 256
 _FULL_STEP_DAYS = 56
 _VARIANCE_EXAMPLE_COUNT = 1024
 # Prior standard deviations around the initial values.
-_HIDDEN_DEVIATION = 0.25
+_HIDDEN_DEVIATION = 0.3
 _PRODUCT_DEVIATION = 0.25
 # The prior of a date or an event weighs as much as this many periods.
 _DATE_PRIOR_PERIOD_COUNT = 0.5
