@@ -42,9 +42,7 @@ def observe_store(options, store_index):
         examples = root.truncate(day - options.age).create_forecast_examples(1)
         before, after = average_uploads(day), average_uploads(day + 1)
         means = predict_units(before, examples)
-        levels = [
-            sharing.decode_relative_levels(each[RELATIVE_LEVELS_NAME]) for each in (before, after)
-        ]
+        levels = [sharing.decode_relative_levels(each[RELATIVE_LEVELS_NAME]) for each in (before, after)]
         values = [
             ((examples.units - means) / (means + UNITS_OFFSET)).clip(-1, 1),
             np.log(predict_units(after, examples) / means) * means / (means + UNITS_OFFSET),

@@ -20,8 +20,8 @@ from click.testing import CliRunner
 from fedkin.cli import main
 from fedkin.client.client import Client
 from fedkin.client.credentials import save_credentials
-from fedkin.forecast.agent import AgentSettings, Cycle, lock_agent
-from fedkin.forecast.agent_state import load_model
+from fedkin.forecast.agent import AgentSettings, Cycle
+from fedkin.forecast.agent_state import load_model, lock_agent
 from fedkin.forecast.catalog import FINGERPRINT_NAME, Catalog, read_catalog
 from fedkin.forecast.model import create_initial_parameters
 from fedkin.forecast.sales import read_sales

@@ -156,7 +156,8 @@ def run_agent(
     click.get_current_context().call_on_close(lambda: signal.signal(signal.SIGINT, previous_handler))
     # Imported here, since JAX would add a second to `fedkin store inspect`.
     from fedkin.client.credentials import load_credentials
-    from fedkin.forecast.agent import AgentSettings, Cycle, open_state
+    from fedkin.forecast.agent import AgentSettings, Cycle
+    from fedkin.forecast.agent_state import open_state
     from fedkin.forecast.completeness import read_unchanged_file
     from fedkin.forecast.output import get_lead_time_path
 
@@ -174,16 +175,16 @@ def run_agent(
             sales = read_unchanged_file(sales_path, read_file)
             catalog = read_catalog(catalog_path, sales, **catalog_options)
             settings = AgentSettings(
-                directory,
-                output_path,
-                horizon_days,
-                include_today,
-                accept_smaller_export,
-                lead_time_days,
-                sorted(set(service_levels)),
-                holiday_region,
-                new_products,
-                state_directory,
+                state_directory=directory,
+                output_path=output_path,
+                horizon_days=horizon_days,
+                includes_today=include_today,
+                accepts_smaller_export=accept_smaller_export,
+                lead_time_days=lead_time_days,
+                service_levels=sorted(set(service_levels)),
+                holiday_region=holiday_region,
+                new_products=new_products,
+                secret_directory=state_directory,
             )
             cycle = Cycle(client, sales, catalog, settings)
             notes = [_describe_headers(sales), *(f"rows left out: {issue}" for issue in sales.excluded)]

@@ -5,16 +5,14 @@ import dataclasses
 import datetime
 import math
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import TypeVar
 
 import polars as pl
 
 from fedkin.client.client import Client
-from fedkin.client.credentials import Credentials
 from fedkin.client.model import Model
-from fedkin.client.state import ForeignStateError
 from fedkin.forecast.agent_state import (
     SavedModel,
     load_export_record,
@@ -35,7 +33,6 @@ from fedkin.forecast.model import (
 from fedkin.forecast.output import CycleReport, write_forecast
 from fedkin.forecast.sales import SalesTable
 from fedkin.protocol.errors import ConfigurationError, FedkinError
-from fedkin.protocol.file_lock import FileLock
 from fedkin.protocol.schema import Bytes, Parameters
 
 T = TypeVar("T")
@@ -45,6 +42,10 @@ MAX_START_ERROR_RATIO = 1.25
 MAX_EXPORT_AGE_DAYS = 7
 MAX_FORECAST_DELAY_S = 2.0
 """How long a request may take before a forecast is written without its answer."""
+_STATE_WARNINGS = {
+    "out_of_stock": "out of stock and forecast at their earlier demand",
+    "discontinued": "discontinued and forecast as 0",
+}
 
 
 @dataclasses.dataclass(frozen=True)
@@ -68,42 +69,6 @@ class Candidate:
     parameters: Parameters
     cloud_version: int | None
     error: float
-
-
-def lock_agent(state_directory: Path) -> closing[FileLock]:
-    """Exclude other agents, such as the next cron job while a cycle is still running."""
-    lock = FileLock.try_acquire(state_directory / "agent.lock")
-    if lock is None:
-        raise ConfigurationError(f"another agent is running with state_directory {state_directory}")
-    return closing(lock)
-
-
-@contextmanager
-def open_state(credentials: Credentials, root: Path) -> Iterator[tuple[Path, Client | FedkinError]]:
-    """Lock `root`, and yield the federation's state directory and its client, or why there is no client.
-
-    `root` holds the state of the first federation that used it. Each later one gets a subdirectory.
-    """
-    with ExitStack() as stack:
-        directory = root
-        client: Client | FedkinError
-        try:
-            try:
-                client = stack.enter_context(Client(credentials, directory))
-            except ForeignStateError as error:
-                if error.federation == credentials.federation:
-                    raise
-                directory = root / f"federation-{credentials.federation}"
-                client = stack.enter_context(Client(credentials, directory))
-        except ForeignStateError:
-            raise  # These are another store's credentials.
-        except FedkinError as error:
-            client = error
-        try:
-            stack.enter_context(lock_agent(root))
-        except OSError as error:
-            client = ConfigurationError(f"cannot use state_directory {root}: {error}")
-        yield directory, client
 
 
 class Cycle:
@@ -313,16 +278,11 @@ class Cycle:
         if (datetime.date.today() - first_date).days > MAX_EXPORT_AGE_DAYS:
             warnings.append(f"the sales end before {first_date}, so the forecast starts in the past")
         states = self.data.list_products_by_state()
-        if products := states["out_of_stock"]:
-            warnings.append(
-                f"{len(products)} products are taken as out of stock and forecast at their earlier demand, "
-                f"for example {products[:5]}"
-            )
-        if products := states["discontinued"]:
-            warnings.append(
-                f"{len(products)} products are taken as discontinued and forecast as 0, "
-                f"for example {products[:5]}"
-            )
+        warnings += [
+            f"{len(states[state])} products are taken as {meaning}, for example {states[state][:5]}"
+            for state, meaning in _STATE_WARNINGS.items()
+            if states[state]
+        ]
         backtest = self.data.create_backtest(self.candidates[adopted_name].parameters)
         return CycleReport(
             created_at=datetime.datetime.now().astimezone(),

@@ -2,15 +2,21 @@
 
 import logging
 import secrets
+from collections.abc import Iterator
+from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
 
 import msgspec
 
+from fedkin.client.client import Client
+from fedkin.client.credentials import Credentials
+from fedkin.client.state import ForeignStateError
 from fedkin.forecast.completeness import ExportRecord
 from fedkin.forecast.sharing import SECRET_SIZE_BYTES
-from fedkin.protocol.errors import ConfigurationError, InvalidUploadError
+from fedkin.protocol.errors import ConfigurationError, FedkinError, InvalidUploadError
+from fedkin.protocol.file_lock import FileLock
 from fedkin.protocol.files import remove_temporary_files, write_atomically
 from fedkin.protocol.schema import Parameters, Schema, compute_digest, load_parameters
 
@@ -40,6 +46,42 @@ class _SavedModelFile(msgspec.Struct):
 class _SecretFile(msgspec.Struct):
     secret: bytes
     format_version: Literal[1] = 1
+
+
+def lock_agent(state_directory: Path) -> closing[FileLock]:
+    """Exclude other agents, such as the next cron job while a cycle is still running."""
+    lock = FileLock.try_acquire(state_directory / "agent.lock")
+    if lock is None:
+        raise ConfigurationError(f"another agent is running with state_directory {state_directory}")
+    return closing(lock)
+
+
+@contextmanager
+def open_state(credentials: Credentials, root: Path) -> Iterator[tuple[Path, Client | FedkinError]]:
+    """Lock `root`, and yield the federation's state directory and its client, or why there is no client.
+
+    `root` holds the state of the first federation that used it. Each later one gets a subdirectory.
+    """
+    with ExitStack() as stack:
+        directory = root
+        client: Client | FedkinError
+        try:
+            try:
+                client = stack.enter_context(Client(credentials, directory))
+            except ForeignStateError as error:
+                if error.federation == credentials.federation:
+                    raise
+                directory = root / f"federation-{credentials.federation}"
+                client = stack.enter_context(Client(credentials, directory))
+        except ForeignStateError:
+            raise  # These are another store's credentials.
+        except FedkinError as error:
+            client = error
+        try:
+            stack.enter_context(lock_agent(root))
+        except OSError as error:
+            client = ConfigurationError(f"cannot use state_directory {root}: {error}")
+        yield directory, client
 
 
 def load_or_create_secret(path: Path) -> bytes:

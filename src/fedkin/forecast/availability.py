@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 
 from fedkin.forecast.history import Floats, SalesHistory
 
-MIN_SURPRISE = 9.0
+MIN_SURPRISAL = 9.0
 """A run counts as out of stock from this negative log probability: about once in 8,000 runs by chance."""
 
 MAX_OUT_OF_STOCK_DAYS = 42
@@ -25,12 +25,12 @@ _MIN_AVAILABILITY = 0.02
 class CurrentRuns(NamedTuple):
     """Per product, the run of zeros that reaches a forecast origin."""
 
-    surprises: Floats
+    surprisals: Floats
     day_counts: NDArray[np.int64]
 
     @property
     def is_out_of_stock(self) -> NDArray[np.bool_]:
-        return self.surprises >= MIN_SURPRISE
+        return self.surprisals >= MIN_SURPRISAL
 
 
 class ZeroRuns:
@@ -38,35 +38,35 @@ class ZeroRuns:
 
     def __init__(self, history: SalesHistory) -> None:
         units, self._period_days = history.units, history.period_days
-        self._surprises = np.zeros((len(units) + 1, units.shape[1]), np.float32)
-        self._lengths = np.zeros(self._surprises.shape, np.int16)
+        self._surprisals = np.zeros((len(units) + 1, units.shape[1]), np.float32)
+        self._lengths = np.zeros(self._surprisals.shape, np.int16)
         decay = 0.5 ** (1 / _HALF_LIVES[history.period_days])
         is_zero, has_sale = units == 0, units > 0
         if history.stock is not None:
             has_sale |= is_zero & (history.stock > 0)
             is_zero &= ~has_sale
-        counts, zero_counts, totals, surprises, lengths = np.zeros((5, units.shape[1]))
+        counts, zero_counts, totals, surprisals, lengths = np.zeros((5, units.shape[1]))
         for period, period_units in enumerate(np.nan_to_num(units)):
             # The beta-binomial probability of one more zero. Few sales leave the share of zeros uncertain.
             known_counts = counts.clip(1)
             priors = (1 + totals / known_counts / _PRIOR_SHAPE) ** -_PRIOR_SHAPE + known_counts**-2
             probabilities = (zero_counts + lengths + priors) / (counts + lengths + priors + 1)
-            surprises -= np.log(probabilities) * (is_zero[period] & (counts > 0))
+            surprisals -= np.log(probabilities) * (is_zero[period] & (counts > 0))
             lengths += is_zero[period]
             # A run enters the statistics when it ends, and an improbable one counts as a single zero.
             is_end = has_sale[period]
-            added_counts = np.where(surprises < MIN_SURPRISE, lengths, 1) * is_end
+            added_counts = np.where(surprisals < MIN_SURPRISAL, lengths, 1) * is_end
             decays = decay ** (added_counts + is_end)
             counts = counts * decays + added_counts + is_end
             zero_counts = zero_counts * decays + added_counts + (is_end & (period_units == 0))
             totals = totals * decays + period_units
-            surprises[is_end] = lengths[is_end] = 0
-            self._surprises[period + 1], self._lengths[period + 1] = surprises, lengths
+            surprisals[is_end] = lengths[is_end] = 0
+            self._surprisals[period + 1], self._lengths[period + 1] = surprisals, lengths
         self._is_zero, self._has_sale = is_zero, has_sale
 
     def find_unavailable_cells(self, start: int, origin: int) -> NDArray[np.bool_]:
         """Return, for the periods `start` to `origin`, which zeros belong to an improbable run."""
-        is_improbable = self._surprises[start + 1 : origin + 1] >= MIN_SURPRISE
+        is_improbable = self._surprisals[start + 1 : origin + 1] >= MIN_SURPRISAL
         periods = np.arange(origin - start, dtype=np.int16)[:, None]
 
         def find_next_period(is_match: NDArray[np.bool_]) -> NDArray[np.int16]:
@@ -77,7 +77,7 @@ class ZeroRuns:
 
     def get_current_runs(self, origin: int) -> CurrentRuns:
         return CurrentRuns(
-            self._surprises[origin], self._lengths[origin].astype(np.int64) * self._period_days
+            self._surprisals[origin], self._lengths[origin].astype(np.int64) * self._period_days
         )
 
 
@@ -103,13 +103,13 @@ def classify_products(history: SalesHistory, zero_runs: ZeroRuns) -> ProductStat
 
 
 def estimate_availability(
-    surprises: Floats, day_counts: NDArray[np.int64], days_ahead: NDArray[np.float64]
+    surprisals: Floats, day_counts: NDArray[np.int64], days_ahead: NDArray[np.float64]
 ) -> Floats:
     """Return the probability that a product with the given run of zeros is on sale `days_ahead` later.
 
     The longer a product has been missing, the longer it stays missing.
     """
-    out_of_stock_probability = (surprises > 0) / (1 + np.exp(-(surprises + _PRIOR_LOG_ODDS)))
+    out_of_stock_probability = (surprisals > 0) / (1 + np.exp(-(surprisals + _PRIOR_LOG_ODDS)))
     continuation_probability = day_counts / (day_counts + days_ahead)
     availability = 1 - out_of_stock_probability * continuation_probability
     return np.asarray(availability.clip(_MIN_AVAILABILITY), np.float32)

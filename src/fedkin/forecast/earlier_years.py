@@ -90,22 +90,24 @@ def _estimate_repeatabilities(recent: RecentSales) -> Floats:
     is_used = (sum_weeks(earlier.is_used) > 0) & (sum_weeks(recent.window.is_used) > 0)
     used_counts = is_used.sum(axis=1, keepdims=True)
 
-    def center(values: Floats | Indexes) -> Floats:
+    def subtract_mean(values: Floats | Indexes) -> Floats:
         means = (values * is_used).sum(axis=1, keepdims=True) / used_counts.clip(1)
         centered: Floats = ((values - means) * is_used).astype(np.float32)
         return centered
 
-    times, paths = center(np.arange(week_count)), []
+    times, series = subtract_mean(np.arange(week_count)), []
     for window, factors in ((earlier, recent.compute_factors(earlier)), (recent.window, recent.factors)):
         units, exposures = sum_weeks(window.units), sum_weeks(window.is_used * factors)
         levels = divide_sums(units.sum(axis=1), exposures.sum(axis=1))[:, None]
-        path = center(
+        log_ratios = subtract_mean(
             recent.compare_sales(units, exposures, levels).raw.clip(-_MAX_LOG_RATIO, _MAX_LOG_RATIO)
         )
-        paths.append(path - times * (np.vecdot(path, times) / np.vecdot(times, times).clip(1e-6))[:, None])
-    squares = (np.vecdot(paths[0], paths[0]) + np.vecdot(paths[1], paths[1])) / 2
+        series.append(
+            log_ratios - times * (np.vecdot(log_ratios, times) / np.vecdot(times, times).clip(1e-6))[:, None]
+        )
+    squares = (np.vecdot(series[0], series[0]) + np.vecdot(series[1], series[1])) / 2
     variances = (squares + 0.005) / (used_counts[:, 0] + 0.5)
-    products, squares = np.vecdot(paths[0], paths[1]) / variances, squares / variances
+    products, squares = np.vecdot(series[0], series[1]) / variances, squares / variances
     weights = recent.store_weights
     store_products = weights @ products + _PRIOR_WEEK_COUNT * prior
     store_value = store_products / (weights @ squares + _PRIOR_WEEK_COUNT)

@@ -233,8 +233,11 @@ def _describe_products(
     reader, window, levels = recent.reader, recent.window, recent.levels[columns]
     runs = reader.zero_runs.get_current_runs(recent.origin)
     is_ignored = runs.is_out_of_stock & assumes_restocking
-    surprises, day_counts = (runs.surprises * ~is_ignored)[columns], (runs.day_counts * ~is_ignored)[columns]
-    availability = estimate_availability(surprises, day_counts, (steps + 0.5) * reader.period_days + 0.5)
+    surprisals, day_counts = (
+        (runs.surprisals * ~is_ignored)[columns],
+        (runs.day_counts * ~is_ignored)[columns],
+    )
+    availability = estimate_availability(surprisals, day_counts, (steps + 0.5) * reader.period_days + 0.5)
     available_shares = (recent.counts[:, LONG] + 1e-3) / (recent.is_observed @ recent.decays[:, LONG] + 1e-3)
     zero_counts = window.is_used * (window.units == 0) @ recent.decays[:, LEVEL]
     return {
@@ -242,7 +245,7 @@ def _describe_products(
         "slowness": [1 / (1 + levels)],
         "is_new": [~recent.has_sales[columns]],
         "log_availability": [np.log(availability)],
-        "zero_run": [np.log1p(surprises) / 4, np.log1p(day_counts) / 4],
+        "zero_run": [np.log1p(surprisals) / 4, np.log1p(day_counts) / 4],
         "zero_shares": [
             ((1 - available_shares) * ~is_ignored)[columns],
             (zero_counts / recent.counts[:, LEVEL].clip(1e-9))[columns] / 2,
