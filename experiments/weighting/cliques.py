@@ -6,6 +6,8 @@ Each client's optimum is the truth plus its own fixed noise of variance 1. The c
 at its own optimum. Prints the mean squared error, which is 1 / CLIENT_COUNT for a fully pooled fleet.
 """
 
+import argparse
+
 import numpy as np
 
 from experiments.weighting.previous_rule.attention import Attention as PreviousAttention
@@ -17,6 +19,7 @@ from tests.attention.fleet import train_alike_clients
 FLEETS = [(*sizes, rate) for sizes in ((8, 1), (24, 1), (24, 4), (80, 1), (80, 10)) for rate in (0.05, 0.3)]
 
 if __name__ == "__main__":
+    argparse.ArgumentParser(description=__doc__).parse_args()
     print("(clients, groups, rate)", *FLEETS)
     with start_workers(len(FLEETS)) as executor:
         for name, rule in {"0.1.0": PreviousAttention, "fedkin": Attention}.items():

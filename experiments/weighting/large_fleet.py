@@ -3,6 +3,8 @@
 python -m experiments.weighting.large_fleet
 """
 
+import argparse
+
 from fedkin.simulation.evaluation.aggregator import ServerAggregator
 from fedkin.simulation.evaluation.comparison import METHODS, MethodResult
 from fedkin.simulation.evaluation.diagnostics import compute_diagnostics
@@ -30,6 +32,7 @@ def run_method(name: str) -> MethodResult:
 
 
 if __name__ == "__main__":
+    argparse.ArgumentParser(description=__doc__).parse_args()
     with start_workers(len(HYPERPARAMETERS)) as executor:
         results = dict(zip(HYPERPARAMETERS, executor.map(run_method, HYPERPARAMETERS), strict=True))
     print(format_report({"types-12000": results}))

@@ -2,10 +2,11 @@
 
     python -m experiments.weighting.lora
 
-The task is to name the file of Debian's package `fortunes` that a quotation is from. A group has three
-quarters of its texts from 2 of 6 files. Needs PyTorch and transformers.
+The task is to name the file of Debian's package `fortunes` that a quotation is from. A group has 40%
+or 75% of its texts from 2 of 6 files. Needs PyTorch and transformers.
 """
 
+import argparse
 import functools
 import itertools
 from pathlib import Path
@@ -30,7 +31,8 @@ TEST_COUNT_PER_FILE = 100
 TOKEN_COUNT = 24
 RANK = 8
 ROUND_COUNT = 20
-SEEDS = (1, 2, 3, 4)
+SEEDS = (1, 2, 3)
+OWN_SHARES = (0.4, 0.75)
 METHODS = {
     "local": functools.partial(LocalOnly, pass_count=np.inf),
     "fedavg": FedAvg,
@@ -67,7 +69,7 @@ def encode_texts():
 
 
 def run_method(job):
-    method, seed = job
+    own_share, method, seed = job
     states, masks = encode_texts()
     labels = torch.arange(len(states)) // 400
     generator = np.random.default_rng(seed)
@@ -80,7 +82,9 @@ def run_method(job):
 
     pools = [(400 * label + generator.permutation(400)).tolist() for label in range(len(FILE_NAMES))]
     test_rows = [[pool.pop() for _ in range(TEST_COUNT_PER_FILE)] for pool in pools]
-    shares = np.where(np.arange(6) // 2 == np.arange(CLIENT_COUNT)[:, None] % 3, 0.375, 0.0625)
+    shares = np.where(
+        np.arange(6) // 2 == np.arange(CLIENT_COUNT)[:, None] % 3, own_share / 2, (1 - own_share) / 4
+    )
     rows = [[pools[label].pop() for label in generator.choice(6, SAMPLE_COUNT, p=share)] for share in shares]
 
     def compute_logits(batch):
@@ -116,11 +120,12 @@ def run_method(job):
 
 
 if __name__ == "__main__":
-    jobs = list(itertools.product(METHODS, SEEDS))
+    argparse.ArgumentParser(description=__doc__).parse_args()
+    jobs = list(itertools.product(OWN_SHARES, METHODS, SEEDS))
     with start_workers(len(jobs)) as executor:
-        accuracies = np.reshape(list(executor.map(run_method, jobs)), (len(METHODS), -1))
+        accuracies = np.reshape(list(executor.map(run_method, jobs)), (-1, len(SEEDS)))
     rows = [
-        [method, *(f"{value:.1f}" for value in (*values, values.mean()))]
-        for method, values in zip(METHODS, accuracies, strict=True)
+        [str(share), method, *(f"{value:.1f}" for value in (*values, values.mean()))]
+        for (share, method), values in zip(itertools.product(OWN_SHARES, METHODS), accuracies, strict=True)
     ]
-    print(format_table(["method", *(f"seed {seed}" for seed in SEEDS), "mean"], rows))
+    print(format_table(["own share", "method", *(f"seed {seed}" for seed in SEEDS), "mean"], rows))

@@ -5,6 +5,7 @@
 Prints how much weight the models of passes 2 to 7 give to other groups.
 """
 
+import argparse
 import itertools
 
 import numpy as np
@@ -28,6 +29,7 @@ def measure_weights(dimension, noise, rule):
 
 
 if __name__ == "__main__":
+    argparse.ArgumentParser(description=__doc__).parse_args()
     cases = itertools.product((20, 100, 5000), (0.1, 0.3, 0.6), ("0.1.0", "fedkin"))
     rows = [[*map(str, case), *measure_weights(*case)] for case in cases]
     print(format_table(["parameters", "noise", "rule", "above 1%", "above 10%", "largest"], rows))

@@ -14,6 +14,7 @@ from fedkin.client.credentials import Credentials, load_credentials
 from fedkin.client.following import FollowingTransport
 from fedkin.client.model import Model, parse_model
 from fedkin.client.model_cache import ModelCache
+from fedkin.client.own_rows import OwnRows
 from fedkin.client.parameters import convert_to_arrays
 from fedkin.client.state import StateDirectory
 from fedkin.client.transport import DEFAULT_TIMEOUT_S, Request, Response, decode_json
@@ -59,6 +60,7 @@ class AsyncClient:
         )
         self._directory = StateDirectory(Path(state_directory), credentials.federation, credentials.client_id)
         self._model_cache = ModelCache(self._directory)
+        self._own_rows = OwnRows(self._directory.path)
         self._received_body: bytearray | None = None
         self._path = f"/v1/federations/{credentials.federation}/clients/{credentials.client_id}"
         self._is_reconciled = False
@@ -83,12 +85,14 @@ class AsyncClient:
             with suppress(UnavailableError, OutcomeUnknownError):  # A stale read needs no quorum.
                 await self._reconcile_state(recovery_timeout_s)
                 await self._complete_pending_upload(recovery_timeout_s)
-            return await self._read_model()
+            return self._own_rows.restore_rows(await self._read_model())
 
     async def sync(self, parameters: Mapping[str, ArrayLike]) -> Model:
         """Upload `parameters` and return the model blended from them and their neighbors."""
-        result = await self._submit_upload(parameters, returns_model=True)
+        arrays = convert_to_arrays(parameters)
+        result = await self._submit_upload(arrays, returns_model=True)
         assert isinstance(result, Model)
+        result = self._own_rows.keep_rows(result, arrays)
         return dataclasses.replace(result, parameters={name: result.parameters[name] for name in parameters})
 
     async def upload(self, parameters: Mapping[str, ArrayLike]) -> Receipt:

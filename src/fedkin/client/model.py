@@ -36,6 +36,13 @@ class Model:
     """Fraction of the intended neighbor weight whose uploads the node could not read in time."""
     receipt: Receipt | None
     """The acknowledgement of the upload, if the model came from `sync`."""
+    replaced_tensors: Parameters = field(default_factory=dict, repr=False)
+    """The cluster's values of the embeddings in which `parameters` has rows that only this client trains."""
+
+    @property
+    def cloud_parameters(self) -> Parameters:
+        """The model exactly as the cluster built it, which `digest` and `lineage` describe."""
+        return self.parameters | self.replaced_tensors
 
 
 class _Header(msgspec.Struct):

@@ -221,7 +221,7 @@ class Cycle:
         """Add the cluster's answer as the candidate `name` and keep it for the next cycle."""
         with self._report_errors("not synced"):
             model = self._call_cluster(request_model)
-            self._add_candidate(name, model.parameters, model.version)
+            self._add_candidate(name, model.cloud_parameters, model.version)
             self._save_candidate(name, self._cloud_path)
 
     def _call_cluster(self, request: Callable[[Client], T]) -> T:

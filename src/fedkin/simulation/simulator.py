@@ -81,7 +81,9 @@ class Simulator:
                     client_id=store.client_id,
                     label=store.label,
                     version=model.version if model else 0,
-                    wape=store.compute_error(model.parameters if model else self.task.initial_parameters),
+                    wape=store.compute_error(
+                        model.cloud_parameters if model else self.task.initial_parameters
+                    ),
                     seasonal_naive_wape=store.compute_naive_error(),
                     local_only_wape=self._compute_local_error(store_index) if compare_local else None,
                     weights={entry.client_id: entry.weight for entry in model.lineage} if model else {},
@@ -98,7 +100,7 @@ class Simulator:
     async def _sync_store(self, store_index: int, round_index: int) -> SyncRecord:
         credentials = self.credentials[store_index]
         model = self.models.get(store_index)
-        parameters = model.parameters if model else self.task.initial_parameters
+        parameters = model.cloud_parameters if model else self.task.initial_parameters
         trained = await asyncio.to_thread(self.task.train_store, store_index, parameters, round_index)
         self._trained_rounds[store_index].append(round_index)
         record = SyncRecord(

@@ -87,6 +87,22 @@ def _create_newcomers(generator: Generator) -> _Layout:
     return layout
 
 
+def _create_short_newcomers(generator: Generator) -> _Layout:
+    """New stores have 15 rows, and the others 200."""
+    layout = _create_newcomers(generator)
+    layout.row_counts = np.full(len(layout.deviations), 200)
+    layout.row_counts[layout.fleet_arguments["subgroups"]["new"]] = 15
+    return layout
+
+
+def _create_hierarchy(generator: Generator) -> _Layout:
+    """Three types with four subtypes each."""
+    subtypes = generator.integers(12, size=160)
+    return _Layout(
+        _draw_patterns(generator, 3)[subtypes // 4] + 0.5 * _draw_patterns(generator, 12)[subtypes]
+    )
+
+
 def _create_unequal_histories(generator: Generator) -> _Layout:
     layout = _create_types(generator, SIMILAR_SIZES)
     layout.row_counts = np.geomspace(15, 1500, len(layout.deviations)).astype(np.int64)
@@ -158,12 +174,6 @@ FLEETS = {
     "departments": FleetDefinition(_create_departments, _LINEAR_ADAM),
     "small-fleet": FleetDefinition(partial(_create_types, sizes=(8, 6, 4, 2)), _FACTORIZED_ADAM),
     "histories-many-steps": FleetDefinition(_create_unequal_histories, replace(_MLP_ADAM, step_count=48)),
-}
-FAULT_FLEETS = {
-    f"faults-{fault}": FleetDefinition(partial(_create_faults, fault=fault), _FACTORIZED_ADAM)
-    for fault in ("absent", "noise", "huge", "copy", "sign_flip")
-}
-_HELD_OUT_FLEETS = {
     "types-deep": FleetDefinition(_create_types, _DEEP_ADAM, row_count=200),
     "types-few-steps": FleetDefinition(_create_types, replace(_LINEAR_SGD, step_count=5)),
     "small-fleet-sgd": FleetDefinition(partial(_create_types, sizes=(10, 7, 5, 3)), _MLP_SGD),
@@ -173,6 +183,31 @@ _HELD_OUT_FLEETS = {
     "histories-factorized": FleetDefinition(
         _create_unequal_histories, replace(_FACTORIZED_ADAM, step_count=40)
     ),
+    "short-newcomers": FleetDefinition(_create_short_newcomers, _MLP_SGD),
+    "small-subtle": FleetDefinition(
+        partial(_create_types, sizes=(4, 4, 4), contrast=0.25), replace(_FACTORIZED_ADAM, step_count=30)
+    ),
+}
+FAULT_FLEETS = {
+    f"faults-{fault}": FleetDefinition(partial(_create_faults, fault=fault), _FACTORIZED_ADAM)
+    for fault in ("absent", "noise", "huge", "copy", "sign_flip")
+}
+_HELD_OUT_FLEETS = {
+    "many-small-types": FleetDefinition(partial(_create_types, sizes=[8] * 15), _DEEP_ADAM, row_count=240),
+    "two-types": FleetDefinition(
+        partial(_create_types, sizes=(100, 25), contrast=0.6), replace(_FACTORIZED_SGD, step_count=30), 100
+    ),
+    "hierarchy": FleetDefinition(_create_hierarchy, _FACTORIZED_ADAM),
+    "ring-slow": FleetDefinition(
+        partial(_create_continuum, is_ring=True), Training("linear", "sgd", 0.1, batch_size=96)
+    ),
+    "plane-deep": FleetDefinition(partial(_create_continuum, is_ring=False), _DEEP_SGD, row_count=300),
+    "changes-linear": FleetDefinition(_create_changes, _LINEAR_ADAM),
+    "short-newcomers-deep": FleetDefinition(_create_short_newcomers, _DEEP_ADAM),
+    "histories-sgd": FleetDefinition(_create_unequal_histories, replace(_MLP_SGD, step_count=32)),
+    "outages-factorized": FleetDefinition(_create_outages, _FACTORIZED_ADAM, row_count=100),
+    "small-fleet-linear": FleetDefinition(partial(_create_types, sizes=(6, 5, 3, 1)), _LINEAR_SGD, 300),
+    "small-subtle-deep": FleetDefinition(partial(_create_types, sizes=(6, 6, 4), contrast=0.35), _DEEP_ADAM),
 }
 FLEETS |= FAULT_FLEETS | {name: replace(fleet, is_held_out=True) for name, fleet in _HELD_OUT_FLEETS.items()}
 
@@ -185,7 +220,7 @@ LARGE_FLEETS = {
         is_held_out=True,
     ),
     "types-wide": FleetDefinition(
-        partial(_create_types, sizes=(36, 8, 3, 1)), Training("wide", "adam", 0.002, 8), is_held_out=True
+        partial(_create_types, sizes=(36, 8, 3, 1)), Training("wide", "adam", 0.002, 8)
     ),
 }
 """Fleets that take minutes per run and are evaluated only on request."""

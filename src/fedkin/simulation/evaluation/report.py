@@ -2,7 +2,7 @@
 
 import math
 import statistics
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 from typing import TypeAlias
 
@@ -12,6 +12,7 @@ from matplotlib.figure import Figure
 from fedkin.attention.signals import summarize_signals
 from fedkin.simulation.evaluation.comparison import BASELINES, SIMPLE_BASELINES, MethodResult
 from fedkin.simulation.evaluation.diagnostics import ADAPTATION_SYNC_COUNT
+from fedkin.simulation.evaluation.tables import format_table
 
 FleetResults: TypeAlias = dict[str, MethodResult]
 """Results by method name."""
@@ -74,9 +75,7 @@ def format_report(results: dict[str, FleetResults]) -> str:
             signal_rows,
         ),
     ]
-    return "\n".join(
-        f"{title}\n\n{_format_table(header, rows)}\n" for title, header, rows in sections if rows
-    )
+    return "\n".join(f"{title}\n\n{format_table(header, rows)}\n" for title, header, rows in sections if rows)
 
 
 def write_report(results: dict[str, FleetResults], output_directory: Path) -> None:
@@ -104,13 +103,6 @@ def _format_diagnostics(result: MethodResult) -> list[str]:
         f"{signals.neighbor_turnover:.2f}",
         f"{sum(share > 0.5 for share in shares)} of {len(shares)}" if shares else "-",
     ]
-
-
-def _format_table(header: Sequence[str], rows: Iterable[Sequence[str]]) -> str:
-    lines = [header, *rows]
-    widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
-    lines.insert(1, ["-" * width for width in widths])
-    return "\n".join(f"| {' | '.join(map(str.ljust, line, widths))} |" for line in lines)
 
 
 def _create_figure(titles: Sequence[str]) -> Figure:

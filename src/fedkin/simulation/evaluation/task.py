@@ -58,6 +58,7 @@ class Fleet:
     """The round in which a client joins a trained fleet or changes its type."""
     get_true_positions: Callable[[int], Matrix] | None = None
     """Maps a round to one row per client; the oracle weighs clients by the distances between rows."""
+    online_probability: float = ONLINE_PROBABILITY
 
     @property
     def honest_clients(self) -> Indexes:
@@ -66,7 +67,7 @@ class Fleet:
     def draw_sync_order(self, round_index: int) -> Indexes:
         """Return the clients that are online in a round, in the order in which they sync."""
         generator = np.random.default_rng([self.seed, round_index])
-        is_online = generator.random(self.task.client_count) < ONLINE_PROBABILITY
+        is_online = generator.random(self.task.client_count) < self.online_probability
         is_online[[client for client, rounds in self.offline_rounds.items() if round_index in rounds]] = False
         is_online[[client for client, fault in self.faults.items() if fault == "absent"]] = False
         order = generator.permutation(self.task.client_count)

@@ -1,0 +1,104 @@
+"""Compares fedkin with local training and FedAvg on a caller's own model, without a cluster."""
+
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.messages import FederationSettings
+from fedkin.protocol.schema import Encoding, Parameters
+from fedkin.simulation.evaluation.aggregator import Aggregator, ServerAggregator
+from fedkin.simulation.evaluation.baselines import FedAvg, LocalOnly
+from fedkin.simulation.evaluation.encoded_aggregator import EncodedAggregator
+from fedkin.simulation.evaluation.function_task import FunctionTask
+from fedkin.simulation.evaluation.own_rows_aggregator import OwnRowsAggregator
+from fedkin.simulation.evaluation.runner import run_rounds
+from fedkin.simulation.evaluation.tables import format_table
+from fedkin.simulation.evaluation.task import ONLINE_PROBABILITY, Fleet
+
+__all__ = ["Comparison", "compare_methods"]
+
+CHECKPOINT_COUNT = 10
+FINE_TUNING_PASS_COUNT = 4
+
+
+@dataclass(frozen=True)
+class Comparison:
+    """Results by method: `local`, `fedavg`, `fedavg_finetuned` and `fedkin`. `str()` gives a table."""
+
+    client_errors: dict[str, NDArray[np.float64]]
+    curves: dict[str, dict[int, float]]
+    """The mean error by number of rounds, or of local passes for `fedavg_finetuned`."""
+
+    @property
+    def errors(self) -> dict[str, float]:
+        """The mean error over the clients."""
+        return {method: float(errors.mean()) for method, errors in self.client_errors.items()}
+
+    def __str__(self) -> str:
+        local = self.client_errors["local"]
+        rows = [
+            [
+                method,
+                f"{errors.mean():.4g}",
+                f"{errors.max():.4g}",
+                f"{(errors < local).sum()} of {len(local)}",
+            ]
+            for method, errors in self.client_errors.items()
+        ]
+        return format_table(["method", "mean error", "worst client", "clients better than local"], rows)
+
+
+def compare_methods(
+    initial_parameters: Mapping[str, ArrayLike],
+    train: Callable[[int, Parameters], Mapping[str, ArrayLike]],
+    compute_error: Callable[[int, Parameters], float],
+    client_count: int,
+    *,
+    round_count: int = 30,
+    online_probability: float = ONLINE_PROBABILITY,
+    settings: FederationSettings | None = None,
+    encoding: Encoding = "float32",
+    seed: int = 0,
+) -> Comparison:
+    """Run each method for `round_count` rounds, in which the online clients train and then sync in turn.
+
+    `train(client_index, parameters)` returns the parameters after one pass over that client's data, and
+    `compute_error(client_index, parameters)` a held-out error, for which lower is better. Both may modify
+    their argument. Neither may keep a client's model between calls, since the methods share them.
+
+    The baselines are favored: `local` and `fedavg_finetuned` stop at their lowest held-out error.
+    """
+    for name, value, minimum in (("client_count", client_count, 2), ("round_count", round_count, 1)):
+        if value < minimum:
+            raise ConfigurationError(f"{name} is {value}, expected at least {minimum}")
+    if not 0 < online_probability <= 1:
+        raise ConfigurationError(f"online_probability is {online_probability}, expected above 0 and up to 1")
+    aggregators = {"float32": ServerAggregator, "int8": EncodedAggregator}
+    if encoding not in aggregators:
+        raise ConfigurationError(f"encoding is {encoding!r}, expected one of {list(aggregators)}")
+
+    client_errors, curves = {}, {}
+
+    def run_method(
+        name: str, aggregator: Aggregator, task: FunctionTask, stops_at_best: bool = False
+    ) -> None:
+        task.error_history.clear()
+        curves[name] = run_rounds(aggregator, max(1, aggregator.fleet.round_count // CHECKPOINT_COUNT)).curve
+        index = int(np.argmin(list(curves[name].values()))) if stops_at_best else -1
+        client_errors[name] = task.error_history[index]
+
+    tasks = [FunctionTask(initial_parameters, train, compute_error, client_count) for _ in range(3)]
+    fleets = [Fleet(task, seed, round_count, online_probability=online_probability) for task in tasks]
+    # Created first, so that invalid settings are reported before any training.
+    fedkin = OwnRowsAggregator(aggregators[encoding](fleets[2], settings))
+    run_method("local", LocalOnly(fleets[0], np.inf), tasks[0], stops_at_best=True)
+    fedavg = FedAvg(fleets[1])
+    run_method("fedavg", fedavg, tasks[1])
+    fine_tuning = LocalOnly(Fleet(tasks[1], seed, FINE_TUNING_PASS_COUNT, online_probability=1.0), np.inf)
+    fine_tuning.models = fedavg.models
+    run_method("fedavg_finetuned", fine_tuning, tasks[1], stops_at_best=True)
+    run_method("fedkin", fedkin, tasks[2])
+    return Comparison(client_errors, curves)

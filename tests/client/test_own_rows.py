@@ -1,0 +1,57 @@
+"""Embedding rows that only one client trains."""
+
+import numpy as np
+import pytest
+
+from fedkin.client.own_rows import find_own_rows
+
+CLIENT_COUNT = 4
+
+
+def test_only_rows_that_no_other_client_moved_are_own():
+    generator = np.random.default_rng(0)
+    previous = generator.standard_normal((40, 16))
+    own_change, other_change = generator.standard_normal((2, 40, 16))
+    own_change[10:], other_change[:5], other_change[15:] = 0, 0, 0
+    decayed = 0.9999 * previous
+    blend = decayed + 0.2 * own_change + 0.8 * other_change
+    assert np.flatnonzero(find_own_rows(previous, decayed + own_change, blend)).tolist() == [0, 1, 2, 3, 4]
+
+
+def test_densely_trained_tensor_has_no_own_rows():
+    change = np.random.default_rng(0).standard_normal((1000, 8))
+    assert not find_own_rows(np.zeros((1000, 8)), change, 0.1 * change).any()
+
+
+@pytest.mark.parametrize("dtype", [np.float32, np.float16])
+def test_own_rows_are_not_diluted_and_survive_a_restart(single_node, create_federation, dtype):
+    initial = {"embedding": np.zeros((CLIENT_COUNT, 5, 8), dtype), "dense": np.zeros(400, dtype)}
+    federation = create_federation(single_node, initial)
+    clients = [federation.create_client(f"client-{index}") for index in range(CLIENT_COUNT)]
+    generator = np.random.default_rng(0)
+    targets = generator.standard_normal((CLIENT_COUNT, 5, 8)).astype(dtype)
+    uploads = {}
+    for _ in range(6):
+        for index, client in enumerate(clients):
+            parameters = client.get_model().parameters
+            parameters["embedding"][index] += (targets[index] - parameters["embedding"][index]) / 2
+            parameters["dense"] += (
+                1 + 2 * generator.standard_normal(400).astype(dtype) - parameters["dense"]
+            ) / 2
+            model = client.sync(parameters)
+            uploads[f"client-{index}"] = parameters["embedding"].astype(np.float64)
+
+    assert model.lineage[0].weight < 0.5
+    np.testing.assert_allclose(model.parameters["embedding"][-1], targets[-1], rtol=0.02)
+    blend = sum(entry.weight * uploads[entry.client_id] for entry in model.lineage)
+    np.testing.assert_allclose(model.cloud_parameters["embedding"], blend, atol=2e-3)
+    np.testing.assert_array_equal(
+        model.parameters["embedding"][:-1], model.cloud_parameters["embedding"][:-1]
+    )
+
+    clients[-1].close()
+    restarted = federation.create_client(f"client-{CLIENT_COUNT - 1}")
+    np.testing.assert_equal(restarted.get_model().parameters, model.parameters)
+    path = federation.directory / f"client-{CLIENT_COUNT - 1}" / "own-rows.bin"
+    path.write_bytes(path.read_bytes()[:-4] + bytes(4))
+    np.testing.assert_equal(restarted.get_model().parameters, model.cloud_parameters)

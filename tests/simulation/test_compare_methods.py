@@ -1,0 +1,89 @@
+"""The offline comparison on a caller's own functions."""
+
+import numpy as np
+import pytest
+
+from fedkin import ConfigurationError, InvalidUploadError
+from fedkin.evaluation import compare_methods
+
+CLIENT_COUNT = 12
+INITIAL_PARAMETERS = {"weights": np.zeros(40), "steps": np.array(0), "bias": np.zeros(1, np.float16)}
+
+
+def create_functions():
+    """Linear regression with two groups of clients, each of which has fewer rows than features."""
+    generator = np.random.default_rng(0)
+    truths = generator.standard_normal((2, 40))[np.arange(CLIENT_COUNT) % 2]
+    features = generator.standard_normal((CLIENT_COUNT, 30, 40))
+    targets = np.einsum("crf,cf->cr", features, truths) + generator.standard_normal((CLIENT_COUNT, 30))
+
+    def train(client_index, parameters):
+        assert [(name, array.dtype) for name, array in parameters.items()] == [
+            (name, array.dtype) for name, array in INITIAL_PARAMETERS.items()
+        ]
+        for _ in range(5):
+            residuals = features[client_index] @ parameters["weights"] - targets[client_index]
+            parameters["weights"] -= 0.004 * residuals @ features[client_index]
+        parameters["steps"] += 1
+        return parameters
+
+    return train, lambda index, parameters: np.square(parameters["weights"] - truths[index]).mean()
+
+
+@pytest.mark.parametrize("encoding", ["float32", "int8"])
+def test_fedkin_beats_the_baselines_on_two_groups(encoding):
+    comparison = compare_methods(INITIAL_PARAMETERS, *create_functions(), CLIENT_COUNT, encoding=encoding)
+    errors = comparison.errors
+    assert errors["fedkin"] < 0.5 * min(errors["local"], errors["fedavg"], errors["fedavg_finetuned"])
+    assert errors["fedavg_finetuned"] < errors["fedavg"]
+    assert errors["fedkin"] == pytest.approx(comparison.curves["fedkin"][30])
+    assert errors["local"] == pytest.approx(min(comparison.curves["local"].values()))
+    assert f"{errors['fedkin']:.4g}" in str(comparison) and "12 of 12" in str(comparison)
+    assert not INITIAL_PARAMETERS["weights"].any()
+
+
+def test_each_method_and_client_keeps_its_own_integer_tensors():
+    train, _ = create_functions()
+    comparison = compare_methods(
+        INITIAL_PARAMETERS,
+        train,
+        lambda _, parameters: -parameters["steps"],
+        3,
+        round_count=5,
+        online_probability=1,
+    )
+    assert comparison.errors == {"local": -5, "fedavg": -5, "fedavg_finetuned": -9, "fedkin": -5}
+
+
+def test_embedding_rows_of_one_client_are_kept_as_the_client_library_does():
+    def train(client_index, parameters):
+        rows = parameters["embedding"][client_index]
+        rows += 0.3 * (1 - rows)
+        return parameters
+
+    initial = {"embedding": np.zeros((8, 20, 4), np.float32)}
+    errors = compare_methods(
+        initial, train, lambda index, model: 1 - model["embedding"][index].mean(), 8
+    ).errors
+    assert errors["fedkin"] < 0.01 < 0.1 < errors["fedavg"]
+
+
+@pytest.mark.parametrize(
+    ("train", "message"),
+    [
+        (lambda index, parameters: None, "is a NoneType"),
+        (lambda index, parameters: {"weights": parameters["weights"]}, "missing"),
+        (lambda index, parameters: parameters | {"weights": np.full(40, np.nan)}, "'weights'"),
+    ],
+)
+def test_invalid_result_of_train_names_the_client_and_the_cause(train, message):
+    with pytest.raises(InvalidUploadError, match=rf"train for client \d+ in round 0 .*{message}"):
+        compare_methods(INITIAL_PARAMETERS, train, lambda *_: 0, CLIENT_COUNT)
+
+
+@pytest.mark.parametrize(
+    "arguments", [{"client_count": 1}, {"round_count": 0}, {"online_probability": 0}, {"encoding": "int4"}]
+)
+def test_invalid_argument_is_named(arguments):
+    with pytest.raises(ConfigurationError, match=next(iter(arguments))):
+        compare_methods(INITIAL_PARAMETERS, *create_functions(), **{"client_count": 4} | arguments)
