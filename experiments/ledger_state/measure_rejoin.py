@@ -15,11 +15,11 @@ from pathlib import Path
 
 import numpy as np
 
-from fedkin.ledger.damage import encode_row
 from fedkin.ledger.database import Database, create_checkpoint
+from fedkin.ledger.database.damage import encode_row
+from fedkin.ledger.outcomes import Changes
 from fedkin.ledger.records import Blend
 from fedkin.ledger.state import Model, Upload
-from fedkin.ledger.state_machine import Changes
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 

@@ -5,7 +5,7 @@ import os
 import sys
 
 from fedkin.cli import main
-from fedkin.ledger import state_machine
+from fedkin.ledger.rules import uploads
 from fedkin.protocol.errors import UploadRefusedError
 from fedkin.server import service
 from fedkin.server.slices import holder
@@ -38,7 +38,7 @@ def acknowledge_before_sync() -> None:
 
 
 def skip_deduplication() -> None:
-    for module in (state_machine, service, coordinator):
+    for module in (uploads, service, coordinator):
         module.contains_sequence = lambda boundaries, sequence: False
 
 

@@ -2,8 +2,8 @@
 
 import pytest
 
+from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import DeletionRecord
-from fedkin.ledger.state_machine import Verdict
 from tests.ledger.records import LedgerDriver
 from tests.ledger.test_history_gap import install_snapshot
 from tests.ledger.test_replica import add_syncs, copy_history_page, list_retained_ids, open_replica
@@ -11,7 +11,7 @@ from tests.ledger.test_replica import add_syncs, copy_history_page, list_retaine
 
 @pytest.fixture(autouse=True)
 def delete_two_rows_per_checkpoint(monkeypatch):
-    monkeypatch.setattr("fedkin.ledger.database._DELETED_ROWS_PER_CHECKPOINT", 2)
+    monkeypatch.setattr("fedkin.ledger.database.deletion._DELETED_ROWS_PER_CHECKPOINT", 2)
 
 
 def count_rows(replica):

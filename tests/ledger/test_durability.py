@@ -6,9 +6,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedkin.ledger.durability import get_quorum_value
+from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.placement import choose_placement, get_chain, get_placement, list_assigned_slices
 from fedkin.ledger.records import IncarnationRecord
-from fedkin.ledger.state_machine import Verdict
 from tests.ledger.records import LedgerDriver
 
 NODE_COUNTS = range(1, 32, 2)

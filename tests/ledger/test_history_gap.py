@@ -101,7 +101,7 @@ async def check_operations(directory, operations):
 def test_answers_are_right_across_snapshots_pages_and_restarts(operations, rows_per_page):
     with (
         tempfile.TemporaryDirectory() as directory,
-        patch("fedkin.ledger.history.ROWS_PER_PAGE", rows_per_page),
+        patch("fedkin.ledger.database.history.ROWS_PER_PAGE", rows_per_page),
     ):
         asyncio.run(check_operations(Path(directory), operations))
 

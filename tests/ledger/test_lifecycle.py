@@ -6,6 +6,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedkin.ledger.database import Database, create_checkpoint
+from fedkin.ledger.outcomes import Changes, Verdict
 from fedkin.ledger.records import (
     CopiedDiskRecord,
     CredentialChange,
@@ -21,7 +22,6 @@ from fedkin.ledger.records import (
     decode_entry,
     encode_entry,
 )
-from fedkin.ledger.state_machine import Changes, Verdict
 from fedkin.protocol.admin import ALL_UPLOADS
 from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.schema import TensorSpec, compute_digest

@@ -5,6 +5,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import (
     CredentialChange,
     CredentialRecord,
@@ -19,7 +20,7 @@ from fedkin.ledger.records import (
 from fedkin.ledger.retention import add_time_mark, find_time_mark
 from fedkin.ledger.sequences import MAX_RANGE_COUNT, add_sequence, contains_sequence
 from fedkin.ledger.state import TimeMark, create_state
-from fedkin.ledger.state_machine import StateMachine, Verdict
+from fedkin.ledger.state_machine import StateMachine
 from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.schema import TensorSpec, compute_digest
 from tests.ledger.records import CLIENT_IDS, LedgerDriver, create_blend

@@ -11,7 +11,7 @@ import pytest
 from fedkin.client.audit import audit_model, audit_uploads
 from fedkin.client.client import Client
 from fedkin.ledger import state
-from fedkin.ledger.damage import decode_row
+from fedkin.ledger.database.damage import decode_row
 from fedkin.protocol.errors import AuthenticationError, ExpiredError, InvalidRequestError
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until

@@ -22,7 +22,7 @@ WORKLOAD = Workload(2000)
 # Small pages make every kind of row span several of them.
 NODE_SCRIPT = """
 from fedkin.cli import main
-from fedkin.ledger import lifecycle
+from fedkin.ledger.rules import lifecycle
 from fedkin.server.transfer import exporter
 exporter.ROWS_PER_PAGE = 20
 lifecycle.PAUSE_TIMEOUT_S = {pause_timeout_s}

@@ -14,7 +14,7 @@ import msgspec
 import structlog
 
 from fedkin.cluster.peers import PeerError, Peers
-from fedkin.ledger.history import HistoryGap
+from fedkin.ledger.database.history import HistoryGap
 from fedkin.ledger.replica import Replica
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.schema import Bytes

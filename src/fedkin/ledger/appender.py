@@ -10,8 +10,8 @@ from typing import NamedTuple
 from prometheus_client import Histogram
 
 from fedkin.ledger.log import MAX_ENTRY_BYTES, RETRY_DELAY_S, Log, LogTimeoutError, LogUnavailableError
+from fedkin.ledger.outcomes import Outcome
 from fedkin.ledger.records import Record, encode_entry, encode_record
-from fedkin.ledger.state_machine import Outcome
 from fedkin.protocol.errors import InvalidRequestError, OutcomeUnknownError, UnavailableError
 
 COMMIT_TIMEOUT_S = 2.5

@@ -12,9 +12,9 @@ import structlog
 
 from fedkin.ledger.appender import Appender
 from fedkin.ledger.log import RETRY_DELAY_S, Log, LogTrimmedError, LogUnavailableError
+from fedkin.ledger.outcomes import Outcome, Verdict
 from fedkin.ledger.records import Record, decode_entry
 from fedkin.ledger.replica import Replica
-from fedkin.ledger.state_machine import Outcome, Verdict
 from fedkin.protocol.errors import UnavailableError
 
 READ_TIMEOUT_S = 2.0

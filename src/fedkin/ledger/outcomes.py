@@ -51,6 +51,15 @@ class Changes:
         self.uploads = {key: upload for key, upload in self.uploads.items() if upload.federation != name}
         self.models = [model for model in self.models if model.federation != name]
 
+    def merge_later(self, later: "Changes") -> None:
+        for name in later.imported_names:
+            self.start_import(name)
+        self.federation_names |= later.federation_names
+        self.clients |= later.clients
+        self.uploads |= later.uploads
+        self.models += later.models
+        self.erased_clients |= later.erased_clients
+
     def add_client(self, federation: Federation, client: Client, position: int) -> None:
         client.changed_round_id = federation.get_round_id(position)
         self.clients[federation.name, client.index] = client

@@ -7,11 +7,12 @@ from pathlib import Path
 
 import structlog
 
-from fedkin.ledger.damage import DamagedDatabaseError, quarantine_database
 from fedkin.ledger.database import Database, create_checkpoint
-from fedkin.ledger.history import HistoryGap
+from fedkin.ledger.database.damage import DamagedDatabaseError, quarantine_database
+from fedkin.ledger.database.history import HistoryGap
+from fedkin.ledger.outcomes import Changes
 from fedkin.ledger.state import Client, LedgerState, Model, Upload
-from fedkin.ledger.state_machine import Changes, StateMachine
+from fedkin.ledger.state_machine import StateMachine
 from fedkin.protocol.admin import ALL_UPLOADS, Shard
 from fedkin.protocol.errors import UnavailableError
 
@@ -56,14 +57,8 @@ class Replica:
         if self.database.damage:
             raise self.database.damage
         async with self._checkpoint_lock:
-            changes, self.machine.changes = self.machine.changes, Changes()
-            for name in changes.imported_names:
-                self._unsynced.start_import(name)
-            self._unsynced.federation_names |= changes.federation_names
-            self._unsynced.clients |= changes.clients
-            self._unsynced.uploads |= changes.uploads
-            self._unsynced.models += changes.models
-            self._unsynced.erased_clients |= changes.erased_clients
+            self._unsynced.merge_later(self.machine.changes)
+            self.machine.changes = Changes()
             if self.state.cluster.position == self._checkpoint_position:
                 return True
             checkpoint = create_checkpoint(self.state, self._unsynced)

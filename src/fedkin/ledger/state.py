@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from fedkin.ledger.records import Blend
+from fedkin.ledger.records import Blend, get_start_position
 from fedkin.protocol.messages import ClientStatus, FederationSettings, Location, Phase, Receipt
 from fedkin.protocol.schema import TensorSpec
 from fedkin.protocol.transfer import ExportCursor, ExportSummary
@@ -241,6 +241,9 @@ class ClusterState(msgspec.Struct):
 class LedgerState:
     cluster: ClusterState
     federations: dict[str, Federation] = field(default_factory=dict)
+
+    def is_attempt_expired(self, attempt_id: bytes) -> bool:
+        return get_start_position(attempt_id) < self.cluster.attempt_horizon
 
     def is_retained(self, upload: Upload) -> bool:
         federation = self.federations.get(upload.federation)

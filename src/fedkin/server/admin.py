@@ -5,7 +5,7 @@ import re
 from collections.abc import Callable, Mapping
 
 from fedkin.attention import validate_settings
-from fedkin.ledger.erasure import find_current_inputs
+from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import (
     CredentialChange,
     CredentialRecord,
@@ -18,8 +18,8 @@ from fedkin.ledger.records import (
     SettingsRecord,
     create_attempt_id,
 )
+from fedkin.ledger.rules.erasure import find_current_inputs
 from fedkin.ledger.state import Client, Federation
-from fedkin.ledger.state_machine import Verdict
 from fedkin.protocol.admin import RestoreGap, RestoreReport
 from fedkin.protocol.errors import ConflictError, InvalidRequestError, NotFoundError, UnavailableError
 from fedkin.protocol.int8 import create_schema

@@ -5,7 +5,6 @@ from collections.abc import Iterable
 import numpy as np
 
 from fedkin.attention import Attention, Sketcher
-from fedkin.ledger.imports import CLIENT_DECODER
 from fedkin.ledger.placement import WHOLE_FRAGMENT_PART, Placement
 from fedkin.ledger.records import (
     CredentialRecord,
@@ -19,6 +18,7 @@ from fedkin.ledger.records import (
     UploadRecord,
 )
 from fedkin.ledger.replica import Replica
+from fedkin.ledger.rules.imports import CLIENT_DECODER
 from fedkin.ledger.state import Client, Federation, Upload
 from fedkin.protocol.errors import NotFoundError
 from fedkin.protocol.int8 import create_schema

@@ -13,9 +13,9 @@ from fedkin.cluster.peers import DEAD_TICK_COUNT, HEARTBEAT_INTERVAL_S, Peers, P
 from fedkin.cluster.snapshots import SnapshotExchange
 from fedkin.ledger.durability import get_quorum_size
 from fedkin.ledger.ledger import Ledger
+from fedkin.ledger.outcomes import Outcome
 from fedkin.ledger.records import DeletionRecord, ErasureRecord, IncarnationRecord, Record
 from fedkin.ledger.replica import open_replica
-from fedkin.ledger.state_machine import Outcome
 from fedkin.protocol.admin import Shard
 from fedkin.protocol.errors import OutcomeUnknownError, UnavailableError
 from fedkin.protocol.messages import ClusterStatus, FragmentReport, NodeStatus

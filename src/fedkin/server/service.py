@@ -6,9 +6,9 @@ import time
 import msgspec
 
 from fedkin.ledger.ledger import READ_TIMEOUT_S
+from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.sequences import contains_sequence
 from fedkin.ledger.state import Upload
-from fedkin.ledger.state_machine import Verdict
 from fedkin.protocol.errors import (
     AuthenticationError,
     ExpiredError,

@@ -12,9 +12,9 @@ from fedkin.attention import Sketch
 from fedkin.cluster.hedging import SLOWEST_BYTES_PER_S, get_transfer_timeout_s
 from fedkin.cluster.peers import HEARTBEAT_INTERVAL_S, retrieve_exception
 from fedkin.ledger.appender import COMMIT_TIMEOUT_S
+from fedkin.ledger.outcomes import Outcome, Verdict
 from fedkin.ledger.records import UploadRecord, create_attempt_id
 from fedkin.ledger.sequences import contains_sequence
-from fedkin.ledger.state_machine import Outcome, Verdict
 from fedkin.protocol.errors import FedkinError, OutcomeUnknownError, UnavailableError, UploadRefusedError
 from fedkin.protocol.schema import Bytes, compute_digest
 from fedkin.server.authentication import Caller, get_client

@@ -8,7 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedkin.attention import Attention, validate_settings
-from fedkin.ledger.imports import CLIENT_DECODER, MODEL_DECODER
+from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import (
     ImportedUpload,
     ImportPageRecord,
@@ -17,8 +17,8 @@ from fedkin.ledger.records import (
     Record,
     UploadRecord,
 )
+from fedkin.ledger.rules.imports import CLIENT_DECODER, MODEL_DECODER
 from fedkin.ledger.state import Client, ImportProgress, Model
-from fedkin.ledger.state_machine import Verdict
 from fedkin.protocol.errors import ConflictError, InvalidRequestError, UnavailableError
 from fedkin.protocol.names import validate_name, validate_sequence
 from fedkin.protocol.schema import Schema, compute_digest, view_bytes

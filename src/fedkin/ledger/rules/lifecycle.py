@@ -1,4 +1,4 @@
-"""The state machine's rules for a federation's phases, and for restores."""
+"""The rules for a federation's phases, and for restores."""
 
 from msgspec.structs import replace
 

@@ -9,6 +9,8 @@ import sqlite3
 import msgspec
 from msgspec.structs import replace
 
+from fedkin.ledger.database.damage import encode_row, verify_row
+
 # Each page changes one index page for each client, so a page should have more rows than there are clients.
 ROWS_PER_PAGE = 65_536
 
@@ -23,6 +25,16 @@ class HistoryGap(msgspec.Struct, frozen=True, array_like=True):
     last_upload_id: int
     after_position: int
     last_position: int
+
+
+def read_gap(connection: sqlite3.Connection, schema: str) -> HistoryGap | None:
+    """The table always has one row, so that damage cannot hide a gap."""
+    (data,) = connection.execute(f"SELECT data FROM {schema}.history_gap").fetchone() or (None,)
+    return msgspec.msgpack.decode(verify_row("history_gap", data), type=HistoryGap | None)
+
+
+def write_gap(connection: sqlite3.Connection, gap: HistoryGap | None) -> None:
+    connection.execute("UPDATE main.history_gap SET data = ?", (encode_row(gap),))
 
 
 def select_page(connection: sqlite3.Connection, gap: HistoryGap) -> tuple[dict[str, str], HistoryGap | None]:

@@ -1,10 +1,10 @@
-"""The state machine's rule for erasing one client's data."""
+"""The rule for erasing one client's data."""
 
 import numpy as np
 
-from fedkin.ledger import lifecycle
 from fedkin.ledger.outcomes import Changes, Outcome, Verdict
 from fedkin.ledger.records import ErasureRecord
+from fedkin.ledger.rules import lifecycle
 from fedkin.ledger.state import Client, Federation, LedgerState
 
 

@@ -1,11 +1,12 @@
-"""The state machine's rules for importing a federation. Records can repeat, and late ones change nothing."""
+"""The rules for importing a federation. Records can repeat, and late ones change nothing."""
 
 import msgspec
 from msgspec.structs import replace
 
-from fedkin.ledger.erasure import record_erasure
 from fedkin.ledger.outcomes import Changes, Verdict
-from fedkin.ledger.records import ImportPageRecord, ImportRowsRecord
+from fedkin.ledger.records import ImportPageRecord, ImportRowsRecord, ImportUploadsRecord
+from fedkin.ledger.rules.erasure import record_erasure
+from fedkin.ledger.rules.uploads import add_upload, check_fragments
 from fedkin.ledger.state import (
     Client,
     ClusterState,
@@ -34,13 +35,13 @@ def start_import(state: LedgerState, changes: Changes, federation: Federation, s
     changes.start_import(federation.name)
 
 
-def find_progress(state: LedgerState, name: str) -> ImportProgress | None:
+def _find_progress(state: LedgerState, name: str) -> ImportProgress | None:
     """Return None unless the federation is being imported."""
     federation = state.federations.get(name)
     return federation.lifecycle.imported if federation and federation.lifecycle.phase == "importing" else None
 
 
-def assign_upload_id(cluster: ClusterState, progress: ImportProgress, source_upload_id: int) -> None:
+def _assign_upload_id(cluster: ClusterState, progress: ImportProgress, source_upload_id: int) -> None:
     """Advance `last_upload_id` to the upload's id here. Snapshots need ids that rise in log order."""
     offsets = progress.id_offsets
     if not offsets or source_upload_id + offsets[-1][1] <= cluster.last_upload_id:
@@ -49,8 +50,24 @@ def assign_upload_id(cluster: ClusterState, progress: ImportProgress, source_upl
     progress.last_source_upload_id, progress.is_complete = source_upload_id, False
 
 
+def apply_uploads(state: LedgerState, changes: Changes, record: ImportUploadsRecord) -> Verdict:
+    if not (progress := _find_progress(state, record.federation)):
+        return Verdict.UNKNOWN_TARGET
+    if record.after_source_upload_id > progress.last_source_upload_id:
+        return Verdict.PREDECESSOR_CHANGED
+    uploads = [each for each in record.uploads if each.source_upload_id > progress.last_source_upload_id]
+    for upload in uploads:
+        if upload.record.attempt_id and (verdict := check_fragments(state, upload.record)):
+            return verdict
+    for upload in uploads:
+        _assign_upload_id(state.cluster, progress, upload.source_upload_id)
+        add_upload(state, changes, upload.record, upload.round_id, upload.ordinal)
+    changes.federation_names.add(record.federation)
+    return Verdict.APPLIED if uploads else Verdict.DUPLICATE
+
+
 def apply_rows(state: LedgerState, changes: Changes, record: ImportRowsRecord) -> Verdict:
-    if not find_progress(state, record.federation):
+    if not _find_progress(state, record.federation):
         return Verdict.UNKNOWN_TARGET
     federation, position = state.federations[record.federation], state.cluster.position
     clients = [CLIENT_DECODER.decode(row) for row in record.clients]
@@ -77,7 +94,7 @@ def apply_rows(state: LedgerState, changes: Changes, record: ImportRowsRecord) -
 
 
 def apply_page(state: LedgerState, changes: Changes, record: ImportPageRecord) -> Verdict:
-    if not (progress := find_progress(state, record.federation)):
+    if not (progress := _find_progress(state, record.federation)):
         return Verdict.UNKNOWN_TARGET
     federation, summary = state.federations[record.federation], record.summary
     if progress.summary and summary.round_id < progress.summary.round_id:

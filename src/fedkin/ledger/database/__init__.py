@@ -1,0 +1,6 @@
+"""`ledger.sqlite`: checkpoints of the state, and the history of receipts and lineages."""
+
+from fedkin.ledger.database.checkpoints import create_checkpoint
+from fedkin.ledger.database.database import Database
+
+__all__ = ["Database", "create_checkpoint"]

@@ -1,0 +1,151 @@
+"""Converts the state to rows and back."""
+
+import itertools
+import sqlite3
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from fedkin.ledger.database.damage import (
+    InvalidRowError,
+    decode_row,
+    encode_row,
+)
+from fedkin.ledger.database.deletion import (
+    Erasure,
+    delete_federation,
+    describe_erasure,
+    erase_history,
+    expire_history,
+)
+from fedkin.ledger.database.tables import (
+    ROWS_PER_STATEMENT,
+    ClusterRow,
+    FederationRow,
+)
+from fedkin.ledger.outcomes import Changes
+from fedkin.ledger.state import (
+    Client,
+    Federation,
+    FederationDefinition,
+    LedgerState,
+    Lifecycle,
+    Retention,
+    Upload,
+    create_state,
+)
+from fedkin.protocol.errors import ConfigurationError
+
+# An upsert without a conflict target needs SQLite 3.35, and RHEL 9 has 3.34.
+_UPDATED_TABLE_KEYS = {"cluster": "id", "federations": "name", "clients": "federation, client_index"}
+
+
+class Checkpoint(NamedTuple):
+    """Encoded rows by table, taken from the state at one position."""
+
+    position: int
+    rows: dict[str, list[tuple[Any, ...]]]
+    retentions: dict[str, Retention]
+    definitions: list[FederationDefinition]
+    """Not encoded, because they are large and nearly always stored already."""
+    deleted_federations: list[str]
+    erasures: list[Erasure]
+    imported_names: list[str]
+
+
+def create_checkpoint(state: LedgerState, changes: Changes) -> Checkpoint:
+    federations = [state.federations[name] for name in changes.federation_names & state.federations.keys()]
+    rows: dict[str, list[tuple[Any, ...]]] = {
+        "cluster": [(0, encode_row(ClusterRow(state.cluster, _count_clients(state))))],
+        "federations": [(each.name, _encode_federation(each)) for each in federations],
+        "clients": [(*key, encode_row(client)) for key, client in changes.clients.items()],
+        "uploads": [_encode_upload(each, state.cluster.position) for each in changes.uploads.values()],
+        "models": [
+            (each.federation, each.client_id, each.version, each.round_id, encode_row(each))
+            for each in changes.models
+        ],
+    }
+    retentions = {each.name: each.retention for each in federations}
+    definitions = [each.definition for each in federations]
+    erasures = [describe_erasure(name, client) for (name, _), client in changes.erased_clients.items()]
+    deleted_names = state.cluster.deleted_federations.copy()
+    return Checkpoint(
+        state.cluster.position,
+        rows,
+        retentions,
+        definitions,
+        deleted_names,
+        erasures,
+        list(changes.imported_names),
+    )
+
+
+def write_checkpoint(writer: sqlite3.Connection, checkpoint: Checkpoint) -> None:
+    """The caller begins the transaction, and purges `checkpoint.deleted_federations` in it."""
+    for name in checkpoint.imported_names:
+        delete_federation(writer, name)
+    stored_names = {name for (name,) in writer.execute("SELECT name FROM definitions")}
+    writer.executemany(
+        "INSERT INTO definitions VALUES (?, ?)",
+        ((each.name, encode_row(each)) for each in checkpoint.definitions if each.name not in stored_names),
+    )
+    for table, rows in checkpoint.rows.items():
+        key = _UPDATED_TABLE_KEYS.get(table)
+        conflict_clause = f"({key}) DO UPDATE SET data = excluded.data" if key else "DO NOTHING"
+        for start in range(0, len(rows), ROWS_PER_STATEMENT):
+            group = rows[start : start + ROWS_PER_STATEMENT]
+            values = ",".join([f"({','.join('?' * len(group[0]))})"] * len(group))
+            writer.execute(
+                f"INSERT INTO {table} VALUES {values} ON CONFLICT {conflict_clause}",
+                list(itertools.chain.from_iterable(group)),
+            )
+    for name, retention in checkpoint.retentions.items():
+        expire_history(writer, name, retention, checkpoint.position)
+    for erasure in checkpoint.erasures:
+        erase_history(writer, erasure, checkpoint.position)
+
+
+def read_state(reader: sqlite3.Connection, path: Path, node_count: int) -> LedgerState:
+    """Return the last checkpoint's state. `path` names the file in errors."""
+    state = create_state(node_count)
+    client_counts: dict[str, int] = {}
+    for (data,) in reader.execute("SELECT data FROM cluster"):
+        state.cluster, client_counts = decode_row("cluster", data, ClusterRow)
+    if len(state.cluster.nodes) != node_count:
+        raise ConfigurationError(
+            f"{path} belongs to a cluster of {len(state.cluster.nodes)} nodes, "
+            f"but members has {node_count} entries"
+        )
+    query = "SELECT name, d.data, f.data FROM definitions AS d JOIN federations AS f USING (name)"
+    for name, definition, data in reader.execute(query):
+        row = decode_row("federations", data, FederationRow)
+        state.federations[name] = Federation(
+            decode_row("definitions", definition, FederationDefinition),
+            row.settings,
+            row.settings_generation,
+            row.retention,
+            row.lifecycle or Lifecycle(),
+        )
+    for name, data in reader.execute("SELECT federation, data FROM clients ORDER BY 1, client_index"):
+        client, federation = decode_row("clients", data, Client), state.federations.get(name)
+        if federation and client.index == len(federation.clients):
+            federation.add_client(client)
+    if _count_clients(state) != client_counts:
+        raise InvalidRowError("a row of table cluster, federations or clients is missing")
+    return state
+
+
+def _encode_federation(federation: Federation) -> bytes:
+    return encode_row(
+        FederationRow(
+            federation.settings, federation.settings_generation, federation.retention, federation.lifecycle
+        )
+    )
+
+
+def _encode_upload(upload: Upload, position: int) -> tuple[Any, ...]:
+    key = (upload.upload_id, upload.federation, upload.client_id, upload.sequence)
+    return *key, encode_row(upload), None if upload.attempt_id else position
+
+
+def _count_clients(state: LedgerState) -> dict[str, int]:
+    return {name: len(federation.clients) for name, federation in state.federations.items()}

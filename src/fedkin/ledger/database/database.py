@@ -1,0 +1,231 @@
+"""The connections to `ledger.sqlite`, their transactions, and the queries of the history."""
+
+import sqlite3
+import threading
+from collections.abc import Iterator, Sequence
+from contextlib import closing, contextmanager, suppress
+from pathlib import Path
+from typing import Any
+
+from fedkin.ledger.database import checkpoints, deletion, snapshots
+from fedkin.ledger.database.checkpoints import Checkpoint
+from fedkin.ledger.database.damage import (
+    DamagedDatabaseError,
+    InvalidRowError,
+    decode_row,
+    get_marker_path,
+    is_damage,
+    verify_row,
+)
+from fedkin.ledger.database.history import HistoryGap, read_gap
+from fedkin.ledger.database.tables import FORMAT_VERSION, encode_ids, prepare_tables, read_cluster_state
+from fedkin.ledger.state import (
+    LedgerState,
+    Model,
+    Upload,
+)
+from fedkin.protocol.admin import Shard
+
+
+class Database:
+    """Writes block until they are synced, so run them in a thread. Any thread may read."""
+
+    def __init__(self, path: Path, node_count: int) -> None:
+        self._path = path
+        self._node_count = node_count
+        self._thread_state = threading.local()
+        self._write_lock = threading.Lock()
+        self._purged_federations: set[str] = set()
+        self.damage: DamagedDatabaseError | None = None
+        """Set once damage is found, if the node has peers to recover from."""
+        with self._detect_damage():
+            if get_marker_path(path).exists():
+                raise InvalidRowError("the node found this before its last stop")
+            self._writer = self._connect()
+            self._writer.execute("PRAGMA cache_size = -65536")
+            self._writer.execute("PRAGMA secure_delete = ON")
+            (version,) = self._writer.execute("PRAGMA user_version").fetchone()
+        prepare_tables(self._writer, path, version)
+
+    def close(self) -> None:
+        with self._write_lock:
+            self._writer.close()
+
+    def load_state(self) -> LedgerState:
+        with self._detect_damage(), closing(self._connect()) as reader:
+            reader.execute("BEGIN")
+            return checkpoints.read_state(reader, self._path, self._node_count)
+
+    def write_checkpoint(self, checkpoint: Checkpoint) -> None:
+        with self._detect_damage(), self._write_lock:
+            with self._write_transaction() as writer:
+                self._purged_federations.difference_update(checkpoint.imported_names)
+                checkpoints.write_checkpoint(writer, checkpoint)
+                deleted_names = set(checkpoint.deleted_federations) - self._purged_federations
+                purged_names = deletion.purge_federations(writer, deleted_names)
+            self._purged_federations |= purged_names
+
+    def load_history_gap(self) -> HistoryGap | None:
+        with self._detect_damage(), closing(self._connect()) as reader:
+            return read_gap(reader, "main")
+
+    def export_snapshot(self, path: Path, after_upload_id: int) -> None:
+        """Write the whole state, and the retained uploads after `after_upload_id`, to `path`."""
+        with self._open_export(path) as connection:
+            snapshots.export_state(connection, after_upload_id)
+
+    def import_snapshot(self, path: Path, after_position: int, after_upload_id: int) -> None:
+        """Replace the state, which is at `after_position` and `after_upload_id`, and widen the history gap.
+
+        Raises `sqlite3.DatabaseError` if the snapshot is damaged or not ahead of `after_position`.
+        """
+        with self._open_import(path, snapshots.SNAPSHOT_TABLES) as writer:
+            cluster = read_cluster_state(writer, "snapshot")
+            if cluster.position <= after_position:
+                raise sqlite3.DatabaseError(
+                    f"snapshot at {cluster.position} is not ahead of {after_position}"
+                )
+            with self._detect_damage():
+                snapshots.import_state(writer, cluster, after_position, after_upload_id)
+
+    def export_history(self, path: Path, gap: HistoryGap) -> None:
+        """Write the first page of `gap` to `path`. Raises `sqlite3.DatabaseError` if it may be incomplete."""
+        with self._open_export(path) as connection:
+            snapshots.export_history_page(connection, gap)
+
+    def import_history(self, path: Path) -> HistoryGap | None:
+        """Add the first page of the current gap, and return the gap that remains."""
+        with self._open_import(path, snapshots.HISTORY_PAGE_TABLES) as writer:
+            remaining_gap = read_gap(writer, "snapshot")
+            with self._detect_damage():
+                snapshots.import_history_page(writer, remaining_gap)
+        return remaining_gap
+
+    def find_upload(self, federation: str, client_id: str, sequence: int) -> Upload | None:
+        condition = "federation = ? AND client_id = ? AND sequence = ?"
+        return next(iter(self._select_uploads(condition, (federation, client_id, sequence))), None)
+
+    def find_uploads(self, upload_ids: Sequence[int]) -> list[Upload]:
+        return self._select_uploads(
+            "upload_id IN (SELECT value FROM json_each(?))", (encode_ids(upload_ids),)
+        )
+
+    def list_retained_uploads(self, after_upload_id: int, limit: int, shard: Shard) -> list[Upload]:
+        condition = (
+            "expired_position IS NULL AND upload_id > ? AND upload_id % ? = ? ORDER BY upload_id LIMIT ?"
+        )
+        return self._select_uploads(condition, (after_upload_id, shard.count, shard.index, limit))
+
+    def list_models(self, federation: str, client_id: str, max_version: int, limit: int) -> list[Model]:
+        """Return a client's newest models up to `max_version`, newest first."""
+        with self._detect_damage():
+            rows = self._get_reader().execute(
+                "SELECT data FROM models WHERE federation = ? AND client_id = ? AND version <= ? "
+                "ORDER BY version DESC LIMIT ?",
+                (federation, client_id, max_version, limit),
+            )
+            return [decode_row("models", data, Model) for (data,) in rows.fetchall()]
+
+    def list_retained_ids(self, federation: str, client_id: str) -> list[int]:
+        with self._detect_damage():
+            rows = self._get_reader().execute(
+                "SELECT upload_id FROM uploads WHERE federation = ? AND client_id = ? "
+                "AND +expired_position IS NULL ORDER BY sequence",
+                (federation, client_id),
+            )
+            return [upload_id for (upload_id,) in rows.fetchall()]
+
+    def list_uploads(self, federation: str, after_id: int, last_id: int, limit: int) -> list[Upload]:
+        """Return the first uploads in a range of ids. The cost is proportional to the range."""
+        condition = "upload_id > ? AND upload_id <= ? AND +federation = ? ORDER BY upload_id LIMIT ?"
+        return self._select_uploads(condition, (after_id, last_id, federation, limit))
+
+    def list_model_rows(
+        self, federation: str, after_position: int, last_position: int, limit: int
+    ) -> tuple[list[bytes], int]:
+        """Return the encoded models of whole rounds, about `limit` of them, and the last position read."""
+        query = "FROM models WHERE federation = ? AND round_id > ? AND round_id <= ? ORDER BY round_id"
+        with self._detect_damage():
+            reader, arguments = self._get_reader(), (federation, after_position, last_position)
+            rows = reader.execute(f"SELECT round_id {query} LIMIT 1 OFFSET {limit:d}", arguments).fetchall()
+            position = rows[0][0] if rows else last_position
+            rows = reader.execute(f"SELECT data {query}", (federation, after_position, position)).fetchall()
+            return [bytes(verify_row("models", data)) for (data,) in rows], position
+
+    def purge_deleted_bytes(self) -> bool:
+        """Remove all copies of deleted sketches and parameters. Return False if a reader prevents it."""
+        with self._detect_damage(), self._write_lock:
+            with self._write_transaction() as writer:
+                deletion.rewrite_state_tables(writer)
+            is_busy, *_ = self._writer.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()
+            return not is_busy
+
+    def _select_uploads(self, condition: str, parameters: Sequence[Any]) -> list[Upload]:
+        with self._detect_damage():
+            rows = self._get_reader().execute(f"SELECT data FROM uploads WHERE {condition}", parameters)
+            return [decode_row("uploads", data, Upload) for (data,) in rows.fetchall()]
+
+    @contextmanager
+    def _write_transaction(self) -> Iterator[sqlite3.Connection]:
+        """The caller holds `_write_lock`."""
+        with self._writer:
+            self._writer.execute("BEGIN IMMEDIATE")
+            yield self._writer
+
+    @contextmanager
+    def _open_export(self, path: Path) -> Iterator[sqlite3.Connection]:
+        """Yield a connection in a transaction, with the new file `path` attached as `snapshot`."""
+        with self._detect_damage(), closing(self._connect()) as connection:
+            connection.execute("ATTACH ? AS snapshot", (str(path),))
+            connection.executescript("PRAGMA snapshot.journal_mode = OFF; PRAGMA snapshot.synchronous = OFF;")
+            connection.execute(f"PRAGMA snapshot.user_version = {FORMAT_VERSION}")
+            with connection:
+                connection.execute("BEGIN")
+                yield connection
+
+    @contextmanager
+    def _open_import(self, path: Path, tables: Sequence[str]) -> Iterator[sqlite3.Connection]:
+        """Yield the writer in a transaction, with `path` attached as `snapshot` and its `tables` verified."""
+        with self._write_lock:
+            self._purged_federations.clear()  # The donor may still have rows of them.
+            self._writer.execute("ATTACH ? AS snapshot", (str(path),))
+            try:
+                snapshots.verify_snapshot(self._writer, tables)
+                with self._write_transaction() as writer:
+                    yield writer
+            finally:
+                self._writer.execute("DETACH snapshot")
+
+    @contextmanager
+    def _detect_damage(self) -> Iterator[None]:
+        try:
+            yield
+        except sqlite3.DatabaseError as error:
+            if not is_damage(error):
+                raise
+            description = f"{self._path} is damaged ({error})"
+            if self._node_count == 1:
+                raise DamagedDatabaseError(
+                    f"{description}, and one node has no peer: restore a backup"
+                ) from error
+            self.damage = DamagedDatabaseError(f"{description}; the next start copies it from a peer")
+            with suppress(OSError):
+                get_marker_path(self._path).touch()
+            raise self.damage from error
+
+    def _connect(self) -> sqlite3.Connection:
+        connection = sqlite3.connect(self._path, timeout=30, isolation_level=None, check_same_thread=False)
+        try:
+            connection.executescript(
+                "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA journal_size_limit = 67108864;"
+            )
+        except sqlite3.Error:
+            connection.close()  # SQLite forbids renaming an open file, and a damaged one is renamed next.
+            raise
+        return connection
+
+    def _get_reader(self) -> sqlite3.Connection:
+        if not hasattr(self._thread_state, "reader"):
+            self._thread_state.reader = self._connect()
+        reader: sqlite3.Connection = self._thread_state.reader
+        return reader

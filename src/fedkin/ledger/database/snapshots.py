@@ -1,0 +1,97 @@
+"""The statements that write and read the files which one node sends to another.
+
+Such a file is attached as the schema `snapshot`. It holds the state, or one page of the history.
+"""
+
+import sqlite3
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from fedkin.ledger.database.damage import (
+    decode_row,
+    encode_row,
+    verify_table,
+)
+from fedkin.ledger.database.deletion import (
+    delete_federation,
+    describe_erasure,
+    erase_history,
+    expire_history,
+    purge_federations,
+)
+from fedkin.ledger.database.history import HistoryGap, read_gap, select_page, write_gap
+from fedkin.ledger.database.tables import (
+    FORMAT_VERSION,
+    ROWS_PER_STATEMENT,
+    STATE_TABLES,
+    FederationRow,
+    read_cluster_state,
+)
+from fedkin.ledger.state import (
+    Client,
+    ClusterState,
+)
+from fedkin.protocol.errors import ConfigurationError
+
+SNAPSHOT_TABLES = (*STATE_TABLES, "uploads")
+HISTORY_PAGE_TABLES = ("uploads", "models", "history_gap")
+
+
+def export_state(connection: sqlite3.Connection, after_upload_id: int) -> None:
+    _export_rows(connection, dict.fromkeys(STATE_TABLES, "TRUE"))
+    connection.execute(
+        "CREATE TABLE snapshot.uploads AS SELECT * FROM main.uploads INDEXED BY retained_uploads "
+        f"WHERE expired_position IS NULL AND upload_id > {after_upload_id:d}"
+    )
+
+
+def import_state(
+    writer: sqlite3.Connection, cluster: ClusterState, after_position: int, after_upload_id: int
+) -> None:
+    """Replace the state at `after_position` and `after_upload_id` by the snapshot's, which has `cluster`."""
+    gap = read_gap(writer, "main") or HistoryGap(after_upload_id, 0, after_position, 0)
+    write_gap(writer, replace(gap, last_upload_id=cluster.last_upload_id, last_position=cluster.position))
+    for name, data in writer.execute("SELECT * FROM snapshot.federations").fetchall():
+        lifecycle = decode_row("federations", data, FederationRow).lifecycle
+        if lifecycle and lifecycle.import_position > after_position:
+            delete_federation(writer, name)
+    for table in SNAPSHOT_TABLES:
+        writer.execute(f"REPLACE INTO main.{table} SELECT * FROM snapshot.{table}")
+    purge_federations(writer, set(cluster.deleted_federations))
+    if cluster.erasure_count:
+        for name, data in writer.execute("SELECT federation, data FROM main.clients").fetchall():
+            if (client := decode_row("clients", data, Client)).erased_sequence:
+                erase_history(writer, describe_erasure(name, client), cluster.position)
+    for name, data in writer.execute("SELECT * FROM main.federations").fetchall():
+        retention = decode_row("federations", data, FederationRow).retention
+        expire_history(writer, name, retention, cluster.position)
+
+
+def export_history_page(connection: sqlite3.Connection, gap: HistoryGap) -> None:
+    if read_cluster_state(connection, "main").position < gap.last_position or read_gap(connection, "main"):
+        raise sqlite3.DatabaseError(f"this node lacks history up to position {gap.last_position}")
+    conditions, remaining_gap = select_page(connection, gap)
+    _export_rows(connection, conditions)
+    connection.execute("CREATE TABLE snapshot.history_gap AS SELECT ? AS data", (encode_row(remaining_gap),))
+
+
+def import_history_page(writer: sqlite3.Connection, remaining_gap: HistoryGap | None) -> None:
+    for table in ("uploads", "models"):
+        writer.execute(f"INSERT OR IGNORE INTO main.{table} SELECT * FROM snapshot.{table}")
+    write_gap(writer, remaining_gap)
+
+
+def verify_snapshot(connection: sqlite3.Connection, tables: Sequence[str]) -> None:
+    """Check the format version and every row of `tables`, so that damage cannot spread."""
+    (version,) = connection.execute("PRAGMA snapshot.user_version").fetchone()
+    if version != FORMAT_VERSION:
+        raise ConfigurationError(f"snapshot has format version {version}, expected {FORMAT_VERSION}")
+    for table in tables:
+        has_large_rows = table in ("definitions", "federations")
+        verify_table(connection, "snapshot", table, 1 if has_large_rows else ROWS_PER_STATEMENT)
+
+
+def _export_rows(connection: sqlite3.Connection, conditions: dict[str, str]) -> None:
+    for table, condition in conditions.items():
+        connection.execute(f"CREATE TABLE snapshot.{table} AS SELECT * FROM main.{table} WHERE {condition}")

@@ -1,0 +1,83 @@
+"""The stored format: the tables and the types of their rows."""
+
+import sqlite3
+from collections.abc import Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from fedkin.ledger.database.damage import (
+    decode_row,
+    encode_row,
+)
+from fedkin.ledger.state import (
+    ClusterState,
+    Lifecycle,
+    Retention,
+)
+from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.messages import FederationSettings
+
+FORMAT_VERSION = 2
+"""Version 2 adds trailing fields to rows, so a file of version 1 only needs its number raised."""
+_SCHEMA = f"""
+CREATE TABLE history_gap (data BLOB NOT NULL);
+INSERT INTO history_gap VALUES (x'{encode_row(None).hex()}');
+CREATE TABLE cluster (id INTEGER PRIMARY KEY CHECK (id = 0), data BLOB NOT NULL);
+CREATE TABLE definitions (name TEXT PRIMARY KEY, data BLOB NOT NULL);
+CREATE TABLE federations (name TEXT PRIMARY KEY, data BLOB NOT NULL);
+CREATE TABLE clients (
+    federation TEXT, client_index INTEGER, data BLOB NOT NULL, PRIMARY KEY (federation, client_index)
+);
+CREATE TABLE uploads (
+    upload_id INTEGER PRIMARY KEY, federation TEXT NOT NULL, client_id TEXT NOT NULL,
+    sequence INTEGER NOT NULL, data BLOB NOT NULL, expired_position INTEGER,
+    UNIQUE (federation, client_id, sequence)
+);
+CREATE INDEX uploads_by_expiry ON uploads (federation, expired_position);
+CREATE INDEX retained_uploads ON uploads (upload_id) WHERE expired_position IS NULL;
+CREATE TABLE models (
+    federation TEXT NOT NULL, client_id TEXT NOT NULL, version INTEGER NOT NULL,
+    round_id INTEGER NOT NULL, data BLOB NOT NULL,
+    UNIQUE (federation, client_id, version)
+);
+CREATE INDEX models_by_round ON models (federation, round_id);
+"""
+STATE_TABLES = ("cluster", "definitions", "federations", "clients")
+# SQLite releases the GIL at each statement. Many rows in one statement avoid a handover for each row.
+ROWS_PER_STATEMENT = 128
+
+
+class ClusterRow(NamedTuple):
+    cluster: ClusterState
+    client_counts: dict[str, int]
+    """By federation. It reveals a missing row."""
+
+
+class FederationRow(NamedTuple):
+    settings: FederationSettings
+    settings_generation: int
+    retention: Retention
+    lifecycle: Lifecycle | None = None
+
+
+def prepare_tables(writer: sqlite3.Connection, path: Path, version: int) -> None:
+    """Create or upgrade the tables of the file `path`, which has the format `version`, or 0 if it is new."""
+    if version == 0:
+        writer.executescript(f"BEGIN; {_SCHEMA} PRAGMA user_version = {FORMAT_VERSION}; COMMIT;")
+    elif version == 1:
+        writer.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
+    elif version != FORMAT_VERSION:
+        raise ConfigurationError(f"{path} has format version {version}, expected {FORMAT_VERSION}")
+
+
+def read_cluster_state(connection: sqlite3.Connection, schema: str) -> ClusterState:
+    """Return a state at position 0 if there is no checkpoint."""
+    row = connection.execute(f"SELECT data FROM {schema}.cluster").fetchone()
+    return decode_row("cluster", row[0], ClusterRow).cluster if row else ClusterState([])
+
+
+def encode_ids(upload_ids: Sequence[int]) -> str:
+    """Return the argument of SQLite's `json_each`."""
+    return msgspec.json.encode(upload_ids).decode()

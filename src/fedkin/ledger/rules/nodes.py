@@ -1,0 +1,50 @@
+"""The rules for the nodes' reports, which advance ledger time and everything that expires by it."""
+
+from fedkin.ledger import retention
+from fedkin.ledger.durability import get_quorum_value
+from fedkin.ledger.outcomes import Changes, Verdict
+from fedkin.ledger.records import (
+    IncarnationRecord,
+    ProgressRecord,
+)
+from fedkin.ledger.rules import lifecycle
+from fedkin.ledger.state import (
+    LedgerState,
+    NodeState,
+    TimeMark,
+)
+
+
+def apply_incarnation(state: LedgerState, record: IncarnationRecord) -> Verdict:
+    nodes = state.cluster.nodes
+    if not 0 <= record.node_index < len(nodes):
+        return Verdict.UNKNOWN_TARGET
+    if nodes[record.node_index].incarnation != record.expected_incarnation:
+        return Verdict.PREDECESSOR_CHANGED
+    nodes[record.node_index] = NodeState(record.incarnation)
+    return Verdict.APPLIED
+
+
+def apply_progress(state: LedgerState, changes: Changes, record: ProgressRecord) -> Verdict:
+    cluster = state.cluster
+    if not 0 <= record.node_index < len(cluster.nodes):
+        return Verdict.UNKNOWN_TARGET
+    node = cluster.nodes[record.node_index]
+    if node.incarnation != record.incarnation:
+        return Verdict.PREDECESSOR_CHANGED
+    node.synced_position = max(node.synced_position, record.synced_position)
+    node.clock_s = record.clock_s
+    now_s = cluster.clock_s = max(cluster.clock_s, get_quorum_value(node.clock_s for node in cluster.nodes))
+    mark = TimeMark(record.clock_s, record.applied_position, record.last_upload_id)
+    marks = cluster.time_marks = retention.add_time_mark(cluster.time_marks, mark, now_s)
+
+    attempt_mark = retention.find_time_mark(marks, now_s - retention.MAX_ATTEMPT_AGE_S)
+    cluster.attempt_horizon = max(cluster.attempt_horizon, attempt_mark.position)
+    for attempt_id, chunks in list(cluster.initial_chunks.items()):
+        if chunks.last_position < cluster.attempt_horizon:
+            del cluster.initial_chunks[attempt_id]
+    changes.federation_names.update(retention.advance_expiry(state))
+    lifecycle.end_expired_pauses(state, changes)
+    if record.node_index not in cluster.copied_node_indexes:
+        cluster.copied_node_indexes = []
+    return Verdict.APPLIED

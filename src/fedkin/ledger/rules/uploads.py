@@ -1,0 +1,146 @@
+"""The rules for uploads and models: deduplication, durability and versions."""
+
+from msgspec.structs import replace
+
+from fedkin.ledger.outcomes import Changes, Outcome, Verdict
+from fedkin.ledger.placement import get_placement
+from fedkin.ledger.records import (
+    Blend,
+    ModelRecord,
+    UploadRecord,
+)
+from fedkin.ledger.rules import lifecycle
+from fedkin.ledger.sequences import add_sequence, contains_sequence
+from fedkin.ledger.state import (
+    Client,
+    Federation,
+    LedgerState,
+    Model,
+    Upload,
+)
+
+_ARRAY_ITEM_BYTES = 8
+
+
+def apply_upload(state: LedgerState, changes: Changes, record: UploadRecord) -> Outcome:
+    cluster = state.cluster
+    federation = state.federations.get(record.federation)
+    if not federation or not (client := federation.clients.get(record.client_id)):
+        return Outcome(Verdict.UNKNOWN_TARGET)
+    if contains_sequence(client.used_sequences, record.sequence):
+        return Outcome(Verdict.DUPLICATE)
+    if record.credential_generation != client.credential_generation:
+        return Outcome(Verdict.CREDENTIAL_CHANGED)
+    if not lifecycle.accepts_attempt(federation, record.attempt_id):
+        return Outcome(Verdict.NOT_ACTIVE)
+    if verdict := check_fragments(state, record):
+        return Outcome(verdict)
+
+    cluster.last_upload_id += 1
+    ordinal = cluster.upload_counts[federation.name] = cluster.upload_counts.get(federation.name, 0) + 1
+    upload = add_upload(state, changes, record, federation.get_round_id(cluster.position), ordinal)
+    client.used_sequences = add_sequence(client.used_sequences, record.sequence)
+    if (mark := client.restore_mark) and mark.next_sequence is None and record.sequence > mark.sequence:
+        client.restore_mark = replace(mark, next_sequence=record.sequence)
+    changes.add_client(federation, client, cluster.position)
+    displaced_upload = client.upload
+    if displaced_upload and displaced_upload.sequence > upload.sequence:
+        return Outcome(Verdict.APPLIED, upload)
+    client.upload, client.profile = upload, record.profile
+    model = _add_model(state, changes, federation, client, upload, record.blend) if record.blend else None
+    return Outcome(Verdict.APPLIED, upload, model, displaced_upload)
+
+
+def apply_model(state: LedgerState, changes: Changes, record: ModelRecord) -> Outcome:
+    federation = state.federations.get(record.federation)
+    if not federation or not (client := federation.clients.get(record.client_id)) or not client.upload:
+        return Outcome(Verdict.UNKNOWN_TARGET)
+    if (client.version, client.upload.upload_id) != (record.expected_version, record.expected_upload_id):
+        return Outcome(Verdict.PREDECESSOR_CHANGED)
+    if not lifecycle.accepts_changes(federation):
+        return Outcome(Verdict.NOT_ACTIVE)
+    if not (model := _add_model(state, changes, federation, client, client.upload, record.blend)):
+        return Outcome(Verdict.INPUT_EXPIRED)
+    client.profile = record.profile
+    changes.add_client(federation, client, state.cluster.position)
+    return Outcome(Verdict.APPLIED, model=model)
+
+
+def check_fragments(state: LedgerState, record: UploadRecord) -> Verdict | None:
+    """Return the verdict that rejects the upload's fragments, if there is one."""
+    cluster = state.cluster
+    if state.is_attempt_expired(record.attempt_id):
+        return Verdict.ATTEMPT_EXPIRED
+    holders = [
+        index
+        for index, node in enumerate(cluster.nodes)
+        if record.holder_incarnations.get(index) == node.incarnation
+    ]
+    placement = get_placement(len(cluster.nodes), record.data_fragment_count, record.target_mask)
+    if not placement.is_durable(holders):
+        return Verdict.NOT_DURABLE
+    return None
+
+
+def add_upload(
+    state: LedgerState, changes: Changes, record: UploadRecord, round_id: int, ordinal: int
+) -> Upload:
+    """Add the upload with the id `last_upload_id`."""
+    upload = Upload(
+        state.cluster.last_upload_id,
+        record.federation,
+        record.client_id,
+        record.sequence,
+        round_id,
+        record.digest,
+        record.attempt_id,
+        record.data_fragment_count,
+        ordinal,
+        record.received_at_s,
+        record.target_mask,
+    )
+    changes.uploads[upload.upload_id] = upload
+    return upload
+
+
+def _add_model(
+    state: LedgerState, changes: Changes, federation: Federation, client: Client, upload: Upload, blend: Blend
+) -> Model | None:
+    """Assign the next version, unless an input is uncommitted or expired."""
+    cluster = state.cluster
+    if not _pin_inputs(state, federation, blend):
+        return None
+    client.model = Model(
+        federation.name, client.client_id, client.version + 1, cluster.position, upload.upload_id, blend
+    )
+    client.has_erased_input = False
+    changes.models.append(client.model)
+    return client.model
+
+
+def _pin_inputs(state: LedgerState, federation: Federation, blend: Blend) -> bool:
+    """Return whether `blend` has one weight for each input, and every neighbor upload is retained.
+
+    If so, they are added to a running expiry scan, which may have passed the model's client already.
+    """
+    neighbor_count, remainder = divmod(len(blend.neighbor_upload_ids), _ARRAY_ITEM_BYTES)
+    if remainder or len(blend.weights) != (1 + neighbor_count) * _ARRAY_ITEM_BYTES:
+        return False
+    upload_ids = memoryview(blend.neighbor_upload_ids).cast("q").tolist()
+    if not upload_ids:
+        return True
+    if max(upload_ids) > state.cluster.last_upload_id:
+        return False
+    erased_ids = federation.lifecycle.erased_upload_ids
+    if erased_ids and not set(upload_ids).isdisjoint(erased_ids):
+        return False
+    scan = state.cluster.expiry_scans.get(federation.name)
+    upload_horizon = (scan or federation.retention).upload_horizon
+    if min(upload_ids) > upload_horizon:
+        return True
+    old_ids = [upload_id for upload_id in upload_ids if upload_id <= upload_horizon]
+    if not all(map(federation.retention.is_retained, old_ids)):
+        return False
+    if scan:
+        scan.new_input_ids += old_ids
+    return True
