@@ -7,7 +7,8 @@ def compute_reference_weights(upload, model, rate, initial, others, neighbor_cou
     """Return one weight per row of `others`. The self weight is 1 less their sum.
 
     `upload` and `model`, the client's last cloud model, are sketches relative to the initial parameters,
-    whose sketch is `initial`. `others` has the arrays `uploads`, `models`, `noises` and `ages` (in passes).
+    whose sketch is `initial`. `others` has the arrays `uploads`, `models`, `noises`, `ages` (in passes) and
+    `reciprocal_weights`, which their models gave to the client.
     """
     update, offsets, residuals = upload - model, others.uploads - upload, others.uploads - others.models
     distances, ages = np.square(offsets).sum(axis=1), np.log1p(others.ages)
@@ -24,19 +25,19 @@ def compute_reference_weights(upload, model, rate, initial, others, neighbor_cou
     level = min(max(fleet_noise, compute_median(noises[near])), max_noise)
     distances, ages, noises, residuals = distances[chosen], ages[chosen], noises[chosen], residuals[chosen]
 
-    # The objective: |weights @ positions - (gain - 1) * update|^2 / level + variances + penalties.
+    # The objective. Its bias term is |weights @ positions - (extrapolation - 1) * update|^2 / level.
     energies = np.square(residuals).sum(axis=1) + 1e-60
-    positions = (
-        offsets[chosen] - residuals * np.sqrt(np.minimum(noises, nearest) / energies).clip(max=1)[:, None]
-    )
-    gain = 1 + (constants.extrapolation / np.sqrt(rate) - 1) * min(1, nearest / (update @ update))
     inverse_dimension = np.mean(np.square(residuals @ update) / energies) / (update @ update)
-    variance = constants.variance_penalty / rate * (1 + constants.low_dimension_penalty * inverse_dimension)
+    residuals *= np.sqrt(np.minimum(noises, nearest) / energies).clip(max=1)[:, None]
+    positions, distance_ratio = offsets[chosen] - residuals, min(1, nearest / (update @ update))
+    extrapolation = 1 + (constants.extrapolation / np.sqrt(rate) - 1) * distance_ratio
+    variance = constants.variance_penalty * (1 / rate + constants.low_dimension_penalty * inverse_dimension)
     variance *= (len(chosen) / limits.shortlist_count) ** constants.candidate_exponent
     factors = np.maximum(noises / level, np.minimum(level, distances / 2) / noises).clip(min=1)
     quadratic = positions @ positions.T / level + variance * (1 + np.diag(factors))
-    linear = (constants.distance_penalty * distances - 2 * (gain - 1) * positions @ update) / level
-    linear += constants.age_penalty * ages - 2 * (constants.self_penalty * gain + variance)
+    products = ((extrapolation - 1) * positions + (1 / rate - 1) * distance_ratio * residuals) @ update
+    linear = (constants.distance_penalty * distances - 2 * products) / level + constants.age_penalty * ages
+    linear += extrapolation * (others.reciprocal_weights[chosen] - 2 * constants.self_penalty) - 2 * variance
     weights = np.zeros(len(offsets))
     weights[chosen] = minimize_reference(quadratic, linear, neighbor_count)
     weights[weights < 1e-3] = 0
@@ -48,7 +49,7 @@ def compute_reference_weights(upload, model, rate, initial, others, neighbor_cou
     offset, energy = shares @ offsets, parameters @ parameters
     missing = np.clip(-upload @ initial / (initial @ initial + constants.max_shrinkage**2 * energy), 0, 1)
     shrinkage = max(missing * -(parameters @ offset) / energy, 1e-60)
-    limit = gain * max(update @ offset, 0) / (offset @ offset) + constants.max_shrinkage / shrinkage
+    limit = extrapolation * max(update @ offset, 0) / (offset @ offset) + constants.max_shrinkage / shrinkage
     return shares * min(weights.sum(), 1 / (1 + constants.self_margin * shares.max()), limit)
 
 

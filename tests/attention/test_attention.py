@@ -117,7 +117,7 @@ def test_profile_measures_the_rate_of_training(rate):
             noise = (rate == 1) * generator.standard_normal(900)
             upload = models[client] + rate * (optima[client] - models[client]) + noise
             models[client] = driver.sync_model(client, upload)
-    np.testing.assert_allclose(driver.attention.table.arrays.rows["rate"][:6], rate, rtol=0.05)
+    np.testing.assert_allclose(driver.attention.table.arrays.rows["training_rate"][:6], rate, rtol=0.05)
 
 
 def test_removed_client_is_no_neighbor():

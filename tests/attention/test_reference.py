@@ -19,11 +19,12 @@ def compute_expected_weights(driver, client, upload):
     others = SimpleNamespace(
         uploads=uploads[clients],
         models=models[clients],
+        reciprocal_weights=(rows["link_weights"] * (rows["links"] == client)).sum(axis=1)[clients] / 255,
         noises=rows["noise"][clients],
         ages=(driver.upload_count - rows["base_ordinal"][clients]) / len(driver.uploads),
     )
     sketch = driver.compute_sketch(upload)
-    rate = np.frombuffer(attention.select_neighbors(client, sketch).profile, rows.dtype)[0]["rate"]
+    rate = np.frombuffer(attention.select_neighbors(client, sketch).profile, rows.dtype)[0]["training_rate"]
     weights = np.zeros(len(rows))
     weights[clients] = compute_reference_weights(
         sketch.astype(np.float64),

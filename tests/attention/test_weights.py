@@ -204,3 +204,19 @@ def test_nearly_exact_copies_get_little_weight():
             np.vstack([uploads, uploads[0] + 0.003 * generator.standard_normal((8, 200))])
         )
     assert weights[:20, 20:].sum(axis=1).max() < 0.02 and weights[0, 1:20].sum() > 0.7
+
+
+@pytest.mark.parametrize(
+    ("client_count", "group_count", "rate"), [(8, 3, 0.04), (12, 4, 0.08), (40, 10, 0.1), (6, 2, 0.3)]
+)
+def test_small_groups_separate_under_slow_training(client_count, group_count, rate):
+    generator = np.random.default_rng(0)
+    truths = 1 + 2 * generator.standard_normal((group_count, 1000))[np.arange(client_count) % group_count]
+    optima, models = truths + generator.standard_normal(truths.shape), np.zeros(truths.shape)
+    driver = AttentionDriver(np.zeros(1000))
+    for _ in range(int(5 / rate)):
+        for client in generator.permutation(client_count).tolist():
+            step = rate * (optima[client] - models[client])
+            models[client] = driver.sync_model(client, models[client] + step)
+    # The mean of each group has the error group_count / client_count, and one model for all at least 2.
+    assert np.square(models - truths).mean() < 1.3 * group_count / client_count

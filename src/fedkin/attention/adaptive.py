@@ -10,8 +10,8 @@ import numpy as np
 
 from fedkin.attention.constants import AdaptiveConstants
 from fedkin.attention.kernels import (
-    Floats,
-    Vector,
+    Float32Array,
+    Float64Array,
     compile_kernel,
     compute_dot,
     compute_gram_matrix,
@@ -19,7 +19,7 @@ from fedkin.attention.kernels import (
     find_smallest,
     minimize_nonnegative,
 )
-from fedkin.attention.profiles import Clients, Profile, Profiles, measure_rate
+from fedkin.attention.profiles import ClientIndexes, Profile, Profiles, get_link_weight, measure_rate
 from fedkin.attention.query import Query, Weights, compute_mean_offset, create_empty_weights
 from fedkin.attention.search import SearchLimits
 from fedkin.attention.sketch import SKETCH_SIZE, Sketch
@@ -33,20 +33,28 @@ _DIAGONAL_FACTOR = 1 + 1e-5
 
 
 class _Shortlist(NamedTuple):
-    clients: Clients
-    distances: Vector
-    ages: Vector
+    clients: ClientIndexes
+    distances: Float64Array
+    ages: Float64Array
     """log(1 + fleet passes since the candidate received the model that it trained from)."""
-    noises: Vector
+    noises: Float64Array
     noise_level: float
     """The typical variance of an upload around the mean of its neighbors. The unit of the objective."""
     nearest_distance: float
 
 
+class _Training(NamedTuple):
+    rate: float
+    extrapolation: float
+    """The target of the blend is the last cloud model plus this multiple of the update."""
+    remaining_updates: float
+    """The client's own optimum is the upload plus this multiple of the update."""
+
+
 @compile_kernel
 def update_rate(previous: Profile, update: Sketch, constants: AdaptiveConstants) -> float:
     """Return the client's rate after one more measurement."""
-    rate = previous["rate"] if previous["rate"] > 0 else constants.initial_rate
+    rate = previous["training_rate"] if previous["training_rate"] > 0 else constants.initial_rate
     if previous["step_product"] > 0:
         rate += constants.rate_smoothing * (measure_rate(previous, update) - rate)
     return min(max(rate, constants.min_rate), 1.0)
@@ -64,11 +72,12 @@ def compute_adaptive_weights(
 ) -> Weights:
     """Return the weights for a query with at least one candidate, and store the noise in `profile`."""
     shortlist = _choose_shortlist(table, query, neighbor_count, limits)
-    rate = max(profile["rate"], constants.min_rate)
-    # An upload that is nearer to another one than to its own start has arrived, and is extrapolated less.
-    arrival = min(1.0, shortlist.nearest_distance / (compute_dot(query.update, query.update) + _TINY))
-    gain = 1 + (constants.extrapolation / math.sqrt(rate) - 1) * arrival
-    quadratic, linear = _build_objective(table.rows, query, shortlist, rate, gain, limits, constants)
+    rate = max(profile["training_rate"], constants.min_rate)
+    # An update that is longer than the distance to the nearest upload has little of its way left.
+    distance_ratio = min(1.0, shortlist.nearest_distance / (compute_dot(query.update, query.update) + _TINY))
+    extrapolation = 1 + (constants.extrapolation / math.sqrt(rate) - 1) * distance_ratio
+    training = _Training(rate, extrapolation, (1 / rate - 1) * distance_ratio)
+    quadratic, linear = _build_objective(table.rows, query, shortlist, training, limits, constants)
     weights = minimize_nonnegative(quadratic, linear, neighbor_count)
 
     count, total = 0, 0.0
@@ -87,7 +96,7 @@ def compute_adaptive_weights(
     is_copy = shortlist.nearest_distance == 0
     profile["noise"] = 0.0 if is_copy else compute_dot(offset, offset) / (1 + squared_share_sum)
     total = min(total, 1 / (1 + constants.self_margin * shares[0]))
-    total = min(total, _limit_shrinkage(query, initial_sketch, offset, gain, constants))
+    total = min(total, _limit_shrinkage(query, initial_sketch, offset, extrapolation, constants))
     return Weights(neighbors, shares, total, offset)
 
 
@@ -133,19 +142,17 @@ def _build_objective(
     rows: Profiles,
     query: Query,
     shortlist: _Shortlist,
-    rate: float,
-    gain: float,
+    training: _Training,
     limits: SearchLimits,
     constants: AdaptiveConstants,
-) -> tuple[Vector, Vector]:
+) -> tuple[Float64Array, Float64Array]:
     """Return the objective's terms in the neighbors' weights. The self weight is 1 less their sum."""
     count, noise_level = len(shortlist.clients), shortlist.noise_level
-    offsets, inverse_dimension = _compute_model_offsets(rows, query, shortlist)
+    offsets, residual_products, inverse_dimension = _split_uploads(rows, query, shortlist)
     variance = (
         constants.variance_penalty
-        / rate
+        * (1 / training.rate + constants.low_dimension_penalty * inverse_dimension)
         * (count / limits.shortlist_count) ** constants.candidate_exponent
-        * (1 + constants.low_dimension_penalty * inverse_dimension)
     )
     quadratic, linear = compute_gram_matrix(offsets), np.empty(count)
     for index in range(count):
@@ -155,23 +162,29 @@ def _build_objective(
         # An upload with less noise than expected is not more precise: its training has added little.
         noise, expected_noise = shortlist.noises[index], min(noise_level, shortlist.distances[index] / 2)
         quadratic[index, index] += variance * max(1.0, noise / noise_level, expected_noise / (noise + _TINY))
-        progress = (gain - 1) * compute_dot(offsets[index], query.update)
+        alignment = (training.extrapolation - 1) * compute_dot(offsets[index], query.update)
+        alignment += training.remaining_updates * residual_products[index]
+        reciprocal_weight = get_link_weight(rows[shortlist.clients[index]], query.client_index)
         linear[index] = (
-            (constants.distance_penalty * shortlist.distances[index] - 2 * progress) / noise_level
+            (constants.distance_penalty * shortlist.distances[index] - 2 * alignment) / noise_level
             + constants.age_penalty * shortlist.ages[index]
-            - 2 * (constants.self_penalty * gain + variance)
+            + training.extrapolation * (reciprocal_weight - 2 * constants.self_penalty)
+            - 2 * variance
         )
     return quadratic, linear
 
 
 @compile_kernel
-def _compute_model_offsets(rows: Profiles, query: Query, shortlist: _Shortlist) -> tuple[Floats, float]:
-    """Return the candidates' cloud models less the upload, and 1 / the effective dimension of the update.
+def _split_uploads(
+    rows: Profiles, query: Query, shortlist: _Shortlist
+) -> tuple[Float32Array, Float64Array, float]:
+    """Split each candidate's upload into its cloud model and its residual.
 
-    The latter is the mean squared cosine of the update with the candidates' residuals, which are unrelated.
+    Returns the models less the query's sketch, the products of the residuals with the update, and their
+    mean squared cosine with it, which by chance is 1 / the effective dimension of the updates.
     """
     count, sketch, update = len(shortlist.clients), query.sketch, query.update
-    offsets, squared_product_sum = np.empty((count, SKETCH_SIZE), np.float32), 0.0
+    offsets, products, squared_length_sum = np.empty((count, SKETCH_SIZE), np.float32), np.empty(count), 0.0
     for index in range(count):
         row, offset = rows[shortlist.clients[index]], offsets[index]
         other, residual, energy = row["sketch"], row["residual"], row["residual_energy"] + _TINY
@@ -183,14 +196,15 @@ def _compute_model_offsets(rows: Profiles, query: Query, shortlist: _Shortlist) 
             value = np.float32(residual[column])
             offset[column] = (other[column] - sketch[column]) - factor * value
             product += value * update[column]
+        products[index] = np.float64(product) * factor
         if row["residual_energy"] > 0:
-            squared_product_sum += (np.float64(product) * row["residual_scale"]) ** 2 / energy
-    return offsets, min(1.0, squared_product_sum / (count * compute_dot(update, update) + _TINY))
+            squared_length_sum += (np.float64(product) * row["residual_scale"]) ** 2 / energy
+    return offsets, products, min(1.0, squared_length_sum / (count * compute_dot(update, update) + _TINY))
 
 
 @compile_kernel
 def _limit_shrinkage(
-    query: Query, initial_sketch: Sketch, offset: Sketch, gain: float, constants: AdaptiveConstants
+    query: Query, initial_sketch: Sketch, offset: Sketch, extrapolation: float, constants: AdaptiveConstants
 ) -> float:
     """Return the largest neighbor weight for an upload that was not trained from the initial parameters.
 
@@ -203,5 +217,7 @@ def _limit_shrinkage(
         initial_energy + constants.max_shrinkage**2 * energy + _TINY
     )
     shrinkage = min(max(missing, 0.0), 1.0) * -compute_dot(parameters, offset) / (energy + _TINY)
-    requested = gain * max(compute_dot(query.update, offset), 0) / (compute_dot(offset, offset) + _TINY)
+    requested = (
+        extrapolation * max(compute_dot(query.update, offset), 0) / (compute_dot(offset, offset) + _TINY)
+    )
     return requested + constants.max_shrinkage / max(shrinkage, _TINY)

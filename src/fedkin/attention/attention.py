@@ -8,18 +8,18 @@ from numpy.typing import NDArray
 
 from fedkin.attention.adaptive import MIN_WEIGHT, compute_adaptive_weights, update_rate
 from fedkin.attention.constants import AdaptiveConstants
-from fedkin.attention.kernels import Vector, compile_kernel
+from fedkin.attention.kernels import Float64Array, compile_kernel
 from fedkin.attention.profiles import (
     LINK_COUNT,
     PROFILE_DTYPE,
     PROFILE_SIZE,
     PROFILE_VERSION,
-    Clients,
+    ClientIndexes,
     Profile,
     Profiles,
     store_model,
 )
-from fedkin.attention.published import compute_fedaghn_weights, compute_fedamp_weights
+from fedkin.attention.published_rules import compute_fedaghn_weights, compute_fedamp_weights
 from fedkin.attention.query import Weights, create_empty_weights, create_query
 from fedkin.attention.search import SearchLimits
 from fedkin.attention.settings import get_rule_parameters, validate_settings
@@ -65,11 +65,11 @@ class Attention:
 
     def set_profile(self, client_index: int, profile: bytes, upload_ordinal: int) -> None:
         """Store a profile. `upload_ordinal` is the federation's upload count at the profile's upload."""
-        self.table.set(client_index, profile, upload_ordinal)
+        self.table.set_profile(client_index, profile, upload_ordinal)
 
     def remove_client(self, client_index: int) -> None:
         """Exclude a client from all selections until its next `set_profile`."""
-        self.table.remove(client_index)
+        self.table.remove_client(client_index)
 
     def erase_client(self, client_index: int) -> None:
         """Like `remove_client`, and replace the client's profile by an empty one."""
@@ -80,15 +80,15 @@ class Attention:
         """Return one row per client. Each client must have a profile."""
         return self.table.arrays.rows["sketch"][np.asarray(client_indexes, np.int64)]
 
-    def _apply_rule(self, client: int, sketch: Sketch | None, has_model: bool) -> Selection:
-        self.table.reserve_row(client)
+    def _apply_rule(self, client_index: int, sketch: Sketch | None, has_model: bool) -> Selection:
+        self.table.reserve_row(client_index)
         table, settings, is_new_upload = self.table.arrays, self.settings, sketch is not None
         if sketch is None:
-            if not table.rows[client]["version"]:
-                raise ValueError(f"client {client} has no stored upload")
-            sketch = table.rows[client]["sketch"].copy()
+            if not table.rows[client_index]["version"]:
+                raise ValueError(f"client {client_index} has no stored upload")
+            sketch = table.rows[client_index]["sketch"].copy()
         profiles, suffix = np.zeros(1, PROFILE_DTYPE), b""
-        request = (table, client, sketch, is_new_upload, settings.neighbor_count, self.search_limits)
+        request = (table, client_index, sketch, is_new_upload, settings.neighbor_count, self.search_limits)
         if settings.weighting_rule == "adaptive":
             neighbors, values = _apply_adaptive_rule(
                 *request, self._initial_sketch, self.constants, has_model, profiles
@@ -109,7 +109,7 @@ class Attention:
 @compile_kernel
 def _apply_adaptive_rule(
     table: TableArrays,
-    client: int,
+    client_index: int,
     sketch: Sketch,
     is_new_upload: bool,
     neighbor_count: int,
@@ -118,12 +118,12 @@ def _apply_adaptive_rule(
     constants: AdaptiveConstants,
     has_model: bool,
     profiles: Profiles,
-) -> tuple[Clients, Vector]:
+) -> tuple[ClientIndexes, Float64Array]:
     """All steps of the default rule in one call, since a call from Python costs microseconds."""
     profile = profiles[0]
-    query = create_query(table, client, sketch, is_new_upload, neighbor_count, limits, profile)
-    if is_new_upload or not profile["rate"] > 0:
-        profile["rate"] = update_rate(table.rows[client], query.update, constants)
+    query = create_query(table, client_index, sketch, is_new_upload, neighbor_count, limits, profile)
+    if is_new_upload or not profile["training_rate"] > 0:
+        profile["training_rate"] = update_rate(table.rows[client_index], query.update, constants)
     if len(query.candidates.clients):
         weights = compute_adaptive_weights(
             table, query, initial_sketch, neighbor_count, limits, constants, profile
@@ -136,7 +136,7 @@ def _apply_adaptive_rule(
 @compile_kernel
 def _record_weights(
     update: Sketch, weights: Weights, has_model: bool, profile: Profile
-) -> tuple[Clients, Vector]:
+) -> tuple[ClientIndexes, Float64Array]:
     """Complete `profile`, and return the neighbors and the weights of a `Selection`."""
     count = len(weights.neighbors) if has_model and weights.neighbor_weight >= MIN_WEIGHT else 0
     neighbor_weight = weights.neighbor_weight if count else 0.0
@@ -149,6 +149,7 @@ def _record_weights(
     profile["link_count"] = min(len(weights.neighbors), LINK_COUNT)
     for link in range(profile["link_count"]):
         profile["links"][link] = weights.neighbors[link]
+        profile["link_weights"][link] = int(255 * neighbor_weight * weights.shares[link] + 0.5)
     values[0] = 1 - neighbor_weight
     for index in range(count):
         values[index + 1] = neighbor_weight * weights.shares[index]
@@ -164,5 +165,7 @@ def compile_attention_kernels() -> None:
     attention = Attention(FederationSettings(), sketcher)
     for rule in ("adaptive", "fedamp", "fedaghn"):
         attention.settings = FederationSettings(weighting_rule=rule)
-        for client, sketch in enumerate(np.eye(3, SKETCH_SIZE, dtype=np.float32)):
-            attention.set_profile(client, attention.select_neighbors(client, sketch).profile, client + 1)
+        for client_index, sketch in enumerate(np.eye(3, SKETCH_SIZE, dtype=np.float32)):
+            attention.set_profile(
+                client_index, attention.select_neighbors(client_index, sketch).profile, client_index + 1
+            )

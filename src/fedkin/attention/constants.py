@@ -6,15 +6,15 @@ from typing import NamedTuple
 class AdaptiveConstants(NamedTuple):
     """The same for every federation. Penalties are in units of the noise level."""
 
-    extrapolation: float = 1.9
+    extrapolation: float = 1.8
     """The target is this many updates from the last model, since one pass covers only part of the way."""
-    variance_penalty: float = 3.6
+    variance_penalty: float = 3.0
     """Spreads the weight. It is 1 in the true error, and more here because the target is noisy too."""
-    candidate_exponent: float = 0.35
+    candidate_exponent: float = 0.33
     """Fewer candidates fit less of the client's noise, so their variance penalty is lower by this power."""
-    low_dimension_penalty: float = 20.0
+    low_dimension_penalty: float = 40.0
     """The variance penalty doubles at this effective dimension of the updates, where noise aligns easily."""
-    self_penalty: float = 1.25
+    self_penalty: float = 1.3
     """The target contains the upload's own noise. Stein's unbiased risk estimate has 1 for this term."""
     distance_penalty: float = 0.15
     """Makes the weight of a distant upload exactly 0, since repeated syncs would amplify a small one."""

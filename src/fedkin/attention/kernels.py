@@ -14,8 +14,8 @@ from numpy.typing import NDArray
 from fedkin.attention.kernel_cache import IS_CACHE_WRITABLE
 from fedkin.attention.vectors import LANE_COUNT, add_product, load_vector, store_vector
 
-Vector: TypeAlias = NDArray[np.float64]
-Floats: TypeAlias = NDArray[np.float32]
+Float64Array: TypeAlias = NDArray[np.float64]
+Float32Array: TypeAlias = NDArray[np.float32]
 Indexes: TypeAlias = NDArray[np.int64]
 
 # Reassociation lets sums be vectorized. Infinity keeps its meaning, unlike with fastmath=True.
@@ -27,7 +27,7 @@ _MAX_PIVOTS_PER_VARIABLE = 4
 
 
 @compile_kernel
-def compute_dot(first: NDArray[Any], second: Floats) -> float:
+def compute_dot(first: NDArray[Any], second: Float32Array) -> float:
     total = np.float32(0)
     for index in range(len(second)):
         total += np.float32(first[index]) * second[index]
@@ -35,7 +35,7 @@ def compute_dot(first: NDArray[Any], second: Floats) -> float:
 
 
 @compile_kernel
-def quantize_vector(vector: Floats, output: NDArray[np.int8]) -> float:
+def quantize_vector(vector: Float32Array, output: NDArray[np.int8]) -> float:
     """Fill `output` and return the scale for which output * scale approximates `vector`."""
     # Magnitudes have the order of their bits. LLVM vectorizes a maximum of integers, but not of floats.
     largest = np.zeros(1, np.int32)
@@ -51,7 +51,7 @@ def quantize_vector(vector: Floats, output: NDArray[np.int8]) -> float:
 
 
 @compile_kernel
-def compute_gram_matrix(rows: Floats) -> Vector:
+def compute_gram_matrix(rows: Float32Array) -> Float64Array:
     """Return rows @ rows.T. BLAS would wake its thread pool for a product of this size."""
     count, size = rows.shape
     gram = np.empty((count, count))
@@ -72,7 +72,7 @@ def compute_gram_matrix(rows: Floats) -> Vector:
 
 
 @compile_kernel
-def minimize_nonnegative(quadratic: Vector, linear: Vector, max_count: int) -> Vector:
+def minimize_nonnegative(quadratic: Float64Array, linear: Float64Array, max_count: int) -> Float64Array:
     """Return the x >= 0 that minimizes x @ quadratic @ x + linear @ x, for a positive definite `quadratic`.
 
     This is forward selection. Each step removes the most negative variable if there is one, and otherwise
@@ -122,7 +122,7 @@ def minimize_nonnegative(quadratic: Vector, linear: Vector, max_count: int) -> V
 
 
 @compile_kernel
-def find_ranked_value(values: Vector, rank: int) -> float:
+def find_ranked_value(values: Float64Array, rank: int) -> float:
     """Return sorted(values)[rank], by a quickselect whose loops have no branch to mispredict."""
     remaining, count, pivot = values.copy(), len(values), np.inf
     while count > 0:
@@ -141,7 +141,7 @@ def find_ranked_value(values: Vector, rank: int) -> float:
 
 
 @compile_kernel
-def find_smallest(values: Vector, count: int) -> Indexes:
+def find_smallest(values: Float64Array, count: int) -> Indexes:
     """Return the indexes of the `count` smallest values in ascending order; ties keep their order."""
     indexes = np.zeros(min(count, len(values)), np.int64)
     threshold = find_ranked_value(values, len(indexes) - 1)
@@ -159,7 +159,7 @@ def find_smallest(values: Vector, count: int) -> Indexes:
 
 
 @compile_kernel
-def find_positive_median(values: Vector) -> float:
+def find_positive_median(values: Float64Array) -> float:
     """Return the lower median of the positive ones among the nonnegative `values`, or 0 if there is none."""
     zero_count = 0
     for value in values:

@@ -20,7 +20,7 @@ PROFILE_DTYPE = np.dtype(
         # The ordinal of the client's previous upload: the time at which this upload's training began.
         ("base_ordinal", "<i8"),
         # The fraction of a step of the cloud model that the next training pass undoes; 0 if unknown.
-        ("rate", "<f4"),
+        ("training_rate", "<f4"),
         # The upload less the client's cloud model is residual * residual_scale.
         ("residual_scale", "<f4"),
         ("residual_energy", "<f4"),
@@ -29,8 +29,9 @@ PROFILE_DTYPE = np.dtype(
         ("step_signs", "<u4", SKETCH_SIZE // 32),
         ("step_product", "<f4"),
         ("update_product", "<f4"),
-        # The neighbors with the largest weights.
+        # The neighbors with the largest weights, and those weights times 255.
         ("links", "<i4", LINK_COUNT),
+        ("link_weights", "u1", LINK_COUNT),
         ("sketch", "<f4", SKETCH_SIZE),
         ("residual", "i1", SKETCH_SIZE),
     ],
@@ -57,7 +58,7 @@ _VERSION_1_DTYPE = np.dtype(
 
 Profile: TypeAlias = np.void
 Profiles: TypeAlias = NDArray[np.void]
-Clients: TypeAlias = NDArray[np.int64]
+ClientIndexes: TypeAlias = NDArray[np.int64]
 
 
 def create_profile() -> Profile:
@@ -65,7 +66,7 @@ def create_profile() -> Profile:
     return profile
 
 
-def upgrade_profile(client: int, data: bytes) -> bytes:
+def upgrade_profile(client_index: int, data: bytes) -> bytes:
     """Return `data` in the current version. Raises `ValueError` if it is no valid profile."""
     version = int.from_bytes(data[:2], "little")
     if version == 1 and len(data) >= _VERSION_1_DTYPE.itemsize:
@@ -76,11 +77,11 @@ def upgrade_profile(client: int, data: bytes) -> bytes:
         return profile.tobytes() + data[_VERSION_1_DTYPE.itemsize :]
     if version != PROFILE_VERSION or len(data) < PROFILE_SIZE:
         raise ValueError(
-            f"profile of client {client} has version {version} and {len(data)} bytes; expected version "
+            f"profile of client {client_index} has version {version} and {len(data)} bytes; expected version "
             f"{PROFILE_VERSION} and at least {PROFILE_SIZE} bytes"
         )
     if data[2] > LINK_COUNT:  # The kernels check no bounds.
-        raise ValueError(f"profile of client {client} has {data[2]} links; the limit is {LINK_COUNT}")
+        raise ValueError(f"profile of client {client_index} has {data[2]} links; the limit is {LINK_COUNT}")
     return data
 
 
@@ -92,6 +93,15 @@ def compute_update(previous: Profile, sketch: Sketch) -> Sketch:
     for index in range(SKETCH_SIZE):
         update[index] = np.float32(residual[index]) * scale + (sketch[index] - previous_sketch[index])
     return update
+
+
+@compile_kernel
+def get_link_weight(profile: Profile, client_index: int) -> float:
+    """Return the weight of `client_index` in the profile's last model, or 0 if it is not among the links."""
+    level = 0
+    for link in range(profile["link_count"]):
+        level += profile["link_weights"][link] * (profile["links"][link] == client_index)
+    return level / 255
 
 
 @compile_kernel

@@ -4,15 +4,15 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedkin.attention.kernels import Vector, compile_kernel, compute_dot
-from fedkin.attention.profiles import PROFILE_VERSION, Clients, Profile, Profiles, compute_update
+from fedkin.attention.kernels import Float64Array, compile_kernel, compute_dot
+from fedkin.attention.profiles import PROFILE_VERSION, ClientIndexes, Profile, Profiles, compute_update
 from fedkin.attention.search import Candidates, SearchLimits, find_candidates
-from fedkin.attention.sketch import MAX_SKETCH_MAGNITUDE, SKETCH_SIZE, Sketch
+from fedkin.attention.sketch import SKETCH_SIZE, Sketch, is_saturated
 from fedkin.attention.table import TableArrays
 
 
 class Query(NamedTuple):
-    client: int
+    client_index: int
     sketch: Sketch
     update: Sketch
     """The sketch of the upload less the client's last cloud model."""
@@ -21,9 +21,9 @@ class Query(NamedTuple):
 
 
 class Weights(NamedTuple):
-    neighbors: Clients
+    neighbors: ClientIndexes
     """In order of decreasing weight."""
-    shares: Vector
+    shares: Float64Array
     """How `neighbor_weight` is divided among `neighbors`. The sum is 1."""
     neighbor_weight: float
     """1 less the self weight."""
@@ -34,7 +34,7 @@ class Weights(NamedTuple):
 @compile_kernel
 def create_query(
     table: TableArrays,
-    client: int,
+    client_index: int,
     sketch: Sketch,
     is_new_upload: bool,
     neighbor_count: int,
@@ -42,23 +42,30 @@ def create_query(
     profile: Profile,
 ) -> Query:
     """Search for candidates, and fill in the fields of `profile` that no rule determines."""
-    previous = table.rows[client]
+    previous = table.rows[client_index]
     update = compute_update(previous, sketch)
-    profile["version"], profile["rate"] = PROFILE_VERSION, previous["rate"]
-    profile["base_ordinal"] = table.ordinals[client] if is_new_upload else previous["base_ordinal"]
+    profile["version"], profile["training_rate"] = PROFILE_VERSION, previous["training_rate"]
+    profile["base_ordinal"] = table.ordinals[client_index] if is_new_upload else previous["base_ordinal"]
     profile["noise"] = compute_dot(update, update)
     stored_sketch = profile["sketch"]
     for index in range(SKETCH_SIZE):
         stored_sketch[index] = sketch[index]
-    if sketch[0] >= np.float32(MAX_SKETCH_MAGNITUDE):
-        return Query(client, sketch, update, Candidates(np.empty(0, np.int64), np.empty(0), np.empty(0)))
+    if is_saturated(sketch):
+        return Query(
+            client_index, sketch, update, Candidates(np.empty(0, np.int64), np.empty(0), np.empty(0))
+        )
     return Query(
-        client, sketch, update, find_candidates(table, client, sketch, update, neighbor_count, limits)
+        client_index,
+        sketch,
+        update,
+        find_candidates(table, client_index, sketch, update, neighbor_count, limits),
     )
 
 
 @compile_kernel
-def compute_mean_offset(rows: Profiles, clients: Clients, shares: Vector, sketch: Sketch) -> Sketch:
+def compute_mean_offset(
+    rows: Profiles, clients: ClientIndexes, shares: Float64Array, sketch: Sketch
+) -> Sketch:
     """Return the sum over `clients` of share * (its sketch - `sketch`)."""
     offset = np.zeros(SKETCH_SIZE, np.float32)
     for position in range(len(clients)):

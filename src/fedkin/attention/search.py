@@ -10,8 +10,8 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from fedkin.attention.kernels import Vector, compile_kernel, find_smallest
-from fedkin.attention.profiles import LINK_COUNT, PROFILE_SIZE, Clients, Profiles
+from fedkin.attention.kernels import Float64Array, compile_kernel, find_smallest
+from fedkin.attention.profiles import LINK_COUNT, PROFILE_SIZE, ClientIndexes, Profiles
 from fedkin.attention.sketch import SKETCH_SIZE, Sketch
 from fedkin.attention.table import CODE_BLOCK_SIZE, CODE_SIZE, RECENT_UPLOAD_COUNT, TableArrays, fold_sketch
 from fedkin.attention.vectors import prefetch_line
@@ -40,18 +40,23 @@ class SearchLimits(NamedTuple):
 class Candidates(NamedTuple):
     """Eligible other clients, in no particular order."""
 
-    clients: Clients
-    distances: Vector
+    clients: ClientIndexes
+    distances: Float64Array
     """Squared distances between their sketches and the query."""
-    alignments: Vector
+    alignments: Float64Array
     """Length of the query client's update along the direction from its last cloud model to each."""
 
 
 @compile_kernel
 def find_candidates(
-    table: TableArrays, client: int, sketch: Sketch, update: Sketch, neighbor_count: int, limits: SearchLimits
+    table: TableArrays,
+    client_index: int,
+    sketch: Sketch,
+    update: Sketch,
+    neighbor_count: int,
+    limits: SearchLimits,
 ) -> Candidates:
-    totals, previous = table.totals[0], table.rows[client]
+    totals, previous = table.totals[0], table.rows[client_index]
     recent_count = max(limits.recent_count, neighbor_count + limits.aligned_count)
     capacity = limits.code_match_count + recent_count + (limits.expanded_count + 1) * LINK_COUNT
     is_full = totals["eligible_count"] <= max(limits.full_comparison_count, capacity)
@@ -60,19 +65,21 @@ def find_candidates(
     clients, count = found.clients, _convert_integer(0)
     if is_full:
         for other in range(totals["row_count"]):
-            if table.is_eligible[other] and other != client:
+            if table.is_eligible[other] and other != client_index:
                 clients[count] = other
                 count += 1
     else:
         has_all_links = previous["link_count"] >= min(LINK_COUNT, neighbor_count)
         window_size = limits.window_size if has_all_links else limits.wide_window_size
         for other in _scan_codes(table, sketch, window_size, limits.code_match_count):
-            count = _add_client(table, client, clients, count, other)
+            count = _add_client(table, client_index, clients, count, other)
         for ordinal in range(totals["latest_ordinal"] - recent_count + 1, totals["latest_ordinal"] + 1):
             other = table.recent_uploads[ordinal % RECENT_UPLOAD_COUNT, 1]
-            count = _add_client(table, client, clients, count, other)
+            count = _add_client(table, client_index, clients, count, other)
         for link in range(previous["link_count"]):
-            count = _add_client(table, client, clients, count, _convert_integer(previous["links"][link]))
+            count = _add_client(
+                table, client_index, clients, count, _convert_integer(previous["links"][link])
+            )
     _compare_sketches(table.rows, found, _convert_integer(0), count, sketch, update)
     if count and not is_full:
         seed_count = count
@@ -83,18 +90,22 @@ def find_candidates(
         for index in expanded:
             row = table.rows[clients[index]]
             for link in range(row["link_count"]):
-                count = _add_client(table, client, clients, count, _convert_integer(row["links"][link]))
+                count = _add_client(table, client_index, clients, count, _convert_integer(row["links"][link]))
         _compare_sketches(table.rows, found, seed_count, count, sketch, update)
     return Candidates(clients[:count], found.distances[:count], found.alignments[:count])
 
 
 @compile_kernel
-def _add_client(table: TableArrays, client: int, clients: Clients, count: int, other: int) -> int:
+def _add_client(table: TableArrays, client_index: int, clients: ClientIndexes, count: int, other: int) -> int:
     """Append `other` to the first `count` of `clients` if it is new and eligible. Returns the new count."""
     match_count = 0
     for index in range(count):
         match_count += clients[index] == other
-    if match_count or other == client or not (0 <= other < len(table.rows) and table.is_eligible[other]):
+    if (
+        match_count
+        or other == client_index
+        or not (0 <= other < len(table.rows) and table.is_eligible[other])
+    ):
         return count
     clients[count] = other
     return count + 1
@@ -123,7 +134,7 @@ def _compare_sketches(
 
 
 @compile_kernel
-def _scan_codes(table: TableArrays, sketch: Sketch, window_size: int, count: int) -> Clients:
+def _scan_codes(table: TableArrays, sketch: Sketch, window_size: int, count: int) -> ClientIndexes:
     """Return the `count` eligible clients with the nearest codes in a cyclic window, padded with -1."""
     code, totals = fold_sketch(sketch), table.totals[0]
     block_count = -(-totals["row_count"] // CODE_BLOCK_SIZE)

@@ -1,4 +1,4 @@
-"""Signals that expose a bland or isolated cloud model, computed from lineages alone."""
+"""Signals that expose an overly averaged or an isolated cloud model, computed from lineages alone."""
 
 from collections.abc import Hashable, Mapping, Sequence
 

@@ -128,8 +128,9 @@ class Sketcher:
         return np.column_stack([block_indexes * BLOCK_BYTES, targets]), signs
 
 
+@numba.njit(cache=IS_CACHE_WRITABLE, nogil=True)
 def is_saturated(sketch: Sketch) -> bool:
-    return bool(sketch[0] >= np.float32(MAX_SKETCH_MAGNITUDE))
+    return not sketch[0] < np.float32(MAX_SKETCH_MAGNITUDE)
 
 
 def _list_compared_ranges(schema: Schema) -> list[tuple[np.dtype[Any], int, int]]:

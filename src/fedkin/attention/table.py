@@ -5,9 +5,9 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedkin.attention.kernels import Floats, Indexes, compile_kernel
+from fedkin.attention.kernels import Float32Array, Indexes, compile_kernel
 from fedkin.attention.profiles import PROFILE_DTYPE, PROFILE_SIZE, Profiles, upgrade_profile
-from fedkin.attention.sketch import MAX_SKETCH_MAGNITUDE, SKETCH_SIZE, Sketch
+from fedkin.attention.sketch import SKETCH_SIZE, Sketch, is_saturated
 
 CODE_SIZE = 32
 CODE_BLOCK_SIZE = 64
@@ -23,7 +23,7 @@ class TableArrays(NamedTuple):
     ordinals: Indexes
     is_eligible: NDArray[np.bool_]
     """Whether a client can be a neighbor: it has an unsaturated upload and is not removed."""
-    codes: Floats
+    codes: Float32Array
     """Smaller sketches, with the axes (block, element, client in the block), so that a scan vectorizes."""
     recent_uploads: Indexes
     """A ring buffer of (ordinal, client), indexed by ordinal."""
@@ -31,7 +31,7 @@ class TableArrays(NamedTuple):
 
 
 class ProfileTable:
-    """One row per client. The content depends only on each client's last `set` or `remove`."""
+    """One row per client. The content depends only on each client's last `set_profile` or `remove_client`."""
 
     def __init__(self) -> None:
         self.arrays = TableArrays(
@@ -47,24 +47,24 @@ class ProfileTable:
         self._capacity = 0
         self.reserve_row(0)
 
-    def set(self, client: int, data: bytes, ordinal: int) -> None:
-        data = upgrade_profile(client, data)
-        self.reserve_row(client)
-        self._row_bytes[client * PROFILE_SIZE : (client + 1) * PROFILE_SIZE] = data[:PROFILE_SIZE]
-        self.suffixes[client] = data[PROFILE_SIZE:]
-        _index_row(*self.arrays, client, ordinal)
+    def set_profile(self, client_index: int, data: bytes, ordinal: int) -> None:
+        data = upgrade_profile(client_index, data)
+        self.reserve_row(client_index)
+        self._row_bytes[client_index * PROFILE_SIZE : (client_index + 1) * PROFILE_SIZE] = data[:PROFILE_SIZE]
+        self.suffixes[client_index] = data[PROFILE_SIZE:]
+        _index_row(*self.arrays, client_index, ordinal)
 
-    def remove(self, client: int) -> None:
-        if client < self._capacity and self.arrays.is_eligible[client]:
-            self.arrays.is_eligible[client] = False
+    def remove_client(self, client_index: int) -> None:
+        if client_index < self._capacity and self.arrays.is_eligible[client_index]:
+            self.arrays.is_eligible[client_index] = False
             self.arrays.totals["eligible_count"] -= 1
 
-    def reserve_row(self, client: int) -> None:
-        if client < self._capacity:
+    def reserve_row(self, client_index: int) -> None:
+        if client_index < self._capacity:
             return
         # resize() calls realloc, which remaps the pages of a large array instead of copying them, so growth
         # does not pause the event loop. No other view of these arrays outlives a method of Attention.
-        self._capacity = (client // _GROWTH_ROW_COUNT + 1) * _GROWTH_ROW_COUNT
+        self._capacity = (client_index // _GROWTH_ROW_COUNT + 1) * _GROWTH_ROW_COUNT
         rows, ordinals, is_eligible, codes, *_ = self.arrays
         arrays: list[NDArray[Any]] = [rows, ordinals, is_eligible]
         for array in arrays:
@@ -74,7 +74,7 @@ class ProfileTable:
 
 
 @compile_kernel
-def fold_sketch(sketch: Sketch) -> Floats:
+def fold_sketch(sketch: Sketch) -> Float32Array:
     """Return a sketch of the same upload with `CODE_SIZE` elements."""
     code = np.zeros(CODE_SIZE, np.float32)
     for start in range(0, SKETCH_SIZE, CODE_SIZE):
@@ -88,22 +88,22 @@ def _index_row(
     rows: Profiles,
     ordinals: Indexes,
     is_eligible: NDArray[np.bool_],
-    codes: Floats,
+    codes: Float32Array,
     recent_uploads: Indexes,
     totals: NDArray[np.void],
-    client: int,
+    client_index: int,
     ordinal: int,
 ) -> None:
-    sketch, total = rows[client]["sketch"], totals[0]
+    sketch, total = rows[client_index]["sketch"], totals[0]
     code = fold_sketch(sketch)
     for index in range(CODE_SIZE):
-        codes[client // CODE_BLOCK_SIZE, index, client % CODE_BLOCK_SIZE] = code[index]
-    ordinals[client] = ordinal
-    total["eligible_count"] -= is_eligible[client]
-    is_eligible[client] = sketch[0] < np.float32(MAX_SKETCH_MAGNITUDE)
-    total["eligible_count"] += is_eligible[client]
+        codes[client_index // CODE_BLOCK_SIZE, index, client_index % CODE_BLOCK_SIZE] = code[index]
+    ordinals[client_index] = ordinal
+    total["eligible_count"] -= is_eligible[client_index]
+    is_eligible[client_index] = not is_saturated(sketch)
+    total["eligible_count"] += is_eligible[client_index]
     total["latest_ordinal"] = max(total["latest_ordinal"], ordinal)
-    total["row_count"] = max(total["row_count"], client + 1)
+    total["row_count"] = max(total["row_count"], client_index + 1)
     recent = recent_uploads[ordinal % RECENT_UPLOAD_COUNT]
     if ordinal >= recent[0]:
-        recent[0], recent[1] = ordinal, client
+        recent[0], recent[1] = ordinal, client_index

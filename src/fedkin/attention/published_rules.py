@@ -52,8 +52,8 @@ def compute_fedaghn_weights(
     Each client's p and q start at the given values and take one gradient step per sync, in which the
     update stands in for the negative loss gradient. There is one p and one q for all tensors.
     """
-    if suffix := table.suffixes.get(query.client):
-        previous, row = np.frombuffer(suffix, _FEDAGHN_DTYPE)[0], table.arrays.rows[query.client]
+    if suffix := table.suffixes.get(query.client_index):
+        previous, row = np.frombuffer(suffix, _FEDAGHN_DTYPE)[0], table.arrays.rows[query.client_index]
         p, q = float(previous["p"]), float(previous["q"])
         # The step for an upload is taken once, also if its model is built later.
         update = query.update.astype(np.float64) * (query.sketch != row["sketch"]).any()
@@ -65,7 +65,9 @@ def compute_fedaghn_weights(
     state = np.zeros(1, _FEDAGHN_DTYPE)[0]
     quantize_vector(query.update, state["update_direction"])
     neighbors = query.candidates.clients[find_smallest(query.candidates.distances, neighbor_count)]
-    suffixes = b"".join(table.suffixes[client] or _EMPTY_FEDAGHN_STATE for client in neighbors.tolist())
+    suffixes = b"".join(
+        table.suffixes[client_index] or _EMPTY_FEDAGHN_STATE for client_index in neighbors.tolist()
+    )
     directions = np.frombuffer(suffixes, _FEDAGHN_DTYPE)["update_direction"].astype(np.float64)
     own_direction = state["update_direction"].astype(np.float64)
     norms = np.linalg.norm(directions, axis=1) * np.linalg.norm(own_direction)
