@@ -51,7 +51,7 @@ class Repairer:
 
     def get_backlog_size(self) -> int:
         """Return the number of uploads with missing parts, but at least 1 until the node is repaired."""
-        return max(len(self._backlog), not self.is_repaired)
+        return max(len(self._backlog), 0 if self.is_repaired else 1)
 
     def handle_upload(self, upload: Upload) -> None:
         if self._context.is_serving:
