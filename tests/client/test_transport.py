@@ -11,7 +11,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedkin import ConfigurationError, OutcomeUnknownError, UnavailableError
-from fedkin.client.http_connection import IncomingResponse
+from fedkin.client.http_response import IncomingResponse
 from fedkin.client.transport import Request, Transport
 
 OK = b"HTTP/1.1 200 OK\r\nContent-Length: 4\r\n\r\ndone"

@@ -10,7 +10,8 @@ import msgspec
 
 from fedkin.client.connections import ConnectionPool
 from fedkin.client.endpoints import Endpoint
-from fedkin.client.http_connection import Connection, Headers, IncomingResponse
+from fedkin.client.http_connection import Connection
+from fedkin.client.http_response import Headers, IncomingResponse
 from fedkin.client.race import race_endpoints
 from fedkin.protocol.errors import (
     FederationMovedError,

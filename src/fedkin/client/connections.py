@@ -115,9 +115,10 @@ def _get_key(endpoint: Endpoint) -> Hashable:
 async def _connect(endpoint: Endpoint) -> Connection:
     address = parse_url(endpoint.url)
     proxy = parse_url(endpoint.proxy) if endpoint.proxy else None
-    proxy_tls = create_tls_context(None) if proxy and proxy.scheme == "https" else None
-    connection = await _open_connection(proxy or address, proxy_tls)
+    connection = await _open_connection(proxy or address)
     try:
+        if proxy and proxy.scheme == "https":
+            await connection.start_tls(create_tls_context(None), proxy.host)
         if endpoint.tls and endpoint.proxy:
             await _open_tunnel(connection, address, endpoint.proxy_authorization)
         if endpoint.tls:
@@ -137,7 +138,7 @@ async def _open_tunnel(connection: Connection, address: Address, authorization: 
     connection.finish_request()
 
 
-async def _open_connection(address: Address, tls: ssl.SSLContext | None) -> Connection:
+async def _open_connection(address: Address) -> Connection:
     loop = asyncio.get_running_loop()
     try:  # A numeric address needs no resolver thread.
         candidates = socket.getaddrinfo(
@@ -146,7 +147,5 @@ async def _open_connection(address: Address, tls: ssl.SSLContext | None) -> Conn
     except socket.gaierror:
         candidates = await loop.getaddrinfo(address.host, address.port, type=socket.SOCK_STREAM)
     connected = await aiohappyeyeballs.start_connection(candidates, happy_eyeballs_delay=ADDRESS_RACE_DELAY_S)
-    _, connection = await loop.create_connection(
-        Connection, sock=connected, ssl=tls, server_hostname=address.host if tls else None
-    )
+    _, connection = await loop.create_connection(Connection, sock=connected)
     return connection

@@ -8,7 +8,6 @@ import time
 import zlib
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
-from typing import Any
 
 from fedkin.client.admin import AdminFile
 from fedkin.client.connections import SharedSession
@@ -26,16 +25,6 @@ from fedkin.simulation.burst.workload import HUB_INDEX, Operation, Workload, get
 
 RECOMPUTED_MODEL_COUNT = 25
 """Models per process that are kept and recomputed after the run, so that this delays no sync."""
-
-
-def _log_unless_closed(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-    """uvloop reports a fatal error if the client closes a connection while a TLS read is scheduled."""
-    if not (
-        isinstance(context.get("exception"), RuntimeError)
-        and "transport" in context
-        and context["transport"].is_closing()
-    ):
-        loop.default_exception_handler(context)
 
 
 class LoadGenerator:
@@ -67,7 +56,6 @@ class LoadGenerator:
         self._start_time = time.monotonic() + start_time - time.time()
         pool = SharedSession.acquire()  # Keeps idle connections open between operations.
         gc.freeze()
-        asyncio.get_running_loop().set_exception_handler(_log_unless_closed)
         async with run_proxies(self._target.endpoints) as self._proxies:
             await asyncio.sleep(-self._get_time())
             start_cpu_s = time.process_time()
