@@ -126,3 +126,14 @@ def test_small_cache_and_the_loss_of_a_slices_first_copies_change_no_model(node_
         assert read_all_models(cluster, survivor) == expected_bodies
         fleet.assert_complete(fleet.sync_all())
         assert (sum_metric(cluster, "fedkin_decoded_uploads_total") > 0) == (node_count > 5)
+
+
+def test_reads_of_one_model_on_all_nodes_share_one_blend(tmp_path):
+    with LocalCluster(3, directory=tmp_path) as cluster:
+        fleet = Fleet(cluster)
+        fleet.sync_all()
+        fleet.sync_all()
+    with LocalCluster(3, directory=tmp_path) as cluster:
+        bodies = [read_all_models(cluster, node_index) for node_index in range(3)]
+        assert bodies[0] == bodies[1] == bodies[2]
+        assert sum_metric(cluster, "fedkin_cached_model_reads_total") == 2 * CLIENT_COUNT

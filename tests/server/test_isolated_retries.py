@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import time
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -73,7 +73,7 @@ async def test_node_with_a_quorum_refuses_a_read_instead_of_answering_it_with_an
     monkeypatch.setattr("fedkin.server.models.get_client", lambda context, caller: (None, client))
     ledger = SimpleNamespace(wait_until_current=AsyncMock(), confirmed_at=time.monotonic())
     context = SimpleNamespace(
-        ledger=ledger, has_peer_quorum=True, config=SimpleNamespace(max_stale_read_s=60)
+        ledger=ledger, peers=Mock(), has_peer_quorum=True, config=SimpleNamespace(max_stale_read_s=60)
     )
     models = ModelReader(context, None)
     models.read_current_model = AsyncMock(side_effect=UnavailableError("the inputs were not loaded"))

@@ -92,3 +92,16 @@ def test_size_is_exact_and_within_the_bound(max_bytes, operations):
             cache.assign_slices(arguments[0])
         assert cache.size_bytes == SLICE_SIZE * sum(map(len, cache.tables)) <= max_bytes
         assert {attempt_id for _, attempt_id in cache.take_missing(8)} <= latest_ids
+
+
+def test_many_misses_keep_displaced_slices_longer_for_a_bounded_time(monkeypatch):
+    clock = SimpleNamespace(now=1000.0, monotonic=lambda: clock.now)
+    monkeypatch.setattr(slice_cache, "time", clock)
+    for miss_count, delay_s, expected_bytes in [(10, 10, 0), (5000, 10, SLICE_SIZE), (10**6, 70, 0)]:
+        cache = create_cache(1000)
+        put_latest(cache, b"displaced")
+        cache.remove_latest(b"displaced")
+        cache.record_misses(miss_count)
+        clock.now += delay_s
+        cache.evict_slices()
+        assert cache.size_bytes == expected_bytes

@@ -2,14 +2,18 @@
 
 import asyncio
 import time
+import zlib
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from typing import NamedTuple
 
+import msgspec
 import structlog
+from prometheus_client import Counter
 
 from fedkin.cluster.hedging import get_transfer_timeout_s
+from fedkin.cluster.peers import HEARTBEAT_INTERVAL_S
 from fedkin.ledger.records import ModelRecord
 from fedkin.ledger.state import Client, Model, Upload
 from fedkin.protocol.errors import (
@@ -21,25 +25,43 @@ from fedkin.protocol.errors import (
     UnavailableError,
 )
 from fedkin.protocol.messages import LineageEntry, ModelEnvelope, ModelInfo
-from fedkin.protocol.schema import Bytes
+from fedkin.protocol.schema import Bytes, compute_digest
 from fedkin.server.authentication import Caller, get_client
 from fedkin.server.context import NodeContext
 from fedkin.server.federations import FederationRuntime
 from fedkin.server.model_cache import ModelCache
+from fedkin.server.offload import run_kernel
 from fedkin.server.slices.reader import UploadLostError
 from fedkin.server.sync.assembly import Assembly, ModelBytes
 from fedkin.server.sync.blend_plan import BlendPlan, plan_blend
 from fedkin.server.tasks import SharedTasks
 
-# A blend outside a round can wait seconds for its inputs, so their number is bounded. See journal/reads.md.
-MAX_PENDING_BLENDS = 96
-_BLEND_SLOT_COUNT = 4
+
+class _QueueLimits(NamedTuple):
+    slot_count: int
+    pending_count: int
+
+
+# A blend outside a round can wait seconds for its inputs, so their number is bounded. Recomputations get a
+# part of the admitted reads, and few slots, since their loads delay those of syncs on every node.
+_BUILD_LIMITS = _QueueLimits(slot_count=4, pending_count=96)
+_RECOMPUTATION_LIMITS = _QueueLimits(slot_count=2, pending_count=32)
 _LOAD_TIMEOUT_S = 8.0
 _MAX_ATTEMPT_COUNT = 5
 # Without a quorum of peers a read barrier almost certainly fails, so a stale read does not wait long.
 _ISOLATED_READ_TIMEOUT_S = 0.2
 
+_HITS = Counter("fedkin_cached_model_reads", "Reads that needed no blend, by the cache's node.", ["source"])
 _logger = structlog.get_logger()
+
+
+class ReadModel(msgspec.Struct, frozen=True, array_like=True):
+    """The reply has the payload as its attachment, or none if the node's queue is full.
+
+    Its message is whether the payload was cached.
+    """
+
+    model: Model
 
 
 class CloudModel(NamedTuple):
@@ -62,15 +84,16 @@ def describe_model(model: Model, inputs: list[Upload]) -> ModelInfo:
 
 
 class _BlendQueue:
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, limits: _QueueLimits) -> None:
         self._context = context
-        self._slots = asyncio.Semaphore(_BLEND_SLOT_COUNT)
+        self._max_pending_count = limits.pending_count
+        self._slots = asyncio.Semaphore(limits.slot_count)
         self._pending_count = 0
 
     @asynccontextmanager
     async def acquire_slot(self) -> AsyncIterator[None]:
-        if self._pending_count >= MAX_PENDING_BLENDS:
-            raise OverloadedError(f"node is computing its limit of {MAX_PENDING_BLENDS} models")
+        if self._pending_count >= self._max_pending_count:
+            raise OverloadedError(f"node is computing its limit of {self._max_pending_count} models")
         self._pending_count += 1
         try:
             async with self._slots:
@@ -89,9 +112,11 @@ class ModelReader:
         self._cache = cache
         self._context = context
         # New versions complete syncs, so they do not queue behind reads, whose inputs are often on disk.
-        self._builds, self._recomputations = _BlendQueue(context), _BlendQueue(context)
+        self._builds = _BlendQueue(context, _BUILD_LIMITS)
+        self._recomputations = _BlendQueue(context, _RECOMPUTATION_LIMITS)
         self._new_versions = SharedTasks[tuple[str, int, int], CloudModel | None]()
-        self._lineage_blends = SharedTasks[tuple[str, str, int], Bytes]()
+        self._lineage_blends = SharedTasks[tuple[str, str, str], Bytes]()
+        context.peers.register(ReadModel, self._serve_model)
 
     def add_model(self, model: Model, inputs: list[Upload], payload: Bytes) -> CloudModel:
         """Cache and describe a model that this node has just committed."""
@@ -161,14 +186,65 @@ class ModelReader:
         if not (model := client.model):
             info = _describe_initial_model(runtime, client, client.version)
             return CloudModel(info, runtime.initial_payload)
-        inputs = self._find_inputs(model)
-        key = model.federation, model.client_id, model.version
-        payload = await self._lineage_blends.run(key, lambda: self._blend_lineage(runtime, model, inputs))
-        return CloudModel(describe_model(model, inputs), payload)
+        info = describe_model(model, self._find_inputs(model))
+        if (payload := self._cache.get_payload(model)) is not None:
+            _HITS.labels("local").inc()
+        elif (payload := await self._fetch_from_owner(model)) is None:
+            payload = await self._blend_once(model)
+        return CloudModel(info, payload)
 
-    async def _blend_lineage(self, runtime: FederationRuntime, model: Model, inputs: list[Upload]) -> Bytes:
-        if (payload := await self._cache.find_payload(model, runtime.schema.size_bytes)) is not None:
-            return payload
+    async def _fetch_from_owner(self, model: Model) -> Bytes | None:
+        """Return None if this node has to blend the model.
+
+        Every node asks the same owner, so a client's retries share one blend and then find it cached.
+        """
+        peers = self._context.peers
+        if (owner := self._choose_owner(model)) == peers.node_index:
+            return None
+        call = peers.start_call(owner, ReadModel(model), bool)
+        deadline = time.monotonic() + _LOAD_TIMEOUT_S
+        while not call.done() and peers.is_alive(owner):
+            if time.monotonic() > deadline:
+                raise OverloadedError(f"node {owner} has not blended the model within {_LOAD_TIMEOUT_S:g} s")
+            await asyncio.wait([call], timeout=HEARTBEAT_INTERVAL_S)
+        if not call.done() or call.exception():
+            return None
+        was_cached, buffers = call.result()
+        if not buffers:
+            raise OverloadedError(f"node {owner} is computing its limit of models")
+        if await run_kernel(len(buffers[0]), compute_digest, buffers[0]) != model.blend.digest:
+            return None
+        _HITS.labels("peer").inc(was_cached)
+        return buffers[0]
+
+    def _choose_owner(self, model: Model) -> int:
+        """Return the node that has blended the model, or another one that is the same for all nodes."""
+        peers = self._context.peers
+        statuses = peers.get_serving_nodes()
+        slow_nodes = {node for status in statuses.values() for node in status.slow_nodes}
+        nodes = [node for node, status in statuses.items() if status.has_quorum and node not in slow_nodes]
+        if model.blend.node_index in nodes:
+            return model.blend.node_index
+        return nodes[zlib.crc32(model.client_id.encode()) % len(nodes)] if nodes else peers.node_index
+
+    async def _serve_model(self, request: ReadModel, buffers: list[Bytes]) -> tuple[bool, list[Bytes]]:
+        if (payload := self._cache.get_payload(request.model)) is not None:
+            return True, [payload]
+        self._context.check_serving()
+        try:
+            return False, [await self._blend_once(request.model)]
+        except OverloadedError:
+            return False, []
+
+    async def _blend_once(self, model: Model) -> Bytes:
+        key = model.federation, model.client_id, model.blend.digest
+        return await self._lineage_blends.run(key, lambda: self._blend_lineage(model))
+
+    async def _blend_lineage(self, model: Model) -> Bytes:
+        runtime, inputs = (
+            self._context.registry.get_active_runtime(model.federation),
+            self._find_inputs(model),
+        )
         plan = BlendPlan(inputs[0].attempt_id, inputs[0].upload_id, inputs[1:], model.get_weights())
         async with self._recomputations.acquire_slot():
             payload, digest = await self._recomputations.blend_model(runtime, plan)

@@ -70,7 +70,7 @@ class Node:
         self._loader = SliceLoader(context, self.reader)
         self._holder = SliceHolder(context, self._loader)
         self._repairer = Repairer(context, self.reader, self._loader)
-        self._model_cache = ModelCache(model_cache_bytes, peers, context.hedging)
+        self._model_cache = ModelCache(model_cache_bytes)
         self.coordinator = Coordinator(context)
         self.service = SyncService(
             context, self.coordinator, ModelReader(context, self._model_cache), self.reader

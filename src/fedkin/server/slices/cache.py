@@ -15,6 +15,9 @@ TRANSIENT_LIFETIME_S = 5.0
 """How long a slice stays until its upload is committed, or after it was loaded for a read."""
 DISPLACED_LIFETIME_S = 0.5
 """How long a slice stays for the rounds in progress once its client has uploaded again."""
+_EXTENSION_PER_MISS_S = 0.01
+"""Above 100 misses a second both lifetimes grow, since the models of one period share their inputs."""
+_MAX_EXTENSION_S = 60.0
 _MAX_PINNED_FRACTION = 0.9
 _MAX_WARM_MISSING_COUNT = 32
 _EXTENT = struct.Struct("NN")
@@ -48,6 +51,7 @@ class SliceCache:
         self.tables: list[dict[bytes, CachedSlice]] = [{} for _ in range(node_count)]
         """By slice index and attempt id."""
         self._pinned_bytes = 0
+        self._extended_until = 0.0
         self._transient: OrderedDict[SliceKey, float] = OrderedDict()
         self._displaced: deque[tuple[float, bytes]] = deque()
         self._latest: dict[bytes, tuple[Upload, int]] = {}
@@ -122,8 +126,15 @@ class SliceCache:
                 self._missing[slice_index][attempt_id] = upload
                 self._pin_slice(slice_index, attempt_id)
 
+    def record_misses(self, miss_count: int) -> None:
+        """Keep transient slices longer while blends have to load many. See journal/promise-check.md."""
+        now = time.monotonic()
+        extension_s = max(0.0, self._extended_until - now) + miss_count * _EXTENSION_PER_MISS_S
+        self._extended_until = now + min(extension_s, _MAX_EXTENSION_S)
+
     def evict_slices(self) -> None:
         now, transient = time.monotonic(), self._transient
+        now -= max(0.0, self._extended_until - now)
         while self._displaced and self._displaced[0][0] < now - DISPLACED_LIFETIME_S:
             _, attempt_id = self._displaced.popleft()
             for slice_index in self._missing:

@@ -77,6 +77,7 @@ class SliceHolder:
         gaps = [
             (index, row) for index, rows in entries.items() for row, entry in enumerate(rows) if not entry
         ]
+        self._context.cache.record_misses(len(gaps))
         slices = await self._loader.load_slices(
             {(index, inputs.attempt_ids[row]): upload_ids[row] for index, row in gaps}, inputs.position
         )
