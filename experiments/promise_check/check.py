@@ -1,9 +1,10 @@
-"""Checks a history of record.py against the promises. usage: check.py HISTORY FAULTS_FILE
+"""Checks a history of record.py against the promises.
 
-FAULTS_FILE has one `FaultEvent` of `faults.history` on each line. The number in the name of a
+The file at faults_path has one `FaultEvent` of `faults.history` on each line. The number in the name of a
 check is that of the promise in docs/promises.md.
 """
 
+import argparse
 import bisect
 import itertools
 import json
@@ -234,9 +235,9 @@ class Checker:
             self.expect("6 a refused upload does not exist", event["status"] == 404, event)
         if all(item.get("tag") in ("old_token", "foreign") for item in attempts):
             self.expect("an upload with a wrong token does not exist", event["status"] == 404, event)
-        if event.get("tag") == "after_disconnect" and not self.find_faults(
-            attempts[0]["start"], event["end"]
-        ):
+        # An upload whose connection failed, as after a declined handshake, was never sent.
+        was_sent = event.get("tag") == "after_disconnect" and "message" not in attempts[0]
+        if was_sent and not self.find_faults(attempts[0]["start"], event["end"]):
             self.expect(
                 "3 applied after a disconnect", event.get("received") == attempts[0]["sent"], attempts[0]
             )
@@ -290,8 +291,17 @@ class Checker:
             self.expect("new models exclude revoked clients", is_excluded, event)
 
 
-def main(history_path, faults_path):
-    checker = Checker(load_events(history_path), load_faults(faults_path))
+def load_inputs(description):
+    """Return the events and the faults that the command line names."""
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("history_path")
+    parser.add_argument("faults_path")
+    arguments = parser.parse_args()
+    return load_events(arguments.history_path), load_faults(arguments.faults_path)
+
+
+def main():
+    checker = Checker(*load_inputs(__doc__))
     failures = checker.run_checks()
     for name, count in sorted(checker.case_counts.items()):
         print(f"{len(failures.get(name, [])):5} of {count:7} failed: {name}")
@@ -304,4 +314,4 @@ def main(history_path, faults_path):
 
 
 if __name__ == "__main__":
-    main(*sys.argv[1:])
+    main()

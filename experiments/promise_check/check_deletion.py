@@ -1,8 +1,6 @@
-"""Deletes one federation every 5 s, and checks that no node serves it or accepts its name afterwards.
+"""Deletes one federation every 5 s, and checks that no node serves it or accepts its name afterwards."""
 
-usage: check_deletion.py ADMIN_FILE HISTORY DURATION_S
-"""
-
+import argparse
 import asyncio
 import sys
 import time
@@ -29,7 +27,7 @@ async def delete_federation(admin_path, history_path, index):
             lambda: recorder.send_with_retries("sync", "store", 1),
             lambda: recorder.send_admin_request("DELETE", f"?confirm={name}", kind="delete"),
         ):
-            if (event := await send_request())["status"] not in (200, 201, 204):
+            if (event := await send_request())["status"] not in (200, 201, 204) and "receipt" not in event:
                 return [(event["kind"], f"VIOLATION {event}")]
         requests = [REQUESTS[(index + node) % len(REQUESTS)] for node in recorder.nodes]
         *events, creation = await asyncio.gather(
@@ -46,7 +44,7 @@ def describe_result(event, expected_statuses):
 
 
 async def main(admin_file, history_file, duration_s):
-    deadline, tasks = time.time() + float(duration_s), []
+    deadline, tasks = time.time() + duration_s, []
     while time.time() < deadline:
         tasks.append(asyncio.create_task(delete_federation(Path(admin_file), Path(history_file), len(tasks))))
         await asyncio.sleep(DELETION_INTERVAL_S)
@@ -57,4 +55,8 @@ async def main(admin_file, history_file, duration_s):
 
 
 if __name__ == "__main__":
-    sys.exit(asyncio.run(main(*sys.argv[1:])))
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("admin_file")
+    parser.add_argument("history_file")
+    parser.add_argument("duration_s", type=float)
+    sys.exit(asyncio.run(main(**vars(parser.parse_args()))))

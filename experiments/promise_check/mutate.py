@@ -1,14 +1,10 @@
-"""Breaks one response of a history at a time, and prints the checks that notice it.
-
-usage: mutate.py HISTORY FAULTS_FILE
-"""
+"""Breaks one response of a history at a time, and prints the checks that notice it."""
 
 import copy
-import sys
 
-from check import Checker, load_events, load_faults
+from check import Checker, load_inputs
 
-events, faults = load_events(sys.argv[1]), load_faults(sys.argv[2])
+events, faults = load_inputs(__doc__)
 outage = next(fault for fault in faults if not fault["has_quorum"])
 baseline = {name: len(cases) for name, cases in Checker(events, faults).run_checks().items()}
 

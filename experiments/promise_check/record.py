@@ -1,17 +1,15 @@
 """Records raw HTTP exchanges with a cluster. It imports nothing from fedkin, only what docs/api.md describes.
 
-usage: record.py ADMIN_FILE HISTORY load DURATION_S PARAMETER_COUNT ENCODING
-       record.py ADMIN_FILE HISTORY read-back
-The federation is named after HISTORY. All requests come from one process, so their times are comparable.
+The federation is named after the history. All requests come from one process, so their times are comparable.
 """
 
+import argparse
 import asyncio
 import hashlib
 import itertools
 import json
 import random
 import ssl
-import sys
 import time
 import tomllib
 from pathlib import Path
@@ -323,17 +321,24 @@ def start_task(coroutine):
     return task
 
 
-async def main(admin_file, history_file, command, duration_s=0, parameter_count=0, encoding="float32"):
+async def main(admin_file, history_file, command, duration_s, parameter_count, encoding):
     events = []
     if command == "read-back":
         events = [json.loads(line) for line in Path(history_file).read_text().splitlines()]
         parameter_count, encoding = events[0]["parameter_count"], events[0]["encoding"]
-    recorder = Recorder(Path(admin_file), Path(history_file), int(parameter_count), encoding)
+    recorder = Recorder(Path(admin_file), Path(history_file), parameter_count, encoding)
     async with recorder.session:
-        await (recorder.read_back(events) if events else recorder.run_load(float(duration_s)))
+        await (recorder.read_back(events) if events else recorder.run_load(duration_s))
         while TASKS:
             await TASKS.pop()
 
 
 if __name__ == "__main__":
-    asyncio.run(main(*sys.argv[1:]))
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("admin_file")
+    parser.add_argument("history_file")
+    parser.add_argument("command", choices=["load", "read-back"])
+    parser.add_argument("duration_s", type=float, nargs="?", default=60)
+    parser.add_argument("parameter_count", type=int, nargs="?", default=200_000)
+    parser.add_argument("encoding", choices=UPLOAD_CLASSES, nargs="?", default="float32")
+    asyncio.run(main(**vars(parser.parse_args())))
