@@ -1,0 +1,100 @@
+"""A peer's malformed request gets an error or an answer, and the node keeps serving correct models."""
+
+import asyncio
+import contextlib
+import random
+
+import msgspec
+import numpy as np
+
+from fedkin.client.audit import audit_model, audit_uploads
+from fedkin.cluster.peers import PeerError, Peers
+from fedkin.ledger.records import Blend, create_attempt_id
+from fedkin.ledger.state import Model, Upload
+from fedkin.server.models import ReadModel
+from fedkin.server.slices.messages import BlendInputs, BlendSlices, DecodeSlices, ReadParts, StoreParts
+from fedkin.storage.erasure import get_slice_size
+from fedkin.testing import LocalCluster
+
+SIZE = 600
+REQUEST_COUNT = 1500
+INTEGERS = [-(2**63), -4, -2, -1, 0, 1, 2, 3, 31, 32, 33, 254, 255, 256, 2**31, 2**63 - 1]
+
+
+def mutate_value(generator, value):
+    """Change one field somewhere in `value`, and keep its type, so that the request reaches its handler."""
+    match value:
+        case msgspec.Raw():
+            inputs = mutate_value(generator, msgspec.msgpack.decode(value, type=BlendInputs))
+            return msgspec.Raw(msgspec.msgpack.encode(inputs))
+        case msgspec.Struct():
+            name = generator.choice(value.__struct_fields__)
+            return msgspec.structs.replace(value, **{name: mutate_value(generator, getattr(value, name))})
+        case [first, *others]:
+            return generator.choice([[], others, value * 2, *[[mutate_value(generator, first), *others]] * 3])
+        case bytes():
+            return generator.choice([b"", value[1:], value + b"\0", generator.randbytes(len(value))])
+        case bool():
+            return not value
+        case int():
+            return generator.choice(INTEGERS)
+        case float():
+            return generator.choice([-1.0, 0.0, float("nan"), float("inf")])
+        case str():
+            return generator.choice(["", "other", value * 100])
+    return value
+
+
+def create_requests(slice_size):
+    """Return valid requests, each with the sizes of its attachments."""
+    attempt_id, weights = create_attempt_id(2**40), np.full(2, 0.5).tobytes()
+    inputs = BlendInputs([2], [attempt_id] * 2, np.array([0, 1]).tobytes(), weights, 1)
+    blend = Blend("0" * 64, np.array([2]).tobytes(), weights)
+    return [
+        (StoreParts([attempt_id], [0, 1, 2]), [slice_size] * 3),
+        (BlendSlices("f", [0, 1], 0.01, msgspec.Raw(msgspec.msgpack.encode(inputs))), []),
+        (ReadParts(attempt_id, [0, 1], True), []),
+        (DecodeSlices(Upload(1, "f", "c0", 1, 1, "0" * 64, attempt_id, 1, 1, 0.0, 7), [0]), []),
+        (ReadModel(Model("f", "c0", 1, 1, 1, blend)), []),
+    ]
+
+
+async def send_requests(config, seed):
+    """Act as the stopped node `config`, and return the names of the requests that node 0 has answered."""
+    generator, peers, answered_names = random.Random(seed), Peers(config), set()
+    await peers.start()
+    async with asyncio.timeout(120):
+        while not peers.is_alive(0):
+            await asyncio.sleep(0.01)
+    for _ in range(REQUEST_COUNT // 10):
+        for request, sizes in create_requests(get_slice_size(4 * SIZE, 3, 64)) * 2:
+            for _ in range(generator.choice([0, 1, 1, 2])):
+                request = mutate_value(generator, request)
+            sizes = generator.choice([sizes, sizes, sizes, [], [0, 1, 5000]])
+            with contextlib.suppress(PeerError):
+                await peers.call(
+                    0, request, msgspec.Raw, list(map(generator.randbytes, sizes)), timeout_s=0.2
+                )
+                answered_names.add(type(request).__name__)
+    await peers.close()
+    return answered_names
+
+
+def test_mutated_peer_requests_neither_stop_a_node_nor_change_a_model(seed=0):
+    generator = np.random.default_rng(seed)
+    with LocalCluster(3, tls=True) as cluster:
+        cluster.create_federation("f", {"w": np.zeros(SIZE, np.float32)})
+        clients = [cluster.create_client("f", f"c{index}") for index in range(4)]
+
+        def sync_and_audit():
+            for client in clients:
+                client.sync({"w": generator.normal(1, 0.1, SIZE).astype(np.float32)})
+                assert audit_model(cluster.admin, "f", client.credentials.client_id).problems == []
+
+        sync_and_audit()
+        cluster.stop_node(2)
+        answered_names = asyncio.run(send_requests(cluster.configs[2], seed))
+        assert answered_names >= {"StoreParts", "BlendSlices", "ReadParts"}
+        assert cluster.is_node_running(0), cluster.get_log_path(0).read_text()[-3000:]
+        sync_and_audit()
+        assert audit_uploads(cluster.admin).unreadable_count == 0
