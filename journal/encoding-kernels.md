@@ -29,7 +29,8 @@ are added, and it is rounded and stored at once. The two header bytes are comput
 
 - **Software prefetching decides.** Without it, 33 streams took 465 to 533 µs against 84 to 124. In the float kernel it had lost
   in every form, and I expected that again. There the hardware prefetcher has 11 streams to follow and time to spare.
-- **Passes over stored sums** were my first design. They win only when all inputs share a page offset, and so the same L1 sets. That is the allocator's to avoid.
+- **Passes over stored sums** were my first design. They win only when all inputs share a page offset, and so the same L1 sets. That is the allocator's to avoid:
+  with payloads at multiples of 2,048 bytes, the benchmark took 1.7 times as long as the read, and with an odd number of cache lines between them 1.0 to 1.15 times.
 - **Fused multiply-add** is not reproducible in general. It is when the product is exact: weights have 17 bits and levels 7.
   Alone it gained 10 to 12% (448 to 396 µs for whole models), and 17 to 21% with AVX2 (654 to 545). The tests pass unchanged
   with `NUMBA_CPU_NAME=x86-64`, which has no fused instruction.

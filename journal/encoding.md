@@ -81,3 +81,9 @@ the bytes, and the outbox recognizes a retry by its digest as before.
   lost 0.44%, or 0.40% with 20 bits. The present rule does not depend on it: +0.03%.
 - **64 kbit/s failed at first.** Buffers hide the progress of a body, and the client assumed 256 kbit/s, so it restarted a 26 s upload after 16 s, eight times.
   Through a throttling proxy with large buffers, one of four first downloads at 64 kbit/s was cut off by the node, probably as a client that reads nothing for 30 s. With the kernel shaping the link it succeeded.
+
+## The target of 0.3%
+
+[docs/encoding.md](../docs/encoding.md) has the figures. They are within it except for `small-fleet` after 3,000 syncs. There the 20 stores regroup by chance, and one seed's error
+moves by 1 to 2% between tests. Over ten seeds and the last ten of twenty tests, `int8` was 0.53% worse than float32 and the 20-bit control 0.15%. One seed accounts for all of that
+difference (+5.0%); the median seed was +0.16% for `int8` and +0.18% for the control. So a real cost of this size is neither shown nor excluded.

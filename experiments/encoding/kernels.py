@@ -94,8 +94,9 @@ def measure_encoding(encoding):
     )
     buffer = np.empty(POOL_BYTES, np.uint8)
     buffer = buffer[-buffer.ctypes.data % 64 :]
-    pool = buffer[: len(buffer) // len(payload) * len(payload)].reshape(-1, len(payload))
-    pool[:] = payload
+    stride = len(payload) | 64  # An odd number of cache lines spreads the inputs over all L1 sets.
+    pool = buffer[: len(buffer) // stride * stride].reshape(-1, stride)
+    pool[:, : len(payload)] = payload
     for node_count in (15, 5, 1):
         measure_blend(schema, pool, node_count, generator)
 
