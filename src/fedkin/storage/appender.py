@@ -5,9 +5,9 @@ import errno
 import os
 import time
 from collections.abc import Sequence
-from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from fedkin.storage.errors import DiskFullError
@@ -29,8 +29,7 @@ _SPACE_MARGIN_BYTES = 2**30
 _NO_SPACE_ERRORS = (errno.ENOSPC, errno.EDQUOT)
 
 
-@dataclass(frozen=True, slots=True)
-class Record:
+class Record(msgspec.Struct, gc=False):
     key: bytes
     buffers: list[memoryview]
     size: int

@@ -38,7 +38,8 @@ GARBAGE_FRACTION_WHEN_FULL = 0.1
 _MIN_GARBAGE_BYTES = 2 * BLOCK_BYTES
 _COMPACTION_BATCH_BYTES = 4 * 2**20
 _KEYS_PER_ITERATION = 1024
-_MIN_SCRUB_COST_BYTES = 32 * 2**10
+_MIN_SCRUB_COST_BYTES = 256 * 2**10
+_SCRUB_BATCH_S = 0.25
 
 _logger = structlog.get_logger()
 
@@ -101,11 +102,12 @@ class FragmentStore:
     def write(
         self, key: bytes, buffers: Sequence[Buffer], *, is_repair: bool = False
     ) -> asyncio.Future[None]:
-        """Store the concatenation of `buffers`, like `write_all`."""
-        return self.write_all({key: buffers}, is_repair=is_repair)
+        """Store the concatenation of `buffers`, like `write_all`, unless `key` exists."""
+        arrays = list(map(view_bytes, buffers))
+        return self.write_all({} if key in self else {key: arrays}, is_repair=is_repair)
 
     def write_all(
-        self, fragments: Mapping[bytes, Sequence[Buffer]], *, is_repair: bool = False
+        self, fragments: Mapping[bytes, Sequence[Bytes]], *, is_repair: bool = False
     ) -> asyncio.Future[None]:
         """Store the concatenation of each key's buffers, which must not change until the future is done.
 
@@ -115,9 +117,8 @@ class FragmentStore:
         future: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         records = []
         for key, buffers in fragments.items():
-            if key not in self:
-                views = [view_bytes(buffer).data for buffer in buffers]
-                records.append(Record(key, views, sum(map(len, views))))
+            views = [buffer.data for buffer in buffers]
+            records.append(Record(key, views, sum(map(len, views))))
         if not records:
             future.set_result(None)
             return future
@@ -135,7 +136,9 @@ class FragmentStore:
     async def read(self, key: bytes) -> Bytes | None:
         return (await self.read_all([key])).get(key)
 
-    async def read_all(self, keys: Collection[bytes]) -> dict[bytes, Bytes]:
+    async def read_all(
+        self, keys: Collection[bytes], thread_count: int = READER_THREAD_COUNT
+    ) -> dict[bytes, Bytes]:
         """Return the verified fragments among `keys`. A corrupt fragment is deleted and counted."""
         if self._pending_writes and not all(map(self.__contains__, keys)):
             await asyncio.wait(self._pending_writes)
@@ -147,9 +150,7 @@ class FragmentStore:
             for key in keys
             if key not in fragments and (location := self._index.get_location(key))
         ]:
-            groups = [
-                reads[start::READER_THREAD_COUNT] for start in range(min(len(reads), READER_THREAD_COUNT))
-            ]
+            groups = [reads[start::thread_count] for start in range(min(len(reads), thread_count))]
             results = await asyncio.gather(
                 *(loop.run_in_executor(self._readers, _read_group, each) for each in groups)
             )
@@ -199,10 +200,17 @@ class FragmentStore:
     async def scrub(self, bytes_per_s: float) -> None:
         """Read and verify every fragment once, at no more than `bytes_per_s`."""
         loop = asyncio.get_running_loop()
-        for key in self._index.iterate_keys():
-            start_time = loop.time()
-            fragment = await self.read(key)
-            cost_bytes = max(0 if fragment is None else len(fragment), _MIN_SCRUB_COST_BYTES)
+        keys = self._index.iterate_keys()
+        while True:
+            # A batch is one call on one thread, since each wake-up costs more than reading a small fragment.
+            start_time, batch, cost_bytes = loop.time(), [], 0
+            while cost_bytes < bytes_per_s * _SCRUB_BATCH_S and (key := next(keys, None)):
+                batch.append(key)
+                location = self._index.get_location(key)
+                cost_bytes += max(location.size if location else 0, _MIN_SCRUB_COST_BYTES)
+            if not batch:
+                return
+            await self.read_all(batch, thread_count=1)
             await asyncio.sleep(start_time + cost_bytes / bytes_per_s - loop.time())
 
     async def close(self) -> None:
