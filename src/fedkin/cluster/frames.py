@@ -8,11 +8,11 @@ import struct
 from collections.abc import Callable, Generator, Sequence
 from enum import IntEnum
 from operator import attrgetter
-from typing import NamedTuple
+from typing import NamedTuple, NoReturn
 
 import numpy as np
 
-from fedkin.protocol.schema import MAX_PAYLOAD_BYTES, Buffer, Bytes, view_bytes
+from fedkin.protocol.schema import MAX_PAYLOAD_BYTES, Buffer, Bytes
 
 PROTOCOL_VERSION = 2
 MAX_FRAME_BYTES = 3 * MAX_PAYLOAD_BYTES
@@ -45,13 +45,17 @@ def allocate_attachment(size_bytes: int) -> Bytes:
 def encode_frame(
     kind: FrameKind, call_id: int, message: bytes, attachments: Sequence[Buffer] = ()
 ) -> list[bytes | memoryview]:
-    views = [view_bytes(attachment).data for attachment in attachments]
+    views = list(map(memoryview, attachments))
     prefix = _PREFIX.pack(PROTOCOL_VERSION, kind, len(views), len(message), call_id)
     return [prefix + struct.pack(f"<{len(views)}I", *map(len, views)) + message, *views]
 
 
+def _raise_closed() -> NoReturn:
+    raise ConnectionError("the peer has closed the connection")
+
+
 class FrameParser:
-    """Incremental parser with the `get_buffer` and `buffer_updated` of `asyncio.BufferedProtocol`."""
+    """An incremental parser that calls `on_frame` with each complete frame."""
 
     def __init__(self, on_frame: Callable[[Frame], None], max_frame_bytes: int) -> None:
         self.max_frame_bytes = max_frame_bytes
@@ -60,14 +64,16 @@ class FrameParser:
         self._targets = self._generate_targets()
         self._target = next(self._targets)
 
-    def get_buffer(self) -> memoryview:
-        return self._target if len(self._target) >= _READ_AHEAD_BYTES else self._read_ahead
-
-    def buffer_updated(self, byte_count: int) -> None:
-        if len(self._target) >= _READ_AHEAD_BYTES:
-            self._advance(byte_count)
+    def receive_bytes(self, receive_into: Callable[[memoryview], int]) -> None:
+        """Fill the current buffer of the frame. `receive_into` is like that of a socket, and may raise."""
+        if len(target := self._target) >= _READ_AHEAD_BYTES:
+            try:
+                while target:
+                    target = target[receive_into(target) or _raise_closed() :]
+            finally:
+                self._advance(len(self._target) - len(target))
             return
-        offset = 0
+        offset, byte_count = 0, receive_into(self._read_ahead) or _raise_closed()
         while offset < byte_count:
             size = min(len(self._target), byte_count - offset)
             self._target[:size] = self._read_ahead[offset : offset + size]

@@ -6,7 +6,7 @@ import itertools
 import socket
 import ssl
 from collections.abc import Awaitable, Callable, Sequence
-from typing import Any, TypeAlias, cast
+from typing import Any, TypeAlias
 
 import msgspec
 import structlog
@@ -20,6 +20,7 @@ from fedkin.cluster.frames import (
     FrameParser,
     encode_frame,
 )
+from fedkin.cluster.stream import Stream, start_tls
 from fedkin.protocol.errors import FedkinError
 from fedkin.protocol.schema import Buffer, Bytes
 
@@ -53,66 +54,42 @@ async def run_handler(
         raise PeerError(repr(error)) from error
 
 
-class _Connection(asyncio.BufferedProtocol):
+class _Connection:
     def __init__(self, max_frame_bytes: int) -> None:
         self.is_open = False
         self.closed = asyncio.Event()
         self._loop = asyncio.get_running_loop()
         self._parser = FrameParser(self._receive_frame, max_frame_bytes)
-        self._unsent_parts: list[bytes | memoryview] = []
 
     async def open(
         self, connection: socket.socket, context: ssl.SSLContext | None, host: str | None = None
     ) -> None:
         """Take ownership of a connected socket. `host` is the server's name, or None on the server."""
-        if host:
-            await self._loop.create_connection(
-                lambda: self, sock=connection, ssl=context, server_hostname=host if context else None
-            )
-        else:
-            await self._loop.connect_accepted_socket(lambda: self, connection, ssl=context)
-
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._transport = cast(asyncio.Transport, transport)
+        connection.setblocking(False)
+        if context:
+            connection = await start_tls(connection, context, host)
+        self._stream = Stream(connection, self._parser, self._handle_close)
         self.is_open = True
-
-    def connection_lost(self, exc: Exception | None) -> None:
-        self.is_open = False
-        self._parser.close()
-        self.closed.set()
-
-    def get_buffer(self, sizehint: int) -> memoryview:
-        return self._parser.get_buffer()
-
-    def buffer_updated(self, nbytes: int) -> None:
-        if not self.is_open:
-            return
-        try:
-            self._parser.buffer_updated(nbytes)
-        except FrameError as error:
-            _logger.warning("peer_frame_rejected", cause=str(error))
-            self.close()
 
     def close(self) -> None:
         if self.is_open:
-            self.is_open = False
-            self._transport.abort()
+            self._stream.close()
+
+    def _handle_close(self, error: Exception | None) -> None:
+        if isinstance(error, FrameError):
+            _logger.warning("peer_frame_rejected", cause=str(error))
+        self.is_open = False
+        self.closed.set()
 
     def _send_frame(
         self, kind: FrameKind, call_id: int, message: bytes, attachments: Sequence[Buffer] = ()
     ) -> None:
-        if not self._unsent_parts:
-            self._loop.call_soon(self._write_frames)
-        self._unsent_parts += encode_frame(kind, call_id, message, attachments)
-
-    def _write_frames(self) -> None:
-        """Write all frames of one event loop iteration with one system call."""
-        parts, self._unsent_parts = self._unsent_parts, []
-        if self._transport.is_closing() or self._transport.get_write_buffer_size() > MAX_WRITE_BUFFER_BYTES:
+        if self._stream.unsent_bytes > MAX_WRITE_BUFFER_BYTES:
             self.close()
-        else:
-            SENT_BYTES.inc(sum(map(len, parts)))
-            self._transport.writelines(parts)
+        if self.is_open:
+            buffers = encode_frame(kind, call_id, message, attachments)
+            SENT_BYTES.inc(sum(map(len, buffers)))
+            self._stream.send_buffers(buffers)
 
     def _receive_frame(self, frame: Frame) -> None:
         raise NotImplementedError
@@ -127,12 +104,14 @@ class OutboundConnection(_Connection):
         self._call_ids = itertools.count(1)
         self._calls: dict[int, tuple[asyncio.Future[Any], Any]] = {}
 
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        super().connection_made(transport)
+    async def open(
+        self, connection: socket.socket, context: ssl.SSLContext | None, host: str | None = None
+    ) -> None:
+        await super().open(connection, context, host)
         self._send_frame(FrameKind.REQUEST, 0, self._handshake)
 
-    def connection_lost(self, exc: Exception | None) -> None:
-        super().connection_lost(exc)
+    def _handle_close(self, error: Exception | None) -> None:
+        super()._handle_close(error)
         for future, _ in self._calls.values():
             if not future.done():
                 future.set_exception(PeerError("the connection was closed"))
