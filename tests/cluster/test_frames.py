@@ -1,15 +1,12 @@
 import contextlib
+import io
 import itertools
-import weakref
-from unittest.mock import Mock
 
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedkin.cluster.frames import FrameError, FrameKind, FrameParser, allocate_attachment, encode_frame
-from fedkin.cluster.peers import Heartbeat
-from fedkin.cluster.transport import OutboundConnection
+from fedkin.cluster.frames import FrameError, FrameKind, FrameParser, encode_frame
 
 MAX_FRAME_BYTES = 200_000
 _contents = st.builds(lambda pattern, count: pattern * count, st.binary(max_size=9), st.integers(0, 3000))
@@ -26,15 +23,18 @@ def encode_stream(frames):
     return b"".join(part for frame in frames for part in encode_frame(*frame))
 
 
-def parse_stream(stream, read_sizes, frames):
-    parser = FrameParser(frames.append, MAX_FRAME_BYTES)
-    offset, read_sizes = 0, itertools.cycle(read_sizes)
-    while offset < len(stream):
-        buffer = parser.get_buffer()
-        chunk = stream[offset : offset + min(len(buffer), next(read_sizes))]
-        buffer[: len(chunk)] = chunk
-        parser.buffer_updated(len(chunk))
-        offset += len(chunk)
+def parse_stream(stream, read_sizes, frames, max_frame_bytes=MAX_FRAME_BYTES):
+    source, read_sizes = io.BytesIO(stream), itertools.cycle(read_sizes)
+
+    def receive_into(targets, is_partial):
+        targets = [targets[0][: next(read_sizes)]] if is_partial else targets
+        size_bytes = sum(source.readinto(target) for target in targets)
+        if size_bytes < (1 if is_partial else sum(map(len, targets))):
+            raise EOFError
+        return size_bytes
+
+    with contextlib.suppress(EOFError):
+        FrameParser(frames.append, max_frame_bytes).parse_stream(receive_into)
 
 
 @settings(derandomize=True, deadline=None)
@@ -61,28 +61,3 @@ def test_oversized_frame_is_rejected_from_its_header():
     header = encode_frame(FrameKind.REQUEST, 1, b"", [bytes(MAX_FRAME_BYTES + 1)])[0]
     with pytest.raises(FrameError, match=f"the limit is {MAX_FRAME_BYTES}"):
         parse_stream(header, [100], [])
-
-
-async def test_connection_keeps_no_attachment_of_a_delivered_or_incomplete_frame(monkeypatch):
-    references = []
-
-    def allocate(size_bytes):
-        array = allocate_attachment(size_bytes)
-        references.append(weakref.ref(array))
-        return array
-
-    def receive_reply(call_id, missing_byte_count):
-        connection.start_call(Heartbeat(), bool, ()).cancel()
-        stream = encode_stream([(FrameKind.REPLY, call_id, b"", [bytes(100), bytes(100)])])
-        size_bytes = len(stream) - missing_byte_count
-        connection.get_buffer(-1)[:size_bytes] = stream[:size_bytes]
-        connection.buffer_updated(size_bytes)
-
-    monkeypatch.setattr("fedkin.cluster.frames.allocate_attachment", allocate)
-    connection = OutboundConnection(b"secret")
-    connection.connection_made(Mock())
-    receive_reply(1, missing_byte_count=0)
-    assert [reference() is None for reference in references] == [True, True]
-    receive_reply(2, missing_byte_count=1)
-    connection.connection_lost(None)
-    assert [reference() is None for reference in references] == [True] * 4

@@ -5,9 +5,9 @@
 
 import asyncio
 import contextlib
+import socket
 import tempfile
 from pathlib import Path
-from unittest.mock import Mock
 
 import msgspec
 import numpy as np
@@ -18,7 +18,7 @@ from fedkin.attention.blend import blend_parameters
 from fedkin.client.model import parse_model
 from fedkin.client.state import ClientState, StateDirectory
 from fedkin.cluster.etcd_version import EtcdVersion
-from fedkin.cluster.frames import FrameKind, FrameParser, encode_frame
+from fedkin.cluster.frames import MAX_FRAME_BYTES, FrameError, FrameKind, encode_frame
 from fedkin.cluster.membership_witness import ExchangeDiskVersions
 from fedkin.cluster.snapshots import ReadSnapshot
 from fedkin.cluster.transport import InboundConnection
@@ -33,6 +33,7 @@ from fedkin.server.admin import _parse_initial_parameters
 from fedkin.server.federations import FederationRuntime
 from fedkin.server.slices.messages import BlendSlices, ReadParts, StoreParts
 from fedkin.storage.segments import HEADER_BYTES, Segment
+from tests.cluster.test_frames import parse_stream
 from tests.ledger.records import LedgerDriver, create_blend
 
 PARAMETERS = {"w": np.ones((2, 3), np.float32), "h": np.ones(2, np.float16), "n": np.array(7)}
@@ -49,14 +50,6 @@ SEGMENT = Segment(1, 2, Path("unused"))
 FRAGMENTS = {bytes([index]) * 16: bytes([index]) * 40 * index for index in range(4)}
 
 
-def feed_stream(protocol, stream):
-    while stream:
-        buffer = protocol.get_buffer()
-        chunk, stream = stream[: len(buffer)], stream[len(buffer) :]
-        buffer[: len(chunk)] = chunk
-        protocol.buffer_updated(len(chunk))
-
-
 def create_request_message(request):
     return msgspec.msgpack.encode((type(request).__name__, request))
 
@@ -69,23 +62,27 @@ def check_peer_stream(data):
 
     async def serve_stream():
         handlers = {type(request).__name__: (type(request), handle_request) for request in REQUESTS}
-        connection, transport = InboundConnection(b"secret", handlers), Mock()
-        transport.is_closing.return_value, transport.get_write_buffer_size.return_value = False, 0
-        connection.connection_made(transport)
-        protocol = Mock(
-            get_buffer=lambda: connection.get_buffer(-1), buffer_updated=connection.buffer_updated
-        )
-        feed_stream(protocol, b"".join(encode_frame(FrameKind.REQUEST, 0, b"secret")) + data)
-        await asyncio.gather(*connection._tasks)
-        await asyncio.sleep(0)
-        if connection.is_open:
-            requests, replies = [], []
-            feed_stream(FrameParser(requests.append, 2**28), data)
-            written = b"".join(part for call in transport.writelines.call_args_list for part in call.args[0])
-            feed_stream(FrameParser(replies.append, 2**28), written)
+        loop, requests, replies, received = asyncio.get_running_loop(), [], [], b""
+        is_valid = True
+        try:
+            parse_stream(data, [4096], requests, MAX_FRAME_BYTES)
+        except FrameError:
+            is_valid = False
+        client, server = socket.socketpair()
+        client.setblocking(False)
+        connection = InboundConnection(server, None, b"secret", handlers)
+        with client, contextlib.suppress(ConnectionError):
+            await loop.sock_sendall(client, b"".join(encode_frame(FrameKind.REQUEST, 0, b"secret")) + data)
+            while (len(replies) < len(requests) or not is_valid) and (
+                chunk := await loop.sock_recv(client, 2**20)
+            ):
+                received, replies = received + chunk, []
+                parse_stream(received, [4096], replies, MAX_FRAME_BYTES)
+        await connection.closed.wait()
+        if is_valid:
             assert [reply.call_id for reply in replies] == [request.call_id for request in requests]
 
-    asyncio.run(serve_stream())
+    asyncio.run(asyncio.wait_for(serve_stream(), 60))
 
 
 def check_peer_request(data):

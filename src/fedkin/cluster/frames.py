@@ -5,10 +5,10 @@ Each attachment is received directly into its own array, so a node caches a slic
 """
 
 import struct
-from collections.abc import Callable, Generator, Sequence
+from collections import deque
+from collections.abc import Callable, Sequence
 from enum import IntEnum
-from operator import attrgetter
-from typing import NamedTuple, NoReturn
+from typing import NamedTuple, NoReturn, TypeAlias
 
 import numpy as np
 
@@ -17,8 +17,10 @@ from fedkin.protocol.schema import MAX_PAYLOAD_BYTES, Buffer, Bytes
 PROTOCOL_VERSION = 2
 MAX_FRAME_BYTES = 3 * MAX_PAYLOAD_BYTES
 _PREFIX = struct.Struct("<BBHIQ")  # version, kind, attachment count, message size, call id
-_READ_AHEAD_BYTES = 8192
-_get_memoryview = attrgetter("data")
+_READ_AHEAD_BYTES = 2**14
+
+Receiver: TypeAlias = Callable[[Sequence[Bytes], bool], int]
+"""Fills the arrays, or if its second argument is true, reads at least one byte. Returns the byte count."""
 
 
 class FrameKind(IntEnum):
@@ -30,7 +32,7 @@ class FrameKind(IntEnum):
 class Frame(NamedTuple):
     kind: FrameKind
     call_id: int
-    message: bytearray
+    message: bytes
     attachments: list[Bytes]
 
 
@@ -38,75 +40,55 @@ class FrameError(Exception):
     """The byte stream is not a valid frame. The connection must be closed."""
 
 
-def allocate_attachment(size_bytes: int) -> Bytes:
-    return np.empty(size_bytes, np.uint8)
-
-
 def encode_frame(
     kind: FrameKind, call_id: int, message: bytes, attachments: Sequence[Buffer] = ()
-) -> list[bytes | memoryview]:
-    views = list(map(memoryview, attachments))
-    prefix = _PREFIX.pack(PROTOCOL_VERSION, kind, len(views), len(message), call_id)
-    return [prefix + struct.pack(f"<{len(views)}I", *map(len, views)) + message, *views]
-
-
-def _raise_closed() -> NoReturn:
-    raise ConnectionError("the peer has closed the connection")
+) -> list[Buffer]:
+    prefix = _PREFIX.pack(PROTOCOL_VERSION, kind, len(attachments), len(message), call_id)
+    return [prefix + struct.pack(f"<{len(attachments)}I", *map(len, attachments)) + message, *attachments]
 
 
 class FrameParser:
-    """An incremental parser that calls `on_frame` with each complete frame."""
-
     def __init__(self, on_frame: Callable[[Frame], None], max_frame_bytes: int) -> None:
         self.max_frame_bytes = max_frame_bytes
         self._on_frame = on_frame
-        self._read_ahead = memoryview(bytearray(_READ_AHEAD_BYTES))
-        self._targets = self._generate_targets()
-        self._target = next(self._targets)
+        self._buffer = np.empty(_READ_AHEAD_BYTES, np.uint8)
+        self._unread = self._buffer[:0]
 
-    def receive_bytes(self, receive_into: Callable[[memoryview], int]) -> None:
-        """Fill the current buffer of the frame. `receive_into` is like that of a socket, and may raise."""
-        if len(target := self._target) >= _READ_AHEAD_BYTES:
-            try:
-                while target:
-                    target = target[receive_into(target) or _raise_closed() :]
-            finally:
-                self._advance(len(self._target) - len(target))
-            return
-        offset, byte_count = 0, receive_into(self._read_ahead) or _raise_closed()
-        while offset < byte_count:
-            size = min(len(self._target), byte_count - offset)
-            self._target[:size] = self._read_ahead[offset : offset + size]
-            offset += size
-            self._advance(size)
-
-    def close(self) -> None:
-        """Release the attachments of an incomplete frame. Only the cycle collector frees the parser."""
-        self._targets.close()
-        self._target = memoryview(b"")
-
-    def _advance(self, byte_count: int) -> None:
-        self._target = self._target[byte_count:]
-        while not self._target:
-            self._target = next(self._targets)
-
-    def _generate_targets(self) -> Generator[memoryview, None, None]:
-        """Yield each buffer to fill, and deliver a frame when its last buffer is full."""
-        prefix = bytearray(_PREFIX.size)
+    def parse_stream(self, receive_into: Receiver) -> NoReturn:
+        """Call `on_frame` with each frame, until `receive_into` raises or a frame is invalid."""
         while True:
-            yield memoryview(prefix)
-            version, kind, attachment_count, message_size, call_id = _PREFIX.unpack(prefix)
-            if version != PROTOCOL_VERSION or not FrameKind.REQUEST <= kind <= FrameKind.ERROR:
-                raise FrameError(f"unsupported protocol version {version} or frame kind {kind}")
-            self._check_size(4 * attachment_count + message_size)
-            header = bytearray(4 * attachment_count + message_size)
-            yield memoryview(header)
-            sizes = struct.unpack_from(f"<{attachment_count}I", header)
-            self._check_size(len(header) + sum(sizes))
-            attachments = list(map(allocate_attachment, sizes))
-            yield from map(_get_memoryview, attachments)
-            self._on_frame(Frame(FrameKind(kind), call_id, header[4 * attachment_count :], attachments))
-            del attachments  # An idle connection would keep them in memory.
+            self._on_frame(self._read_frame(receive_into))
+
+    def _read_frame(self, receive_into: Receiver) -> Frame:
+        (prefix,) = self._read_arrays(receive_into, [_PREFIX.size])
+        version, kind, attachment_count, message_size, call_id = _PREFIX.unpack(prefix.data)
+        if version != PROTOCOL_VERSION or not FrameKind.REQUEST <= kind <= FrameKind.ERROR:
+            raise FrameError(f"unsupported protocol version {version} or frame kind {kind}")
+        self._check_size(4 * attachment_count + message_size)
+        (header,) = self._read_arrays(receive_into, [4 * attachment_count + message_size])
+        sizes = struct.unpack_from(f"<{attachment_count}I", header.data)
+        self._check_size(len(header) + sum(sizes))
+        message = header[4 * attachment_count :].tobytes()
+        return Frame(FrameKind(kind), call_id, message, self._read_arrays(receive_into, sizes))
+
+    def _read_arrays(self, receive_into: Receiver, sizes: Sequence[int]) -> list[Bytes]:
+        """Small reads go through the read-ahead buffer, so that one call receives a whole small frame."""
+        arrays = [np.empty(size, np.uint8) for size in sizes]
+        targets, remaining_bytes = deque(filter(len, arrays)), sum(sizes)
+        while targets:
+            if not len(self._unread):
+                if remaining_bytes >= _READ_AHEAD_BYTES:
+                    receive_into(targets, False)
+                    break
+                self._unread = self._buffer[: receive_into([self._buffer], True)]
+            target = targets.popleft()
+            size = min(len(target), len(self._unread))
+            # NumPy would release the GIL for the copy.
+            target.data[:size], self._unread = self._unread.data[:size], self._unread[size:]
+            remaining_bytes -= size
+            if size < len(target):
+                targets.appendleft(target[size:])
+        return arrays
 
     def _check_size(self, size_bytes: int) -> None:
         if size_bytes > self.max_frame_bytes:

@@ -8,10 +8,11 @@ from typing import Any, TypeAlias, TypeVar
 
 import msgspec
 import structlog
+from OpenSSL import SSL
 
 from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.sockets import connect_to_peer, create_peer_listener
-from fedkin.cluster.tls import create_peer_contexts
+from fedkin.cluster.tls import PeerContext
 from fedkin.cluster.transport import (
     HANDSHAKE_TIMEOUT_S,
     Handler,
@@ -73,9 +74,7 @@ class Peers:
         self.node_count = config.node_count
         self.local_status = PeerStatus()
         self._config = config
-        contexts = create_peer_contexts(config)
-        self._server_context = contexts[0] if contexts else None
-        self._client_context = contexts[1] if contexts else None
+        self._tls = config.tls and PeerContext(config.tls)
         self._handlers: Handlers = {}
         self._connections: dict[int, OutboundConnection] = {}
         self._unauthenticated: dict[asyncio.Task[None], None] = {}
@@ -178,11 +177,12 @@ class Peers:
     async def _serve_connection(self, accepted: socket.socket) -> None:
         task = asyncio.current_task()
         assert task
-        connection = InboundConnection(self._compute_handshake(self.node_index), self._handlers)
+        connection = InboundConnection(
+            accepted, self._get_context(), self._compute_handshake(self.node_index), self._handlers
+        )
         self._unauthenticated[task] = None
         try:
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
-                await connection.open(accepted, self._server_context)
                 await connection.authenticated.wait()
             del self._unauthenticated[task]
             await connection.closed.wait()
@@ -194,12 +194,14 @@ class Peers:
 
     async def _connect(self, node_index: int) -> OutboundConnection:
         member = self._config.members[node_index]
-        connection = OutboundConnection(self._compute_handshake(node_index))
         async with asyncio.timeout(CONNECT_TIMEOUT_S):
-            await connection.open(
-                await connect_to_peer(member.host, member.peer_port), self._client_context, member.host
-            )
-        return connection
+            connection = await connect_to_peer(member.host, member.peer_port)
+        return OutboundConnection(
+            connection, self._get_context(), member.host, self._compute_handshake(node_index)
+        )
+
+    def _get_context(self) -> SSL.Context | None:
+        return self._tls.get_context() if self._tls else None
 
     async def _maintain_connections(self, node_index: int) -> None:
         """Keep two connections to a node, so that heartbeats do not queue behind slices."""

@@ -7,13 +7,15 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
-from typing import Any
+from typing import Any, Generic, TypeVar
 
 import msgspec
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+from OpenSSL import SSL
+from service_identity.pyopenssl import verify_hostname, verify_ip_address
 
 from fedkin.cluster.config import NodeConfig, TlsFiles
 from fedkin.protocol.errors import ConfigurationError
@@ -24,6 +26,8 @@ NODE_VALIDITY = timedelta(days=820)
 EXPIRY_INTERVAL = timedelta(days=7)
 """Between the expiry times of two nodes, so that a forgotten renewal takes out one node before a quorum."""
 _CLOCK_SKEW_MARGIN = timedelta(days=2)
+
+ContextT = TypeVar("ContextT")
 
 
 @dataclass(frozen=True, repr=False)
@@ -76,12 +80,54 @@ def read_expiry_time(path: str) -> datetime:
         raise ConfigurationError(f"cannot load the certificate {path}: {error}") from error
 
 
-def create_peer_contexts(config: NodeConfig) -> tuple[ssl.SSLContext, ssl.SSLContext] | None:
-    """Return the server context and the client context for mutual TLS, or None if TLS is off."""
-    if config.tls is None:
-        return None
-    client_context = _ReloadingContext(ssl.PROTOCOL_TLS_CLIENT, config.tls, check_hostname=True)
-    return _ReloadingContext(ssl.PROTOCOL_TLS_SERVER, config.tls), client_context
+class _ContextLoader(Generic[ContextT]):
+    """Gives each new connection the files that are on disk now, as etcd does.
+
+    Otherwise a node that restarts with a renewed certificate could not reach peers whose own have expired.
+    A context cannot be changed while other threads use it, so a renewal creates another one.
+    """
+
+    def __init__(self, files: TlsFiles) -> None:
+        self._files = files
+        try:
+            self._contents = self._read_files()
+            self._context = self._create_context()
+        except (OSError, SSL.Error) as error:
+            raise ConfigurationError(f"cannot load {files}: {error}") from error
+
+    def get_context(self) -> ContextT:
+        # While the files are being copied, the key and the certificate may be missing or may not match.
+        with contextlib.suppress(OSError, SSL.Error):
+            if (contents := self._read_files()) != self._contents:
+                self._context, self._contents = self._create_context(), contents
+        return self._context
+
+    def _read_files(self) -> list[bytes]:
+        return [Path(name).read_bytes() for name in msgspec.structs.astuple(self._files)]
+
+    def _create_context(self) -> ContextT:
+        raise NotImplementedError
+
+
+class PeerContext(_ContextLoader[SSL.Context]):
+    """Mutual TLS for both ends of a peer connection. The client end also calls `verify_peer_host`."""
+
+    def _create_context(self) -> SSL.Context:
+        context = SSL.Context(SSL.TLS_METHOD)
+        context.set_min_proto_version(SSL.TLS1_3_VERSION)
+        context.set_verify(SSL.VERIFY_PEER | SSL.VERIFY_FAIL_IF_NO_PEER_CERT)
+        context.set_session_id(b"fedkin")
+        context.load_verify_locations(self._files.ca_file)
+        context.use_certificate_chain_file(self._files.certificate_file)
+        context.use_privatekey_file(self._files.key_file)
+        context.check_privatekey()
+        return context
+
+
+def verify_peer_host(session: SSL.Connection, host: str) -> None:
+    """Raise an error of `service_identity` unless the peer's certificate names `host`."""
+    is_address = isinstance(_create_alternative_name(host), x509.IPAddress)
+    (verify_ip_address if is_address else verify_hostname)(session, host)
 
 
 def create_client_context(
@@ -92,42 +138,20 @@ def create_client_context(
     return _ReloadingContext(ssl.PROTOCOL_TLS_CLIENT, config.tls, check_hostname, alpn_protocols)
 
 
-class _ReloadingContext(ssl.SSLContext):
-    """Gives each new connection the files that are on disk now, as etcd does. Its own settings are unused.
-
-    Otherwise a node that restarts with a renewed certificate could not reach peers whose own have expired.
-    A context cannot be changed while other threads use it, so a renewal creates another one.
-    """
+class _ReloadingContext(ssl.SSLContext, _ContextLoader[ssl.SSLContext]):
+    """A client context for libraries that take one. Its own settings are unused."""
 
     def __init__(
-        self,
-        protocol: ssl._SSLMethod,
-        files: TlsFiles,
-        check_hostname: bool = False,
-        alpn_protocols: Sequence[str] = (),
+        self, protocol: ssl._SSLMethod, files: TlsFiles, check_hostname: bool, alpn_protocols: Sequence[str]
     ) -> None:
-        self._files, self._should_check_hostname, self._alpn_protocols = files, check_hostname, alpn_protocols
-        try:
-            self._contents = self._read_files()
-            self._context = self._create_context()
-        except OSError as error:
-            raise ConfigurationError(f"cannot load {files}: {error}") from error
+        self._should_check_hostname, self._alpn_protocols = check_hostname, alpn_protocols
+        _ContextLoader.__init__(self, files)
 
     def wrap_socket(self, *arguments: Any, **options: Any) -> ssl.SSLSocket:
-        return self._reload_context().wrap_socket(*arguments, **options)
+        return self.get_context().wrap_socket(*arguments, **options)
 
     def wrap_bio(self, *arguments: Any, **options: Any) -> ssl.SSLObject:
-        return self._reload_context().wrap_bio(*arguments, **options)
-
-    def _reload_context(self) -> ssl.SSLContext:
-        # While the files are being copied, the key and the certificate may be missing or may not match.
-        with contextlib.suppress(OSError):
-            if (contents := self._read_files()) != self._contents:
-                self._context, self._contents = self._create_context(), contents
-        return self._context
-
-    def _read_files(self) -> list[bytes]:
-        return [Path(name).read_bytes() for name in msgspec.structs.astuple(self._files)]
+        return self.get_context().wrap_bio(*arguments, **options)
 
     def _create_context(self) -> ssl.SSLContext:
         context = ssl.SSLContext(self.protocol)

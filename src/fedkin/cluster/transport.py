@@ -4,12 +4,13 @@ import asyncio
 import hmac
 import itertools
 import socket
-import ssl
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 from typing import Any, TypeAlias
 
 import msgspec
 import structlog
+from OpenSSL import SSL
 from prometheus_client import Counter
 
 from fedkin.cluster.frames import (
@@ -20,11 +21,10 @@ from fedkin.cluster.frames import (
     FrameParser,
     encode_frame,
 )
-from fedkin.cluster.stream import Stream, start_tls
+from fedkin.cluster.stream import Stream
 from fedkin.protocol.errors import FedkinError
 from fedkin.protocol.schema import Buffer, Bytes
 
-MAX_WRITE_BUFFER_BYTES = 512 * 2**20
 MAX_CONCURRENT_REQUESTS = 4096
 HANDSHAKE_TIMEOUT_S = 5.0
 _MAX_HANDSHAKE_BYTES = 256
@@ -55,25 +55,19 @@ async def run_handler(
 
 
 class _Connection:
-    def __init__(self, max_frame_bytes: int) -> None:
-        self.is_open = False
+    """Takes ownership of a connected socket. All methods but `_pass_frame` are called on the event loop."""
+
+    def __init__(
+        self, connection: socket.socket, context: SSL.Context | None, host: str | None, max_frame_bytes: int
+    ) -> None:
+        self.is_open = True
         self.closed = asyncio.Event()
         self._loop = asyncio.get_running_loop()
-        self._parser = FrameParser(self._receive_frame, max_frame_bytes)
-
-    async def open(
-        self, connection: socket.socket, context: ssl.SSLContext | None, host: str | None = None
-    ) -> None:
-        """Take ownership of a connected socket. `host` is the server's name, or None on the server."""
-        connection.setblocking(False)
-        if context:
-            connection = await start_tls(connection, context, host)
-        self._stream = Stream(connection, self._parser, self._handle_close)
-        self.is_open = True
+        self._parser = FrameParser(self._pass_frame, max_frame_bytes)
+        self._stream = Stream(connection, context, host, self._parser, self._handle_close)
 
     def close(self) -> None:
-        if self.is_open:
-            self._stream.close()
+        self._stream.close()
 
     def _handle_close(self, error: Exception | None) -> None:
         if isinstance(error, FrameError):
@@ -84,12 +78,17 @@ class _Connection:
     def _send_frame(
         self, kind: FrameKind, call_id: int, message: bytes, attachments: Sequence[Buffer] = ()
     ) -> None:
-        if self._stream.unsent_bytes > MAX_WRITE_BUFFER_BYTES:
-            self.close()
         if self.is_open:
             buffers = encode_frame(kind, call_id, message, attachments)
             SENT_BYTES.inc(sum(map(len, buffers)))
             self._stream.send_buffers(buffers)
+
+    def _pass_frame(self, frame: Frame) -> None:
+        self._call_on_loop(self._receive_frame, frame)
+
+    def _call_on_loop(self, callback: Callable[..., None], *arguments: object) -> None:
+        with suppress(RuntimeError):  # The event loop is closed.
+            self._loop.call_soon_threadsafe(callback, *arguments)
 
     def _receive_frame(self, frame: Frame) -> None:
         raise NotImplementedError
@@ -98,17 +97,13 @@ class _Connection:
 class OutboundConnection(_Connection):
     """Sends requests to one peer. Its first frame is the handshake, which proves membership."""
 
-    def __init__(self, handshake: bytes) -> None:
-        super().__init__(MAX_FRAME_BYTES)
-        self._handshake = handshake
+    def __init__(
+        self, connection: socket.socket, context: SSL.Context | None, host: str, handshake: bytes
+    ) -> None:
+        super().__init__(connection, context, host, MAX_FRAME_BYTES)
         self._call_ids = itertools.count(1)
         self._calls: dict[int, tuple[asyncio.Future[Any], Any]] = {}
-
-    async def open(
-        self, connection: socket.socket, context: ssl.SSLContext | None, host: str | None = None
-    ) -> None:
-        await super().open(connection, context, host)
-        self._send_frame(FrameKind.REQUEST, 0, self._handshake)
+        self._send_frame(FrameKind.REQUEST, 0, handshake)
 
     def _handle_close(self, error: Exception | None) -> None:
         super()._handle_close(error)
@@ -128,8 +123,10 @@ class OutboundConnection(_Connection):
         return future
 
     def _receive_frame(self, frame: Frame) -> None:
+        self._stream.release_sent()
         if frame.call_id not in self._calls:
-            raise FrameError(f"reply to the unknown call {frame.call_id}")
+            self._stream.close(FrameError(f"reply to the unknown call {frame.call_id}"))
+            return
         future, reply_type = self._calls.pop(frame.call_id)
         if future.done():
             return
@@ -145,20 +142,30 @@ class OutboundConnection(_Connection):
 class InboundConnection(_Connection):
     """Serves the requests of one peer, after it has sent `expected_handshake`."""
 
-    def __init__(self, expected_handshake: bytes, handlers: Handlers) -> None:
-        super().__init__(_MAX_HANDSHAKE_BYTES)
+    def __init__(
+        self,
+        connection: socket.socket,
+        context: SSL.Context | None,
+        expected_handshake: bytes,
+        handlers: Handlers,
+    ) -> None:
         self.authenticated = asyncio.Event()
         self._expected_handshake = expected_handshake
         self._handlers = handlers
         self._tasks: set[asyncio.Task[None]] = set()
+        super().__init__(connection, context, None, _MAX_HANDSHAKE_BYTES)
+
+    def _pass_frame(self, frame: Frame) -> None:
+        if self._parser.max_frame_bytes == MAX_FRAME_BYTES:
+            super()._pass_frame(frame)
+        elif hmac.compare_digest(frame.message, self._expected_handshake):
+            self._parser.max_frame_bytes = MAX_FRAME_BYTES
+            self._call_on_loop(self.authenticated.set)
+        else:
+            raise FrameError("the peer has another cluster_id, peer_secret or member list")
 
     def _receive_frame(self, frame: Frame) -> None:
-        if not self.authenticated.is_set():
-            if not hmac.compare_digest(frame.message, self._expected_handshake):
-                raise FrameError("the peer has another cluster_id, peer_secret or member list")
-            self.authenticated.set()
-            self._parser.max_frame_bytes = MAX_FRAME_BYTES
-        elif len(self._tasks) >= MAX_CONCURRENT_REQUESTS:
+        if len(self._tasks) >= MAX_CONCURRENT_REQUESTS:
             self._send_frame(FrameKind.ERROR, frame.call_id, b"too many concurrent requests")
         else:
             task = self._loop.create_task(self._serve_request(frame))
