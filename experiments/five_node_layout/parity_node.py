@@ -19,12 +19,12 @@ from fedkin.server.federations import FederationRuntime
 from fedkin.server.slices import reader
 from fedkin.server.sync import distribution
 
-NODE_COUNT = 5
-DRIVER = ECDriver(k=NODE_COUNT, m=NODE_COUNT, ec_type="isa_l_rs_cauchy")
+SLICE_COUNT = 5
+DRIVER = ECDriver(k=SLICE_COUNT, m=SLICE_COUNT, ec_type="isa_l_rs_cauchy")
 
 
 def choose_placement(node_count, targets):
-    assert node_count == NODE_COUNT
+    assert node_count == SLICE_COUNT
     return placement.get_placement(
         node_count, 2 if len(targets) > 3 else 1, sum(1 << node for node in targets)
     )
@@ -39,19 +39,21 @@ def choose_coded_parts(self, nodes, is_available):
 def encode_payload(runtime, chosen, slices):
     parts = [{index: slices[index] for index in indexes} for indexes in chosen.slices]
     if chosen.has_parity:
-        for node_parts, symbol in zip(parts, DRIVER.encode(np.concatenate(slices))[NODE_COUNT:], strict=True):
+        for node_parts, symbol in zip(
+            parts, DRIVER.encode(np.concatenate(slices))[SLICE_COUNT:], strict=True
+        ):
             node_parts[chosen.parity_part] = view_bytes(symbol)[-runtime.slice_size :]
     return parts
 
 
 @functools.cache
 def get_symbol_headers(slice_size):
-    return [symbol[:-slice_size] for symbol in DRIVER.encode(bytes(NODE_COUNT * slice_size))]
+    return [symbol[:-slice_size] for symbol in DRIVER.encode(bytes(SLICE_COUNT * slice_size))]
 
 
 def join_parts(runtime, chosen, parts):
     symbols = {
-        NODE_COUNT + node if part == chosen.parity_part else part: data
+        SLICE_COUNT + node if part == chosen.parity_part else part: data
         for (node, part), data in parts.items()
     }
     headers = get_symbol_headers(runtime.slice_size)

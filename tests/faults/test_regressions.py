@@ -29,11 +29,11 @@ def test_blend_is_hedged_to_a_cold_node_only_if_no_warm_node_is_ready() -> None:
     cold = PeerStatus(is_serving=True, has_quorum=True)
     warm = PeerStatus(is_serving=True, has_quorum=True, warm_slices=(0, 1))
     cut_off = PeerStatus(is_serving=True, has_quorum=False, warm_slices=(0, 1))
-    assert choose_blender(0, 4, {0: cold, 1: warm}, skipped_nodes=[1]) == 1
-    assert choose_blender(0, 4, {0: warm, 1: warm}, skipped_nodes=[0]) == 1
-    assert choose_blender(0, 4, {0: cold, 1: cut_off}, skipped_nodes=[]) == 0
-    assert choose_blender(0, 1, {0: warm, 1: warm}, skipped_nodes=[]) == 1
-    assert choose_blender(0, 1, {0: cold, 1: cold}, skipped_nodes=[]) == 0
+    assert choose_blender(0, {0: cold, 1: warm}, [], skipped_nodes=[1]) == 1
+    assert choose_blender(0, {0: warm, 1: warm}, [], skipped_nodes=[0]) == 1
+    assert choose_blender(0, {0: cold, 1: cut_off}, [], skipped_nodes=[]) == 0
+    assert choose_blender(0, {0: warm, 1: warm}, [1], skipped_nodes=[]) == 1
+    assert choose_blender(0, {0: cold, 1: cold}, [1], skipped_nodes=[]) == 0
 
 
 async def test_write_is_refused_as_soon_as_another_program_takes_the_reserve(

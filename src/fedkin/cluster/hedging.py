@@ -7,9 +7,10 @@ cluster does not add to its own load. See journal/hedging.md.
 import time
 from collections.abc import Iterable
 
-MIN_DELAY_S = 0.04
+MIN_DELAY_S = 0.1
 """Above the scheduling noise of a busy machine."""
-_LATENCY_FACTOR = 2.0
+_LATENCY_FACTOR = 4
+"""Equal machines differ by a factor of two, and skipping one of them costs more than waiting for it."""
 _LATENCY_SMOOTHING = 0.1
 _MIN_SKIP_S = 0.25
 _MAX_SKIP_S = 32.0
@@ -31,8 +32,8 @@ class HedgingPolicy:
 
     def get_delay_s(self, size_bytes: int, quorum_latency_s: float = 0.0) -> float:
         """Return how long to wait for a node, counted from the quorum's replies if there is a quorum."""
-        latency_s = max(self._latency_s, quorum_latency_s, size_bytes / _TYPICAL_BYTES_PER_S)
-        return MIN_DELAY_S + _LATENCY_FACTOR * latency_s
+        latency_s = max(self._latency_s, quorum_latency_s)
+        return MIN_DELAY_S + _LATENCY_FACTOR * latency_s + size_bytes / _TYPICAL_BYTES_PER_S
 
     def record_quorum_latency(self, latency_s: float) -> None:
         self._latency_s += _LATENCY_SMOOTHING * (latency_s - self._latency_s)

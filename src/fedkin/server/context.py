@@ -46,6 +46,10 @@ class NodeContext:
     def has_peer_quorum(self) -> bool:
         return len(self.peers.get_serving_nodes()) >= get_quorum_size(self.config.node_count)
 
+    def is_slow(self, node_index: int) -> bool:
+        """Whether any node keeps skipping `node_index` because it answers late."""
+        return any(node_index in status.slow_nodes for status in self.peers.get_serving_nodes().values())
+
     def check_serving(self) -> None:
         if not self.is_serving:
             raise UploadRefusedError(

@@ -10,6 +10,7 @@ import time
 
 MAX_PAUSE_S = 0.05
 _OLDEST_GENERATION = 2
+_YOUNG_OBJECT_COUNT = 20_000
 _MEAN_UNFREEZE_INTERVAL_S = 3600.0
 
 
@@ -27,6 +28,8 @@ async def limit_gc_pauses() -> None:
         elif info["generation"] == _OLDEST_GENERATION and time.monotonic() - started_at > MAX_PAUSE_S:
             gc.freeze()
 
+    # With the default of 700, each round would cause several collections of objects that are still in use.
+    gc.set_threshold(_YOUNG_OBJECT_COUNT)
     gc.callbacks.append(handle_collection)
     try:
         while True:

@@ -14,7 +14,7 @@ from fedkin.cluster.snapshots import SnapshotExchange
 from fedkin.ledger.durability import get_quorum_size
 from fedkin.ledger.ledger import Ledger
 from fedkin.ledger.outcomes import Outcome
-from fedkin.ledger.records import DeletionRecord, ErasureRecord, IncarnationRecord, Record
+from fedkin.ledger.records import DeletionRecord, ErasureRecord, IncarnationRecord, Record, UploadRecord
 from fedkin.ledger.replica import open_replica
 from fedkin.protocol.admin import Shard
 from fedkin.protocol.errors import OutcomeUnknownError, UnavailableError
@@ -130,7 +130,9 @@ class Node:
     def handle_applied(self, record: Record, outcome: Outcome) -> None:
         self.context.registry.handle_applied(record)
         if upload := outcome.upload:
-            self._repairer.handle_upload(upload)
+            holders = record.holder_incarnations if isinstance(record, UploadRecord) else {}
+            if holders.get(self.config.node_index) != self.context.incarnation:
+                self._repairer.handle_upload(upload)
             client = self.context.state.federations[upload.federation].clients[upload.client_id]
             if client.upload is upload:
                 runtime = self.context.registry.runtimes[upload.federation]
@@ -228,7 +230,7 @@ class Node:
             status.fragment_bytes,
             status.cache_bytes,
             status.lost_upload_count,
-            any(node_index in each.slow_nodes for each in self.context.peers.get_serving_nodes().values()),
+            self.context.is_slow(node_index),
         )
 
     def _handle_fatal_error(self, error: BaseException) -> None:

@@ -1,11 +1,12 @@
 """Runs kernels that release the GIL on threads, when they are large enough to gain from it."""
 
 import asyncio
+
+# Below this input size the handovers of the GIL cost more than the kernel. See journal/sync-cpu.md.
 from collections.abc import Callable
 from typing import TypeVar, TypeVarTuple
 
-# Below this input size the handovers of the GIL cost more than the kernel. See journal/sync-cpu.md.
-MIN_OFFLOAD_BYTES = 5 * 2**18
+MIN_OFFLOAD_BYTES = 3 * 2**20
 
 ResultT = TypeVar("ResultT")
 ArgumentsT = TypeVarTuple("ArgumentsT")

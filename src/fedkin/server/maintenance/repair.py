@@ -54,6 +54,7 @@ class Repairer:
         return max(len(self._backlog), 0 if self.is_repaired else 1)
 
     def handle_upload(self, upload: Upload) -> None:
+        """Called for an upload that was committed without this node's reply."""
         if self._context.is_serving:
             self._recent_uploads.append(upload)
 
@@ -95,7 +96,9 @@ class Repairer:
         retried_at = time.monotonic()
         while True:
             await asyncio.sleep(_POLL_INTERVAL_S)
-            upload_ids = sorted(self._backlog)
+            # What a slow node has missed is durable without it, so it catches up once the load allows.
+            is_slow = self._context.is_slow(self._context.config.node_index)
+            upload_ids = sorted(self._scanned_backlog if is_slow else self._backlog)
             if time.monotonic() - retried_at > _LOST_RETRY_INTERVAL_S:
                 upload_ids, retried_at = [*self.lost_ids, *upload_ids], time.monotonic()
             if upload_ids:

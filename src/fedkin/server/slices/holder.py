@@ -21,6 +21,8 @@ from fedkin.server.slices.messages import BlendInputs, BlendSlices, StoreParts
 from fedkin.server.slices.reader import UploadLostError
 from fedkin.storage.fragments import DiskFullError, WriteQueueFullError
 
+_BLEND_SPEED_FACTOR = 6
+"""The blend reads a byte this many times faster than the other kernels process one."""
 _INPUTS_DECODER = msgspec.msgpack.Decoder(BlendInputs)
 
 
@@ -67,7 +69,7 @@ class SliceHolder:
             except UploadLostError as error:
                 return error.upload_ids, []
         runtime = context.registry.get_active_runtime(request.federation)
-        size_bytes = len(entries) * len(inputs.attempt_ids) * runtime.slice_size
+        size_bytes = len(entries) * len(inputs.attempt_ids) * runtime.slice_size // _BLEND_SPEED_FACTOR
         loaded = cast(dict[int, list[CachedSlice]], entries)
         return [], await run_kernel(size_bytes, _blend_inputs, runtime, inputs, loaded)
 

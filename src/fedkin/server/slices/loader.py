@@ -70,7 +70,9 @@ class SliceLoader:
                 list_assigned_slices(peers.node_index, peers.node_count, serving_nodes)
             )
             context.cache.evict_slices()
-            uploads = context.cache.take_missing(_WARM_BATCH_SIZE)
+            uploads = (
+                {} if context.is_slow(peers.node_index) else context.cache.take_missing(_WARM_BATCH_SIZE)
+            )
             with suppress(UnavailableError, UploadLostError):
                 slices = await self.load_slices({key: upload.upload_id for key, upload in uploads.items()})
                 for key, data in slices.items():

@@ -91,13 +91,15 @@ class Assembly:
         for excluded in self._failed_nodes.union(each.node for each in pending if each.late_at <= now):
             statuses.pop(excluded, None)
         skipped_nodes = self._context.hedging.get_skipped_nodes()
-        slices_by_node = defaultdict(list)
-        for slice_index in sorted(self._open_slices - timely_slices):
+        slices_by_node: defaultdict[int, list[int]] = defaultdict(list)
+        own_index, node_count = self._context.config.node_index, self._context.config.node_count
+        # Each coordinator starts at its own slice, so that they prefer different nodes.
+        for slice_index in sorted(
+            self._open_slices - timely_slices, key=lambda index: (index - own_index) % node_count
+        ):
+            preferred_nodes = [own_index, *slices_by_node]
             node = choose_blender(
-                slice_index,
-                self._context.config.node_index,
-                self._list_candidates(slice_index, statuses),
-                skipped_nodes,
+                slice_index, self._list_candidates(slice_index, statuses), preferred_nodes, skipped_nodes
             )
             # A cold node would load every input, which takes longer than waiting for the late one.
             if node is not None and (
@@ -109,8 +111,8 @@ class Assembly:
         if slices_by_node and (self._requests or self._replies):
             _BLEND_RETRIES.labels("late").inc()
         # The other nodes' requests come first, so that they overlap a blend on this node's event loop.
-        for node in sorted(slices_by_node, key=self._context.config.node_index.__eq__):
-            self._send_request(node, slices_by_node[node], 0.0)
+        for node in sorted(slices_by_node, key=own_index.__eq__):
+            self._send_request(node, sorted(slices_by_node[node]), 0.0)
 
     def _list_candidates(self, slice_index: int, statuses: dict[int, PeerStatus]) -> dict[int, PeerStatus]:
         return {
@@ -148,13 +150,22 @@ class Assembly:
 
 
 def choose_blender(
-    slice_index: int, own_index: int, candidates: Mapping[int, PeerStatus], skipped_nodes: list[int]
+    slice_index: int,
+    candidates: Mapping[int, PeerStatus],
+    preferred_nodes: list[int],
+    skipped_nodes: list[int],
 ) -> int | None:
-    """Return the best of `candidates`, which are in chain order. This node saves a transfer."""
+    """Return the best of `candidates`, which are in chain order.
 
-    def rank_node(node: int) -> tuple[bool, ...]:
+    The preferred nodes are the coordinator, which saves a transfer, and those that get a request anyway.
+    """
+
+    def rank_node(node: int) -> tuple[bool, bool, bool, int]:
         is_cold = slice_index not in candidates[node].warm_slices
-        return not candidates[node].has_quorum, is_cold, node in skipped_nodes, is_cold or node != own_index
+        preference = (
+            len(preferred_nodes) if is_cold or node not in preferred_nodes else preferred_nodes.index(node)
+        )
+        return not candidates[node].has_quorum, is_cold, node in skipped_nodes, preference
 
     return min(candidates, key=rank_node, default=None)
 

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from prometheus_client import Histogram
 
 from fedkin.attention import Sketch
-from fedkin.cluster.hedging import SLOWEST_BYTES_PER_S, get_transfer_timeout_s
+from fedkin.cluster.hedging import MIN_DELAY_S, SLOWEST_BYTES_PER_S, get_transfer_timeout_s
 from fedkin.cluster.peers import HEARTBEAT_INTERVAL_S, retrieve_exception
 from fedkin.ledger.appender import COMMIT_TIMEOUT_S
 from fedkin.ledger.outcomes import Outcome, Verdict
@@ -27,7 +27,7 @@ from fedkin.server.sync.assembly import Assembly, ModelBytes
 from fedkin.server.sync.blend_plan import BlendPlan, plan_blend
 from fedkin.server.sync.distribution import Distribution, StoredUpload, list_storing_nodes
 
-ROUND_SLOT_COUNT = 2
+MAX_RUNNING_ROUNDS = 2
 """Rounds between their start and their replies. The uploads that arrive meanwhile form the next round."""
 MAX_ROUND_UPLOADS = 32
 MAX_ROUND_BYTES = 8 * 2**20
@@ -61,18 +61,29 @@ class Coordinator:
         self._context = context
         self._queues: dict[str, deque[PendingUpload]] = {}
         self._has_uploads = asyncio.Event()
-        self._round_slots = asyncio.Semaphore(ROUND_SLOT_COUNT)
         self._committed_at = 0.0
 
     async def run(self) -> None:
-        """Start a round whenever a slot is free and an upload waits. The federations take turns."""
+        """Start rounds while uploads wait. The federations take turns.
+
+        A round costs every node a wake-up whatever its size, so one that is not full waits for the running
+        one, unless that is late.
+        """
+        running: set[asyncio.Future[None]] = set()
         async with asyncio.TaskGroup() as tasks:
             while await self._has_uploads.wait():
-                await self._round_slots.acquire()
-                name = next(iter(self._queues))
-                queue = self._queues.pop(name)
-                count = min(len(queue), _get_round_capacity(len(queue[0].payload)))
-                tasks.create_task(self._finish_round([queue.popleft() for _ in range(count)]))
+                name, queue = next(iter(self._queues.items()))
+                capacity = _get_round_capacity(len(queue[0].payload))
+                running = {each for each in running if not each.done()}
+                if len(running) >= MAX_RUNNING_ROUNDS:
+                    await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED)
+                    continue
+                if running and len(queue) < capacity:
+                    await asyncio.wait(running, timeout=MIN_DELAY_S)
+                uploads = [queue.popleft() for _ in range(min(len(queue), capacity))]
+                running.add(replies_received := asyncio.Future[None]())
+                tasks.create_task(self._finish_round(uploads, replies_received))
+                del self._queues[name]
                 if queue:
                     self._queues[name] = queue
                 if not self._queues:
@@ -109,15 +120,17 @@ class Coordinator:
             stored += await distribution.wait_until_durable()
         return stored
 
-    async def _finish_round(self, uploads: list[PendingUpload]) -> None:
+    async def _finish_round(
+        self, uploads: list[PendingUpload], replies_received: asyncio.Future[None]
+    ) -> None:
         _ROUND_SIZE.observe(len(uploads))
         try:
-            await self._run_round(uploads)
+            await self._run_round(uploads, replies_received)
         except Exception as error:
             for upload in _list_unanswered(uploads):
                 upload.result.set_exception(error)
 
-    async def _run_round(self, uploads: list[PendingUpload]) -> None:
+    async def _run_round(self, uploads: list[PendingUpload], replies_received: asyncio.Future[None]) -> None:
         try:
             runtime = self._context.registry.get_active_runtime(uploads[0].caller.federation)
             sketches = await run_kernel(
@@ -129,7 +142,7 @@ class Coordinator:
                 return
             stored = await self._store_and_blend(runtime, uploads)
         finally:
-            self._round_slots.release()
+            replies_received.set_result(None)
         await self._commit_records(
             [each for each in zip(uploads, stored, strict=True) if not each[0].result.done()]
         )

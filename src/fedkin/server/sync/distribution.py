@@ -1,13 +1,14 @@
 """Makes the uploads of a round durable: one frame for each node, and a second trip if a node is late."""
 
 import asyncio
+import math
 from collections import defaultdict
 from collections.abc import Collection
 from typing import NamedTuple
 
 from prometheus_client import Counter
 
-from fedkin.cluster.hedging import get_transfer_timeout_s
+from fedkin.cluster.hedging import HedgingPolicy, get_transfer_timeout_s
 from fedkin.cluster.peers import HEARTBEAT_INTERVAL_S, Call
 from fedkin.ledger.durability import get_quorum_size
 from fedkin.ledger.placement import Placement, choose_placement
@@ -52,13 +53,15 @@ class Distribution:
         self._calls: dict[Call[int], tuple[int, list[int]]] = {}
         self._synced_parts: defaultdict[int, set[int]] = defaultdict(set)
         self._incarnations: dict[int, int] = {}
+        self._skipped_nodes = context.hedging.get_skipped_nodes()
         self._failed_nodes: set[int] = set()
 
     async def send_parts(self, late_nodes: Collection[int] = ()) -> None:
         """Choose a placement, and send each of its targets the parts that it has not been sent."""
         context = self._context
         targets = [node for node in list_storing_nodes(context) if node not in self._failed_nodes]
-        for node in (*late_nodes, *context.hedging.get_skipped_nodes()):
+        # A node that is skipped only since this round was sent may still answer it in time.
+        for node in (*late_nodes, *self._skipped_nodes):
             if node in targets and len(targets) > self._quorum_size:
                 targets.remove(node)
         if len(targets) < self._quorum_size:
@@ -84,22 +87,22 @@ class Distribution:
         hedging, loop = self._context.hedging, asyncio.get_running_loop()
         started_at = loop.time()
         deadline = started_at + get_transfer_timeout_s(self._size_bytes)
-        hedge_delay_s, check_at = None, started_at + HEARTBEAT_INTERVAL_S
+        late_at, check_at = math.inf, started_at + HEARTBEAT_INTERVAL_S
         while not (stored := self._find_durable()):
             if (now := loop.time()) >= deadline:
                 raise self._context.create_refusal("too few nodes synced the upload in time")
-            if hedge_delay_s is None and len(self._incarnations) >= self._quorum_size:
+            # Before a quorum has answered, the delay is not that of single nodes.
+            if late_at == math.inf and len(self._incarnations) >= self._quorum_size:
                 hedging.record_quorum_latency(now - started_at)
-                hedge_delay_s = hedging.get_delay_s(self._size_bytes, now - started_at)
-                check_at = now + hedge_delay_s
+                late_at = now + hedging.get_delay_s(self._size_bytes, now - started_at)
             if now >= check_at or not self._failed_nodes.isdisjoint(self._placements[-1].targets):
-                # Before a quorum has answered, the delay is not that of single nodes.
-                is_hedging = hedge_delay_s is not None and now >= check_at
-                late_nodes = {node for node, _ in self._calls.values()} if is_hedging else set()
-                late_nodes -= self._incarnations.keys()
+                silent_nodes = {node for node, _ in self._calls.values()} - self._incarnations.keys()
+                late_nodes = silent_nodes if now >= late_at else set()
                 hedging.record_late(late_nodes)
                 await self.send_parts(late_nodes)
-                check_at = now + (hedge_delay_s or HEARTBEAT_INTERVAL_S)
+                check_at = now + HEARTBEAT_INTERVAL_S
+            if now < late_at:
+                check_at = min(check_at, late_at)
             if not self._calls:
                 raise self._context.create_refusal("too few nodes synced the upload")
             done, _ = await asyncio.wait(
@@ -107,6 +110,11 @@ class Distribution:
             )
             for call in done:
                 self._record_reply(call)
+        if self._calls:
+            # A spare node that stays behind would otherwise be sent more than it can ever process.
+            loop.call_at(
+                loop.time() + hedging.get_delay_s(self._size_bytes), _record_unanswered, hedging, self._calls
+            )
         return stored
 
     def _record_reply(self, call: Call[int]) -> None:
@@ -129,6 +137,10 @@ class Distribution:
                 fields = placement.data_fragment_count, placement.target_mask, holders
                 return [StoredUpload(attempt_id, *fields) for attempt_id in self._attempt_ids]
         return []
+
+
+def _record_unanswered(hedging: HedgingPolicy, calls: dict[Call[int], tuple[int, list[int]]]) -> None:
+    hedging.record_late(node for call, (node, _) in calls.items() if not call.done())
 
 
 def list_storing_nodes(context: NodeContext) -> list[int]:
