@@ -21,9 +21,9 @@ from fedkin.cli import main
 from fedkin.storage.fragments import FragmentStore
 name = "read_all" if hasattr(FragmentStore, "read_all") else "read"
 read = getattr(FragmentStore, name)
-async def read_slowly(self, keys):
+async def read_slowly(self, keys, **options):
     await asyncio.sleep(5 * bool(keys))
-    return await read(self, keys)
+    return await read(self, keys, **options)
 setattr(FragmentStore, name, read_slowly)
 main()
 """

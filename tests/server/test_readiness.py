@@ -1,11 +1,14 @@
 """Readiness means that it is safe to take the next node, and unrecoverable uploads are reported."""
 
+import itertools
 import shutil
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
+import safetensors.numpy
 
 from fedkin.client.audit import audit_uploads
 from fedkin.protocol.errors import ExpiredError
@@ -101,3 +104,35 @@ def test_erasure_starts_no_repair_scan():
             lineage = clients[-1].sync(create_parameters(3)).lineage
             assert erased_id not in [entry.client_id for entry in lineage]
         assert cluster.get_log_path(0).read_text().count("repair_scan_finished") == 1
+
+
+def test_status_names_a_node_with_a_slow_disk_and_uploads_stay_durable_without_it():
+    program = """
+import os, sys, time
+from fedkin.cli import main
+sync = os.fdatasync
+if "node-2" in sys.argv[-1]:
+    os.fdatasync = lambda descriptor: (time.sleep(0.3), sync(descriptor))
+main()
+"""
+    with LocalCluster(5, node_command=[sys.executable, "-c", program]) as cluster:
+        cluster.create_federation("f", create_parameters(0))
+        clients = [RawClient.enroll(cluster, "f").select_node(index) for index in (0, 1, 3, 4)]
+        sequences = itertools.count(1)
+
+        def is_slow_node_named():
+            path, body = f"/uploads/{next(sequences)}", safetensors.numpy.save(create_parameters(1))
+            with ThreadPoolExecutor() as executor:
+                assert {
+                    each.status
+                    for each in executor.map(lambda client: client.send("PUT", path, body), clients)
+                } == {200}
+            return [node.index for node in cluster.admin.get_cluster_status().nodes if node.is_slow] == [2]
+
+        wait_until(is_slow_node_named, "the status names the slow node", 120)
+        for _ in range(3):
+            is_slow_node_named()
+        cluster.wipe_node(0)
+        cluster.wipe_node(1)
+        audit = audit_uploads(cluster.admin)
+        assert (audit.upload_count, audit.unreadable_count) == (4 * (next(sequences) - 1), 0)

@@ -64,8 +64,8 @@ class PeerStatus(msgspec.Struct, frozen=True, array_like=True):
     queue_delay_s: float = 0.0
     is_repaired: bool = False
     lost_upload_count: int = 0
-    slow_nodes: tuple[int, ...] = ()
-    """The nodes that this node keeps skipping because they answer late."""
+    suspected_nodes: tuple[int, ...] = ()
+    """The nodes that answer this one much more slowly than the others do."""
 
 
 class Peers:

@@ -127,7 +127,7 @@ class NodeStatus(Struct, frozen=True):
     lost_upload_count: int = 0
     """Number of retained uploads that the node lacks and that no other node can restore."""
     is_slow: bool = False
-    """Whether other nodes keep skipping this one because it answers late."""
+    """Whether the other nodes skip this one because it answers much more slowly than they do."""
 
 
 class ClusterStatus(Struct, frozen=True):

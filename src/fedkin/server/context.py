@@ -25,6 +25,8 @@ class NodeContext:
     fragments: FragmentStore
     cache: SliceCache
     hedging: HedgingPolicy = field(default_factory=HedgingPolicy)
+    slow_nodes: list[int] = field(default_factory=list)
+    """The same on all nodes, within a heartbeat."""
     incarnation: int = 0
     """Identifies this node's disk. It is 0 until the node has joined and caught up."""
     ledger: Ledger = field(init=False)
@@ -46,9 +48,9 @@ class NodeContext:
     def has_peer_quorum(self) -> bool:
         return len(self.peers.get_serving_nodes()) >= get_quorum_size(self.config.node_count)
 
-    def is_slow(self, node_index: int) -> bool:
-        """Whether any node keeps skipping `node_index` because it answers late."""
-        return any(node_index in status.slow_nodes for status in self.peers.get_serving_nodes().values())
+    def list_skipped_nodes(self) -> list[int]:
+        """Return the nodes that are asked only if no other node can answer."""
+        return self.hedging.get_overdue_nodes() + self.slow_nodes
 
     def check_serving(self) -> None:
         if not self.is_serving:

@@ -221,7 +221,7 @@ class ModelReader:
         """Return the node that has blended the model, or another one that is the same for all nodes."""
         peers = self._context.peers
         statuses = peers.get_serving_nodes()
-        slow_nodes = {node for status in statuses.values() for node in status.slow_nodes}
+        slow_nodes = self._context.slow_nodes
         nodes = [node for node, status in statuses.items() if status.has_quorum and node not in slow_nodes]
         if model.blend.node_index in nodes:
             return model.blend.node_index

@@ -1,6 +1,7 @@
 """One node: its parts, its start-up order, and its status."""
 
 import asyncio
+import math
 from contextlib import suppress
 from typing import Literal
 
@@ -8,6 +9,7 @@ import psutil
 import structlog
 
 from fedkin.cluster.config import NodeConfig
+from fedkin.cluster.hedging import choose_slow_nodes
 from fedkin.cluster.membership import Membership
 from fedkin.cluster.peers import DEAD_TICK_COUNT, HEARTBEAT_INTERVAL_S, Peers, PeerStatus
 from fedkin.cluster.snapshots import SnapshotExchange
@@ -153,9 +155,16 @@ class Node:
         return [self.config.get_endpoint(index) for index in self.context.peers.get_serving_nodes()]
 
     def get_queue_delays_s(self) -> dict[int, float]:
-        """Return the `queue_delay_s` of each node that can complete a sync, by node index."""
+        """Return the `queue_delay_s` of each node that can complete a sync, by node index.
+
+        That of a slow node is infinite, because it also applies the ledger late.
+        """
         statuses = self.context.peers.get_serving_nodes()
-        return {index: status.queue_delay_s for index, status in statuses.items() if status.has_quorum}
+        return {
+            index: math.inf if index in self.context.slow_nodes else status.queue_delay_s
+            for index, status in statuses.items()
+            if status.has_quorum
+        }
 
     def get_local_status(self) -> NodeStatus:
         return self._get_node_status(self.config.node_index)
@@ -192,6 +201,8 @@ class Node:
     async def _publish_status(self) -> None:
         while True:
             self.context.peers.local_status = status = self._get_peer_status()
+            suspicions = [each.suspected_nodes for each in self.context.peers.get_serving_nodes().values()]
+            self.context.slow_nodes = choose_slow_nodes(self.config.node_count, suspicions)
             # The other nodes learn of a change from heartbeats, so this node reports readiness after them.
             is_ready = _classify_status(status) == "ready"
             self._ready_tick_count = self._ready_tick_count + 1 if is_ready else 0
@@ -214,7 +225,7 @@ class Node:
             queue_delay_s=self.queue_delay_s,
             is_repaired=self._repairer.is_repaired,
             lost_upload_count=len(self._repairer.lost_ids),
-            slow_nodes=context.hedging.get_slow_nodes(),
+            suspected_nodes=context.hedging.get_suspected_nodes(),
         )
 
     def _get_node_status(self, node_index: int) -> NodeStatus:
@@ -230,7 +241,7 @@ class Node:
             status.fragment_bytes,
             status.cache_bytes,
             status.lost_upload_count,
-            self.context.is_slow(node_index),
+            node_index in self.context.slow_nodes,
         )
 
     def _handle_fatal_error(self, error: BaseException) -> None:

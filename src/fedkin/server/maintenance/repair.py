@@ -97,7 +97,7 @@ class Repairer:
         while True:
             await asyncio.sleep(_POLL_INTERVAL_S)
             # What a slow node has missed is durable without it, so it catches up once the load allows.
-            is_slow = self._context.is_slow(self._context.config.node_index)
+            is_slow = self._context.config.node_index in self._context.slow_nodes
             upload_ids = sorted(self._scanned_backlog if is_slow else self._backlog)
             if time.monotonic() - retried_at > _LOST_RETRY_INTERVAL_S:
                 upload_ids, retried_at = [*self.lost_ids, *upload_ids], time.monotonic()

@@ -65,10 +65,13 @@ class SliceCache:
     def list_missing_slices(self, attempt_id: bytes) -> list[int]:
         return [index for index, missing in self._missing.items() if attempt_id in missing]
 
-    def take_missing(self, count: int) -> dict[SliceKey, Upload]:
-        """Return slices to load, of the most important index. They move to the end of their queue."""
+    def take_missing(self, count: int, index_count: int | None = None) -> dict[SliceKey, Upload]:
+        """Return slices to load, of the most important of the first `index_count` resident indexes.
+
+        They move to the end of their queue.
+        """
         available_bytes = _MAX_PINNED_FRACTION * self.max_bytes - self._pinned_bytes
-        for slice_index, missing in self._missing.items():
+        for slice_index, missing in itertools.islice(self._missing.items(), index_count):
             if attempt_ids := list(itertools.islice(missing, count)):
                 missing.update([(attempt_id, missing.pop(attempt_id)) for attempt_id in attempt_ids])
                 return {
@@ -86,8 +89,8 @@ class SliceCache:
             self._transient[slice_index, attempt_id] = time.monotonic()
         if attempt_id in self._missing.get(slice_index, ()):
             self._pin_slice(slice_index, attempt_id)
-        if self.size_bytes > self.max_bytes:
-            self.evict_slices()
+        while self.size_bytes > self.max_bytes:
+            self._remove_slice(*next(iter(self._transient)))
 
     def add_latest(self, upload: Upload, slice_size: int) -> None:
         self._latest[upload.attempt_id] = upload, slice_size
@@ -140,9 +143,7 @@ class SliceCache:
             for slice_index in self._missing:
                 if (slice_index, attempt_id) in transient:
                     self._remove_slice(slice_index, attempt_id)
-        while transient and (
-            self.size_bytes > self.max_bytes or next(iter(transient.values())) < now - TRANSIENT_LIFETIME_S
-        ):
+        while transient and next(iter(transient.values())) < now - TRANSIENT_LIFETIME_S:
             self._remove_slice(*next(iter(transient)))
 
     def _remove_slice(self, slice_index: int, attempt_id: bytes) -> None:

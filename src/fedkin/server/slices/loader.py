@@ -20,6 +20,7 @@ from fedkin.server.slices.reader import UploadLostError, UploadReader
 
 MAX_LOAD_COUNT = 65_536
 _WARM_BATCH_SIZE = 32
+_BUSY_QUEUE_DELAY_S = 0.5
 
 _LOADS = Counter("fedkin_slice_loads", "Slices loaded into the cache, by source.", ["source"])
 
@@ -70,8 +71,10 @@ class SliceLoader:
                 list_assigned_slices(peers.node_index, peers.node_count, serving_nodes)
             )
             context.cache.evict_slices()
-            uploads = (
-                {} if context.is_slow(peers.node_index) else context.cache.take_missing(_WARM_BATCH_SIZE)
+            # Standby slices wait until syncs do not, and a slow node loads nothing until the load allows.
+            index_count = 1 if peers.local_status.queue_delay_s > _BUSY_QUEUE_DELAY_S else None
+            uploads = context.cache.take_missing(
+                _WARM_BATCH_SIZE, 0 if peers.node_index in context.slow_nodes else index_count
             )
             with suppress(UnavailableError, UploadLostError):
                 slices = await self.load_slices({key: upload.upload_id for key, upload in uploads.items()})

@@ -121,7 +121,10 @@ class UploadReader:
         """Request the parts that `choose_parts` names, and choose again if a node lacks one or is late."""
         peers, hedging, loop = self._peers, self._context.hedging, asyncio.get_running_loop()
         size_bytes = self._context.registry.get_active_runtime(upload.federation).schema.size_bytes
-        skipped_nodes, targets = hedging.get_skipped_nodes(), self._context.get_placement(upload).targets
+        skipped_nodes, targets = (
+            self._context.list_skipped_nodes(),
+            self._context.get_placement(upload).targets,
+        )
         nodes = random.sample(range(peers.node_count), peers.node_count)
         nodes.sort(key=lambda node: (node != peers.node_index, node not in targets, node in skipped_nodes))
         received: _Parts = {}

@@ -90,7 +90,7 @@ class Assembly:
         pending_slices = {index for each in pending for index in each.message.slice_indexes}
         for excluded in self._failed_nodes.union(each.node for each in pending if each.late_at <= now):
             statuses.pop(excluded, None)
-        skipped_nodes = self._context.hedging.get_skipped_nodes()
+        skipped_nodes = self._context.list_skipped_nodes()
         slices_by_node: defaultdict[int, list[int]] = defaultdict(list)
         own_index, node_count = self._context.config.node_index, self._context.config.node_count
         # Each coordinator starts at its own slice, so that they prefer different nodes.

@@ -4,6 +4,7 @@ import asyncio
 import math
 from collections import defaultdict
 from collections.abc import Collection
+from functools import partial
 from typing import NamedTuple
 
 from prometheus_client import Counter
@@ -53,7 +54,7 @@ class Distribution:
         self._calls: dict[Call[int], tuple[int, list[int]]] = {}
         self._synced_parts: defaultdict[int, set[int]] = defaultdict(set)
         self._incarnations: dict[int, int] = {}
-        self._skipped_nodes = context.hedging.get_skipped_nodes()
+        self._skipped_nodes = context.list_skipped_nodes()
         self._failed_nodes: set[int] = set()
 
     async def send_parts(self, late_nodes: Collection[int] = ()) -> None:
@@ -80,6 +81,10 @@ class Distribution:
                     buffers = [data.copy() for data in buffers]  # A cached view would keep the whole payload.
                 call = context.peers.start_call(node, StoreParts(self._attempt_ids, parts), int, buffers)
                 self._calls[call] = node, parts
+                if node != context.config.node_index:
+                    call.add_done_callback(
+                        partial(_record_latency, context.hedging, node, context.hedging.record_request(node))
+                    )
                 self.sent_parts[node].update(parts)
 
     async def wait_until_durable(self) -> list[StoredUpload]:
@@ -93,12 +98,10 @@ class Distribution:
                 raise self._context.create_refusal("too few nodes synced the upload in time")
             # Before a quorum has answered, the delay is not that of single nodes.
             if late_at == math.inf and len(self._incarnations) >= self._quorum_size:
-                hedging.record_quorum_latency(now - started_at)
                 late_at = now + hedging.get_delay_s(self._size_bytes, now - started_at)
             if now >= check_at or not self._failed_nodes.isdisjoint(self._placements[-1].targets):
                 silent_nodes = {node for node, _ in self._calls.values()} - self._incarnations.keys()
                 late_nodes = silent_nodes if now >= late_at else set()
-                hedging.record_late(late_nodes)
                 await self.send_parts(late_nodes)
                 check_at = now + HEARTBEAT_INTERVAL_S
             if now < late_at:
@@ -110,11 +113,6 @@ class Distribution:
             )
             for call in done:
                 self._record_reply(call)
-        if self._calls:
-            # A spare node that stays behind would otherwise be sent more than it can ever process.
-            loop.call_at(
-                loop.time() + hedging.get_delay_s(self._size_bytes), _record_unanswered, hedging, self._calls
-            )
         return stored
 
     def _record_reply(self, call: Call[int]) -> None:
@@ -139,8 +137,9 @@ class Distribution:
         return []
 
 
-def _record_unanswered(hedging: HedgingPolicy, calls: dict[Call[int], tuple[int, list[int]]]) -> None:
-    hedging.record_late(node for call, (node, _) in calls.items() if not call.done())
+def _record_latency(hedging: HedgingPolicy, node: int, started_at: float, call: Call[int]) -> None:
+    """Also called for a spare reply that arrives after its round."""
+    hedging.record_reply(node, started_at)
 
 
 def list_storing_nodes(context: NodeContext) -> list[int]:
