@@ -32,7 +32,7 @@ expensive: `finish_task_switch` and the unlock after it were 32% of the node's s
 because its loop had almost nothing to do.
 
 **TLS on the loop without asyncio's transport** saves two copies of each byte and gained 6 to 10%. It is simple, and is
-the commit "Run peer TLS directly on non-blocking sockets", ON_LOOP_COMMIT, where it runs as it is.
+the commit "Run peer TLS directly on non-blocking sockets", 223e57b, where it runs as it is.
 
 **The compiled loop** (`cluster/stream_kernel.py`) calls `SSL_read` and `SSL_write` from numba, without the GIL, until a
 whole frame has arrived. The event loop queues buffers in a ring and signals their number through an eventfd, so sending
