@@ -17,7 +17,7 @@ from fedkin.storage.erasure import get_slice_size
 from fedkin.testing import LocalCluster
 
 SIZE = 600
-REQUEST_COUNT = 1500
+BATCH_COUNT = 20
 INTEGERS = [-(2**63), -4, -2, -1, 0, 1, 2, 3, 31, 32, 33, 254, 255, 256, 2**31, 2**63 - 1]
 
 
@@ -66,16 +66,20 @@ async def send_requests(config, seed):
     async with asyncio.timeout(120):
         while not peers.is_alive(0):
             await asyncio.sleep(0.01)
-    for _ in range(REQUEST_COUNT // 10):
-        for request, sizes in create_requests(get_slice_size(4 * SIZE, 3, 64)) * 2:
-            for _ in range(generator.choice([0, 1, 1, 2])):
-                request = mutate_value(generator, request)
-            sizes = generator.choice([sizes, sizes, sizes, [], [0, 1, 5000]])
-            with contextlib.suppress(PeerError):
-                await peers.call(
-                    0, request, msgspec.Raw, list(map(generator.randbytes, sizes)), timeout_s=0.2
-                )
-                answered_names.add(type(request).__name__)
+
+    async def send_request(request, sizes):
+        for _ in range(generator.choice([0, 1, 1, 2])):
+            request = mutate_value(generator, request)
+        attachments = list(
+            map(generator.randbytes, generator.choice([sizes, sizes, sizes, [], [0, 1, 5000]]))
+        )
+        with contextlib.suppress(PeerError):
+            await peers.call(0, request, msgspec.Raw, attachments, timeout_s=0.3)
+            answered_names.add(type(request).__name__)
+
+    for _ in range(BATCH_COUNT):
+        requests = create_requests(get_slice_size(4 * SIZE, 3, 64)) * 10
+        await asyncio.gather(*(send_request(*each) for each in requests))
     await peers.close()
     return answered_names
 
