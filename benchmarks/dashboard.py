@@ -14,7 +14,7 @@ import click
 import numpy as np
 import psutil
 
-from fedkin.client.admin import load_admin_file
+from fedkin.client.admin_file import load_admin_file
 from fedkin.protocol.messages import FederationSettings
 from fedkin.simulation.burst.runner import BurstRunner
 from fedkin.simulation.burst.target import enroll_fleet

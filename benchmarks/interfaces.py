@@ -16,7 +16,7 @@ import click
 import psutil
 
 from fedkin import Client, Credentials
-from fedkin.client.admin import load_admin_file
+from fedkin.client.admin_file import load_admin_file
 from fedkin.client.event_loop import run_blocking
 from fedkin.client.transport import Request, Transport
 from fedkin.protocol.messages import FederationSettings

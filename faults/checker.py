@@ -1,6 +1,5 @@
 """Checks a history against the promises of docs/promises.md, with one function for each promise."""
 
-import bisect
 import itertools
 import math
 from collections import defaultdict
@@ -19,8 +18,9 @@ from faults.history import (
     Incident,
     Operation,
 )
+from faults.history_index import HistoryIndex, RunningMaximum, UploadKey, list_commits
 from faults.schedule import NETWORK_FAULTS
-from fedkin.protocol.messages import LineageEntry, ModelInfo, Receipt
+from fedkin.protocol.messages import ModelInfo
 
 REFUSAL_ERRORS = frozenset({NOT_SENT, "upload_refused", "overloaded", "rate_limited", "unavailable"})
 RETRYABLE_ERRORS = REFUSAL_ERRORS | {NO_RESPONSE, "outcome_unknown", "model_pending"}
@@ -39,74 +39,10 @@ PROJECTION_TOLERANCE = 2**-20
 # Stochastic rounding of a model changes its projection by a standard deviation of at most half `step_norm`.
 STEP_TOLERANCE = 4
 
-UploadKey = tuple[str, int | None]
-
 
 class Violation(msgspec.Struct, frozen=True):
     promise: str
     message: str
-
-
-class _RunningMaximum:
-    """For each client, the largest value that was observed before a given time."""
-
-    def __init__(self, observations: Iterable[tuple[str, float, int]]) -> None:
-        self._times: dict[str, list[float]] = defaultdict(list)
-        self._maxima: dict[str, list[int]] = defaultdict(lambda: [0])
-        for client_id, time_s, value in sorted(observations):
-            self._times[client_id].append(time_s)
-            self._maxima[client_id].append(max(value, self._maxima[client_id][-1]))
-
-    def get_maximum(self, client_id: str, time_s: float) -> int:
-        return self._maxima[client_id][bisect.bisect_left(self._times[client_id], time_s)]
-
-
-class _Index:
-    """Lookup tables over the operations of a history."""
-
-    def __init__(self, history: History) -> None:
-        self.history = history
-        self.operations = sorted(history.select_events(Operation), key=lambda operation: operation.end_s)
-        self.attempts: dict[UploadKey, list[Operation]] = defaultdict(list)
-        self.commits: dict[UploadKey, tuple[Receipt | LineageEntry, Operation]] = {}
-        """The first response that shows each upload as committed."""
-        self.models = [(operation, operation.model) for operation in self.operations if operation.model]
-        for operation in self.operations:
-            if operation.sent:
-                self.attempts[operation.client_id, operation.sequence].append(operation)
-            for commit in _list_commits(operation):
-                self.commits.setdefault((commit.client_id, commit.sequence), (commit, operation))
-        self.sequences = _RunningMaximum(
-            (operation.client_id, operation.end_s, operation.receipt.sequence)
-            for operation in self.operations
-            if operation.receipt
-        )
-        self.versions = _RunningMaximum(
-            (operation.client_id, operation.end_s, model.version) for operation, model in self.models
-        )
-
-    def find_attempts(self, key: UploadKey, digest: str) -> list[Operation]:
-        return [item for item in self.attempts.get(key, []) if item.sent and item.sent.digest == digest]
-
-    def get_age_s(self, operation: Operation) -> float:
-        """Return an upper bound of the age of the upload that `operation` names."""
-        attempts = self.attempts.get((operation.client_id, operation.sequence), [])
-        return operation.end_s - min((attempt.start_s for attempt in attempts), default=-math.inf)
-
-    def list_reads_of_commits(self) -> Iterator[tuple[Operation, Receipt | LineageEntry]]:
-        """Yield the reads of uploads that were known to be committed before the read began."""
-        for operation in self.operations:
-            known = self.commits.get((operation.client_id, operation.sequence))
-            if operation.kind == "get_upload" and known:
-                commit, witness = known
-                slack_s = 0 if witness.client_id == operation.client_id else CLOCK_UNCERTAINTY_S
-                if witness.end_s + slack_s < operation.start_s:
-                    yield operation, commit
-
-
-def _list_commits(operation: Operation) -> list[Receipt | LineageEntry]:
-    receipts = [operation.receipt] if operation.receipt else []
-    return [*receipts, *(operation.model.lineage if operation.model else [])]
 
 
 def _get_own_sequence(model: ModelInfo) -> int:
@@ -120,7 +56,7 @@ def _describe(operation: Operation) -> str:
     )
 
 
-def _check_saved(index: _Index) -> Iterator[str]:
+def _check_saved(index: HistoryIndex) -> Iterator[str]:
     for operation in index.operations:
         is_acknowledged = operation.sent and operation.error in (None, "model_pending")
         if is_acknowledged and (operation.receipt is None or operation.receipt.round_id < 1):
@@ -135,7 +71,7 @@ def _check_saved(index: _Index) -> Iterator[str]:
             yield f"{_describe(operation)} returned digest {operation.received.digest} for {commit}"
 
 
-def _check_any_minority(index: _Index) -> Iterator[str]:
+def _check_any_minority(index: HistoryIndex) -> Iterator[str]:
     reads: dict[UploadKey, list[Operation]] = defaultdict(list)
     for operation, _ in index.list_reads_of_commits():
         if operation.is_final:
@@ -148,7 +84,7 @@ def _check_any_minority(index: _Index) -> Iterator[str]:
             yield f"verification at {event.time_s:.3f} found {failure}"
 
 
-def _check_retention(index: _Index) -> Iterator[str]:
+def _check_retention(index: HistoryIndex) -> Iterator[str]:
     header = index.history.header
     current_inputs = {
         (entry.client_id, entry.sequence)
@@ -156,7 +92,7 @@ def _check_retention(index: _Index) -> Iterator[str]:
         if operation.is_final
         for entry in model.lineage
     }
-    attempted_sequences = _RunningMaximum(
+    attempted_sequences = RunningMaximum(
         (operation.client_id, operation.start_s, operation.sequence or 0)
         for operation in index.operations
         if operation.sent and operation.error not in REFUSAL_ERRORS
@@ -174,9 +110,9 @@ def _check_retention(index: _Index) -> Iterator[str]:
             yield f"{_describe(operation)} expired although it is an input of a current model"
 
 
-def _check_exactly_once(index: _Index) -> Iterator[str]:
+def _check_exactly_once(index: HistoryIndex) -> Iterator[str]:
     for operation in index.operations:
-        for commit in _list_commits(operation):
+        for commit in list_commits(operation):
             first = index.commits[commit.client_id, commit.sequence][0]
             if (commit.round_id, commit.digest) != (first.round_id, first.digest):
                 yield f"{_describe(operation)} returned {commit}, but an earlier response had {first}"
@@ -196,7 +132,7 @@ def _check_exactly_once(index: _Index) -> Iterator[str]:
             yield f"model {newer_key} is built on sequence {newer}, which displaced sequence {older}"
 
 
-def _check_never_backward(index: _Index) -> Iterator[str]:
+def _check_never_backward(index: HistoryIndex) -> Iterator[str]:
     first_models: dict[tuple[str, int], ModelInfo] = {}
     for operation, model in index.models:
         first = first_models.setdefault((model.client_id, model.version), model)
@@ -211,13 +147,13 @@ def _check_never_backward(index: _Index) -> Iterator[str]:
         if operation.kind == "get_lineage" and operation.error == "not_found":
             yield f"{_describe(operation)} did not find version {operation.version}, which was served"
     completions = [item for item in index.history.select_events(Completion) if item.version is not None]
-    returned = _RunningMaximum((item.client_id, item.end_s, item.version or 0) for item in completions)
+    returned = RunningMaximum((item.client_id, item.end_s, item.version or 0) for item in completions)
     for item in completions:
         if (item.version or 0) <= (floor := returned.get_maximum(item.client_id, item.start_s)):
             yield f"{item} did not advance beyond version {floor}"
 
 
-def _check_lineage(index: _Index) -> Iterator[str]:
+def _check_lineage(index: HistoryIndex) -> Iterator[str]:
     for operation, model in index.models:
         if operation.received and operation.received.digest != model.digest:
             yield f"{_describe(operation)} returned digest {operation.received.digest}, not {model.digest}"
@@ -243,7 +179,7 @@ def _check_lineage(index: _Index) -> Iterator[str]:
                 yield f"{_describe(operation)} has projection {received.projection}, expected {projection}"
 
 
-def _check_refusal(index: _Index) -> Iterator[str]:
+def _check_refusal(index: HistoryIndex) -> Iterator[str]:
     applied: set[tuple[UploadKey, str]] = {(key, commit.digest) for key, (commit, _) in index.commits.items()}
     for operation in index.operations:
         if operation.kind == "get_upload" and operation.received:
@@ -294,7 +230,7 @@ def compute_outage_s(completion: Completion, outages: Iterable[FaultEvent]) -> f
     )
 
 
-def _check_availability(index: _Index) -> Iterator[str]:
+def _check_availability(index: HistoryIndex) -> Iterator[str]:
     outages = [fault for fault in index.history.select_events(FaultEvent) if not fault.has_quorum]
     for item in index.history.select_events(Completion):
         outage_s = compute_outage_s(item, outages)
@@ -308,7 +244,7 @@ def _check_availability(index: _Index) -> Iterator[str]:
         yield f"{incident.message} (at {incident.time_s:.3f})"
 
 
-def _check_older_reads(index: _Index) -> Iterator[str]:
+def _check_older_reads(index: HistoryIndex) -> Iterator[str]:
     for operation, model in index.models:
         if operation.kind == "get_lineage":
             continue
@@ -322,13 +258,13 @@ def _check_older_reads(index: _Index) -> Iterator[str]:
             yield f"{_describe(operation)} is not labeled stale, but lacks sequence {expected_sequence}"
 
 
-def _check_only_parameters(index: _Index) -> Iterator[str]:
+def _check_only_parameters(index: HistoryIndex) -> Iterator[str]:
     for operation in index.operations:
         if operation.extra_fields:
             yield f"{_describe(operation)} sent {operation.extra_fields} in addition to the parameters"
 
 
-def _check_no_global_model(index: _Index) -> Iterator[str]:
+def _check_no_global_model(index: HistoryIndex) -> Iterator[str]:
     for operation in index.operations:
         received = operation.received if operation.kind == "get_initial_model" else None
         if received and received.digest != index.history.header.initial_digest:
@@ -341,7 +277,7 @@ def _check_no_global_model(index: _Index) -> Iterator[str]:
             yield f"{_describe(operation)} returned a model of {sorted(owners)}"
 
 
-def _check_complete_models(index: _Index) -> Iterator[str]:
+def _check_complete_models(index: HistoryIndex) -> Iterator[str]:
     versions: dict[UploadKey, int] = {}
     for operation, model in index.models:
         if model.omitted_weight > 0:
@@ -351,7 +287,7 @@ def _check_complete_models(index: _Index) -> Iterator[str]:
             yield f"{_describe(operation)} returned version {model.version}, but {key} has {versions[key]}"
 
 
-INVARIANTS: dict[str, Callable[[_Index], Iterator[str]]] = {
+INVARIANTS: dict[str, Callable[[HistoryIndex], Iterator[str]]] = {
     "saved": _check_saved,
     "any_minority": _check_any_minority,
     "retention": _check_retention,
@@ -368,5 +304,5 @@ INVARIANTS: dict[str, Callable[[_Index], Iterator[str]]] = {
 
 
 def check_history(history: History) -> list[Violation]:
-    index = _Index(history)
+    index = HistoryIndex(history)
     return [Violation(name, message) for name, check in INVARIANTS.items() for message in check(index)]

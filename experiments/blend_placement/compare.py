@@ -21,7 +21,7 @@ from broadcast import BroadcastNode
 from similarity import SimilarityNode, SimilarityStandbyNode, assign_homes
 from slices import SliceNode
 
-from fedkin.client.admin import AdminFile
+from fedkin.client.admin_file import AdminFile
 from fedkin.client.transport import Transport
 from fedkin.cluster.config import Member, NodeConfig
 from fedkin.simulation.burst.generator import LoadGenerator

@@ -51,19 +51,19 @@ def flip_bit(path, offset):
 
 
 @pytest.fixture
-def sync_gate(monkeypatch):
+def blocked_sync(monkeypatch):
     """Return an event that every `fdatasync` waits for, and one that is set when the first call starts."""
-    gate, started = threading.Event(), threading.Event()
+    may_continue, started = threading.Event(), threading.Event()
     real_sync = os.fdatasync
 
     def sync_after_gate(descriptor):
         started.set()
-        gate.wait()
+        may_continue.wait()
         real_sync(descriptor)
 
     monkeypatch.setattr(os, "fdatasync", sync_after_gate)
-    yield gate, started
-    gate.set()
+    yield may_continue, started
+    may_continue.set()
 
 
 NUMBERS = st.lists(st.integers(0, 40), max_size=20)
@@ -105,8 +105,8 @@ def test_store_behaves_like_a_dictionary(operations):
         asyncio.run(run_operations(Path(directory)))
 
 
-async def test_write_is_acknowledged_only_after_the_sync_and_shares_it(tmp_path, sync_gate):
-    gate, started = sync_gate
+async def test_write_is_acknowledged_only_after_the_sync_and_shares_it(tmp_path, blocked_sync):
+    may_continue, started = blocked_sync
     store = open_store(tmp_path)
     futures = [store.write(create_key(0), [b"first"])]
     await asyncio.to_thread(started.wait)
@@ -114,15 +114,15 @@ async def test_write_is_acknowledged_only_after_the_sync_and_shares_it(tmp_path,
     futures.pop(1).cancel()
     assert not any(future.done() for future in futures)
     assert create_key(0) not in store
-    gate.set()
+    may_continue.set()
     await asyncio.gather(*futures)
     assert (await store.read(create_key(0))).tobytes() == b"first"
     assert store.size_bytes == 4096 + 8192, "expected two groups"
     await store.close()
 
 
-async def test_queues_are_bounded_and_live_writes_overtake_repair(tmp_path, sync_gate, monkeypatch):
-    gate, started = sync_gate
+async def test_queues_are_bounded_and_live_writes_overtake_repair(tmp_path, blocked_sync, monkeypatch):
+    may_continue, started = blocked_sync
     monkeypatch.setitem(writer.MAX_QUEUED_BYTES, writer.Priority.REPAIR, 4 * 2**20)
     store = open_store(tmp_path)
     first = store.write(create_key(100), [b"first"])
@@ -134,7 +134,7 @@ async def test_queues_are_bounded_and_live_writes_overtake_repair(tmp_path, sync
     completion_order = []
     for future in [*repairs, live]:
         future.add_done_callback(completion_order.append)
-    gate.set()
+    may_continue.set()
     await asyncio.gather(first, live, *repairs)
     assert completion_order.index(live) == 1
     await store.close()

@@ -42,11 +42,11 @@ class InterruptingAdmin(AdminClient):
         self.trigger = trigger
         self.is_interrupted = False
 
-    def _fetch(self, request):
-        return self._call(request, lambda: AdminClient._fetch(self, request))
+    def _fetch_response(self, request):
+        return self._call(request, lambda: AdminClient._fetch_response(self, request))
 
-    def _send(self, request, message_type):
-        return self._call(request, lambda: AdminClient._send(self, request, message_type))
+    def _fetch_message(self, request, message_type):
+        return self._call(request, lambda: AdminClient._fetch_message(self, request, message_type))
 
     def _call(self, request, send):
         if not self.is_interrupted:

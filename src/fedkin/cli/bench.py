@@ -11,7 +11,7 @@ import msgspec
 
 from fedkin.cli.bench_options import add_load_options, list_failing_nodes
 from fedkin.cli.parameter_types import EXISTING_FILE, POSITIVE_INTEGER
-from fedkin.client.admin import load_admin_file
+from fedkin.client.admin_file import load_admin_file
 from fedkin.protocol.messages import FederationSettings
 from fedkin.simulation.burst.report import create_report, format_report
 from fedkin.simulation.burst.results import RunResult, merge_results
@@ -100,9 +100,8 @@ def run_burst(
         raise click.UsageError("--concurrency has no peak, so --fault needs --fault-at")
     if repeat_count > 1 and (start_time or results_file):
         raise click.UsageError("--start-at and --results describe one burst, so omit --repeats")
-    signal.signal(
-        signal.SIGTERM, signal.default_int_handler
-    )  # Deletes the local cluster's files, like Ctrl-C.
+    # SIGTERM deletes the local cluster's files, like Ctrl-C.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     is_successful = True
     with contextlib.ExitStack() as stack:
         if admin_file is None:

@@ -12,12 +12,12 @@ from fedkin.cli.admin_options import json_option, pass_admin_client, print_json,
 from fedkin.cli.parameter_types import DIRECTORY_PATH
 from fedkin.client.admin import AdminClient
 from fedkin.client.change_log import get_change_log_path
-from fedkin.cluster.config import MAX_NODE_COUNT, Member, is_loopback, load_config
+from fedkin.cluster.config import Member, is_loopback, load_config
 from fedkin.cluster.local_nodes import LocalNodes
 from fedkin.cluster.membership_state import write_bootstrap_marker
 from fedkin.cluster.provision import ClusterDirectory, create_member
 from fedkin.protocol.files import write_atomically
-from fedkin.protocol.messages import ClusterStatus
+from fedkin.protocol.messages import MAX_NODE_COUNT, ClusterStatus
 
 DEFAULT_PORT = 7400
 

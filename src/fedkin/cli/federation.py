@@ -1,11 +1,7 @@
 """`fedkin federation`: create, list, show, configure and delete federations. See also `transfer`."""
 
-import contextlib
-import functools
 import math
-import re
 import typing
-from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -14,22 +10,17 @@ import msgspec
 
 from fedkin.cli import transfer
 from fedkin.cli.admin_options import json_option, pass_admin_client, print_json, print_table
+from fedkin.cli.catalog import create_forecaster_parameters, register_appended_products
 from fedkin.cli.parameter_types import EXISTING_FILE
+from fedkin.cli.settings_options import pass_settings
 from fedkin.cli.table_options import pass_catalog_options
 from fedkin.client.admin import AdminClient
 from fedkin.protocol.errors import ConfigurationError, InvalidUploadError
 from fedkin.protocol.messages import (
-    MAX_CATALOG_FINGERPRINT_COUNT,
     FederationInfo,
     FederationSettings,
-    WeightingRule,
 )
 from fedkin.protocol.schema import MAX_PAYLOAD_BYTES, Encoding, Parameters, load_parameters
-
-if typing.TYPE_CHECKING:
-    from fedkin.forecast.catalog import Catalog
-
-_UNITS_S = {"d": 86_400, "h": 3600, "m": 60, "s": 1}
 
 
 @click.group()
@@ -39,68 +30,6 @@ def command() -> None:
 
 for transfer_command in transfer.COMMANDS:
     command.add_command(transfer_command)
-
-
-def _parse_duration(context: click.Context, option: click.Parameter, text: str | None) -> float | None:
-    if text is None:
-        return None
-    if not (match := re.fullmatch(r"(\d{1,10}(?:\.\d+)?) ?([dhms])", text)):
-        raise click.BadParameter(f"{text!r} is not a number with the unit s, m, h or d, such as 36h")
-    return float(match[1]) * _UNITS_S[match[2]]
-
-
-def _parse_rule_parameters(
-    context: click.Context, option: click.Parameter, texts: tuple[str, ...]
-) -> dict[str, float] | None:
-    parameters = {}
-    for text in texts:
-        name, _, value = text.partition("=")
-        try:
-            parameters[name] = float(value)
-        except ValueError:
-            parameters[name] = math.nan
-        if not math.isfinite(parameters[name]):
-            raise click.BadParameter(f"{text!r} is not NAME=NUMBER")
-    return parameters or None
-
-
-def _pass_settings(callback: Callable[..., None]) -> Callable[..., None]:
-    """Add one option per setting, and pass those that were given as the dictionary `settings`."""
-
-    @click.option(
-        "--weighting-rule",
-        type=click.Choice(typing.get_args(WeightingRule)),
-        help="How uploads are weighted.",
-    )
-    @click.option("--neighbor-count", type=int, help="Largest number of neighbors in a model.")
-    @click.option(
-        "--rule-parameter",
-        "rule_parameters",
-        multiple=True,
-        metavar="NAME=NUMBER",
-        callback=_parse_rule_parameters,
-        help="Parameter of the fedamp or fedaghn rule. Repeatable; those not given take their defaults.",
-    )
-    @click.option(
-        "--upload-retention",
-        "upload_retention_s",
-        metavar="DURATION",
-        callback=_parse_duration,
-        help="How long an upload's bytes stay at least, such as 24h.",
-    )
-    @click.option(
-        "--history-retention",
-        "history_retention_s",
-        metavar="DURATION",
-        callback=_parse_duration,
-        help="How long receipts and lineages stay, such as 90d.",
-    )
-    @functools.wraps(callback)
-    def call_with_settings(admin: AdminClient, **arguments: Any) -> None:
-        options = {name: arguments.pop(name, None) for name in FederationSettings.__struct_fields__}
-        callback(admin, {name: value for name, value in options.items() if value is not None}, **arguments)
-
-    return call_with_settings
 
 
 @command.command("create")
@@ -129,7 +58,7 @@ def _pass_settings(callback: Callable[..., None]) -> Callable[..., None]:
 )
 @pass_catalog_options
 @pass_admin_client
-@_pass_settings
+@pass_settings
 def create_federation(
     admin: AdminClient,
     settings: dict[str, Any],
@@ -142,9 +71,7 @@ def create_federation(
 ) -> None:
     """Create a federation from --parameters or --catalog. Repeating the command changes nothing."""
     if catalog_file and not parameters_file:
-        parameters = _create_forecaster_parameters(
-            catalog_file, catalog_options, product_capacity, model_size
-        )
+        parameters = create_forecaster_parameters(catalog_file, catalog_options, product_capacity, model_size)
         settings.setdefault("encoding", "int8")
     elif parameters_file and not (catalog_file or product_capacity or model_size):
         parameters = _read_parameters(parameters_file)
@@ -156,7 +83,7 @@ def create_federation(
 @command.command("configure")
 @click.argument("name")
 @pass_admin_client
-@_pass_settings
+@pass_settings
 def configure_federation(admin: AdminClient, settings: dict[str, Any], name: str) -> None:
     """Change settings while the federation runs. A shorter retention deletes older data for good."""
     if not settings:
@@ -173,23 +100,7 @@ def extend_catalog(
     admin: AdminClient, name: str, catalog_file: Path, catalog_options: dict[str, Any]
 ) -> None:
     """Register the products that were appended to the catalog, so that stores share their parameters."""
-    with _require_forecaster():
-        from fedkin.forecast.catalog import FINGERPRINT_NAME, decode_fingerprint
-        from fedkin.forecast.model import get_product_capacity
-    catalog = _read_catalog(catalog_file, catalog_options)
-    parameters = admin.get_initial_parameters(name)
-    if FINGERPRINT_NAME not in parameters:
-        raise ConfigurationError(f"federation {name!r} was not created with --catalog")
-    fingerprints = admin.get_federation(name).settings.catalog_fingerprints or ()
-    latest = decode_fingerprint(fingerprints[-1]) if fingerprints else parameters[FINGERPRINT_NAME]
-    if added_count := len(catalog) - catalog.check_fingerprint(latest):
-        fingerprints = (*fingerprints, catalog.create_fingerprint().tobytes().hex())
-        admin.update_settings(name, {"catalog_fingerprints": fingerprints[-MAX_CATALOG_FINGERPRINT_COUNT:]})
-    click.echo(f"Registered {added_count:,} new products with federation {name}")
-    if len(catalog) > (capacity := get_product_capacity(parameters)):
-        click.echo(
-            f"Only the first {capacity:,} are shared: a larger --product-capacity needs a new federation"
-        )
+    register_appended_products(admin, name, catalog_file, catalog_options)
 
 
 @command.command("delete")
@@ -249,35 +160,6 @@ def _read_parameters(path: Path) -> Parameters:
         return load_parameters(path.read_bytes())
     except InvalidUploadError as error:
         raise ConfigurationError(f"{path}: {error}") from error
-
-
-@contextlib.contextmanager
-def _require_forecaster() -> Iterator[None]:
-    try:
-        yield
-    except ModuleNotFoundError as error:
-        raise ConfigurationError(
-            f"a catalog needs the module {error.name!r}: install fedkin with the extra [all]"
-        ) from error
-
-
-def _read_catalog(path: Path, options: dict[str, Any]) -> "Catalog":
-    from fedkin.forecast.catalog import read_catalog
-
-    catalog = read_catalog(path, **options)
-    click.echo(f"Read {len(catalog):,} products from {path}, under the header {catalog.header!r}")
-    return catalog
-
-
-def _create_forecaster_parameters(
-    path: Path, catalog_options: dict[str, Any], product_capacity: int | None, model_size: Any
-) -> Parameters:
-    with _require_forecaster():
-        from fedkin.forecast.catalog import FINGERPRINT_NAME
-        from fedkin.forecast.model import create_initial_parameters
-    catalog = _read_catalog(path, catalog_options)
-    parameters = create_initial_parameters(len(catalog), product_capacity=product_capacity, size=model_size)
-    return parameters | {FINGERPRINT_NAME: catalog.create_fingerprint()}
 
 
 def _count_parameters(federation: FederationInfo) -> int:

@@ -1,7 +1,5 @@
 """The commands of `fedkin federation` that back up, restore and move a federation."""
 
-import time
-from collections.abc import Callable
 from pathlib import Path
 
 import click
@@ -22,22 +20,20 @@ from fedkin.protocol.admin import RestoreGap
 from fedkin.protocol.errors import FedkinError
 from fedkin.protocol.transfer import ExportSummary
 
-_PROGRESS_INTERVAL_S = 5.0
-
 
 @click.command("backup")
 @click.argument("name")
 @click.argument("file", type=FILE_PATH)
 @pass_admin_client
-def back_up(admin: AdminClient, name: str, file: Path) -> None:
+def write_backup(admin: AdminClient, name: str, file: Path) -> None:
     """Write a consistent copy of a running federation to FILE. An old FILE stays until it is complete."""
-    summary = back_up_federation(admin, name, file, _create_progress_printer())
+    summary = back_up_federation(admin, name, file, _print_progress)
     click.echo(f"Wrote {file} ({file.stat().st_size:,} bytes): {_describe_summary(name, summary)}")
 
 
 @click.command("verify-backup")
 @click.argument("file", type=EXISTING_FILE)
-def verify(file: Path) -> None:
+def check_backup(file: Path) -> None:
     """Check every byte of a backup, without a cluster."""
     definition, summary = verify_backup(file)
     click.echo(f"{file} is intact: {_describe_summary(definition.name, summary)}")
@@ -46,7 +42,7 @@ def verify(file: Path) -> None:
 @click.command("restore")
 @click.argument("file", type=EXISTING_FILE)
 @pass_admin_client
-def restore(admin: AdminClient, file: Path) -> None:
+def restore_backup(admin: AdminClient, file: Path) -> None:
     """Import a backup into a cluster of any size. Repeat the command to continue after an interruption."""
     name = restore_federation(admin, file)
     click.echo(f"Restored federation {name}")
@@ -60,7 +56,7 @@ def restore(admin: AdminClient, file: Path) -> None:
 @click.option("--confirm", metavar="NAME", help="The name again, instead of the prompt.")
 @click.option("--undelete", is_flag=True, help="Resume it although it was deleted after the backup.")
 @pass_admin_client
-def resume(admin: AdminClient, name: str, confirm: str | None, undelete: bool) -> None:
+def resume_federation(admin: AdminClient, name: str, confirm: str | None, undelete: bool) -> None:
     """Repeat the logged credential changes that a restored federation lacks, and let it serve."""
     if admin.get_federation(name).phase == "suspended":
         _print_missing_data(admin, name)
@@ -102,7 +98,7 @@ def show_restore_report(admin: AdminClient, name: str, as_json: bool) -> None:
 )
 @client_route_options
 @pass_admin_client
-def move(
+def run_move(
     admin: AdminClient,
     name: str,
     destination_file: Path,
@@ -118,9 +114,7 @@ def move(
     with AdminClient.from_file(destination_file) as destination:
         urls, ca_certificate = choose_client_route(destination, endpoints, ca_file, system_ca)
         try:
-            result = move_federation(
-                admin, destination, name, urls, ca_certificate, _create_progress_printer()
-            )
+            result = move_federation(admin, destination, name, urls, ca_certificate, _print_progress)
         except FedkinError as error:
             if error.is_retryable:
                 click.echo("The move is not finished. Repeat the command to continue it.", err=True)
@@ -135,19 +129,11 @@ def move(
     )
 
 
-COMMANDS = (back_up, verify, restore, resume, show_restore_report, move)
+COMMANDS = (write_backup, check_backup, restore_backup, resume_federation, show_restore_report, run_move)
 
 
-def _create_progress_printer() -> Callable[[str], None]:
-    printed_at = time.monotonic()
-
-    def print_progress(text: str) -> None:
-        nonlocal printed_at
-        if not text.startswith("Read ") or time.monotonic() - printed_at > _PROGRESS_INTERVAL_S:
-            printed_at = time.monotonic()
-            click.echo(text, err=True)
-
-    return print_progress
+def _print_progress(text: str) -> None:
+    click.echo(text, err=True)
 
 
 def _print_missing_data(admin: AdminClient, name: str) -> None:

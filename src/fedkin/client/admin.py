@@ -4,12 +4,13 @@ import os
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Annotated, Any, Literal, Self, TypeVar
+from typing import Any, Self, TypeVar
 from urllib.parse import urlencode
 
 import msgspec
 from numpy.typing import ArrayLike
 
+from fedkin.client.admin_file import load_admin_file
 from fedkin.client.change_log import (
     Action,
     MissingChanges,
@@ -32,7 +33,6 @@ from fedkin.protocol.admin import (
     Shard,
 )
 from fedkin.protocol.errors import (
-    ConfigurationError,
     ConflictError,
     InvalidRequestError,
     NotFoundError,
@@ -55,24 +55,6 @@ T = TypeVar("T")
 
 DEFAULT_TIMEOUT_S = 30.0
 _CONCURRENT_REBUILD_COUNT = 4
-
-
-class AdminFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The content of `admin.toml`."""
-
-    format_version: Literal[1]
-    endpoints: Annotated[list[str], msgspec.Meta(min_length=1)]
-    admin_token: str
-    ca_certificate: str | None = None
-
-
-def load_admin_file(path: str | os.PathLike[str]) -> AdminFile:
-    try:
-        return msgspec.toml.decode(Path(path).read_text("utf-8-sig"), type=AdminFile)
-    except (OSError, ValueError, msgspec.DecodeError) as error:
-        raise ConfigurationError(
-            f"cannot read the admin file {path} (expected the admin.toml from 'fedkin cluster'): {error}"
-        ) from error
 
 
 class AdminClient:
@@ -123,9 +105,9 @@ class AdminClient:
     ) -> FederationInfo:
         """Create a federation whose schema and initial parameters are those of `parameters`."""
         schema = Schema.from_parameters(parameters)
-        query = urlencode({"settings": _encode_settings(settings or FederationSettings())})
+        query = urlencode({"settings": msgspec.json.encode(settings or FederationSettings())})
         request = Request("PUT", f"{_get_path(name)}?{query}", [schema.header, schema.pack(parameters)])
-        return self._send(request, FederationInfo)
+        return self._fetch_message(request, FederationInfo)
 
     def update_settings(self, name: str, settings: FederationSettings | Mapping[str, Any]) -> FederationInfo:
         """Replace all settings but the encoding, or with a mapping only those that it names."""
@@ -133,24 +115,25 @@ class AdminClient:
             settings = {
                 key: value for key, value in msgspec.to_builtins(settings).items() if key != "encoding"
             }
-        request = Request(
-            "PATCH", f"{_get_path(name)}/settings", [_encode_settings(settings)], "application/json"
-        )
-        return self._send(request, FederationInfo)
+        message = settings if isinstance(settings, FederationSettings) else dict(settings)
+        request = _create_json_request("PATCH", f"{_get_path(name)}/settings", message)
+        return self._fetch_message(request, FederationInfo)
 
     def delete_federation(self, name: str, *, confirm: str) -> None:
         """Delete a federation and all of its data irreversibly. `confirm` must be `name` again."""
-        self._fetch(Request("DELETE", f"{_get_path(name)}?{urlencode({'confirm': confirm})}"))
+        self._fetch_response(Request("DELETE", f"{_get_path(name)}?{urlencode({'confirm': confirm})}"))
         self._log_change(name, "delete", {})
 
     def get_federation(self, name: str) -> FederationInfo:
-        return self._send(Request("GET", _get_path(name)), FederationInfo)
+        return self._fetch_message(Request("GET", _get_path(name)), FederationInfo)
 
     def get_initial_parameters(self, name: str) -> Parameters:
-        return load_parameters(bytes(self._fetch(Request("GET", f"{_get_path(name)}/parameters")).body))
+        return load_parameters(
+            bytes(self._fetch_response(Request("GET", f"{_get_path(name)}/parameters")).body)
+        )
 
     def list_federations(self) -> list[FederationInfo]:
-        return self._send(Request("GET", "/v1/federations"), list[FederationInfo])
+        return self._fetch_message(Request("GET", "/v1/federations"), list[FederationInfo])
 
     def enroll_clients(self, federation: str, client_ids: Iterable[str]) -> list[Credentials]:
         """Enroll new clients and return their credentials. Only the tokens' hashes leave this process."""
@@ -178,7 +161,7 @@ class AdminClient:
         self._set_token_hashes(federation, token_hashes, replace)
 
     def revoke_client(self, federation: str, client_id: str) -> None:
-        self._fetch(Request("DELETE", f"{_get_path(federation, client_id)}/credential"))
+        self._fetch_response(Request("DELETE", f"{_get_path(federation, client_id)}/credential"))
         self._log_change(federation, "set_credentials", {client_id: None})
 
     def erase_client(self, federation: str, client_id: str, *, confirm: str) -> list[str]:
@@ -187,11 +170,11 @@ class AdminClient:
         `confirm` must be `client_id` again. Return the ids of the clients whose models were rebuilt.
         """
         path = f"{_get_path(federation, client_id)}/data?{urlencode({'confirm': confirm})}"
-        dependent_ids = self._send(Request("DELETE", path), list[str])
+        dependent_ids = self._fetch_message(Request("DELETE", path), list[str])
         self._log_change(federation, "erase", {client_id: None})
 
         def rebuild_model(dependent_id: str) -> None:
-            self._fetch(Request("GET", f"{_get_path(federation, dependent_id)}/model"))
+            self._fetch_response(Request("GET", f"{_get_path(federation, dependent_id)}/model"))
 
         with ThreadPoolExecutor(_CONCURRENT_REBUILD_COUNT) as executor:
             list(executor.map(rebuild_model, dependent_ids))
@@ -225,19 +208,18 @@ class AdminClient:
             self.change_phase(name, PhaseChange(status.generation, "active"))
 
     def get_restore_report(self, name: str) -> RestoreReport:
-        body = self._fetch(Request("GET", f"{_get_path(name)}/restore-report")).body
+        body = self._fetch_response(Request("GET", f"{_get_path(name)}/restore-report")).body
         if body == b"null":
             raise NotFoundError(f"federation {name!r} was not restored in this cluster")
         return decode_json(body, RestoreReport)
 
     def get_phase(self, name: str) -> PhaseStatus:
-        return self._send(Request("GET", f"{_get_path(name)}/phase"), PhaseStatus)
+        return self._fetch_message(Request("GET", f"{_get_path(name)}/phase"), PhaseStatus)
 
     def change_phase(self, name: str, change: PhaseChange) -> PhaseStatus:
-        request = Request(
-            "PUT", f"{_get_path(name)}/phase", [msgspec.json.encode(change)], "application/json"
+        return self._fetch_message(
+            _create_json_request("PUT", f"{_get_path(name)}/phase", change), PhaseStatus
         )
-        return self._send(request, PhaseStatus)
 
     def send_transfer_message(
         self,
@@ -250,7 +232,7 @@ class AdminClient:
     ) -> T:
         """Make one request of `fedkin.client.transfer`."""
         body = [] if message is None else [msgspec.msgpack.encode(message)]
-        response = self._fetch(
+        response = self._fetch_response(
             Request(method, f"{_get_path(name)}/{route}", body, MSGPACK_TYPE, endpoint_offset)
         )
         try:
@@ -263,19 +245,19 @@ class AdminClient:
         clients: list[ClientSummary] = []
         while True:
             path = f"{_get_path(federation)}/clients?offset={len(clients)}&limit={MAX_CLIENT_PAGE_SIZE}"
-            page = self._send(Request("GET", path), list[ClientSummary])
+            page = self._fetch_message(Request("GET", path), list[ClientSummary])
             clients += page
             if len(page) < MAX_CLIENT_PAGE_SIZE:
                 return clients
 
     def get_cluster_status(self) -> ClusterStatus:
-        return self._send(Request("GET", "/v1/cluster"), ClusterStatus)
+        return self._fetch_message(Request("GET", "/v1/cluster"), ClusterStatus)
 
     def get_client_status(self, federation: str, client_id: str) -> ClientStatus:
-        return self._send(Request("GET", _get_path(federation, client_id)), ClientStatus)
+        return self._fetch_message(Request("GET", _get_path(federation, client_id)), ClientStatus)
 
     def get_lineage(self, federation: str, client_id: str, version: int) -> ModelInfo:
-        return self._send(
+        return self._fetch_message(
             Request("GET", f"{_get_path(federation, client_id)}/models/{version:d}/lineage"), ModelInfo
         )
 
@@ -289,14 +271,16 @@ class AdminClient:
 
     def get_stored_upload(self, federation: str, client_id: str, sequence: int) -> Parameters:
         """Return the tensors of a retained upload in the federation's encoding."""
-        response = self._fetch(Request("GET", f"{_get_path(federation, client_id)}/uploads/{sequence:d}"))
+        response = self._fetch_response(
+            Request("GET", f"{_get_path(federation, client_id)}/uploads/{sequence:d}")
+        )
         return load_parameters(bytes(response.body))
 
     def get_schema(self, federation: str, client_id: str) -> Schema:
         """Return the schema of the federation's payloads. `client_id` is any of its clients."""
-        if federation not in self._schemas:  # A schema never changes, and a name is never reused.
+        if federation not in self._schemas:
             request = Request("GET", f"{_get_path(federation, client_id)}/initial-model")
-            _, self._schemas[federation] = self._run(
+            _, self._schemas[federation] = self._send_request(
                 request, lambda response: parse_model(response.body, client_id, None)
             )
         return self._schemas[federation]
@@ -312,7 +296,7 @@ class AdminClient:
             f"/v1/cluster/uploads?after_upload_id={after_upload_id:d}&limit={limit:d}"
             f"&shard_index={shard.index:d}&shard_count={shard.count:d}"
         )
-        return self._send(Request("GET", path, endpoint_offset=shard.index), list[FragmentReport])
+        return self._fetch_message(Request("GET", path, endpoint_offset=shard.index), list[FragmentReport])
 
     def close(self) -> None:
         run_blocking(self._transport.close())
@@ -327,20 +311,20 @@ class AdminClient:
         items, path = list(token_hashes.items()), f"{_get_path(federation)}/credentials"
         for start in range(0, len(items), MAX_CREDENTIAL_COUNT):
             update = CredentialsUpdate(dict(items[start : start + MAX_CREDENTIAL_COUNT]), replace)
-            self._fetch(Request("POST", path, [msgspec.json.encode(update)], "application/json"))
+            self._fetch_response(_create_json_request("POST", path, update))
             self._log_change(federation, "set_credentials" if replace else "enroll", update.token_hashes)
 
     def _log_change(self, federation: str, action: Action, token_hashes: Mapping[str, str | None]) -> None:
         if self.change_log_path:
             append_change(self.change_log_path, federation, action, token_hashes)
 
-    def _send(self, request: Request, message_type: type[T]) -> T:
-        return self._run(request, lambda response: decode_json(response.body, message_type))
+    def _fetch_message(self, request: Request, message_type: type[T]) -> T:
+        return self._send_request(request, lambda response: decode_json(response.body, message_type))
 
-    def _fetch(self, request: Request) -> Response:
-        return self._run(request, lambda response: response)
+    def _fetch_response(self, request: Request) -> Response:
+        return self._send_request(request, lambda response: response)
 
-    def _run(self, request: Request, parse: Callable[[Response], T]) -> T:
+    def _send_request(self, request: Request, parse: Callable[[Response], T]) -> T:
         request.accepts_encoded = True
         return run_blocking(self._transport.send(request, parse))
 
@@ -353,5 +337,5 @@ def _get_path(federation: str, client_id: str | None = None) -> str:
     return f"/v1/federations/{federation}/clients/{client_id}"
 
 
-def _encode_settings(settings: FederationSettings | Mapping[str, Any]) -> bytes:
-    return msgspec.json.encode(settings if isinstance(settings, FederationSettings) else dict(settings))
+def _create_json_request(method: str, path: str, message: object) -> Request:
+    return Request(method, path, [msgspec.json.encode(message)], "application/json")

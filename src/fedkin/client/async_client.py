@@ -12,14 +12,14 @@ from numpy.typing import ArrayLike
 
 from fedkin.client.credentials import Credentials, load_credentials
 from fedkin.client.following import FollowingTransport
-from fedkin.client.model import Model, parse_model
+from fedkin.client.model import Model
 from fedkin.client.model_cache import ModelCache
 from fedkin.client.own_rows import OwnRows
 from fedkin.client.parameters import convert_to_arrays
 from fedkin.client.state import StateDirectory
 from fedkin.client.transport import DEFAULT_TIMEOUT_S, Request, Response, decode_json
+from fedkin.client.verification import check_receipt, check_status, parse_any_version, parse_current_model
 from fedkin.protocol.errors import (
-    ConfigurationError,
     EncodingRequiredError,
     ExpiredError,
     FedkinError,
@@ -110,9 +110,7 @@ class AsyncClient:
 
     async def get_status(self) -> ClientStatus:
         """Return this client's highest sequence and version in the cluster."""
-        return await self.transport.send(
-            Request("GET", self._path), lambda response: decode_json(response.body, ClientStatus)
-        )
+        return await self._fetch_status()
 
     async def close(self) -> None:
         await self.transport.close()
@@ -196,7 +194,7 @@ class AsyncClient:
         try:
             result: Model | Receipt = await self.transport.send(request, parse, timeout_s=timeout_s)
         except ModelPendingError as error:
-            result = await self._read_pending_model(self._check_receipt(error.receipt))
+            result = await self._read_pending_model(check_receipt(self._directory, error.receipt))
         except FedkinError as error:
             is_sequence_used = isinstance(error, SequenceConflictError | ExpiredError)
             self._is_reconciled &= not is_sequence_used
@@ -235,17 +233,9 @@ class AsyncClient:
         """Compare the state with the cluster's, once: it may be lost, restored or another cluster's."""
         if self._is_reconciled and self._directory.state.tensors:
             return
-        status = await self.transport.send(
-            Request("GET", self._path),
-            lambda response: decode_json(response.body, ClientStatus),
-            timeout_s=timeout_s,
-        )
+        status = await self._fetch_status(timeout_s)
+        check_status(self._directory, status)
         state = self._directory.state
-        if status.version < (state.version or 0) or status.highest_sequence < state.acknowledged_sequence:
-            raise self._create_foreign_state_error(
-                f"it has version {state.version} and sequence {state.acknowledged_sequence}, but the cluster "
-                f"has only version {status.version} and sequence {status.highest_sequence}"
-            )
         if status.restored_sequence is not None:
             await self.transport.accept_any_node_count()
         # After a restore, a client with its own state continues its sequence, which shows what was lost.
@@ -265,6 +255,13 @@ class AsyncClient:
             await self._directory.update(version=status.version, version_digest=None)
         self._is_reconciled = True
 
+    async def _fetch_status(self, timeout_s: float | None = None) -> ClientStatus:
+        return await self.transport.send(
+            Request("GET", self._path),
+            lambda response: decode_json(response.body, ClientStatus),
+            timeout_s=timeout_s,
+        )
+
     async def _read_model(self) -> Model:
         floor = self._directory.state.version
         query = "" if floor is None else f"?min_version={floor}"
@@ -277,7 +274,7 @@ class AsyncClient:
             if cached and response.status == 304:
                 is_stale = response.headers.get("Fedkin-Stale") == "true"
                 return dataclasses.replace(cached[0], is_stale=is_stale, receipt=None), cached[1]
-            result = self._parse_model(response)
+            result = parse_current_model(self._directory, response.body)
             self._received_body = response.body
             return result
 
@@ -300,7 +297,7 @@ class AsyncClient:
     def _load_cached_model(self) -> tuple[Model, Schema] | None:
         """Return None if the cache is missing, corrupt or below the version floor."""
         try:
-            return self._parse_model(Response("", {}, self._model_cache.read_body()))
+            return parse_current_model(self._directory, self._model_cache.read_body())
         except FedkinError:
             return None
 
@@ -310,49 +307,19 @@ class AsyncClient:
     async def _fetch_schema(self, timeout_s: float | None = None) -> Schema:
         """Download and save the initial parameters, which an encoded payload is relative to."""
         request = Request("GET", f"{self._path}/initial-model")
-        _, schema = await self.transport.send(request, self._parse_any_version, timeout_s=timeout_s)
+        _, schema = await self.transport.send(
+            request, lambda response: parse_any_version(self._directory, response.body), timeout_s=timeout_s
+        )
         await self._directory.save_schema(schema)
         return schema
 
-    def _parse_any_version(self, response: Response) -> tuple[Model, Schema]:
-        model, schema = parse_model(response.body, self.credentials.client_id, self._directory.load_schema())
-        if not self._directory.is_compatible(schema):
-            raise self._create_foreign_state_error(
-                "its tensors differ from those of the federation, or its encoding or initial parameters do"
-            )
-        return model, schema
-
-    def _parse_model(self, response: Response) -> tuple[Model, Schema]:
-        state = self._directory.state
-        model, schema = self._parse_any_version(response)
-        if state.version is not None and model.version < state.version:
-            raise UnavailableError(
-                f"model version {model.version} is below the version floor {state.version}"
-            )
-        if model.version == state.version and state.version_digest not in (None, model.digest):
-            raise self._create_foreign_state_error(f"it has another digest for model version {model.version}")
-        return model, schema
-
     def _parse_sync_response(self, response: Response, receipt: Receipt | None = None) -> Model:
-        model, _ = self._parse_model(response)
-        receipt = self._check_receipt(receipt or model.receipt)
+        model, _ = parse_current_model(self._directory, response.body)
+        receipt = check_receipt(self._directory, receipt or model.receipt)
         if not model.lineage or model.lineage[0].sequence < receipt.sequence:
             raise UnavailableError(f"model version {model.version} is older than upload {receipt.sequence}")
         self._received_body = response.body
         return dataclasses.replace(model, receipt=receipt)
 
     def _parse_upload_response(self, response: Response) -> Receipt:
-        return self._check_receipt(decode_json(response.body, Receipt))
-
-    def _check_receipt(self, receipt: Receipt | None) -> Receipt:
-        state = self._directory.state
-        expected = (state.client_id, state.highest_sequence, state.pending_digest)
-        if receipt is None or (receipt.client_id, receipt.sequence, receipt.digest) != expected:
-            raise UnavailableError(f"response has the receipt {receipt}, expected one for {expected}")
-        return receipt
-
-    def _create_foreign_state_error(self, cause: str) -> ConfigurationError:
-        return ConfigurationError(
-            f"state_directory {self._directory.path} was used with another cluster: {cause}. "
-            "If the cluster was replaced on purpose, use an empty state_directory."
-        )
+        return check_receipt(self._directory, decode_json(response.body, Receipt))

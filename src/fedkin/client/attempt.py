@@ -66,6 +66,9 @@ class Response:
     body: bytearray
     status: int = 200
 
+    def list_healthy_endpoints(self) -> list[str]:
+        return self.headers.get("Fedkin-Endpoints", "").replace(",", " ").split()
+
 
 @dataclass(eq=False, slots=True)
 class Attempt:

@@ -74,7 +74,7 @@ class ConnectionPool:
         await asyncio.sleep(0)  # asyncio closes the sockets in its next iteration.
 
 
-class SharedSession:
+class SharedPool:
     """The reference-counted connection pool of one event loop."""
 
     _instances: ClassVar[dict[asyncio.AbstractEventLoop, Self]] = {}

@@ -7,7 +7,7 @@ import threading
 from collections.abc import Coroutine
 from typing import Any, TypeVar
 
-from fedkin.client.connections import SharedSession
+from fedkin.client.connections import SharedPool
 
 T = TypeVar("T")
 
@@ -40,4 +40,4 @@ def run_blocking(coroutine: Coroutine[Any, Any, T]) -> T:
 @atexit.register
 def _close_connections() -> None:
     if os.getpid() in _loops:
-        run_blocking(SharedSession.close_current())
+        run_blocking(SharedPool.close_current())

@@ -13,7 +13,7 @@ from fedkin.client.credentials import Credentials
 from fedkin.client.transport import Request, Response, Transport
 from fedkin.protocol.errors import ConfigurationError, FederationMovedError, UnavailableError
 from fedkin.protocol.files import write_atomically
-from fedkin.protocol.messages import Location
+from fedkin.protocol.messages import MAX_NODE_COUNT, Location
 from fedkin.protocol.schema import compute_digest
 
 T = TypeVar("T")
@@ -21,7 +21,6 @@ T = TypeVar("T")
 FILE_NAME = "endpoints.json"
 MAX_REDIRECT_COUNT = 8
 _REDIRECT_BACKOFF_S = 0.25
-_MAX_NODE_COUNT = 31
 
 _logger = logging.getLogger("fedkin.client")
 
@@ -46,7 +45,7 @@ def merge_endpoints(known: list[str], node_count: int, responder: str, healthy: 
     if (
         responder not in healthy
         or len(healthy) > node_count
-        or not all(u.startswith(scheme) for u in healthy)
+        or not all(url.startswith(scheme) for url in healthy)
     ):
         return known
     if len(healthy) == node_count:
@@ -94,7 +93,7 @@ class FollowingTransport(Transport):
                 # While a federation moves back, its two clusters briefly name each other.
                 await asyncio.sleep(redirect_count * _REDIRECT_BACKOFF_S)
                 continue
-            healthy = response.headers.get("Fedkin-Endpoints", "").replace(",", " ").split()
+            healthy = response.list_healthy_endpoints()
             endpoints = merge_endpoints(learned.endpoints, learned.node_count, response.endpoint, healthy)
             if learned is self._learned and endpoints != learned.endpoints:
                 await self._use_endpoints(replace(learned, endpoints=endpoints))
@@ -103,8 +102,8 @@ class FollowingTransport(Transport):
 
     async def accept_any_node_count(self) -> None:
         """Learn every node from now on. A restored federation can be in a larger cluster."""
-        if self._learned.node_count != _MAX_NODE_COUNT:
-            await self._use_endpoints(replace(self._learned, node_count=_MAX_NODE_COUNT))
+        if self._learned.node_count != MAX_NODE_COUNT:
+            await self._use_endpoints(replace(self._learned, node_count=MAX_NODE_COUNT))
 
     async def _follow_move(self, location: Location) -> None:
         endpoints = location.endpoints

@@ -16,6 +16,7 @@ from fedkin.protocol.schema import (
     Parameters,
     Schema,
     compute_digest,
+    get_payload_start,
     load_parameters,
     view_bytes,
 )
@@ -55,7 +56,7 @@ def parse_model(body: bytearray, client_id: str, schema: Schema | None) -> tuple
     Raises `UnavailableError` if the body is malformed, corrupt or another client's. An encoded model raises
     `EncodingRequiredError` unless `schema` comes from version 0 of its federation.
     """
-    payload_start = 8 + int.from_bytes(body[:8], "little")
+    payload_start = get_payload_start(body)
     metadata = decode_json(body[8:payload_start], _Header).metadata
     envelope_json = metadata.get(METADATA_KEY, "").encode()
     envelope = decode_json(envelope_json, ModelEnvelope)

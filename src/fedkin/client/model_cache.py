@@ -5,6 +5,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from fedkin.client.state import OUTBOX_NAME, StateDirectory
+from fedkin.protocol.schema import get_payload_start
 
 
 class ModelCache:
@@ -28,7 +29,7 @@ class ModelCache:
     def write_body(self, body: bytearray) -> None:
         if self._directory.state.pending_digest is not None:
             return
-        payload_start = 8 + int.from_bytes(body[:8], "little")
+        payload_start = get_payload_start(body)
         with suppress(OSError):
             # Only an upload creates the outbox, because it also syncs the directory.
             _overwrite_file(self._payload_path, memoryview(body)[payload_start:], 0)

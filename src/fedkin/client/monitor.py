@@ -23,9 +23,9 @@ FIRST_PROBE_DELAY_S = 0.3
 MIN_PROBE_INTERVAL_S = 0.2
 MAX_PROBE_INTERVAL_S = 1.0
 PROBE_MARGIN_S = 0.1
-WAVE_INTERVAL_S = 0.5
-FIRST_WAVE_SIZES = (1, 1, 3)
-"""Each first probe of a node is a TLS handshake, so the waves start small. The fourth probes all the rest."""
+PROBE_BATCH_INTERVAL_S = 0.5
+FIRST_PROBE_BATCH_SIZES = (1, 1, 3)
+"""A node's first probe is a TLS handshake, so the batches start small. The fourth probes all the rest."""
 ACCEPT_TIMEOUT_S = 1.5
 PROBE_TIMEOUT_S = 5.0
 
@@ -95,30 +95,30 @@ async def _find_better_endpoint(
     alternatives: Sequence[Endpoint],
     own_probe: asyncio.Task[bool | None],
 ) -> Endpoint | None:
-    """Probe the alternatives in waves until one is ready. Return None if `own_probe` is, or if none is.
+    """Probe the alternatives in batches until one is ready. Return None if `own_probe` is, or if none is.
 
-    While any probe is unanswered, unready endpoints join a later wave again.
+    While any probe is unanswered, unready endpoints join a later batch again.
     """
     load_delay_s = 2 * attempt.response_time_s
     await asyncio.wait([own_probe], timeout=PROBE_MARGIN_S + load_delay_s)
     queue = collections.deque(alternatives)
     probes: dict[asyncio.Task[bool | None], tuple[Endpoint, float]] = {}
-    wave_sizes = itertools.chain(FIRST_WAVE_SIZES, itertools.repeat(len(alternatives)))
-    next_wave_at, started_count = 0.0, 0
+    batch_sizes = itertools.chain(FIRST_PROBE_BATCH_SIZES, itertools.repeat(len(alternatives)))
+    next_batch_at, started_count = 0.0, 0
     try:
         while not (own_probe.done() and own_probe.result()):
             now, are_all_probed = time.monotonic(), started_count >= len(alternatives)
             if own_probe.done() and are_all_probed and not probes:
                 break
-            if now >= next_wave_at or not (probes or are_all_probed):
-                for _ in range(min(next(wave_sizes), len(queue))):
+            if now >= next_batch_at or not (probes or are_all_probed):
+                for _ in range(min(next(batch_sizes), len(queue))):
                     endpoint = queue.popleft()
                     probes[asyncio.create_task(probe_endpoint(pool, endpoint))] = endpoint, now
                     started_count += 1
-                next_wave_at = now + WAVE_INTERVAL_S + load_delay_s
+                next_batch_at = now + PROBE_BATCH_INTERVAL_S + load_delay_s
             tasks = [*probes] if own_probe.done() else [*probes, own_probe]
             done, _ = await asyncio.wait(
-                tasks, timeout=next_wave_at - now, return_when=asyncio.FIRST_COMPLETED
+                tasks, timeout=next_batch_at - now, return_when=asyncio.FIRST_COMPLETED
             )
             for probe in done - {own_probe}:
                 endpoint, started_at = probes.pop(probe)

@@ -42,6 +42,7 @@ U = TypeVar("U")
 ProgressCallback: TypeAlias = Callable[[str], None]
 
 CONCURRENT_BATCH_COUNT = 6
+_PROGRESS_INTERVAL_S = 5.0
 # The pause lasts about as long as the last page before it, so a move waits for a short page.
 _SHORT_PAGE_S = 1.0
 _MAX_CATCH_UP_PAGE_COUNT = 10
@@ -61,6 +62,7 @@ class _Export:
         self.last_upload_id = 0
         self._admin = admin
         self._on_progress = on_progress
+        self._next_report_time = 0.0
 
     def read_page(self) -> Iterator[UploadBatch | PageRows]:
         """Yield the next page's batches, then its rows."""
@@ -72,7 +74,8 @@ class _Export:
             # Bytes that have expired since the page was read may be an input of one of its models.
             is_complete &= len(batch.payloads) == sum(upload.is_retained for upload in batch.uploads)
             yield batch
-        if page.uploads:
+        if page.uploads and time.monotonic() >= self._next_report_time:
+            self._next_report_time = time.monotonic() + _PROGRESS_INTERVAL_S
             self._on_progress(
                 f"Read {page.uploads[-1].ordinal:,} of {page.rows.summary.upload_count:,} uploads"
             )

@@ -11,7 +11,7 @@ import msgspec
 
 from fedkin.client.attempt import Request, Response
 from fedkin.client.call import Call
-from fedkin.client.connections import ConnectionPool, SharedSession
+from fedkin.client.connections import ConnectionPool, SharedPool
 from fedkin.client.endpoints import create_endpoint
 from fedkin.protocol.errors import ConfigurationError, UnavailableError
 
@@ -62,7 +62,7 @@ class Transport:
         self._token = token
         self._keep_alive = keep_alive
         self._on_outage = on_outage
-        self._shared_session: SharedSession | None = None
+        self._shared_pool: SharedPool | None = None
         self.timeout_s = timeout_s
         self._calls: list[Call[Any]] = []
         self._finished_attempt_count = 0
@@ -88,16 +88,16 @@ class Transport:
         if not self._keep_alive:
             async with aclosing(ConnectionPool()) as pool:
                 return await self._run_call(pool, request, parse, timeout_s)
-        if self._shared_session is not None and self._shared_session.loop is not asyncio.get_running_loop():
+        if self._shared_pool is not None and self._shared_pool.loop is not asyncio.get_running_loop():
             await self.close()
-        if self._shared_session is None:
-            self._shared_session = SharedSession.acquire()
-        return await self._run_call(self._shared_session.pool, request, parse, timeout_s)
+        if self._shared_pool is None:
+            self._shared_pool = SharedPool.acquire()
+        return await self._run_call(self._shared_pool.pool, request, parse, timeout_s)
 
     async def close(self) -> None:
-        shared_session, self._shared_session = self._shared_session, None
-        if shared_session is not None:
-            await shared_session.release()
+        shared_pool, self._shared_pool = self._shared_pool, None
+        if shared_pool is not None:
+            await shared_pool.release()
 
     async def _run_call(
         self,
@@ -124,7 +124,7 @@ class Transport:
 
     def _avoid_unhealthy_endpoints(self, response: Response) -> None:
         """Use the node's list of healthy endpoints to reorder the known ones."""
-        healthy_urls = response.headers.get("Fedkin-Endpoints", "").replace(",", " ").split()
+        healthy_urls = response.list_healthy_endpoints()
         if response.endpoint in healthy_urls:
             for endpoint in self._endpoints:
                 if endpoint.url not in healthy_urls:

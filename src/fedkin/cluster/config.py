@@ -8,8 +8,8 @@ from typing import Annotated, Any, Literal
 import msgspec
 
 from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.messages import MAX_NODE_COUNT
 
-MAX_NODE_COUNT = 31
 _MAX_BYTES = 2**62
 
 Host = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9:][A-Za-z0-9.:_-]*\Z", max_length=253)]

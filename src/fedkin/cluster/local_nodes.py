@@ -182,11 +182,8 @@ class LocalNodes:
             for index in range(self.node_count)
         ]
         check_ports(members)
-        # The nodes share this machine's memory and cores.
-        divisor = max(1, self.node_count)
-        defaults = {
-            "cache_bytes": psutil.virtual_memory().total // (2 * divisor),
-        }
+        # The nodes share the memory of one machine.
+        defaults = {"cache_bytes": psutil.virtual_memory().total // (2 * self.node_count)}
         self._files.create(members, tls=tls, node_settings={**defaults, **node_settings})
         configs = self._files.load_configs()
         for config in configs:

@@ -17,6 +17,7 @@ from fedkin.cluster.etcd_leadership import CommitDelays
 from fedkin.cluster.etcd_version import EtcdVersion, check_version
 from fedkin.cluster.membership_state import DiskVersion, StateFile
 from fedkin.cluster.peers import PeerError, Peers
+from fedkin.ledger.durability import get_fault_tolerance
 
 _ANNOUNCE_INTERVAL_S = 1.0
 _CALL_TIMEOUT_S = 1.0
@@ -49,7 +50,7 @@ def has_enough_witnesses(node_count: int, reply_count: int, witness_count: int, 
     f + 1 witnesses intersect the f peers that recorded the last start. With only f witnesses the other f
     peers have failed, so an old disk here would exceed the minority that the cluster tolerates.
     """
-    minority = (node_count - 1) // 2
+    minority = get_fault_tolerance(node_count)
     is_waiting_over = reply_count == node_count - 1 or elapsed_s >= WITNESS_TIMEOUT_S
     return witness_count > minority or (witness_count == minority and is_waiting_over)
 
@@ -104,7 +105,7 @@ class DiskWitness:
 
         Each round is a disk sync and a round trip to every peer, so it also measures `commit_delays`.
         """
-        minority = (self._config.node_count - 1) // 2
+        minority = get_fault_tolerance(self._config.node_count)
         while True:
             await asyncio.sleep(_ANNOUNCE_INTERVAL_S)
             start_time = time.monotonic()

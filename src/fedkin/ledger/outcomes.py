@@ -60,6 +60,6 @@ class Changes:
         self.models += later.models
         self.erased_clients |= later.erased_clients
 
-    def add_client(self, federation: Federation, client: Client, position: int) -> None:
+    def mark_client_changed(self, federation: Federation, client: Client, position: int) -> None:
         client.changed_round_id = federation.get_round_id(position)
         self.clients[federation.name, client.index] = client

@@ -10,6 +10,7 @@ WeightingRule = Literal["adaptive", "fedamp", "fedaghn"]
 Phase = Literal["active", "importing", "suspended", "paused", "moved"]
 """Only an active federation serves clients. It is suspended after a restore, and paused during a move."""
 
+MAX_NODE_COUNT = 31
 MAX_CATALOG_FINGERPRINT_COUNT = 8
 CatalogFingerprints = Annotated[
     tuple[Annotated[str, Meta(pattern="^[0-9a-f]{80}$")], ...], Meta(max_length=MAX_CATALOG_FINGERPRINT_COUNT)

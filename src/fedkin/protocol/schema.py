@@ -84,6 +84,11 @@ def view_bytes(buffer: Buffer) -> Bytes:
     return np.frombuffer(buffer, np.uint8)
 
 
+def get_payload_start(body: bytes | bytearray) -> int:
+    """Return the offset of a body's data section, which follows the header and its 8-byte size."""
+    return 8 + int.from_bytes(body[:8], "little")
+
+
 def compute_digest(payload: Buffer) -> str:
     """Return the hexadecimal BLAKE3 hash of a payload."""
     return blake3.blake3(view_bytes(payload).data).hexdigest()

@@ -14,6 +14,7 @@ import msgspec
 from fedkin.protocol.errors import UnavailableError
 from fedkin.protocol.files import create_directory, sync_directory
 
+QUARANTINE_DIRECTORY_NAME = "damaged"
 _CHECKSUM_BYTES = 4
 _DAMAGE_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 
@@ -78,7 +79,7 @@ def get_marker_path(path: Path) -> Path:
 
 def quarantine_database(path: Path) -> Path:
     """Move the closed database to a directory, which is returned. The marker covers a crash midway."""
-    directory, marker_path = path.with_name("damaged"), get_marker_path(path)
+    directory, marker_path = path.with_name(QUARANTINE_DIRECTORY_NAME), get_marker_path(path)
     create_directory(directory)
     marker_path.touch()
     sync_directory(path.parent)

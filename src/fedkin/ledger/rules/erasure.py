@@ -22,14 +22,14 @@ def apply_erasure(state: LedgerState, changes: Changes, record: ErasureRecord) -
     client.upload, client.model, client.profile, client.has_erased_input = None, None, b"", False
     client.token_hash = None
     client.credential_generation += 1
-    changes.add_client(federation, client, state.cluster.position)
+    changes.mark_client_changed(federation, client, state.cluster.position)
     record_erasure(state, changes, federation, client)
 
     federation.lifecycle.erased_upload_ids += record.upload_ids
     changes.federation_names.add(federation.name)
     for other in _find_dependent_clients(federation, record.upload_ids):
         other.has_erased_input = True
-        changes.add_client(federation, other, state.cluster.position)
+        changes.mark_client_changed(federation, other, state.cluster.position)
     return Outcome(Verdict.APPLIED)
 
 

@@ -79,7 +79,7 @@ def apply_credentials(state: LedgerState, changes: Changes, record: CredentialRe
         client = federation.clients[change.client_id]
         client.token_hash = change.token_hash
         client.credential_generation += 1
-        changes.add_client(federation, client, state.cluster.position)
+        changes.mark_client_changed(federation, client, state.cluster.position)
     return Verdict.APPLIED
 
 

@@ -104,4 +104,4 @@ def _raise_counters(state: LedgerState, changes: Changes, federation: Federation
             changes.models.append(client.model)
         else:
             client.base_version = version
-        changes.add_client(federation, client, position)
+        changes.mark_client_changed(federation, client, position)

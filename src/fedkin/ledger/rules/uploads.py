@@ -42,7 +42,7 @@ def apply_upload(state: LedgerState, changes: Changes, record: UploadRecord) -> 
     client.used_sequences = add_sequence(client.used_sequences, record.sequence)
     if (mark := client.restore_mark) and mark.next_sequence is None and record.sequence > mark.sequence:
         client.restore_mark = replace(mark, next_sequence=record.sequence)
-    changes.add_client(federation, client, cluster.position)
+    changes.mark_client_changed(federation, client, cluster.position)
     displaced_upload = client.upload
     if displaced_upload and displaced_upload.sequence > upload.sequence:
         return Outcome(Verdict.APPLIED, upload)
@@ -62,7 +62,7 @@ def apply_model(state: LedgerState, changes: Changes, record: ModelRecord) -> Ou
     if not (model := _add_model(state, changes, federation, client, client.upload, record.blend)):
         return Outcome(Verdict.INPUT_EXPIRED)
     client.profile = record.profile
-    changes.add_client(federation, client, state.cluster.position)
+    changes.mark_client_changed(federation, client, state.cluster.position)
     return Outcome(Verdict.APPLIED, model=model)
 
 

@@ -1,4 +1,4 @@
-"""Quantiles of the bland-model signals over a fleet, for the dashboard and for Prometheus."""
+"""Quantiles of the signals of the models in a fleet, for the dashboard and for Prometheus."""
 
 import asyncio
 import itertools

@@ -120,8 +120,7 @@ class AdminRoutes:
         limit = request.get_integer(
             "limit", minimum=1, maximum=MAX_CLIENT_PAGE_SIZE, default=MAX_CLIENT_PAGE_SIZE
         )
-        await self._node.admin.get_federation(name)  # A linearizable read, so the state below is current.
-        clients = self._node.context.state.federations[name].clients_by_index[offset : offset + limit]
+        clients = (await self._node.admin.read_federation(name)).clients_by_index[offset : offset + limit]
         return create_json_response(list(map(summarize_client, clients)))
 
     @route("DELETE", CLIENT_PATH + "/credential", "admin", None)

@@ -134,7 +134,7 @@ class Admission:
         size_bytes = min(max(size_bytes, MIN_REQUEST_BYTES), self._max_admitted_bytes)
         if client_key is not None and not is_repeated:
             self._check_client_limits(client_key)
-        if cause := self._make_room(kind, size_bytes):
+        if cause := self._free_capacity(kind, size_bytes):
             raise QueueFullError(cause, self.reserve_retry_delay_s(kind))
         reservation = Reservation(client_key, kind, size_bytes)
         self._update_totals(reservation, 1)
@@ -194,7 +194,7 @@ class Admission:
         timely_count = MAX_QUEUE_DELAY_S / max(self._retry_schedules[kind].service_interval_s, 1e-6)
         return int(min(MAX_PROCESSING_COUNTS[kind], max(2 * MIN_QUEUED_COUNT, timely_count)))
 
-    def _make_room(self, kind: RequestKind, size_bytes: int) -> str | None:
+    def _free_capacity(self, kind: RequestKind, size_bytes: int) -> str | None:
         """Abort slow bodies as necessary. Return the reason if the request cannot be admitted."""
         if len(self._processing[kind]) >= (limit := self._get_processing_limit(kind)):
             return f"node is processing its limit of {limit} {kind} requests"

@@ -96,7 +96,7 @@ class DashboardRoutes:
 
     @route("GET", FEDERATION_PATH + "/signals", "admin", FleetSignals)
     async def get_fleet_signals(self, request: Request) -> Response:
-        """Get fleet-wide quantiles of the signals that expose bland or isolated models."""
+        """Get fleet-wide quantiles of the signals that expose over-averaged or isolated models."""
         return create_json_response(await self._signals.get_fleet_signals(request.get_name("federation")))
 
     @route("GET", CLIENT_PATH + "/history", "admin", ClientHistory, query=("max_version", "end_s", "limit"))

@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable
 import structlog
 
 from fedkin.cluster.etcd_purge import purge_etcd_files
+from fedkin.ledger.database.damage import QUARANTINE_DIRECTORY_NAME
 from fedkin.ledger.embedded_log import EmbeddedLog
 from fedkin.ledger.log import LogUnavailableError
 from fedkin.protocol.files import write_atomically
@@ -59,7 +60,9 @@ async def _purge_files(
         tasks.create_task(_purge_log(context, context.state.cluster.position))
         while not await asyncio.to_thread(context.replica.database.purge_deleted_bytes):
             await asyncio.sleep(_RETRY_DELAY_S)
-    await asyncio.to_thread(shutil.rmtree, context.config.data_path / "damaged", ignore_errors=True)
+    await asyncio.to_thread(
+        shutil.rmtree, context.config.data_path / QUARANTINE_DIRECTORY_NAME, ignore_errors=True
+    )
 
 
 async def _purge_log(context: NodeContext, position: int) -> None:

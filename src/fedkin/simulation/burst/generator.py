@@ -9,8 +9,8 @@ import zlib
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 
-from fedkin.client.admin import AdminFile
-from fedkin.client.connections import SharedSession
+from fedkin.client.admin_file import AdminFile
+from fedkin.client.connections import SharedPool
 from fedkin.client.model import Model, parse_model
 from fedkin.client.transport import Request, Response, Transport
 from fedkin.protocol.errors import FedkinError, ModelPendingError, UnavailableError
@@ -54,7 +54,7 @@ class LoadGenerator:
     ) -> Measurements:
         """Start at the Unix time `start_time`. With `concurrency`, ignore the operations' times."""
         self._start_time = time.monotonic() + start_time - time.time()
-        pool = SharedSession.acquire()  # Keeps idle connections open between operations.
+        pool = SharedPool.acquire()  # Keeps idle connections open between operations.
         gc.freeze()
         async with run_proxies(self._target.endpoints) as self._proxies:
             await asyncio.sleep(-self._get_time())

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from prometheus_client.parser import text_string_to_metric_families
 
-from fedkin.client.admin import AdminFile
+from fedkin.client.admin_file import AdminFile
 from fedkin.client.transport import Request, Transport
 from fedkin.protocol.errors import FedkinError
 from fedkin.simulation.burst.results import NodeUsage

@@ -1,0 +1,80 @@
+"""The options for a federation's settings."""
+
+import functools
+import math
+import re
+import typing
+from collections.abc import Callable
+from typing import Any
+
+import click
+
+from fedkin.client.admin import AdminClient
+from fedkin.protocol.messages import (
+    FederationSettings,
+    WeightingRule,
+)
+
+_UNITS_S = {"d": 86_400, "h": 3600, "m": 60, "s": 1}
+
+
+def _parse_duration(context: click.Context, option: click.Parameter, text: str | None) -> float | None:
+    if text is None:
+        return None
+    if not (match := re.fullmatch(r"(\d{1,10}(?:\.\d+)?) ?([dhms])", text)):
+        raise click.BadParameter(f"{text!r} is not a number with the unit s, m, h or d, such as 36h")
+    return float(match[1]) * _UNITS_S[match[2]]
+
+
+def _parse_rule_parameters(
+    context: click.Context, option: click.Parameter, texts: tuple[str, ...]
+) -> dict[str, float] | None:
+    parameters = {}
+    for text in texts:
+        name, _, value = text.partition("=")
+        try:
+            parameters[name] = float(value)
+        except ValueError:
+            parameters[name] = math.nan
+        if not math.isfinite(parameters[name]):
+            raise click.BadParameter(f"{text!r} is not NAME=NUMBER")
+    return parameters or None
+
+
+def pass_settings(callback: Callable[..., None]) -> Callable[..., None]:
+    """Add one option per setting, and pass those that were given as the dictionary `settings`."""
+
+    @click.option(
+        "--weighting-rule",
+        type=click.Choice(typing.get_args(WeightingRule)),
+        help="How uploads are weighted.",
+    )
+    @click.option("--neighbor-count", type=int, help="Largest number of neighbors in a model.")
+    @click.option(
+        "--rule-parameter",
+        "rule_parameters",
+        multiple=True,
+        metavar="NAME=NUMBER",
+        callback=_parse_rule_parameters,
+        help="Parameter of the fedamp or fedaghn rule. Repeatable; those not given take their defaults.",
+    )
+    @click.option(
+        "--upload-retention",
+        "upload_retention_s",
+        metavar="DURATION",
+        callback=_parse_duration,
+        help="How long an upload's bytes stay at least, such as 24h.",
+    )
+    @click.option(
+        "--history-retention",
+        "history_retention_s",
+        metavar="DURATION",
+        callback=_parse_duration,
+        help="How long receipts and lineages stay, such as 90d.",
+    )
+    @functools.wraps(callback)
+    def call_with_settings(admin: AdminClient, **arguments: Any) -> None:
+        options = {name: arguments.pop(name, None) for name in FederationSettings.__struct_fields__}
+        callback(admin, {name: value for name, value in options.items() if value is not None}, **arguments)
+
+    return call_with_settings
