@@ -6,6 +6,7 @@ Copy every shard's files into that directory first. The exit status is 1 if a ch
 checks the other side: that the cluster still holds what it acknowledged.
 """
 
+import argparse
 import itertools
 import sys
 from collections import defaultdict
@@ -60,12 +61,13 @@ def print_summary(syncs: list[SyncRecord], stores: list[StoreResult]) -> None:
 
 
 if __name__ == "__main__":
-    if len(sys.argv) != 2:
-        sys.exit(__doc__)
-    sync_records = load_records(Path(sys.argv[1]), "syncs-*.jsonl", SyncRecord)
-    store_results = load_records(Path(sys.argv[1]), "stores-*.jsonl", StoreResult)
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=Path)
+    arguments = parser.parse_args()
+    sync_records = load_records(arguments.directory, "syncs-*.jsonl", SyncRecord)
+    store_results = load_records(arguments.directory, "stores-*.jsonl", StoreResult)
     if not sync_records:
-        sys.exit(f"{sys.argv[1]} has no syncs-*.jsonl file with a record")
+        sys.exit(f"{arguments.directory} has no syncs-*.jsonl file with a record")
     print_summary(sync_records, store_results)
     violations = list(find_violations(sync_records, store_results))
     print(f"{len(violations)} violations", *violations[:20], sep="\n")

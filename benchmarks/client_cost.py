@@ -3,6 +3,7 @@
 python benchmarks/client_cost.py
 """
 
+import argparse
 import statistics
 import subprocess
 import sys
@@ -69,6 +70,7 @@ def measure_syncs(tls: bool) -> None:
 
 
 if __name__ == "__main__":
+    argparse.ArgumentParser(description=__doc__).parse_args()
     for import_statement in ("import fedkin", "from fedkin import Client", "import numpy"):
         print("{}: {:.0f} ms, {:.0f} ms CPU".format(import_statement, *measure_import_ms(import_statement)))
     measure_syncs(tls=False)

@@ -6,11 +6,11 @@ Both take a node directory of `fedkin cluster init` for its certificates and por
     python benchmarks/machine_floor.py measure node-0/node.toml    # on another machine
 """
 
+import argparse
 import asyncio
 import os
 import socket
 import ssl
-import sys
 import threading
 import time
 from pathlib import Path
@@ -90,12 +90,13 @@ def measure_link(config: NodeConfig) -> None:
 
 
 if __name__ == "__main__":
-    match sys.argv[1:]:
-        case ["serve", path]:
-            asyncio.run(run_servers(load_config(Path(path))))
-        case ["measure", path]:
-            node_config = load_config(Path(path))
-            asyncio.run(measure_exchanges(node_config))
-            measure_link(node_config)
-        case _:
-            sys.exit(__doc__)
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("role", choices=["serve", "measure"])
+    parser.add_argument("config_path", type=Path)
+    arguments = parser.parse_args()
+    node_config = load_config(arguments.config_path)
+    if arguments.role == "serve":
+        asyncio.run(run_servers(node_config))
+    else:
+        asyncio.run(measure_exchanges(node_config))
+        measure_link(node_config)

@@ -6,12 +6,12 @@ stopped. Each machine prints its own figures. journal/roofline.md derives the li
     python benchmarks/roofline.py node-0/node.toml [DIRECTORY...]
 """
 
+import argparse
 import contextlib
 import mmap
 import os
 import socket
 import ssl
-import sys
 import tempfile
 import time
 from collections.abc import Callable
@@ -142,13 +142,15 @@ def measure_memory(thread_count: int) -> None:
 
 
 if __name__ == "__main__":
-    if len(sys.argv) < 2:
-        sys.exit(__doc__)
-    node_config = load_config(Path(sys.argv[1]))
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("config_path", type=Path)
+    parser.add_argument("directories", nargs="*", help="One on each disk to measure.")
+    arguments = parser.parse_args()
+    node_config = load_config(arguments.config_path)
     for index, (is_encrypted, count) in enumerate([(False, 1), (True, 1), (True, 4)]):
         measure_links(node_config, index, is_encrypted, count)
     measure_handshakes(node_config)
-    for path in sys.argv[2:]:
+    for path in arguments.directories:
         for size_kib in (4, 512, 8192):
             measure_disk(path, 1024 * size_kib)
     for count in (1, len(os.sched_getaffinity(0))):

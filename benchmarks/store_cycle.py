@@ -3,6 +3,7 @@
 python benchmarks/store_cycle.py
 """
 
+import argparse
 import os
 import subprocess
 import sys
@@ -66,4 +67,5 @@ def main() -> None:
 
 
 if __name__ == "__main__":
+    argparse.ArgumentParser(description=__doc__).parse_args()
     main()

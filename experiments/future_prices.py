@@ -4,9 +4,9 @@ Usage: python -m experiments.future_prices CATALOG SALES_FILE...
 Each file holds one store's weekly sales, with prices and promotions.
 """
 
+import argparse
 import collections
 import dataclasses
-import sys
 
 import numpy as np
 
@@ -60,4 +60,8 @@ def main(catalog_path, *sales_paths):
 
 
 if __name__ == "__main__":
-    main(*sys.argv[1:])
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("catalog")
+    parser.add_argument("sales_files", nargs="+")
+    arguments = parser.parse_args()
+    main(arguments.catalog, *arguments.sales_files)

@@ -5,9 +5,9 @@
 The origin moves on by a week in each cycle. See journal/adoption-rule.md.
 """
 
+import argparse
 import collections
 import datetime
-import sys
 
 import polars as pl
 
@@ -62,4 +62,9 @@ def main(path: str, store_count: int, history_days: int) -> None:
 
 
 if __name__ == "__main__":
-    main(sys.argv[1], int(sys.argv[2]), int(sys.argv[3]))
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("sales_file")
+    parser.add_argument("store_count", type=int)
+    parser.add_argument("history_days", type=int)
+    arguments = parser.parse_args()
+    main(arguments.sales_file, arguments.store_count, arguments.history_days)

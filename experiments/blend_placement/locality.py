@@ -4,6 +4,8 @@ It runs the product's attention without processes or sockets, on small models.
 Usage: python experiments/blend_placement/locality.py
 """
 
+import argparse
+
 import numpy as np
 from similarity import assign_homes
 
@@ -39,6 +41,7 @@ def list_readers(workload: Workload) -> list[set[int]]:
 
 
 if __name__ == "__main__":
+    argparse.ArgumentParser(description=__doc__).parse_args()
     print(f"Fetches per upload with {NODE_COUNTS} nodes")
     for name in ("clustered", "continuous", "alike"):
         workload = Workload(parameter_count=20_000, fleet=name)

@@ -7,6 +7,8 @@ at random and changes the largest magnitude. The others get either no update, or
 which is under 1/100 of a step in each sync. `kept` is the share of that total that arrives.
 """
 
+import argparse
+
 import numpy as np
 
 from experiments.encoding.quantizers import Design, Quantizer
@@ -57,4 +59,5 @@ def main():
 
 
 if __name__ == "__main__":
+    argparse.ArgumentParser(description=__doc__).parse_args()
     main()

@@ -4,6 +4,7 @@ python -m experiments.encoding.kernels
 NUMBA_CPU_NAME=haswell NUMBA_CPU_FEATURES= python -m experiments.encoding.kernels   # AVX2 only
 """
 
+import argparse
 import functools
 import statistics
 import time
@@ -102,5 +103,6 @@ def measure_encoding(encoding):
 
 
 if __name__ == "__main__":
+    argparse.ArgumentParser(description=__doc__).parse_args()
     measure_encoding("float32")
     measure_encoding("int8")

@@ -5,11 +5,11 @@
 Every sync is a separate client with its own connections, which knows nothing of earlier failures.
 """
 
+import argparse
 import asyncio
 import contextlib
 import itertools
 import os
-import sys
 import time
 
 import numpy as np
@@ -123,8 +123,10 @@ SCENARIOS = {
 }
 
 
-def main():
-    selections = ([name for name in names if name in sys.argv] or names for names in (SCENARIOS, POLICIES))
+def main(selected_names):
+    selections = (
+        [name for name in names if name in selected_names] or names for names in (SCENARIOS, POLICIES)
+    )
     for scenario, policy in itertools.product(*selections):
         call.compare_endpoints = POLICIES[policy]
         with LocalCluster(5, tls=True) as cluster:
@@ -139,4 +141,7 @@ def main():
 
 
 if __name__ == "__main__":
-    main()
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", help=f"Default: all of {', '.join([*SCENARIOS, *POLICIES])}.")
+    arguments = parser.parse_args()
+    main(arguments.names)

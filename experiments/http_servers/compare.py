@@ -6,6 +6,7 @@
     python experiments/http_servers/compare.py [NAME ...]
 """
 
+import argparse
 import asyncio
 import multiprocessing
 import os
@@ -85,7 +86,7 @@ def measure_server(pool, name, tls_files):
         process.wait()
 
 
-def main():
+def main(names: list[str]) -> None:
     with tempfile.TemporaryDirectory() as directory, multiprocessing.Pool(PROCESS_COUNT) as pool:
         tls_files = [f"{directory}/certificate.pem", f"{directory}/key.pem"]
         subprocess.run(
@@ -95,7 +96,7 @@ def main():
             capture_output=True,
         )
         print(f"{'':18} plain ms on loop  per s   TLS ms on loop  per s")
-        for name in sys.argv[1:] or SERVERS:
+        for name in names or SERVERS:
             print(
                 f"{name:18}{measure_server(pool, name, [])}{measure_server(pool, name, tls_files)}",
                 flush=True,
@@ -103,4 +104,7 @@ def main():
 
 
 if __name__ == "__main__":
-    main()
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", help=f"Default: all of {', '.join(SERVERS)}.")
+    arguments = parser.parse_args()
+    main(arguments.names)

@@ -5,6 +5,7 @@ Each exchange has a new TLS connection and `Expect: 100-continue`. Needs aiofast
     python experiments/http_servers/minimal_servers.py
 """
 
+import argparse
 import asyncio
 import contextlib
 import multiprocessing
@@ -183,4 +184,5 @@ def main():
 
 
 if __name__ == "__main__":
+    argparse.ArgumentParser(description=__doc__).parse_args()
     main()

@@ -1,8 +1,7 @@
 """Measures the replicated log alone: CPU and latency per append, and the stall when the leader fails.
 
-    python experiments/ledger_log/measure_log.py appends --env GOMAXPROCS=32 --flag
-    backend-batch-interval=100ms python experiments/ledger_log/measure_log.py failover --election-timeout-ms
-    300
+    python experiments/ledger_log/measure_log.py appends --flag backend-batch-interval=100ms
+    python experiments/ledger_log/measure_log.py failover --election-timeout-ms 300
 
 One process plays all nodes: each has its own `EtcdLog` and subscription, and they append in turn.
 """

@@ -3,8 +3,8 @@
 Run from the repository root: python -m experiments.ledger_state.measure_expiry [CLIENT_COUNT]
 """
 
+import argparse
 import asyncio
-import sys
 import tempfile
 import time
 from pathlib import Path
@@ -72,5 +72,8 @@ async def measure_expiry(path: Path, client_count: int) -> None:
 
 
 if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("client_count", type=int, nargs="?", default=120_000)
+    arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
-        asyncio.run(measure_expiry(Path(directory) / "ledger", int(sys.argv[1]) if sys.argv[1:] else 120_000))
+        asyncio.run(measure_expiry(Path(directory) / "ledger", arguments.client_count))

@@ -5,10 +5,10 @@ Run from the repository root: python -m experiments.ledger_state.measure_rejoin 
 The history of 12,000 clients is written into the databases of a stopped cluster. Its uploads are expired.
 """
 
+import argparse
 import contextlib
 import shutil
 import sqlite3
-import sys
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -94,4 +94,7 @@ def measure_rejoin(sync_count: int) -> None:
 
 
 if __name__ == "__main__":
-    measure_rejoin(int(sys.argv[1]))
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("sync_count", type=int)
+    arguments = parser.parse_args()
+    measure_rejoin(arguments.sync_count)

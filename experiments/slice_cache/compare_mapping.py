@@ -5,9 +5,9 @@ Usage: python experiments/slice_cache/compare_mapping.py DIRECTORY
 Both write each round with one synced call and then blend 33 random earlier slices for each upload.
 """
 
+import argparse
 import mmap
 import os
-import sys
 import tempfile
 import time
 
@@ -54,6 +54,9 @@ def measure_cpu_ms(directory: str, is_mapped: bool) -> tuple[float, float]:
 
 
 if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", help="On the disk to measure.")
+    arguments = parser.parse_args()
     for is_mapped in [False, True] * 3:
-        store_ms, blend_ms = measure_cpu_ms(sys.argv[1], is_mapped)
+        store_ms, blend_ms = measure_cpu_ms(arguments.directory, is_mapped)
         print(f"{'mapped ' if is_mapped else 'private'} store {store_ms:.3f} ms, blend {blend_ms:.3f} ms")

@@ -3,6 +3,7 @@
 Usage: python experiments/storage/blend_kernels.py
 """
 
+import argparse
 import email
 import pprint
 import time
@@ -149,4 +150,5 @@ def main() -> None:
 
 
 if __name__ == "__main__":
+    argparse.ArgumentParser(description=__doc__).parse_args()
     main()

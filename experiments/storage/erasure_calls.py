@@ -3,6 +3,7 @@
 Usage: python experiments/storage/erasure_calls.py
 """
 
+import argparse
 import os
 import timeit
 
@@ -34,6 +35,7 @@ def measure_code(payload: bytes, node_count: int) -> None:
 
 
 if __name__ == "__main__":
+    argparse.ArgumentParser(description=__doc__).parse_args()
     bytes(30 * 2**20)  # Freeing one large block raises glibc's mmap and trim thresholds.
     for node_count in (5, 15, 31):
         measure_code(os.urandom(PAYLOAD_BYTES), node_count)

@@ -3,6 +3,7 @@
 Usage: python experiments/storage/segment_writes.py   (TMPDIR selects the disk)
 """
 
+import argparse
 import asyncio
 import os
 import tempfile
@@ -97,4 +98,5 @@ def main() -> None:
 
 
 if __name__ == "__main__":
+    argparse.ArgumentParser(description=__doc__).parse_args()
     main()
