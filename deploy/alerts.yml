@@ -100,6 +100,13 @@ groups:
         annotations:
           summary: Acknowledged uploads are unrecoverable. "fedkin audit uploads" lists them.
 
+      - alert: FedkinFederationSuspended
+        expr: max(fedkin_suspended_federations) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: A restored federation refuses all clients. "fedkin cluster status" names it.
+
       - alert: FedkinSlowNode
         expr: avg_over_time(fedkin_node_slow[10m]) > 0.5
         labels: {severity: ticket}

@@ -14,7 +14,7 @@ from fedkin.client.transfer import back_up_federation, restore_federation
 from fedkin.protocol.errors import AuthenticationError, ExpiredError, FedkinError
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
-from tests.http.raw_client import RawClient, create_body, create_parameters, read_response
+from tests.http.raw_client import RawClient, create_body, create_parameters, read_metrics, read_response
 from tests.transfer.commands import restart_nodes, run_command
 
 WORKLOAD = Workload(2000)
@@ -74,8 +74,12 @@ def test_clients_continue_after_each_restore_of_an_old_backup(tmp_path):
                 assert "4 tokens are valid" in run_command(cluster, "federation", "restore", path)
             with pytest.raises(FedkinError, match="suspended"):
                 clients["b"].get_model()
+            assert "SUSPENDED: chain" in run_command(cluster, "cluster", "status")
+            assert read_metrics(cluster)["fedkin_suspended_federations"] == 1
             run_command(cluster, "federation", "resume", "chain", input_text="no\n", exit_code=1)
             assert "revoked: b" in run_command(cluster, "federation", "resume", "chain", "--confirm", "chain")
+            assert "SUSPENDED" not in run_command(cluster, "cluster", "status")
+            assert read_metrics(cluster)["fedkin_suspended_federations"] == 0
             with pytest.raises(AuthenticationError):
                 clients["b"].get_model()
 

@@ -245,3 +245,5 @@ def _print_status(status: ClusterStatus) -> None:
         click.echo(
             f"LOST: at least {lost_count:,} uploads are unrecoverable. 'fedkin audit uploads' lists them."
         )
+    for name in status.suspended_federations:
+        click.echo(f"SUSPENDED: {name} was restored, and serves no client until 'fedkin federation resume'.")

@@ -242,6 +242,9 @@ class LedgerState:
     cluster: ClusterState
     federations: dict[str, Federation] = field(default_factory=dict)
 
+    def list_suspended_names(self) -> list[str]:
+        return sorted(name for name, each in self.federations.items() if each.lifecycle.phase == "suspended")
+
     def is_attempt_expired(self, attempt_id: bytes) -> bool:
         return get_start_position(attempt_id) < self.cluster.attempt_horizon
 

@@ -136,6 +136,8 @@ class ClusterStatus(Struct, frozen=True):
     has_quorum: bool
     tolerable_failure_count: int
     """Number of further nodes that can be lost now without losing uploads or the quorum."""
+    suspended_federations: list[str] = []
+    """Restored federations, which serve no client until they are resumed."""
 
 
 class FragmentReport(Struct, frozen=True):

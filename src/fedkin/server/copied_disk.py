@@ -36,9 +36,7 @@ async def confirm_disk(context: NodeContext) -> None:
         await _report_copy(context)
         while node_index in context.state.cluster.copied_node_indexes:
             await context.ledger.wait_for_position(context.state.cluster.position + 1)
-        federations = context.state.federations.values()
-        suspended_names = [each.name for each in federations if each.lifecycle.phase == "suspended"]
-        _logger.warning("copied_disk_detected", suspended_federations=suspended_names)
+        _logger.warning("copied_disk_detected", suspended_federations=context.state.list_suspended_names())
     try:
         await asyncio.to_thread(_write_marker, path)
     except OSError as error:  # A node with a full disk still serves reads.

@@ -71,6 +71,7 @@ _CACHE_SHORTFALL = Gauge(
     "Bytes by which the slices that the node should cache exceed their share of cache_bytes.",
 )
 _LOST_UPLOADS = Gauge("fedkin_lost_uploads", "Retained uploads that the node lacks and no node can restore.")
+_SUSPENDED = Gauge("fedkin_suspended_federations", "Restored federations that have not been resumed.")
 _SLOW = Gauge("fedkin_node_slow", "1 if other nodes keep skipping this one because it answers late.")
 _DISK_FREE_BYTES = Gauge("fedkin_disk_free_bytes", "Free space on the data directory's file system.")
 _DISK_TOTAL_BYTES = Gauge("fedkin_disk_total_bytes", "Size of the data directory's file system.")
@@ -137,6 +138,7 @@ async def update_node_metrics(node: Node) -> None:
     cluster = await node.get_cluster_status()
     _HAS_QUORUM.set(cluster.has_quorum)
     _TOLERABLE_FAILURES.set(cluster.tolerable_failure_count)
+    _SUSPENDED.set(len(cluster.suspended_federations))
     _NODES.set(len(cluster.nodes))
     _READY_NODES.set(sum(item.state == "ready" for item in cluster.nodes))
 

@@ -172,7 +172,10 @@ class Node:
     async def get_cluster_status(self) -> ClusterStatus:
         nodes = [self._get_node_status(index) for index in range(self.config.node_count)]
         spare_count = sum(node.state == "ready" for node in nodes) - get_quorum_size(len(nodes))
-        return ClusterStatus(nodes, self.is_serving, max(spare_count, 0) if self.is_serving else 0)
+        tolerable_count = max(spare_count, 0) if self.is_serving else 0
+        return ClusterStatus(
+            nodes, self.is_serving, tolerable_count, self.context.state.list_suspended_names()
+        )
 
     async def verify_uploads(self, after_upload_id: int, limit: int, shard: Shard) -> list[FragmentReport]:
         return await verify_uploads(self.context, self.reader, after_upload_id, limit, shard)
