@@ -18,6 +18,7 @@ from fedkin.protocol.transfer import (
     PageRows,
 )
 from fedkin.server.node import Node
+from fedkin.server.slices.reader import UploadLostError
 
 ROWS_PER_PAGE = 4096
 """The limit for each of uploads, models and clients."""
@@ -98,13 +99,11 @@ class Exporter:
         }
 
     async def _read_retained_payload(self, upload: Upload) -> memoryview | None:
+        if not self._context.is_retained(upload):
+            return None
         try:
-            return (
-                (await self._node.reader.read_payload(upload)).data
-                if self._context.is_retained(upload)
-                else None
-            )
-        except UnavailableError:
+            return (await self._node.reader.read_payload(upload)).data
+        except (UnavailableError, UploadLostError):  # Other nodes may have expired it before this one.
             await self._context.ledger.wait_until_current()
             if self._context.is_retained(upload):
                 raise
