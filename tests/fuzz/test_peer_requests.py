@@ -11,7 +11,7 @@ from fedkin.client.audit import audit_model, audit_uploads
 from fedkin.cluster.peers import PeerError, Peers
 from fedkin.ledger.records import Blend, create_attempt_id
 from fedkin.ledger.state import Model, Upload
-from fedkin.server.models import ReadModel
+from fedkin.server.recomputation import ReadModel
 from fedkin.server.slices.messages import BlendInputs, BlendSlices, DecodeSlices, ReadParts, StoreParts
 from fedkin.storage.erasure import get_slice_size
 from fedkin.testing import LocalCluster

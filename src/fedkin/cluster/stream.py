@@ -92,7 +92,7 @@ class Stream:
         error = None
         try:
             session = self._start_session(context, host) if context else None
-            address = stream_kernel.get_address(session._ssl) if session else 0
+            address = stream_kernel.get_pointer_value(session._ssl) if session else 0
             arguments = self._socket.fileno(), address, self._event_descriptor, self._ring, self._counts
 
             def receive_into(targets: Sequence[Bytes], is_partial: bool) -> int:

@@ -29,7 +29,7 @@ _int: Any = types.intc
 _word: Any = types.intp
 
 
-def get_address(pointer: Any) -> int:
+def get_pointer_value(pointer: Any) -> int:
     """Return the value of a cffi pointer."""
     return int(Binding.ffi.cast("intptr_t", pointer))
 
@@ -37,7 +37,7 @@ def get_address(pointer: Any) -> int:
 def _import_openssl_function(name: str, *argument_types: Any) -> Any:
     """Compiled code refers to the function by a symbol, so that numba can cache it."""
     library = getattr(Binding.lib, name).__self__
-    llvmlite.binding.add_symbol(f"fedkin_{name}", get_address(Binding.ffi.addressof(library, name)))
+    llvmlite.binding.add_symbol(f"fedkin_{name}", get_pointer_value(Binding.ffi.addressof(library, name)))
     return types.ExternalFunction(f"fedkin_{name}", _int(*argument_types))
 
 

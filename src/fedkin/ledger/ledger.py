@@ -4,7 +4,7 @@ import asyncio
 import math
 import time
 from collections import deque
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import aclosing
 from typing import Protocol
 
@@ -46,7 +46,7 @@ class Ledger:
         self.appender = Appender(log)
         self.is_restoring = False
         self.confirmed_at = -math.inf
-        """The monotonic time at which the last successful `commit` began. The state is at least that new."""
+        """The monotonic time at which the last successful commit began. The state is at least that new."""
         self._replica = replica
         self._listener = listener
         self._restore_snapshot = restore_snapshot
@@ -61,10 +61,15 @@ class Ledger:
             tasks.create_task(self._follow_log())
 
     async def commit(self, record: Record) -> Outcome:
-        started_at = time.monotonic()
-        (outcome,) = await self.appender.commit([record])
-        self.confirmed_at = max(self.confirmed_at, started_at)
+        (outcome,) = await self.commit_all([record])
         return outcome
+
+    async def commit_all(self, records: Sequence[Record]) -> list[Outcome]:
+        """Commit `records` in one entry. Raises `UnavailableError` or `OutcomeUnknownError`."""
+        started_at = time.monotonic()
+        outcomes = await self.appender.commit(records)
+        self.confirmed_at = max(self.confirmed_at, started_at)
+        return outcomes
 
     async def wait_until_current(self, timeout_s: float = READ_TIMEOUT_S) -> None:
         """Return once every record committed before this call is applied. Raises `UnavailableError`."""

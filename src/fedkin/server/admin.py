@@ -90,7 +90,7 @@ class AdminService:
         """Delete a federation with all of its data, unless it is deleted already."""
         await self._wait_until_current()
         if name not in self._context.state.cluster.deleted_federations:
-            lifecycle = self._context.registry.get_active_runtime(name).federation.lifecycle
+            lifecycle = self._context.registry.get_runtime(name).federation.lifecycle
             await self._context.ledger.commit(DeletionRecord(name, lifecycle.import_position))
 
     async def list_federations(self) -> list[FederationInfo]:
@@ -174,7 +174,7 @@ class AdminService:
             recent_ids = upload_ids[-_RECENT_ERASED_UPLOAD_COUNT:]
             input_ids = find_current_inputs(federation, upload_ids[:-_RECENT_ERASED_UPLOAD_COUNT])
             await self._commit(ErasureRecord(name, client_id, generation, input_ids + recent_ids))
-        federation = self._context.registry.get_active_runtime(name).federation
+        federation = self._context.registry.get_runtime(name).federation
         return [each.client_id for each in federation.clients_by_index if each.has_erased_input]
 
     async def get_phase(self, name: str) -> PhaseStatus:
@@ -227,7 +227,7 @@ class AdminService:
 
     async def read_federation(self, name: str) -> Federation:
         await self._wait_until_current()
-        return self._context.registry.get_active_runtime(name).federation
+        return self._context.registry.get_runtime(name).federation
 
     async def _commit(self, record: Record) -> None:
         verdict = (await self._context.ledger.commit(record)).verdict

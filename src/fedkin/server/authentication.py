@@ -70,7 +70,7 @@ def get_client(context: NodeContext, caller: Caller) -> tuple[FederationRuntime,
 
 def _find_caller(context: NodeContext, federation: str, client_id: str, token: str, is_admin: bool) -> Caller:
     if is_admin:
-        admin_runtime = context.registry.get_active_runtime(federation)
+        admin_runtime = context.registry.get_runtime(federation)
         if client_id not in admin_runtime.federation.clients:
             raise NotFoundError(f"client {client_id!r} is not enrolled in federation {federation!r}")
         return _create_caller(admin_runtime, client_id, None)

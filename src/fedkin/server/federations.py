@@ -91,7 +91,7 @@ class FederationRegistry:
         self.runtimes: dict[str, FederationRuntime] = {}
         self._replica = replica
 
-    def get_active_runtime(self, name: str) -> FederationRuntime:
+    def get_runtime(self, name: str) -> FederationRuntime:
         """Raises `NotFoundError` as soon as the federation is deleted."""
         if name not in self.runtimes:
             is_deleted = name in self._replica.state.cluster.deleted_federations

@@ -47,20 +47,20 @@ class FleetView:
     async def get_client_page(
         self, federation: str, query: ClientQuery, offset: int, limit: int
     ) -> ClientPage:
-        self._registry.get_active_runtime(federation)  # The cache outlives a deletion.
+        self._registry.get_runtime(federation)  # The cache outlives a deletion.
         table = await self._tables.get_value(federation)
         return await asyncio.to_thread(table.select_page, query, offset, limit)
 
     async def get_fleet_json(self, federation: str) -> bytes:
-        self._registry.get_active_runtime(federation)
+        self._registry.get_runtime(federation)
         return await self._fleets.get_value(federation)
 
     async def _read_table(self, federation: str) -> ClientTable:
-        clients = self._registry.get_active_runtime(federation).federation.clients_by_index
+        clients = self._registry.get_runtime(federation).federation.clients_by_index
         return await read_client_table(clients, len(clients))
 
     async def _encode_fleet(self, federation: str) -> bytes:
-        runtime = self._registry.get_active_runtime(federation)
+        runtime = self._registry.get_runtime(federation)
         clients = runtime.federation.clients_by_index
         indexes = range(0, len(clients), max(1, math.ceil(len(clients) / MAX_LISTED_CLIENTS)))
         positions = await _compute_positions(runtime, indexes)

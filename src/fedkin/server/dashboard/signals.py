@@ -65,7 +65,7 @@ class SignalView:
         return await self._fleet_signals.get_value(federation)
 
     async def _compute_fleet_signals(self, federation: str) -> FleetSignals:
-        clients = self._context.registry.get_active_runtime(federation).federation.clients_by_index
+        clients = self._context.registry.get_runtime(federation).federation.clients_by_index
         candidates = random.sample(clients, min(len(clients), 16 * SAMPLED_CLIENT_COUNT))
         eligible_clients = [client for client in candidates if client.model and client.token_hash]
         signals = []

@@ -99,7 +99,7 @@ class ClientRoutes:
     async def get_initial_model(self, request: Request) -> Response:
         """Get version 0, whatever the current version is. The encoding `int8` is relative to it."""
         caller = _admit_read(request, returns_payload=True)
-        runtime = self._node.context.registry.get_active_runtime(caller.federation)
+        runtime = self._node.context.registry.get_runtime(caller.federation)
         info = ModelInfo(caller.client_id, 0, runtime.federation.definition.initial_digest, [])
         header = caller.schema.create_header(msgspec.json.encode(ModelEnvelope(info)), is_initial=True)
         return _create_tensor_response(header, runtime.initial_payload)

@@ -121,7 +121,7 @@ class DashboardRoutes:
     def _create_history_reader(self, request: Request) -> HistoryReader:
         name, client_id = request.get_name("federation"), request.get_name("client_id")
         context = self._node.context
-        if not (client := context.registry.get_active_runtime(name).federation.clients.get(client_id)):
+        if not (client := context.registry.get_runtime(name).federation.clients.get(client_id)):
             raise NotFoundError(f"client {client_id!r} is not enrolled in federation {name!r}")
         return HistoryReader(context.replica, name, client)
 

@@ -142,7 +142,7 @@ class Repairer:
             )
             buffers = {part: slices[part, upload.attempt_id] for part in parts}
         else:
-            runtime = context.registry.get_active_runtime(upload.federation)
+            runtime = context.registry.get_runtime(upload.federation)
             payload = await self._reader.read_payload(upload)
             (encoded,) = await run_kernel(
                 len(payload), runtime.encode_parts, context.get_placement(upload), [payload]

@@ -68,7 +68,7 @@ class SliceHolder:
                 return [], []
             except UploadLostError as error:
                 return error.upload_ids, []
-        runtime = context.registry.get_active_runtime(request.federation)
+        runtime = context.registry.get_runtime(request.federation)
         size_bytes = len(entries) * len(inputs.attempt_ids) * runtime.slice_size // _BLEND_SPEED_FACTOR
         loaded = cast(dict[int, list[CachedSlice]], entries)
         return [], await run_kernel(size_bytes, _blend_inputs, runtime, inputs, loaded)

@@ -59,7 +59,7 @@ class UploadReader:
     ) -> dict[int, Bytes]:
         """Read raw copies if there are any. A decode returns the slices of `optional_indexes` too."""
         placement = self._context.get_placement(upload)
-        runtime = self._context.registry.get_active_runtime(upload.federation)
+        runtime = self._context.registry.get_runtime(upload.federation)
         with suppress(UnavailableError, UploadLostError):
             parts = await self._fetch_parts(
                 upload, lambda *options: placement.choose_raw_parts(slice_indexes, *options)
@@ -82,7 +82,7 @@ class UploadReader:
         """Return the nodes whose disks have all their parts correct, or None if the upload is unreadable."""
         try:
             payload = await self.read_payload(upload)
-            runtime = self._context.registry.get_active_runtime(upload.federation)
+            runtime = self._context.registry.get_runtime(upload.federation)
         except FedkinError:
             return None
         placement = self._context.get_placement(upload)
@@ -102,7 +102,7 @@ class UploadReader:
 
     async def _recover_payload(self, upload: Upload) -> Bytes:
         placement = self._context.get_placement(upload)
-        runtime = self._context.registry.get_active_runtime(upload.federation)
+        runtime = self._context.registry.get_runtime(upload.federation)
         parts = await self._fetch_parts(
             upload,
             lambda *options: (
@@ -120,7 +120,7 @@ class UploadReader:
     async def _fetch_parts(self, upload: Upload, choose_parts: _PartChooser) -> _Parts:
         """Request the parts that `choose_parts` names, and choose again if a node lacks one or is late."""
         peers, hedging, loop = self._peers, self._context.hedging, asyncio.get_running_loop()
-        size_bytes = self._context.registry.get_active_runtime(upload.federation).schema.size_bytes
+        size_bytes = self._context.registry.get_runtime(upload.federation).schema.size_bytes
         skipped_nodes, targets = (
             self._context.list_skipped_nodes(),
             self._context.get_placement(upload).targets,
@@ -181,7 +181,7 @@ class UploadReader:
 
     async def _serve_decode(self, request: DecodeSlices, buffers: list[Bytes]) -> tuple[bool, list[Bytes]]:
         _DECODES.inc()
-        runtime = self._context.registry.get_active_runtime(request.upload.federation)
+        runtime = self._context.registry.get_runtime(request.upload.federation)
         slices = runtime.split_payload(await self.read_payload(request.upload))
         return True, [slices[index].copy() for index in request.slice_indexes]
 

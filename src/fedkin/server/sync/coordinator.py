@@ -132,7 +132,7 @@ class Coordinator:
 
     async def _run_round(self, uploads: list[PendingUpload], replies_received: asyncio.Future[None]) -> None:
         try:
-            runtime = self._context.registry.get_active_runtime(uploads[0].caller.federation)
+            runtime = self._context.registry.get_runtime(uploads[0].caller.federation)
             sketches = await run_kernel(
                 len(uploads) * runtime.schema.size_bytes, _summarize_uploads, runtime, uploads
             )
@@ -196,7 +196,7 @@ class Coordinator:
             upload.is_sent_to_ledger = True
         records = [_create_record(*each, self._context.config.node_index) for each in uploads]
         try:
-            outcomes = await self._context.ledger.appender.commit(records)
+            outcomes = await self._context.ledger.commit_all(records)
         except UnavailableError as error:
             raise UploadRefusedError(str(error)) from error
         self._committed_at = time.monotonic()

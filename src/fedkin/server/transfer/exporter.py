@@ -47,7 +47,7 @@ class Exporter:
         """Models and clients refer to uploads, so a page has them only if it has all remaining uploads."""
         federation = await self._read_federation(name)
         replica, cluster = self._context.replica, self._context.state.cluster
-        payload_size_bytes = self._context.registry.get_active_runtime(name).schema.size_bytes
+        payload_size_bytes = self._context.registry.get_runtime(name).schema.size_bytes
         # No await separates these reads of the state, so they show one position.
         position, last_upload_id = cluster.position, cluster.last_upload_id
         summary = ExportSummary(
@@ -79,7 +79,7 @@ class Exporter:
             rows = PageRows(
                 models, clients, summary, next_cursor, has_all_clients and model_position == position
             )
-        self._context.registry.get_active_runtime(name)  # A deletion may have removed rows meanwhile.
+        self._context.registry.get_runtime(name)  # A deletion may have removed rows meanwhile.
         if replica.state.cluster is not cluster:
             raise UnavailableError("this node installed a snapshot while it read the page")
         return ExportPage(list(map(self._describe_upload, uploads)), rows, payload_size_bytes)
@@ -87,7 +87,7 @@ class Exporter:
     async def read_payloads(self, name: str, upload_ids: list[int]) -> dict[int, memoryview]:
         """Return the bytes of those uploads that are still retained."""
         await self._read_federation(name)
-        size_bytes = self._context.registry.get_active_runtime(name).schema.size_bytes
+        size_bytes = self._context.registry.get_runtime(name).schema.size_bytes
         if len(upload_ids) > max(1, MAX_BATCH_PAYLOAD_BYTES // size_bytes):
             raise InvalidRequestError(f"{len(upload_ids)} payloads exceed {MAX_BATCH_PAYLOAD_BYTES} bytes")
         uploads = [each for each in self._context.replica.find_uploads(upload_ids) if each.federation == name]

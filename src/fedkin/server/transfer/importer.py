@@ -47,7 +47,7 @@ class Importer:
         await self._node.admin.read_federation(name)
         last_id = self._get_progress(name).last_source_upload_id
         uploads = [upload for upload in batch.uploads if upload.upload_id > last_id]
-        runtime = self._context.registry.get_active_runtime(name)
+        runtime = self._context.registry.get_runtime(name)
         if sizes := set(map(len, batch.payloads.values())) - {runtime.schema.size_bytes}:
             raise InvalidRequestError(
                 f"a payload has {min(sizes)} bytes, expected {runtime.schema.size_bytes}"
@@ -85,7 +85,7 @@ class Importer:
         return list(map(msgspec.msgpack.encode, models))
 
     def _convert_clients(self, name: str, rows: list[bytes]) -> list[bytes]:
-        runtime = self._context.registry.get_active_runtime(name)
+        runtime = self._context.registry.get_runtime(name)
         # Every node would fail at a committed profile that is invalid, so each is tried on a scratch index.
         attention = Attention(runtime.federation.settings, runtime.attention.sketcher)
         try:
@@ -114,7 +114,7 @@ class Importer:
         return client
 
     def _get_progress(self, name: str) -> ImportProgress:
-        lifecycle = self._context.registry.get_active_runtime(name).federation.lifecycle
+        lifecycle = self._context.registry.get_runtime(name).federation.lifecycle
         if lifecycle.phase != "importing" or not lifecycle.imported:
             raise ConflictError(
                 f"federation {name!r} already exists in this cluster, and is {lifecycle.phase}"
