@@ -4,16 +4,19 @@ from typing import NamedTuple
 
 
 class AdaptiveConstants(NamedTuple):
-    """The same for every federation. Penalties are in units of the noise level."""
+    """The same for every federation. Penalties are in units of the noise level.
+
+    docs/quality.md has the objective, and defines the client's training rate.
+    """
 
     extrapolation: float = 1.8
-    """The target is this many updates from the last model, since one pass covers only part of the way."""
+    """Over sqrt(rate), the target's distance from the last model in updates: a pass covers only a part."""
     variance_penalty: float = 3.0
     """Spreads the weight. It is 1 in the true error, and more here because the target is noisy too."""
     candidate_exponent: float = 0.33
     """Fewer candidates fit less of the client's noise, so their variance penalty is lower by this power."""
     low_dimension_penalty: float = 40.0
-    """The variance penalty doubles at this effective dimension of the updates, where noise aligns easily."""
+    """At rate 1 the variance penalty doubles for updates of this dimension, whose noise aligns by chance."""
     self_penalty: float = 1.3
     """The target contains the upload's own noise. Stein's unbiased risk estimate has 1 for this term."""
     distance_penalty: float = 0.15
