@@ -32,8 +32,8 @@ from fedkin.simulation.sales_file import create_sales_task
 FLEET_SETS = {
     "tuning": [name for name, fleet in FLEETS.items() if not fleet.is_held_out] + ["tiny-types", "tiny-ring"],
     "held-out": [name for name, fleet in FLEETS.items() if fleet.is_held_out],
-    "quadratic-tuning": [f"quadratic-{number}" for number in range(40)],
-    "quadratic-held-out": [f"quadratic-{number}" for number in range(100, 160)],
+    "quadratic-tuning": [f"quadratic-{number}" for number in (*range(40), *range(100, 160))],
+    "quadratic-held-out": [f"quadratic-{number}" for number in range(200, 260)],
 }
 
 

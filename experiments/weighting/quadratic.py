@@ -41,7 +41,7 @@ class QuadraticTask:
 
 
 def create_quadratic_fleet(name, seed):
-    """`name` is quadratic-NUMBER. The numbers below 40 were used to develop the rule."""
+    """`name` is quadratic-NUMBER. The numbers below 200 were used to develop the rule."""
     generator = np.random.default_rng([7, int(name.removeprefix("quadratic-"))])
     client_count = int(generator.choice([8, 12, 24, 60, 120]))
     group_count = int(generator.choice([1, 2, 3, 4, client_count // 4]))

@@ -31,8 +31,9 @@ def compute_reference_weights(upload, model, rate, initial, others, neighbor_cou
     residuals *= np.sqrt(np.minimum(noises, nearest) / energies).clip(max=1)[:, None]
     positions, distance_ratio = offsets[chosen] - residuals, min(1, nearest / (update @ update))
     extrapolation = 1 + (constants.extrapolation / np.sqrt(rate) - 1) * distance_ratio
-    variance = constants.variance_penalty * (1 / rate + constants.low_dimension_penalty * inverse_dimension)
-    variance *= (len(chosen) / limits.shortlist_count) ** constants.candidate_exponent
+    count_factor = (len(chosen) / limits.shortlist_count) ** constants.candidate_exponent
+    dimension_term = constants.low_dimension_penalty * inverse_dimension * count_factor
+    variance = constants.variance_penalty * (1 / rate + dimension_term) * count_factor
     factors = np.maximum(noises / level, np.minimum(level, distances / 2) / noises).clip(min=1)
     quadratic = positions @ positions.T / level + variance * (1 + np.diag(factors))
     products = ((extrapolation - 1) * positions + (1 / rate - 1) * distance_ratio * residuals) @ update

@@ -149,11 +149,10 @@ def _build_objective(
     """Return the objective's terms in the neighbors' weights. The self weight is 1 less their sum."""
     count, noise_level = len(shortlist.clients), shortlist.noise_level
     offsets, residual_products, inverse_dimension = _split_uploads(rows, query, shortlist)
-    variance = (
-        constants.variance_penalty
-        * (1 / training.rate + constants.low_dimension_penalty * inverse_dimension)
-        * (count / limits.shortlist_count) ** constants.candidate_exponent
-    )
+    count_factor = (count / limits.shortlist_count) ** constants.candidate_exponent
+    # Among few candidates the cosines also measure real groups, so the factor applies to them twice.
+    dimension_term = constants.low_dimension_penalty * inverse_dimension * count_factor
+    variance = constants.variance_penalty * (1 / training.rate + dimension_term) * count_factor
     quadratic, linear = compute_gram_matrix(offsets), np.empty(count)
     for index in range(count):
         quadratic[index, index] *= _DIAGONAL_FACTOR

@@ -119,7 +119,7 @@ def _apply_adaptive_rule(
     has_model: bool,
     profiles: Profiles,
 ) -> tuple[ClientIndexes, Float64Array]:
-    """All steps of the default rule in one call, since a call from Python costs microseconds."""
+    """All steps of the default rule in one call, since each call from Python costs microseconds."""
     profile = profiles[0]
     query = create_query(table, client_index, sketch, is_new_upload, neighbor_count, limits, profile)
     if is_new_upload or not profile["training_rate"] > 0:
