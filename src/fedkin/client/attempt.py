@@ -94,6 +94,8 @@ class Attempt:
     may_be_applied: bool = False
     retry_after_s: float = 0.0
     redirect_url: str | None = None
+    queued_s: float = 0.0
+    """The part of the silence in which probes showed the endpoint ready."""
     response_time_s: float = 0.0
     """The longest that a node took to accept this request or to answer a probe. It rises with the load."""
 

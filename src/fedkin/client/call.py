@@ -25,6 +25,9 @@ T = TypeVar("T")
 
 FIRST_BACKOFF_S = 0.1
 MAX_BACKOFF_S = 4.0
+SHORT_OUTAGE_S = 30.0
+SHORT_OUTAGE_BACKOFF_S = 2.0
+"""The limit while an outage is short, so that few clients wait, and each syncs within 3 s of its end."""
 DECLINED_BACKOFF_S = (2.0, 10.0)
 MAX_OVERLOAD_BACKOFF_S = 30.0
 BACKOFF_FACTOR = 1.5
@@ -198,11 +201,13 @@ class Call(Generic[T]):
         if is_overloaded or endpoint in self._retry_times:
             delay_s = max(delay_s, self._retry_times.get(endpoint, 0.0) - time.monotonic())
             delay_s += _jitter.uniform(0, self._backoff_s)
-            self._backoff_s = min(MAX_BACKOFF_S, BACKOFF_FACTOR * self._backoff_s)
+            is_short_outage = not is_overloaded and time.monotonic() - self._started_at < SHORT_OUTAGE_S
+            max_backoff_s = SHORT_OUTAGE_BACKOFF_S if is_short_outage else MAX_BACKOFF_S
+            self._backoff_s = min(max_backoff_s, BACKOFF_FACTOR * self._backoff_s)
         remaining_s = self._deadline - time.monotonic()
         if attempt.is_accepted:
-            # A failure after a long wait indicates overload too, which an immediate resend would increase.
-            queue_wait_s = time.monotonic() - attempt.progressed_at - MIN_QUEUE_WAIT_S
+            # A failure after a long wait on a ready node indicates overload, which a resend would increase.
+            queue_wait_s = attempt.queued_s - MIN_QUEUE_WAIT_S
             delay_s = max(delay_s, _jitter.random() * min(2 * queue_wait_s, remaining_s / 2))
         await asyncio.sleep(min(delay_s, remaining_s))
         return endpoint if delay_s < remaining_s else None
@@ -227,8 +232,10 @@ class Call(Generic[T]):
                 attempt.record_timer_lateness(wake_time)
                 continue
             is_ready, alternative = await self._probe_endpoints(attempt)
-            probed_at = now = time.monotonic()
+            previous_probed_at, probed_at = probed_at, (now := time.monotonic())
             if is_ready:
+                # A paused node answers a pending probe when it resumes, so one probe counts only so much.
+                attempt.queued_s += min(now - previous_probed_at, MIN_QUEUE_WAIT_S)
                 ready_at = now
                 self._extend_deadline()
             # A node that queued the request for long is overloaded, and then its readiness flaps.
