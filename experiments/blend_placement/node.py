@@ -31,6 +31,7 @@ SUPERSEDED_LIFETIME_S = 5.0
 _CPU_SECONDS = prometheus_client.Gauge("fedkin_node_cpu_seconds_total", "CPU time of the node.")
 _CPU_SECONDS.set_function(time.process_time)
 prometheus_client.Gauge("fedkin_etcd_cpu_seconds_total", "The prototypes have no etcd.")
+prometheus_client.Gauge("fedkin_has_quorum", "The prototypes need no quorum.").set(1)
 _MEMORY_BYTES = prometheus_client.Gauge("fedkin_node_memory_bytes", "Resident memory of the node.")
 _MEMORY_BYTES.set_function(lambda: psutil.Process().memory_info().rss)
 _SYNC_DURATION = prometheus_client.Summary("fedkin_sync_duration_seconds", "Time after the last body byte.")
@@ -86,7 +87,7 @@ class PrototypeNode:
         application.router.add_put(
             "/v1/federations/{federation}/clients/{id}/uploads/{sequence}", self._serve_sync
         )
-        application.router.add_get("/readyz", self._serve_readiness)
+        application.router.add_get("/servingz", self._serve_readiness)
         application.router.add_get("/metrics", self._serve_metrics)
         runner = web.AppRunner(application, access_log=None, read_bufsize=2**20)
         await self.peers.start()
