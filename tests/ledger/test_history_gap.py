@@ -174,3 +174,45 @@ def test_wiped_node_serves_first_and_counts_as_failed_until_it_has_the_history()
         wait_until(lambda: get_state() == "ready", "it has copied the history")
         assert wait_until(lambda: send_sync(1).headers["fedkin-round-id"], "it has the receipt") == expected
         wait_until(lambda: client.send("GET", "/models/1/lineage").status == 200, "it has the lineage")
+
+
+def test_cluster_becomes_ready_with_the_history_that_is_left_after_every_node_was_wiped():
+    with LocalCluster(3) as cluster:
+        cluster.create_federation("f", create_parameters(size=10), upload_retention_s=2)
+        client = RawClient.enroll(cluster, "f")
+        paths = [cluster.get_data_directory(index) / "ledger.sqlite" for index in range(3)]
+
+        def send_sync(sequence):
+            return client.send("PUT", f"/uploads/{sequence}?return=model", create_body(sequence, 10))
+
+        def is_serving(index):
+            with contextlib.suppress(OSError):
+                return RawClient(cluster, node_index=index).send("GET", "/servingz").status == 200
+
+        def wipe_until_snapshot(index):
+            cluster.wipe_node(index)
+            cluster.start_node(index, wait=False)
+            wait_until(lambda: is_serving(index), f"node {index} serves", 120)
+            return "snapshot_installed" in cluster.get_log_path(index).read_text()
+
+        for sequence in (1, 2):
+            wait_until(lambda sequence=sequence: send_sync(sequence).status == 200, "the client syncs")
+        # A damaged row on both donors keeps the history from being copied before they are wiped.
+        for path in paths[1:]:
+            wait_until(lambda path=path: count_models(path) == 2, "the donor has a checkpoint")
+            wait_until(lambda path=path: is_first_upload_expired(path), "the first upload expires")
+            flip_last_bit(path, "uploads", "upload_id = 1")
+        wait_until(lambda: wipe_until_snapshot(0), "the log is trimmed", 180)
+        for sequence in (3, 4):
+            wait_until(lambda sequence=sequence: send_sync(sequence).status == 200, "the client syncs")
+        expected_lineage = client.send("GET", "/models/3/lineage").json
+        wait_until(lambda: count_models(paths[2]) == 4, "the last donor's snapshot is newer than version 3")
+        assert wipe_until_snapshot(1) and wipe_until_snapshot(2)
+
+        cluster.wait_until_ready()
+        for index in range(3):
+            reader = client.select_node(index)
+            assert reader.send("GET", "/models/3/lineage").json == expected_lineage
+            reader.send("GET", "/models/1/lineage").assert_error(410, "expired")
+        send_sync(1).assert_error(410, "expired", "never applied again")
+        wait_until(lambda: send_sync(5).status == 200, "the client syncs")

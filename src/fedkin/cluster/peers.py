@@ -61,6 +61,7 @@ class PeerStatus(msgspec.Struct, frozen=True, array_like=True):
     cache_bytes: int = 0
     is_restoring: bool = False
     """Whether the node is copying a snapshot, after which it needs the log from that position."""
+    has_history_gap: bool = False
     queue_delay_s: float = 0.0
     is_repaired: bool = False
     lost_upload_count: int = 0

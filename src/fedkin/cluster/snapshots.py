@@ -13,7 +13,7 @@ import blake3
 import msgspec
 import structlog
 
-from fedkin.cluster.peers import PeerError, Peers
+from fedkin.cluster.peers import PeerError, Peers, PeerStatus
 from fedkin.ledger.database.history import HistoryGap
 from fedkin.ledger.replica import Replica
 from fedkin.protocol.errors import ConfigurationError
@@ -38,6 +38,8 @@ class CreateSnapshot(msgspec.Struct):
 class CreateHistoryPage(msgspec.Struct):
     node_index: int
     gap: HistoryGap
+    is_partial: bool = False
+    """Whether a donor that has a gap itself should send the rows that it has."""
 
 
 class SnapshotInfo(msgspec.Struct):
@@ -50,6 +52,22 @@ class ReadSnapshot(msgspec.Struct):
     node_index: int
     snapshot_id: str
     offset: Annotated[int, msgspec.Meta(ge=0)]
+
+
+def choose_synced_donors(statuses: dict[int, PeerStatus], min_position: int) -> list[int]:
+    """Return the nodes that have synced the state and all history up to `min_position`, newest first."""
+    positions = sorted(((status.synced_position, index) for index, status in statuses.items()), reverse=True)
+    return [index for position, index in positions if position >= min_position]
+
+
+def choose_snapshot_donors(statuses: dict[int, PeerStatus], min_position: int) -> list[int]:
+    """A history gap holds back a node's `synced_position`, but its state is complete."""
+    donors = choose_synced_donors(statuses, min_position)
+    return donors + [
+        index
+        for index, status in statuses.items()
+        if index not in donors and status.has_history_gap and status.applied_position >= min_position
+    ]
 
 
 class SnapshotExchange:
@@ -77,8 +95,9 @@ class SnapshotExchange:
             while True:
                 cluster = replica.state.cluster
                 request = CreateSnapshot(self._peers.node_index, cluster.last_upload_id)
+                donors = choose_snapshot_donors(self._get_peer_statuses(), cluster.position + 1)
                 if await replica.write_checkpoint() and await self._transfer_export(
-                    request, cluster.position + 1, replica.install_snapshot
+                    request, donors, replica.install_snapshot
                 ):
                     _logger.info("snapshot_installed", position=replica.state.cluster.position)
                     return
@@ -91,26 +110,53 @@ class SnapshotExchange:
             async with self._transfer_lock:
                 start_time = time.monotonic()
                 if gap := replica.history_gap:
-                    request = CreateHistoryPage(self._peers.node_index, gap)
-                    await self._transfer_export(request, gap.last_position, replica.install_history)
-                    if not replica.history_gap:
-                        _logger.info("history_copied", position=gap.last_position)
+                    await self._fill_gap(gap)
             pause_s = (time.monotonic() - start_time) * (1 / _HISTORY_TIME_FRACTION - 1)
             await asyncio.sleep(max(pause_s, _RETRY_DELAY_S))
+
+    async def _fill_gap(self, gap: HistoryGap) -> None:
+        statuses = self._get_peer_statuses()
+        if sum(status.has_history_gap for status in statuses.values()) == self._peers.node_count - 1:
+            await self._merge_histories(gap, list(statuses))
+            return
+        request = CreateHistoryPage(self._peers.node_index, gap)
+        donors = choose_synced_donors(statuses, gap.last_position)
+        await self._transfer_export(request, donors, self._replica.install_history)
+        if not self._replica.history_gap:
+            _logger.info("history_copied", position=gap.last_position)
+
+    async def _merge_histories(self, gap: HistoryGap, donors: list[int]) -> None:
+        """Every node has a gap. Take what each one has of `gap`, and then close it: no node has the rest."""
+        remaining_gap: HistoryGap | None
+
+        async def install_page(path: Path) -> None:
+            nonlocal remaining_gap
+            import_page = self._replica.database.import_history
+            remaining_gap = await asyncio.to_thread(import_page, path, is_partial=True)
+
+        for donor in donors:
+            remaining_gap = gap
+            while remaining_gap:
+                request = CreateHistoryPage(self._peers.node_index, remaining_gap, is_partial=True)
+                if not await self._transfer_export(request, [donor], install_page):
+                    return
+        await self._replica.close_history_gap()
+        _logger.error("history_may_be_lost", position=gap.last_position, cause="every node had a gap")
+
+    def _get_peer_statuses(self) -> dict[int, PeerStatus]:
+        peers = self._peers
+        indexes = (index for index in range(peers.node_count) if index != peers.node_index)
+        return {index: status for index in indexes if (status := peers.get_status(index))}
 
     async def _transfer_export(
         self,
         request: CreateSnapshot | CreateHistoryPage,
-        min_position: int,
+        donors: list[int],
         install: Callable[[Path], Awaitable[None]],
     ) -> bool:
-        """Try each peer that has synced `min_position`. Return whether an export was installed."""
+        """Try each of `donors`. Return whether an export was installed."""
         path = self._directory / "received.sqlite"
-        statuses = {index: self._peers.get_status(index) for index in range(self._peers.node_count)}
-        donors = [(status.synced_position, index) for index, status in statuses.items() if status]
-        for synced_position, node_index in sorted(donors, reverse=True):
-            if synced_position < min_position:
-                break
+        for node_index in donors:
             try:
                 await self._download_export(node_index, request, path)
                 await install(path)
@@ -149,7 +195,9 @@ class SnapshotExchange:
         self, request: CreateHistoryPage, buffers: list[Bytes]
     ) -> tuple[SnapshotInfo, tuple[()]]:
         export = self._replica.database.export_history
-        return await self._create_export(request.node_index, lambda path: export(path, request.gap)), ()
+        return await self._create_export(
+            request.node_index, lambda path: export(path, request.gap, is_partial=request.is_partial)
+        ), ()
 
     async def _create_export(self, node_index: int, write_file: Callable[[Path], None]) -> SnapshotInfo:
         """At most one export is kept for each requesting node."""

@@ -92,6 +92,11 @@ class Replica:
         """Add the first page of `history_gap`. No snapshot may be installed after its export."""
         self.history_gap = await asyncio.to_thread(self.database.import_history, path)
 
+    async def close_history_gap(self) -> None:
+        """Treat the history that is still missing as expired. Call it only if no node has that history."""
+        await asyncio.to_thread(self.database.close_history_gap)
+        self.history_gap = None
+
     def find_upload(self, federation: str, client: Client, sequence: int) -> Upload | None:
         """Return None if the receipt of this used sequence is deleted. Raises `HistoryIncompleteError`."""
         if client.upload and client.upload.sequence == sequence:

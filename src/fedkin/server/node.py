@@ -225,6 +225,7 @@ class Node:
             fragment_bytes=context.fragments.size_bytes,
             cache_bytes=context.cache.size_bytes + self._model_cache.size_bytes,
             is_restoring=context.is_restoring,
+            has_history_gap=context.replica.history_gap is not None,
             queue_delay_s=self.queue_delay_s,
             is_repaired=self._repairer.is_repaired,
             lost_upload_count=len(self._repairer.lost_ids),

@@ -17,7 +17,7 @@ from fedkin.ledger.database.damage import (
     is_damage,
     verify_row,
 )
-from fedkin.ledger.database.history import HistoryGap, read_gap
+from fedkin.ledger.database.history import HistoryGap, read_gap, write_gap
 from fedkin.ledger.database.tables import FORMAT_VERSION, encode_ids, prepare_tables, read_cluster_state
 from fedkin.ledger.state import (
     LedgerState,
@@ -88,18 +88,27 @@ class Database:
             with self._detect_damage():
                 snapshots.import_state(writer, cluster, after_position, after_upload_id)
 
-    def export_history(self, path: Path, gap: HistoryGap) -> None:
-        """Write the first page of `gap` to `path`. Raises `sqlite3.DatabaseError` if it may be incomplete."""
-        with self._open_export(path) as connection:
-            snapshots.export_history_page(connection, gap)
+    def export_history(self, path: Path, gap: HistoryGap, *, is_partial: bool = False) -> None:
+        """Write the first page of `gap` to `path`.
 
-    def import_history(self, path: Path) -> HistoryGap | None:
-        """Add the first page of the current gap, and return the gap that remains."""
+        Raises `sqlite3.DatabaseError` if this node is behind `gap`, or has a gap itself without `is_partial`.
+        """
+        with self._open_export(path) as connection:
+            snapshots.export_history_page(connection, gap, is_partial)
+
+    def import_history(self, path: Path, *, is_partial: bool = False) -> HistoryGap | None:
+        """Add a page, and return the gap that follows it, which is stored unless `is_partial`."""
         with self._open_import(path, snapshots.HISTORY_PAGE_TABLES) as writer:
             remaining_gap = read_gap(writer, "snapshot")
             with self._detect_damage():
-                snapshots.import_history_page(writer, remaining_gap)
+                snapshots.import_history_page(writer)
+                if not is_partial:
+                    write_gap(writer, remaining_gap)
         return remaining_gap
+
+    def close_history_gap(self) -> None:
+        with self._detect_damage(), self._write_lock, self._write_transaction() as writer:
+            write_gap(writer, None)
 
     def find_upload(self, federation: str, client_id: str, sequence: int) -> Upload | None:
         condition = "federation = ? AND client_id = ? AND sequence = ?"

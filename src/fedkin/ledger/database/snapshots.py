@@ -68,18 +68,18 @@ def import_state(
         expire_history(writer, name, retention, cluster.position)
 
 
-def export_history_page(connection: sqlite3.Connection, gap: HistoryGap) -> None:
-    if read_cluster_state(connection, "main").position < gap.last_position or read_gap(connection, "main"):
+def export_history_page(connection: sqlite3.Connection, gap: HistoryGap, is_partial: bool) -> None:
+    is_behind = read_cluster_state(connection, "main").position < gap.last_position
+    if is_behind or (read_gap(connection, "main") and not is_partial):
         raise sqlite3.DatabaseError(f"this node lacks history up to position {gap.last_position}")
     conditions, remaining_gap = select_page(connection, gap)
     _export_rows(connection, conditions)
     connection.execute("CREATE TABLE snapshot.history_gap AS SELECT ? AS data", (encode_row(remaining_gap),))
 
 
-def import_history_page(writer: sqlite3.Connection, remaining_gap: HistoryGap | None) -> None:
+def import_history_page(writer: sqlite3.Connection) -> None:
     for table in ("uploads", "models"):
         writer.execute(f"INSERT OR IGNORE INTO main.{table} SELECT * FROM snapshot.{table}")
-    write_gap(writer, remaining_gap)
 
 
 def verify_snapshot(connection: sqlite3.Connection, tables: Sequence[str]) -> None:
