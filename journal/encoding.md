@@ -87,3 +87,11 @@ the bytes, and the outbox recognizes a retry by its digest as before.
 [docs/encoding.md](../docs/encoding.md) has the figures. They are within it except for `small-fleet` after 3,000 syncs. There the 20 stores regroup by chance, and one seed's error
 moves by 1 to 2% between tests. Over ten seeds and the last ten of twenty tests, `int8` was 0.53% worse than float32 and the 20-bit control 0.15%. One seed accounts for all of that
 difference (+5.0%); the median seed was +0.16% for `int8` and +0.18% for the control. So a real cost of this size is neither shown nor excluded.
+
+## Commits of the published figures
+
+The 27 synthetic fleets in docs/encoding.md ran at 32a67b6. The real chains and the runs of 3,000 syncs ran at 5f5e067,
+before the last changes to the weighting rule and the forecaster, and were not repeated.
+
+Fashion-MNIST ran only at 59754ba, with the rule of 0.1.0: after 42 syncs `int8` changed an error of 7.18% by -0.37%
+(`python -m experiments.encoding.quality --fleets fashion --seeds 0 1 2 --rounds 60`).
