@@ -2,7 +2,7 @@
 
 PYTHON ?= python3
 # One more worker than cores, because cluster tests often wait.
-PYTEST_ARGS ?= -n $(shell expr $$(env -u OMP_NUM_THREADS nproc) + 1) --maxprocesses 8 --dist worksteal
+PYTEST_ARGS ?= -n $(shell expr $$(env -u OMP_NUM_THREADS nproc) + 1) --maxprocesses 12 --dist worksteal
 INSTALLED := .venv/installed
 # uv is used if it is installed, since it takes a fifth of pip's time.
 INSTALL := $(if $(shell command -v uv),uv pip install --python .venv,.venv/bin/pip install --no-compile)
