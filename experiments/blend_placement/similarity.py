@@ -55,7 +55,7 @@ class SimilarityNode(PrototypeNode):
         calls = []
         for node_index, fragment in enumerate(self.code.encode(payload)):
             is_whole = self.has_standby and node_index == self._get_standby(self.config.node_index)
-            attachment = payload if is_whole else fragment
+            attachment = payload if is_whole else np.concatenate(fragment)
             calls.append(
                 self.peers.start_call(node_index, StoreFragment(key, is_whole), type(None), [attachment])
             )

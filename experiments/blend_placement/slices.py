@@ -40,7 +40,7 @@ class SliceNode(PrototypeNode):
             for node in range(node_count)
         ]
         calls = [
-            start_call(node, assignments[node], [fragment[0], fragments[node - 1][0], fragment[1:]])
+            start_call(node, assignments[node], [fragment[0], fragments[node - 1][0], fragment[1]])
             for node, fragment in enumerate(fragments)
         ]
         slices = {}

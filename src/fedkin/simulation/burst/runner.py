@@ -86,7 +86,7 @@ class BurstRunner:
 
     def preload_clients(self) -> None:
         """Sync every client of the shard once. Raises `UnavailableError` if a sync fails or is wrong."""
-        measurements = asyncio.run(self._collect_measurements("preload_clients"))
+        measurements = asyncio.run(self._collect_measurements(_Worker.preload_clients))
         problems = measurements.violations + [
             sample.error for sample in measurements.samples if sample.error and not sample.input_count
         ]
@@ -105,7 +105,7 @@ class BurstRunner:
     async def _run_burst(
         self, start_time: float | None, fault: Fault | None, fault_stack: contextlib.ExitStack
     ) -> RunResult:
-        await self._collect_measurements("prepare_burst", self._workload)
+        await self._collect_measurements(_Worker.prepare_burst, self._workload)
         if start_time is None:
             start_time = time.time() + 2 * START_DELAY_S
         elif start_time < time.time():
@@ -117,11 +117,11 @@ class BurstRunner:
             injection = fault and tasks.create_task(
                 self._inject_fault(monitor, fault, fault_stack, start_time)
             )
-            measurements = await self._collect_measurements("run_burst", start_time)
+            measurements = await self._collect_measurements(_Worker.run_burst, start_time)
             if scraper is not None:
                 scraper.cancel()
                 await monitor.scrape_nodes()
-        measurements.extend(await self._collect_measurements("recompute_models"))
+        measurements.extend(await self._collect_measurements(_Worker.recompute_models))
         return RunResult(
             workload=self._workload,
             shard_indexes=[self._shard.index],
@@ -152,9 +152,11 @@ class BurstRunner:
             return time.time() - start_time
         return None
 
-    async def _collect_measurements(self, method_name: str, *arguments: Any) -> Measurements:
+    async def _collect_measurements(
+        self, method: Callable[..., Measurements], *arguments: Any
+    ) -> Measurements:
         """Call a method of `_Worker` in every process and merge the results."""
-        call = functools.partial(_call_worker, method_name, *arguments)
+        call = functools.partial(_call_worker, method, *arguments)
         futures = [asyncio.wrap_future(pool.submit(call)) for pool in self._executors]
         total = Measurements()
         for part in await asyncio.gather(*futures):
@@ -234,6 +236,5 @@ def _start_worker(
     _worker = _Worker(target, workload, partition, create_generator)
 
 
-def _call_worker(method_name: str, *arguments: Any) -> Measurements:
-    measurements: Measurements = getattr(_worker, method_name)(*arguments)
-    return measurements
+def _call_worker(method: Callable[..., Measurements], *arguments: Any) -> Measurements:
+    return method(_worker, *arguments)
