@@ -23,7 +23,6 @@ import numpy as np
 import psutil
 
 from fedkin.cluster.config import NodeConfig, load_config
-from fedkin.cluster.tls import create_peer_contexts
 
 LINK_DURATION_S = 6.0
 LOCAL_DURATION_S = 2.0
@@ -54,9 +53,16 @@ def connect_to(address: tuple[str, int]) -> socket.socket:
     raise TimeoutError(f"cannot connect to {address} within {CONNECT_TIMEOUT_S} s")
 
 
+def create_contexts(config: NodeConfig) -> tuple[ssl.SSLContext, ssl.SSLContext]:
+    """Return the server's and the client's context."""
+    server_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    server_context.load_cert_chain(config.tls.certificate_file, config.tls.key_file)
+    return server_context, ssl.create_default_context(cafile=config.tls.ca_file)
+
+
 def measure_links(config: NodeConfig, port_index: int, has_tls: bool, stream_count: int) -> None:
     """Every machine sends to every other one at once, on `stream_count` connections with a thread each."""
-    server_context, client_context = create_peer_contexts(config)
+    server_context, client_context = create_contexts(config)
 
     def open_stream(member) -> socket.socket:
         stream = connect_to((member.host, member.ports[port_index]))
@@ -99,9 +105,7 @@ def measure_links(config: NodeConfig, port_index: int, has_tls: bool, stream_cou
 
 def measure_handshakes(config: NodeConfig) -> None:
     """Time the server's side of TLS handshakes in memory, without a client certificate."""
-    server_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    server_context.load_cert_chain(config.tls.certificate_file, config.tls.key_file)
-    client_context = ssl.create_default_context(cafile=config.tls.ca_file)
+    server_context, client_context = create_contexts(config)
     durations_s, handshake_count = [0.0, 0.0], 500
     for _ in range(handshake_count):
         to_client, to_server = ssl.MemoryBIO(), ssl.MemoryBIO()
