@@ -54,6 +54,8 @@ class PeerStatus(msgspec.Struct, frozen=True, array_like=True):
     is_disk_full: bool = False
     warm_slices: tuple[int, ...] = ()
     """Indexes of the slices that the node has cached for nearly all latest uploads."""
+    complete_slices: tuple[int, ...] = ()
+    """Those that it has cached for all. A large round needs almost any upload that is missing."""
     applied_position: int = 0
     synced_position: int = 0
     repair_backlog: int = 0
