@@ -22,7 +22,7 @@ from fedkin.storage.fragments import FragmentStore
 name = "read_all" if hasattr(FragmentStore, "read_all") else "read"
 read = getattr(FragmentStore, name)
 async def read_slowly(self, keys, **options):
-    await asyncio.sleep(5 * bool(keys))
+    await asyncio.sleep(9 * bool(keys))
     return await read(self, keys, **options)
 setattr(FragmentStore, name, read_slowly)
 main()

@@ -61,7 +61,7 @@ class HedgingPolicy:
 
     def get_overdue_nodes(self) -> list[int]:
         """Return the nodes that have left a round unanswered for too long. Their next reply can end that."""
-        oldest_time = time.monotonic() - self.get_delay_s(0) - self._typical_latency_s
+        oldest_time = time.monotonic() - self.get_delay_s(0) - _BASE_TIMEOUT_S
         return [node for node, times in self._request_times.items() if times and times[0] < oldest_time]
 
     def get_suspected_nodes(self) -> tuple[int, ...]:

@@ -47,6 +47,8 @@ class Ledger:
         self.is_restoring = False
         self.confirmed_at = -math.inf
         """The monotonic time at which the last successful commit began. The state is at least that new."""
+        self.applied_at = -math.inf
+        """The monotonic time of the last entry. With a quorum, there is one about every second."""
         self._replica = replica
         self._listener = listener
         self._restore_snapshot = restore_snapshot
@@ -123,6 +125,7 @@ class Ledger:
                 self._notify_position()
 
     def _apply_entry(self, position: int, data: bytes) -> None:
+        self.applied_at = time.monotonic()
         entry = decode_entry(data)
         outcomes = []
         for record in entry.records:

@@ -19,6 +19,8 @@ from fedkin.server.kernels import compile_kernels
 from fedkin.server.node import Node
 
 MAX_OPEN_FILE_COUNT = 2**20
+# A thread waits this long for the GIL after each disk read while the event loop is busy. The default is 5 ms.
+_SWITCH_INTERVAL_S = 0.0005
 
 _logger = structlog.get_logger()
 
@@ -28,6 +30,7 @@ def run_node(config: NodeConfig) -> None:
     _configure_logging(config)
     _raise_open_file_limit()
     compile_kernels()
+    sys.setswitchinterval(_SWITCH_INTERVAL_S)
     try:
         uvloop.run(_serve(config))
     except* FedkinError as errors:

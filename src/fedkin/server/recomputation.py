@@ -19,8 +19,9 @@ from fedkin.protocol.schema import Bytes, compute_digest
 from fedkin.server.context import NodeContext
 from fedkin.server.model_cache import ModelCache
 from fedkin.server.offload import run_kernel
+from fedkin.server.sync.assembly import LOAD_TIMEOUT_S
 from fedkin.server.sync.blend_plan import BlendPlan
-from fedkin.server.sync.blend_queue import LOAD_TIMEOUT_S, BlendQueue
+from fedkin.server.sync.blend_queue import BlendQueue
 from fedkin.server.tasks import SharedTasks
 
 _HITS = Counter("fedkin_cached_model_reads", "Reads that needed no blend, by the cache's node.", ["source"])

@@ -135,9 +135,9 @@ class SliceCache:
         extension_s = max(0.0, self._extended_until - now) + miss_count * _EXTENSION_PER_MISS_S
         self._extended_until = now + min(extension_s, _MAX_EXTENSION_S)
 
-    def evict_slices(self) -> None:
+    def evict_slices(self, min_extension_s: float = 0.0) -> None:
         now, transient = time.monotonic(), self._transient
-        now -= max(0.0, self._extended_until - now)
+        now -= max(min_extension_s, self._extended_until - now)
         while self._displaced and self._displaced[0][0] < now - DISPLACED_LIFETIME_S:
             _, attempt_id = self._displaced.popleft()
             for slice_index in self._missing:

@@ -70,7 +70,7 @@ class SliceLoader:
             context.cache.assign_slices(
                 list_assigned_slices(peers.node_index, peers.node_count, serving_nodes)
             )
-            context.cache.evict_slices()
+            context.cache.evict_slices(context.hedging.get_delay_s(0))
             # Standby slices wait until syncs do not, and a slow node loads nothing until the load allows.
             index_count = 1 if peers.local_status.queue_delay_s > _BUSY_QUEUE_DELAY_S else None
             uploads = context.cache.take_missing(

@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 from prometheus_client import Counter
 
+from fedkin.cluster.hedging import get_transfer_timeout_s
 from fedkin.cluster.peers import HEARTBEAT_INTERVAL_S, Call, PeerStatus
 from fedkin.ledger.placement import get_chain
 from fedkin.protocol.errors import UnavailableError
@@ -19,6 +20,7 @@ from fedkin.server.slices.messages import BlendSlices
 from fedkin.server.slices.reader import UploadLostError
 from fedkin.server.sync.blend_plan import BlendPlan, encode_inputs
 
+LOAD_TIMEOUT_S = 6.0
 _FIRST_LOAD_TIMEOUT_S = 0.5
 
 _BLEND_RETRIES = Counter(
@@ -60,9 +62,10 @@ class Assembly:
         self._open_slices = set(range(context.config.node_count))
         self._replies: list[tuple[list[int], list[Bytes]]] = []
 
-    async def blend_models(self, timeout_s: float) -> list[ModelBytes]:
+    async def blend_models(self) -> list[ModelBytes]:
         """Return a complete model for each plan. Raises `UnavailableError` or `UploadLostError`."""
         loop = asyncio.get_running_loop()
+        timeout_s = LOAD_TIMEOUT_S + get_transfer_timeout_s(self._runtime.schema.size_bytes)
         deadline = loop.time() + timeout_s
         check_at = 0.0
         while self._open_slices:

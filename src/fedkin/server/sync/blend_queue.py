@@ -4,7 +4,6 @@ import asyncio
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
-from fedkin.cluster.hedging import get_transfer_timeout_s
 from fedkin.protocol.errors import (
     OverloadedError,
 )
@@ -12,8 +11,6 @@ from fedkin.server.context import NodeContext
 from fedkin.server.federations import FederationRuntime
 from fedkin.server.sync.assembly import Assembly, ModelBytes
 from fedkin.server.sync.blend_plan import BlendPlan
-
-LOAD_TIMEOUT_S = 8.0
 
 
 class BlendQueue:
@@ -35,6 +32,5 @@ class BlendQueue:
             self._pending_count -= 1
 
     async def blend_model(self, runtime: FederationRuntime, plan: BlendPlan) -> ModelBytes:
-        timeout_s = LOAD_TIMEOUT_S + get_transfer_timeout_s(runtime.schema.size_bytes)
-        (model,) = await Assembly(self._context, runtime, [plan]).blend_models(timeout_s)
+        (model,) = await Assembly(self._context, runtime, [plan]).blend_models()
         return model

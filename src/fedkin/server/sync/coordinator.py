@@ -3,13 +3,12 @@
 import asyncio
 import time
 from collections import deque
-from contextlib import suppress
 from dataclasses import dataclass, field
 
 from prometheus_client import Histogram
 
 from fedkin.attention import Sketch
-from fedkin.cluster.hedging import MIN_DELAY_S, SLOWEST_BYTES_PER_S, get_transfer_timeout_s
+from fedkin.cluster.hedging import MIN_DELAY_S, SLOWEST_BYTES_PER_S
 from fedkin.cluster.peers import HEARTBEAT_INTERVAL_S, retrieve_exception
 from fedkin.ledger.appender import COMMIT_TIMEOUT_S
 from fedkin.ledger.outcomes import Outcome, Verdict
@@ -61,7 +60,8 @@ class Coordinator:
         self._context = context
         self._queues: dict[str, deque[PendingUpload]] = {}
         self._has_uploads = asyncio.Event()
-        self._committed_at = 0.0
+        self._progressed_at = 0.0
+        self._awaited_blend_count = 0
 
     async def run(self) -> None:
         """Start rounds while uploads wait. The federations take turns.
@@ -92,8 +92,8 @@ class Coordinator:
     async def commit_upload(self, upload: PendingUpload, arrived_at: float, timeout_s: float) -> Outcome:
         """Put `upload` into the next round and return its result.
 
-        `timeout_s` covers every wait. It counts from `arrived_at`, or from this node's last commit if that
-        is later, because an upload that waits in a moving queue should not be sent again. A large upload
+        `timeout_s` covers every wait. It counts from `arrived_at`, or from the last progress if that is
+        later, because an upload that waits in a moving queue should not be sent again. A large upload
         gets the time of its transfer too, but only while the node has a quorum.
         """
         await self._wait_for_quorum()
@@ -101,7 +101,7 @@ class Coordinator:
         self._has_uploads.set()
         transfer_s = len(upload.payload) / SLOWEST_BYTES_PER_S
         while not upload.result.done():
-            remaining_s = max(arrived_at, self._committed_at) + timeout_s - time.monotonic()
+            remaining_s = max(arrived_at, self._get_progress_time()) + timeout_s - time.monotonic()
             if remaining_s + transfer_s * self._context.peers.local_status.has_quorum <= 0:
                 upload.result.cancel()
                 if upload.is_sent_to_ledger:
@@ -178,16 +178,32 @@ class Coordinator:
         if not (plans := [upload.plan for upload in uploads if upload.plan]):
             return await distribution.wait_until_durable()
         assembly = Assembly(self._context, runtime, plans, distribution.sent_parts)
-        blend = asyncio.create_task(assembly.blend_models(get_transfer_timeout_s(runtime.schema.size_bytes)))
+        blend = asyncio.create_task(assembly.blend_models())
         blend.add_done_callback(retrieve_exception)
         try:
             stored = await distribution.wait_until_durable()
-            with suppress(UnavailableError, UploadLostError):
-                for upload, model in zip([each for each in uploads if each.plan], await blend, strict=True):
-                    upload.model = model
+            for upload, model in zip(
+                [each for each in uploads if each.plan], await self._await_blend(blend), strict=False
+            ):
+                upload.model = model
             return stored
         finally:
             blend.cancel()
+
+    async def _await_blend(self, blend: asyncio.Task[list[ModelBytes]]) -> list[ModelBytes]:
+        """Wait long, since models that are built one by one cost many times more. Return none on failure."""
+        self._awaited_blend_count += 1
+        try:
+            return await blend
+        except (UnavailableError, UploadLostError):
+            return []
+        finally:
+            self._awaited_blend_count -= 1
+            self._progressed_at = max(self._progressed_at, self._context.ledger.applied_at)
+
+    def _get_progress_time(self) -> float:
+        """While a durable round waits for its inputs, any ledger entry shows that there is a quorum."""
+        return self._context.ledger.applied_at if self._awaited_blend_count else self._progressed_at
 
     async def _commit_records(self, uploads: list[tuple[PendingUpload, StoredUpload]]) -> None:
         if not uploads:
@@ -199,7 +215,7 @@ class Coordinator:
             outcomes = await self._context.ledger.commit_all(records)
         except UnavailableError as error:
             raise UploadRefusedError(str(error)) from error
-        self._committed_at = time.monotonic()
+        self._progressed_at = time.monotonic()
         for (upload, _), outcome in zip(uploads, outcomes, strict=True):
             if not upload.result.done():
                 upload.result.set_result(outcome)

@@ -63,7 +63,11 @@ class Distribution:
         targets = [node for node in list_storing_nodes(context) if node not in self._failed_nodes]
         # A node that is skipped only since this round was sent may still answer it in time.
         for node in (*late_nodes, *self._skipped_nodes):
-            if node in targets and len(targets) > self._quorum_size:
+            if (
+                node in targets
+                and len(targets) > self._quorum_size
+                and (node in late_nodes or self._has_standby(node, targets))
+            ):
                 targets.remove(node)
         if len(targets) < self._quorum_size:
             raise context.create_refusal(f"only {len(targets)} nodes could store the upload")
@@ -114,6 +118,12 @@ class Distribution:
             for call in done:
                 self._record_reply(call)
         return stored
+
+    def _has_standby(self, node: int, targets: list[int]) -> bool:
+        """Whether the other targets have the node's slices cached. Otherwise every blend would load them."""
+        statuses = self._context.peers.get_serving_nodes()
+        warm_slices = {index for each in targets if each != node for index in statuses[each].warm_slices}
+        return warm_slices.issuperset(statuses[node].warm_slices)
 
     def _record_reply(self, call: Call[int]) -> None:
         node, parts = self._calls.pop(call)
