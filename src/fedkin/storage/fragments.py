@@ -6,6 +6,7 @@ import itertools
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from operator import attrgetter
 from pathlib import Path
 from typing import NamedTuple
 
@@ -38,6 +39,9 @@ GARBAGE_FRACTION_WHEN_FULL = 0.1
 _MIN_GARBAGE_BYTES = 2 * BLOCK_BYTES
 _COMPACTION_BATCH_BYTES = 4 * 2**20
 _KEYS_PER_ITERATION = 1024
+# Reading a gap of this size takes less time than another request to the disk.
+_MAX_READ_GAP_BYTES = 128 * 2**10
+_MAX_READ_BYTES = 2 * 2**20
 _MIN_SCRUB_COST_BYTES = 256 * 2**10
 _SCRUB_BATCH_S = 0.25
 
@@ -150,11 +154,12 @@ class FragmentStore:
             for key in keys
             if key not in fragments and (location := self._index.get_location(key))
         ]:
-            groups = [reads[start::thread_count] for start in range(min(len(reads), thread_count))]
+            runs = _merge_reads(reads)
+            groups = [runs[start::thread_count] for start in range(min(len(runs), thread_count))]
             results = await asyncio.gather(
-                *(loop.run_in_executor(self._readers, _read_group, each) for each in groups)
+                *(loop.run_in_executor(self._readers, _read_runs, each) for each in groups)
             )
-            for read, fragment in zip(itertools.chain(*groups), itertools.chain(*results), strict=True):
+            for read, fragment in itertools.chain(*results):
                 if fragment is None:
                     self._drop_corrupt(read.key, read.location)
                 else:
@@ -271,12 +276,13 @@ class FragmentStore:
             self._space.removed_bytes += size
 
     async def _move_fragments(self, segment: Segment, batch: list[tuple[bytes, Location]]) -> None:
-        live = [(key, location) for key, location in batch if self._index.get_location(key) == location]
-        fragments = await asyncio.to_thread(
-            lambda: [segment.read_fragment(key, location.offset, location.size) for key, location in live]
-        )
+        live = [
+            _Read(segment, key, location)
+            for key, location in batch
+            if self._index.get_location(key) == location
+        ]
         futures = []
-        for (key, location), fragment in zip(live, fragments, strict=True):
+        for (_, key, location), fragment in await asyncio.to_thread(_read_runs, _merge_reads(live)):
             if fragment is None:
                 self._drop_corrupt(key, location)
                 continue
@@ -302,8 +308,31 @@ def _log_compaction_error() -> Iterator[None]:
         _logger.warning("compaction stopped", error=str(error))
 
 
-def _read_group(reads: list[_Read]) -> list[Bytes | None]:
-    return [segment.read_fragment(key, location.offset, location.size) for segment, key, location in reads]
+def _merge_reads(reads: list[_Read]) -> list[list[_Read]]:
+    """Return runs of records that are close enough for one system call."""
+    runs: list[list[_Read]] = []
+    for read in sorted(reads, key=attrgetter("location")):
+        first, last = (runs[-1][0].location, runs[-1][-1].location) if runs else (None, None)
+        segment, offset, size = read.location
+        if (
+            first
+            and last
+            and segment == last.segment
+            and offset - last.offset - last.size <= _MAX_READ_GAP_BYTES
+            and offset + size - first.offset <= _MAX_READ_BYTES
+        ):
+            runs[-1].append(read)
+        else:
+            runs.append([read])
+    return runs
+
+
+def _read_runs(runs: list[list[_Read]]) -> list[tuple[_Read, Bytes | None]]:
+    results: list[tuple[_Read, Bytes | None]] = []
+    for run in runs:
+        records = [(key, location.offset, location.size) for _, key, location in run]
+        results += zip(run, run[0].segment.read_fragments(records), strict=True)
+    return results
 
 
 def _complete_future(future: asyncio.Future[None], result: list[Location] | Exception) -> None:

@@ -18,7 +18,7 @@ import os
 import re
 import secrets
 import struct
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Self, TypeAlias
@@ -29,7 +29,7 @@ from xxhash import xxh3_64_intdigest
 
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.files import open_descriptor, sync_path
-from fedkin.protocol.schema import Bytes
+from fedkin.protocol.schema import Bytes, view_bytes
 
 FORMAT_VERSION = 1
 KEY_BYTES = 16
@@ -115,25 +115,35 @@ class Segment:
         fragment = data[HEADER_BYTES : HEADER_BYTES + size]
         return (key, size) if len(fragment) == size and xxh3_64_intdigest(fragment) == checksum else None
 
-    def read_fragment(self, key: bytes, offset: int, size: int) -> Bytes | None:
-        """Return the fragment of the record at `offset`, or None if it is missing or damaged."""
-        skipped = offset % BLOCK_BYTES
-        buffer = allocate_aligned(round_up(skipped + HEADER_BYTES + size, BLOCK_BYTES))
+    def read_fragments(self, records: Sequence[tuple[bytes, int, int]]) -> list[Bytes | None]:
+        """Return the fragment of each (key, offset, size), or None if it is missing or damaged.
+
+        One call reads from the first record to the last, so they must be in order and close together.
+        """
+        start = records[0][1] - records[0][1] % BLOCK_BYTES
+        buffer = allocate_aligned(
+            round_up(records[-1][1] + HEADER_BYTES + records[-1][2] - start, BLOCK_BYTES)
+        )
         try:
             descriptor = open_direct(self.path, os.O_RDONLY)
             try:
-                read_size = os.preadv(descriptor, [buffer.data], offset - skipped)
+                data = buffer.data[: os.preadv(descriptor, [buffer.data], start)]
             finally:
                 os.close(descriptor)
         except OSError as error:
-            if error.errno in (errno.ENOENT, errno.EIO):
-                return None
-            raise
-        record = buffer[skipped:read_size]
-        if self.decode_record(record.data, offset) != (key, size):
-            return None
-        # A copy does not keep the buffer's alignment blocks in memory.
-        return record[HEADER_BYTES : HEADER_BYTES + size].copy()
+            if error.errno not in (errno.ENOENT, errno.EIO):
+                raise
+            # A bad sector must not count against the records beside it.
+            return [None] if len(records) == 1 else [self.read_fragments([each])[0] for each in records]
+        fragments: list[Bytes | None] = []
+        for key, offset, size in records:
+            record = data[offset - start :]
+            is_intact = self.decode_record(record, offset) == (key, size)
+            # A copy does not keep the whole buffer in memory.
+            fragments.append(
+                view_bytes(bytes(record[HEADER_BYTES : HEADER_BYTES + size])) if is_intact else None
+            )
+        return fragments
 
     def scan_records(self, data: bytes) -> Entries:
         """Return the intact records in `data`, the content of this segment."""

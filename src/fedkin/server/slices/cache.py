@@ -20,6 +20,7 @@ _EXTENSION_PER_MISS_S = 0.01
 _MAX_EXTENSION_S = 60.0
 _MAX_PINNED_FRACTION = 0.9
 _MAX_WARM_MISSING_COUNT = 32
+_MAX_WARM_BYTES = 32 * 2**20
 _EXTENT = struct.Struct("NN")
 
 SliceKey: TypeAlias = tuple[int, bytes]
@@ -73,6 +74,7 @@ class SliceCache:
         available_bytes = _MAX_PINNED_FRACTION * self.max_bytes - self._pinned_bytes
         for slice_index, missing in itertools.islice(self._missing.items(), index_count):
             if attempt_ids := list(itertools.islice(missing, count)):
+                available_bytes = min(available_bytes, max(_MAX_WARM_BYTES, self._latest[attempt_ids[0]][1]))
                 missing.update([(attempt_id, missing.pop(attempt_id)) for attempt_id in attempt_ids])
                 return {
                     (slice_index, attempt_id): missing[attempt_id]
@@ -111,7 +113,8 @@ class SliceCache:
         latest = {upload.attempt_id: (upload, slice_size) for upload, slice_size in uploads}
         for attempt_id in self._latest.keys() - latest.keys():
             self.remove_latest(attempt_id)
-        for attempt_id in latest.keys() - self._latest.keys():
+        # Attempt ids sort by time, so the slices are loaded in their order on the disk.
+        for attempt_id in sorted(latest.keys() - self._latest.keys()):
             self.add_latest(*latest[attempt_id])
 
     def assign_slices(self, slice_indexes: Sequence[int]) -> None:

@@ -19,7 +19,9 @@ from fedkin.server.slices.cache import SliceKey
 from fedkin.server.slices.reader import UploadLostError, UploadReader
 
 MAX_LOAD_COUNT = 65_536
-_WARM_BATCH_SIZE = 32
+_WARM_BATCH_SIZE = 128
+_MAX_PEER_READS_PER_LOAD = 8
+"""Half of the reader's limit, so that a blend does not queue behind a whole batch of the warming."""
 _BUSY_QUEUE_DELAY_S = 0.5
 
 _LOADS = Counter("fedkin_slice_loads", "Slices loaded into the cache, by source.", ["source"])
@@ -80,7 +82,7 @@ class SliceLoader:
                 slices = await self.load_slices({key: upload.upload_id for key, upload in uploads.items()})
                 for key, data in slices.items():
                     context.cache.put_slice(*key, data)
-                if len(slices) == _WARM_BATCH_SIZE:
+                if slices:
                     await asyncio.sleep(0)
                     continue
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
@@ -109,8 +111,14 @@ class SliceLoader:
                 with suppress(TimeoutError):
                     await asyncio.wait_for(context.ledger.wait_for_position(position), READ_TIMEOUT_S)
                 uploads = context.replica.find_uploads(list(slice_indexes))
+
+                async def read_uploads() -> None:
+                    while uploads:
+                        upload = uploads.pop()
+                        await self._read_upload(upload, slice_indexes[upload.upload_id], results)
+
                 await asyncio.gather(
-                    *(self._read_upload(each, slice_indexes[each.upload_id], results) for each in uploads)
+                    *(read_uploads() for _ in range(min(len(uploads), _MAX_PEER_READS_PER_LOAD)))
                 )
             return results
         finally:
