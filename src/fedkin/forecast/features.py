@@ -32,6 +32,8 @@ _SHORT_HISTORY_LENGTHS = {1: (5, 112), 7: (3, 26)}
 # Errors are counted in units, so best sellers are drawn more often.
 _LEVEL_POWER = 0.75
 _AGE_HALF_LIFE_DAYS = 730
+# A store that has examples with a seasonal index will forecast with one.
+_SEASONAL_WEIGHT = 3
 # With this much history, half of its mean drift is expected to continue.
 _DRIFT_HISTORY_DAYS = 365
 _DRIFT_RANGE = (0.9, 1.1)
@@ -162,12 +164,13 @@ def _create_training_set(reader: WindowReader, history: SalesHistory) -> _Traini
         columns = np.arange(product_count).repeat(steps.shape[1])
         recent = RecentSales(reader, origin, start)
         parts.append(_create_examples(recent, history, columns, steps.ravel(), False))
-        extrapolation_parts.append(recent.extrapolate_sales(columns, steps.ravel()))
+        extrapolation_parts.append(recent.compute_plain_means()[columns])
     examples = Examples._make(map(np.concatenate, zip(*parts, strict=True)))
     targets = examples.targets
     rows = np.flatnonzero(~np.isnan(examples.units) & (examples.get_feature("is_new") == 0))
     rows = rows[targets[rows].argsort(kind="stable")]
     weights = (examples.levels[rows] + np.float64(UNITS_OFFSET)) ** _LEVEL_POWER
+    weights *= np.where(examples.get_feature("repeated_share")[rows] > 0, _SEASONAL_WEIGHT, 1)
     weights *= 2 ** (targets[rows] * reader.period_days / _AGE_HALF_LIFE_DAYS)
     extrapolations = np.concatenate(extrapolation_parts)[rows].cumsum(dtype=np.float64)
     drifts = examples.units[rows].cumsum(dtype=np.float64) / extrapolations

@@ -68,8 +68,10 @@ INPUTS = {
     "day_of_month": Input(2),
     "half_month": Input(2, min_history_days=112),
     "holiday": Input(3, 0, False),
-    "repeated_years": Input(3, (0.8, 0.5, 0.5)),
+    "repeated_years": Input(3, (0, 0, 0.3)),
     "raw_season": Input(2),
+    "repeated_share": Input(),
+    "adjusted_trends": Input(3),
     "store_years": Input(4),
     "zero_run": Input(2),
     "zero_shares": Input(2),
@@ -139,7 +141,7 @@ def compute_inputs(
     for name, rows in INPUT_SLICES.items():
         for row, values in zip(inputs[rows], groups[name], strict=True):
             row[:] = values
-    baselines = recent.levels[columns] * np.exp(own_effects)
+    baselines = recent.levels[columns] * np.exp(own_effects) * recent.seasons.future[columns, steps]
     return inputs.clip(-_MAX_INPUT, _MAX_INPUT).T.astype(np.float16, "C"), baselines
 
 
@@ -164,6 +166,7 @@ def _describe_trends(recent: RecentSales, columns: Indexes, steps: Indexes) -> d
             )
         },
         "weekday_residual": [recent.compare_weekdays()[columns, steps]],
+        "adjusted_trends": [*raw[[SHORT, MEDIUM, LONG]] * recent.seasons.smooth_slopes[columns] / 2],
         "raw_trends": [*raw[LATEST:LONGEST] / 2],
         "long_trend": [shrunk[LONG], shrunk[LONGEST] * steps / recent.reader.max_horizon],
         "store_trends": [*store_trends[LATEST:LONGEST]],
@@ -203,6 +206,7 @@ def _describe_dates(recent: RecentSales, columns: Indexes, steps: Indexes) -> di
         (values[targets] - level_weights @ values[recent.periods.clip(0)]).T
         for values in (calendar.seasons, calendar.month_positions)
     )
+    smooth_slopes = recent.seasons.smooth_slopes[columns]
     days_of_month, years = recent.compare_days_of_month(), compare_earlier_years(recent)
     day_count = len(recent.periods) * recent.reader.period_days
     store_weights = recent.store_weights * years.is_known
@@ -210,9 +214,12 @@ def _describe_dates(recent: RecentSales, columns: Indexes, steps: Indexes) -> di
     ratios = (years.season, years.trend, years.weekday, years.date)
     season, trend = (each.raw[columns, steps] for each in ratios[:2])
     shrunk = [each.shrunk[columns, steps] for each in ratios]
-    repeated: NDArray[Any] = years.repeatabilities[columns] * np.array([season - 0.3 * trend, *shrunk[2:]])
+    repeated: NDArray[Any] = smooth_slopes * np.array([season - 0.3 * trend, *shrunk[2:]])
     return {
-        "season": [*seasons / 4],
+        "season": [*seasons * (1 - smooth_slopes) / 4],
+        "repeated_share": [
+            smooth_slopes if recent.reader.period_days == 7 else recent.seasons.peak_slopes[columns]
+        ],
         "month": [*months[:4] / 2],
         "half_month": [*months[4:] / 2],
         "holiday": [*calendar.holidays[targets].T],
@@ -222,7 +229,7 @@ def _describe_dates(recent: RecentSales, columns: Indexes, steps: Indexes) -> di
         ],
         "earlier_years": shrunk,
         "repeated_years": [*repeated],
-        "raw_season": [season / 2, years.is_known[columns] / 4],
+        "raw_season": [season / 2, np.log(recent.seasons.future[columns, steps])],
         "store_years": [(store_weights @ each.raw)[steps] for each in ratios],
     }
 

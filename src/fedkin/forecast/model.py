@@ -173,7 +173,10 @@ def compute_log_ratios(
     log_ratios += (product_effects * features[:, INPUT_SLICES["product_remainders"]]).sum(axis=1)
     events = jnp.asarray(tensors[EVENTS_NAME])[examples.event_indexes]
     dates = (events * (examples.event_indexes > 0)).sum(axis=1)
-    dates += tensors[CALENDAR_NAME][examples.calendar_indexes]
+    # The baseline already holds the share of a date's effect that the product's earlier years supply.
+    dates += tensors[CALENDAR_NAME][examples.calendar_indexes] * (
+        1 - features[:, INPUT_SLICES["repeated_share"].start]
+    )
     log_ratios += jnp.where(trains_dates, dates, jax.lax.stop_gradient(dates))
     return _MAX_LOG_RATIO * jnp.tanh(log_ratios / _MAX_LOG_RATIO)
 

@@ -6,8 +6,9 @@ from typing import NamedTuple
 import numpy as np
 
 from fedkin.forecast.closures import find_trading_periods
-from fedkin.forecast.history import Floats, Indexes
+from fedkin.forecast.history import Floats
 from fedkin.forecast.local_effects import fit_local_effects
+from fedkin.forecast.seasons import fit_seasons
 from fedkin.forecast.windows import Window, WindowReader
 
 LEVEL, LATEST, SHORT, MEDIUM, LONG, LONGEST = range(6)
@@ -63,12 +64,14 @@ class RecentSales:
         self.usual_covariates = np.where(self.has_sales[:, None], means[:, LEVEL], window.covariates.mean(1))
         self.covariate_changes = (means - self.usual_covariates[:, None]) * (self.counts > 1e-3)[..., None]
 
-        self.factors = self.compute_factors(window)
+        self.seasons = fit_seasons(reader, origin, start, self.periods, window, self.compute_factors)
+        self.factors = self.compute_factors(window) * self.seasons.recent
+        variances = self.effects.variances * self.seasons.unexplained_shares
         self.is_observed = ~np.isnan(reader.units[self.periods.clip(0)].T) & (self.periods >= 0)
         """`window.is_used` with the inferred stock-outs."""
         level_decays = self.decays[:, LEVEL]
         plain_levels = divide_sums(window.units @ level_decays, window.is_used * self.factors @ level_decays)
-        self.dispersions = (self.effects.variances - 1 / plain_levels).clip(0.002, 4)
+        self.dispersions = (variances - 1 / plain_levels).clip(0.002, 4)
         """The squared relative error of one period, less its Poisson part."""
         self._excess_ratios = (self.dispersions * plain_levels)[:, None]
         self.units, self.exposures = self.weigh_periods(window, self.factors)
@@ -76,11 +79,11 @@ class RecentSales:
         self.store_level = float(np.exp(np.log(known_levels).mean())) if len(known_levels) else MIN_LEVEL
         means = divide_sums(self.units @ self.decays, self.exposures @ self.decays)
         # The noisier a product's sales, the more of its history the level needs.
-        errors = self.effects.variances / (2 * self.counts[:, LEVEL]).clip(1)
+        errors = variances / (2 * self.counts[:, LEVEL]).clip(1)
         shares = errors / (errors + _LEVEL_CHANGE_DEVIATION**2)
         own_levels = (1 - shares) * means[:, LEVEL] + shares * means[:, LONGEST]
         self.levels = np.full(len(own_levels), self.store_level, np.float32)
-        long_errors = self.effects.variances / self.counts[:, LONGEST].clip(1)
+        long_errors = variances / self.counts[:, LONGEST].clip(1)
         if len(known_levels):
             self.levels[self.has_sales] = _pool_levels(
                 own_levels[self.has_sales], long_errors[self.has_sales]
@@ -96,13 +99,11 @@ class RecentSales:
         factors: Floats = np.exp(log_factors.clip(-_MAX_LOG_FACTOR, _MAX_LOG_FACTOR))
         return factors
 
-    def extrapolate_sales(self, columns: Indexes, steps: Indexes) -> Floats:
-        """Return a plain forecast that errs in total only if the store's sales grow or shrink."""
-        decays = self.decays[:, LEVEL]
-        levels = divide_sums(self.window.units @ decays, self.is_observed * self.factors @ decays)
-        changes = self.reader.read_covariates(self.origin + steps, columns) - self.usual_covariates[columns]
-        log_factors = np.vecdot(changes, self._coefficients[columns]).clip(-_MAX_LOG_FACTOR, _MAX_LOG_FACTOR)
-        return np.asarray(levels[columns] * np.exp(log_factors))
+    def compute_plain_means(self) -> Floats:
+        """Return a forecast that errs, in total over many origins, only if sales grow or shrink."""
+        return divide_sums(
+            self.window.units @ self.decays[:, LEVEL], self.is_observed @ self.decays[:, LEVEL]
+        )
 
     def weigh_periods(self, window: Window, factors: Floats) -> tuple[Floats, Floats]:
         """Return units and exposures with negative binomial weights, so that no promotion decides a mean."""
