@@ -67,12 +67,15 @@ class ZeroRuns:
     def find_unavailable_cells(self, start: int, origin: int) -> NDArray[np.bool_]:
         """Return, for the periods `start` to `origin`, which zeros belong to an improbable run."""
         is_improbable = self._surprisals[start + 1 : origin + 1] >= MIN_SURPRISAL
+        columns = np.flatnonzero(is_improbable.any(axis=0))
         periods = np.arange(origin - start, dtype=np.int16)[:, None]
 
         def find_next_period(is_match: NDArray[np.bool_]) -> NDArray[np.int16]:
             return np.minimum.accumulate(np.where(is_match, periods, np.int16(len(periods)))[::-1])[::-1]
 
-        is_in_run = find_next_period(is_improbable) < find_next_period(self._has_sale[start:origin])
+        is_in_run = np.zeros_like(is_improbable)
+        next_sales = find_next_period(self._has_sale[start:origin, columns])
+        is_in_run[:, columns] = find_next_period(is_improbable[:, columns]) < next_sales
         return np.asarray(self._is_zero[start:origin] & is_in_run)
 
     def get_current_runs(self, origin: int) -> CurrentRuns:

@@ -32,8 +32,6 @@ _SHORT_HISTORY_LENGTHS = {1: (5, 112), 7: (3, 26)}
 # Errors are counted in units, so best sellers are drawn more often.
 _LEVEL_POWER = 0.75
 _AGE_HALF_LIFE_DAYS = 730
-# A store that has examples with a seasonal index will forecast with one.
-_SEASONAL_WEIGHT = 3
 # With this much history, half of its mean drift is expected to continue.
 _DRIFT_HISTORY_DAYS = 365
 _DRIFT_RANGE = (0.9, 1.1)
@@ -84,6 +82,7 @@ class FeatureTable:
         self.assumes_restocking = assumes_restocking
         self.reader = WindowReader(history, region)
         self.max_horizon = self.reader.max_horizon
+        self._forecast_examples: dict[tuple[int, bool], Examples] = {}
         self._get_training_set = functools.cache(
             functools.partial(_create_training_set, self.reader, history)
         )
@@ -91,6 +90,7 @@ class FeatureTable:
     def truncate(self, period_count: int) -> Self:
         """Return the table of the first `period_count` periods, which shares this table's arrays."""
         table = copy.copy(self)
+        table._forecast_examples = {}
         table.history = self.history.slice_periods(0, period_count)
         return table
 
@@ -120,9 +120,11 @@ class FeatureTable:
 
     def create_forecast_examples(self, horizon: int) -> Examples:
         """Return every product in each of the `horizon` periods after the history, period by period."""
-        steps, columns = np.indices((horizon, self.reader.product_count)).reshape(2, -1)
-        recent = RecentSales(self.reader, self.history.period_count, 0)
-        return _create_examples(recent, self.history, columns, steps, self.assumes_restocking)
+        if (key := (horizon, self.assumes_restocking)) not in self._forecast_examples:
+            steps, columns = np.indices((horizon, self.reader.product_count)).reshape(2, -1)
+            recent = RecentSales(self.reader, self.history.period_count, 0)
+            self._forecast_examples[key] = _create_examples(recent, self.history, columns, steps, key[1])
+        return self._forecast_examples[key]
 
 
 def _create_examples(
@@ -170,7 +172,6 @@ def _create_training_set(reader: WindowReader, history: SalesHistory) -> _Traini
     rows = np.flatnonzero(~np.isnan(examples.units) & (examples.get_feature("is_new") == 0))
     rows = rows[targets[rows].argsort(kind="stable")]
     weights = (examples.levels[rows] + np.float64(UNITS_OFFSET)) ** _LEVEL_POWER
-    weights *= np.where(examples.get_feature("repeated_share")[rows] > 0, _SEASONAL_WEIGHT, 1)
     weights *= 2 ** (targets[rows] * reader.period_days / _AGE_HALF_LIFE_DAYS)
     extrapolations = np.concatenate(extrapolation_parts)[rows].cumsum(dtype=np.float64)
     drifts = examples.units[rows].cumsum(dtype=np.float64) / extrapolations

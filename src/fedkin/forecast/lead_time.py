@@ -47,7 +47,8 @@ def forecast_lead_time_demand(
     parameters = add_local_correction(parameters, table)
     forecast = predict_periods(parameters, table, period_count)
     means = forecast.sum(axis=0)
-    deviations = _estimate_deviations(forecast, table.create_forecast_examples(1).get_feature("noise"))
+    noise = table.create_forecast_examples(period_count).get_feature("noise")[: len(means)]
+    deviations = _estimate_deviations(forecast, noise)
     past_means, errors, weights = _collect_errors(parameters, table, period_count)
     group_count = min(max(len(errors) // _MIN_GROUP_ERROR_COUNT, 1), _MAX_GROUP_COUNT)
     boundaries = np.quantile(past_means, np.arange(1, group_count) / group_count) if len(errors) else []

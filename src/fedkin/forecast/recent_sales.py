@@ -61,7 +61,9 @@ class RecentSales:
         self.has_sales = self.counts[:, LEVEL] > 0
         means = (window.is_used[:, None] * self.decays.T) @ window.covariates
         means /= self.counts.clip(1e-9)[..., None]
-        self.usual_covariates = np.where(self.has_sales[:, None], means[:, LEVEL], window.covariates.mean(1))
+        self.usual_covariates = np.where(
+            self.has_sales[:, None], means[:, LEVEL], window.covariates[:, -7:].mean(1)
+        )
         self.covariate_changes = (means - self.usual_covariates[:, None]) * (self.counts > 1e-3)[..., None]
 
         self.seasons = fit_seasons(reader, origin, start, self.periods, window, self.compute_factors)

@@ -47,7 +47,9 @@ class WindowReader:
         is_used &= (rows[:, None] != self._launch_periods) | (rows > origin - _MIN_LAUNCH_AGE)[:, None]
         if origin:
             is_used &= ~self.zero_runs.find_unavailable_cells(int(rows[0]), origin)[rows - rows[0]]
-        covariates = self.read_covariates(rows[None, :], np.arange(self.product_count)[:, None])
+        # The dates' covariates are the same for all products, and copying is faster than indexing.
+        covariates = np.tile(self.read_covariates(rows, np.zeros_like(rows)), (self.product_count, 1, 1))
+        covariates[..., PRICE], covariates[..., PROMOTION] = self.log_prices[rows].T, self.promotions[rows].T
         return Window(np.where(is_used, units, 0).T.copy(), is_used.T.astype(np.float32, "C"), covariates)
 
     def read_covariates(self, periods: Indexes, columns: Indexes) -> Floats:
