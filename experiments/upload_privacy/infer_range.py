@@ -15,8 +15,8 @@ from pathlib import Path
 import lightgbm
 import numpy as np
 
-from fedkin.forecast import sharing
 from fedkin.forecast.model import EMBEDDING_NAME, FIRST_HIDDEN_NAMES, INTERACTION_NAME, RELATIVE_LEVELS_NAME
+from fedkin.forecast.training import TrainingSettings
 from fedkin.simulation.evaluation.aggregator import ServerAggregator
 from fedkin.simulation.evaluation.task import Fleet
 from fedkin.simulation.evaluation.workers import start_workers
@@ -67,13 +67,15 @@ def describe_products(exchanges):
 
 
 def run_defense(options, defense):
-    sharing.SHARED_FRACTION, deviation = defense
+    shared_fraction, deviation = defense
     task = create_sales_task(options.sales, 1, history_days=options.history_days, store_count=options.stores)
     generator, stores = np.random.default_rng(0), []
     for store in map(task.get_store, range(task.client_count)):
         columns = np.flatnonzero((store.table.history.units > 0).any(axis=0))
         stores.append(keep_products(store, np.sort(generator.permutation(columns)[: len(columns) // 2])))
-    task = dataclasses.replace(task, get_store=stores.__getitem__)
+    task = dataclasses.replace(
+        task, get_store=stores.__getitem__, settings=TrainingSettings(shared_fraction=shared_fraction)
+    )
     aggregator = ServerAggregator(fleet := Fleet(task, 1, ROUND_COUNT))
     embedding_shape = task.initial_parameters[EMBEDDING_NAME].shape
     perturbations = generator.normal(0, deviation, (len(stores), np.prod(embedding_shape))).astype(np.float32)

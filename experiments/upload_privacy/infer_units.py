@@ -24,7 +24,6 @@ from fedkin.simulation.sales_file import create_sales_task
 def observe_store(options, store_index):
     """Return rows of (relative residual, change of the log forecast, change of the level, is shared)."""
     task = create_sales_task(options.sales, 1, history_days=options.history_days, store_count=options.stores)
-    sharing.SHARED_FRACTION = options.shared_fraction
     root, secret = task.get_store(store_index).backtests[-1][0], bytes([store_index]) * 32
     stop = root.history.period_count
     cloud = task.initial_parameters
@@ -80,7 +79,6 @@ if __name__ == "__main__":
     parser.add_argument("--days", type=int, default=14)
     parser.add_argument("--age", type=int, default=0, help="Guess this many periods before the new one.")
     parser.add_argument("--uploads", type=int, default=96, help="Per day.")
-    parser.add_argument("--shared-fraction", type=float, default=sharing.SHARED_FRACTION)
     options = parser.parse_args()
     with start_workers(options.stores) as executor:
         stores = list(executor.map(functools.partial(observe_store, options), range(options.stores)))

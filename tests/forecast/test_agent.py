@@ -315,7 +315,7 @@ def get_uploaded_catalog_size(federation, sequence, client_id):
 
 
 def test_appended_products_are_shared_only_as_head_office_registered_them(store, monkeypatch):
-    monkeypatch.setattr("fedkin.forecast.sharing.SHARED_FRACTION", 1)
+    monkeypatch.setattr(sys.modules[__name__], "ARGUMENTS", [*ARGUMENTS, "--shared-fraction", "1"])
     sales = create_sales()
     new_sales = [sales.filter(product="item-8").with_columns(product=pl.lit(code)) for code in ("x", "y")]
     pl.concat([sales, *new_sales]).write_csv("sales.csv")
@@ -458,7 +458,7 @@ def test_uploads_change_the_same_quarter_of_the_product_rows(store):
 
 
 def test_new_product_is_forecast_from_another_stores_sales(store, monkeypatch):
-    monkeypatch.setattr("fedkin.forecast.sharing.SHARED_FRACTION", 1)
+    monkeypatch.setattr(sys.modules[__name__], "ARGUMENTS", [*ARGUMENTS, "--shared-fraction", "1"])
     product, units = pl.col("product"), pl.col("units")
     create_sales().with_columns(units=units * (1 + 4 * (product == "item-8"))).write_csv("other.csv")
     create_sales().filter(product != "item-8").with_columns(units=2 * units).write_csv("sales.csv")

@@ -40,7 +40,7 @@ def test_three_quarters_of_the_range_look_like_unsold_products(products, secret)
     history = create_history(20, sorted(products))
     cloud_model = {name: tensor + np.float32(0.01) for name, tensor in INITIAL_PARAMETERS.items()}
     upload = train_model(cloud_model, FeatureTable(history), seed=0, secret=secret)
-    shared = set(history.product_indexes[select_shared_columns(history, secret)])
+    shared = set(history.product_indexes[select_shared_columns(history, secret, 0.25)])
     assert len(shared) == len(products) // 4
     for name in PRODUCT_TENSOR_NAMES:
         assert set(np.flatnonzero((upload[name] != cloud_model[name]).any(axis=1))) == shared
@@ -50,7 +50,7 @@ def test_secrets_choose_different_products_and_an_unreadable_one_is_not_replaced
     first, again, second = (load_or_create_secret(tmp_path / name) for name in "aab")
     history = create_history(2, range(400))
     assert first == again
-    assert len(np.intersect1d(*(select_shared_columns(history, each) for each in (first, second)))) < 60
+    assert len(np.intersect1d(*(select_shared_columns(history, each, 0.25) for each in (first, second)))) < 60
     (tmp_path / "a").write_bytes(b"torn")
     with pytest.raises(ConfigurationError, match="Restore it, or delete it"):
         load_or_create_secret(tmp_path / "a")

@@ -16,6 +16,7 @@ from fedkin.cli.parameter_types import DIRECTORY_PATH, EXISTING_FILE, FILE_PATH
 from fedkin.cli.table_options import SalesReader, pass_catalog_options, pass_sales_reader
 from fedkin.forecast.catalog import normalize_code, read_catalog
 from fedkin.forecast.sales import SalesTable
+from fedkin.forecast.sharing import DEFAULT_SHARED_FRACTION
 from fedkin.protocol.errors import FedkinError
 
 if TYPE_CHECKING:
@@ -116,6 +117,12 @@ def inspect_sales(
     help="Also forecast this product, which the store has not sold yet. Repeatable.",
 )
 @click.option(
+    "--shared-fraction",
+    type=click.FloatRange(0, 1),
+    default=DEFAULT_SHARED_FRACTION,
+    help="Of the store's products, the part whose patterns are uploaded. Uploads show that it sells those.",
+)
+@click.option(
     "--interval-minutes",
     type=click.FloatRange(0, 7 * 24 * 60, min_open=True),
     default=15,
@@ -143,6 +150,7 @@ def run_agent(
     service_levels: tuple[float, ...],
     holiday_region: str | None,
     new_products: tuple[str, ...],
+    shared_fraction: float,
     interval_minutes: float,
     include_today: bool,
     accept_smaller_export: bool,
@@ -184,6 +192,7 @@ def run_agent(
                 service_levels=sorted(set(service_levels)),
                 holiday_region=holiday_region,
                 new_products=new_products,
+                shared_fraction=shared_fraction,
                 secret_directory=state_directory,
             )
             cycle = Cycle(client, sales, catalog, settings)

@@ -32,6 +32,7 @@ from fedkin.forecast.model import (
 )
 from fedkin.forecast.output import CycleReport, write_forecast
 from fedkin.forecast.sales import SalesTable
+from fedkin.forecast.sharing import DEFAULT_SHARED_FRACTION
 from fedkin.protocol.errors import ConfigurationError, FedkinError
 from fedkin.protocol.schema import Bytes, Parameters
 
@@ -60,6 +61,7 @@ class AgentSettings:
     """In percent."""
     holiday_region: str | None = None
     new_products: Sequence[str] = ()
+    shared_fraction: float = DEFAULT_SHARED_FRACTION
     secret_directory: Path | None = None
     """Common to all federations of the store. The default is `state_directory`."""
 
@@ -126,7 +128,9 @@ class Cycle:
             with self._report_errors("no product shared"):
                 directory = self._settings.secret_directory or self._settings.state_directory
                 secret = load_or_create_secret(directory / "secret.msgpack")
-            trained = self.data.train(start.parameters, start.cloud_version or 0, secret)
+            trained = self.data.train(
+                start.parameters, start.cloud_version or 0, secret, self._settings.shared_fraction
+            )
             self._add_candidate("trained", trained, start.cloud_version)
 
     def _write_forecast(self) -> CycleReport:

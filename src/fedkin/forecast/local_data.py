@@ -17,7 +17,7 @@ from fedkin.forecast.history import MAX_HORIZON, Floats
 from fedkin.forecast.lead_time import forecast_lead_time_demand
 from fedkin.forecast.model import forecast_demand, get_product_capacity, resize_product_capacity
 from fedkin.forecast.sales import SalesTable
-from fedkin.forecast.training import train_model
+from fedkin.forecast.training import TrainingSettings, train_model
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.schema import Parameters
 
@@ -77,9 +77,17 @@ class LocalData:
     def is_trainable(self) -> bool:
         return len(self._holdout_units) > 0 and self._training_table.is_trainable
 
-    def train(self, parameters: Parameters, seed: int, secret: bytes | None) -> Parameters:
+    def train(
+        self, parameters: Parameters, seed: int, secret: bytes | None, shared_fraction: float
+    ) -> Parameters:
         local_parameters = self._add_local_rows(parameters)
-        trained = train_model(local_parameters, self._training_table, seed=seed, secret=secret)
+        trained = train_model(
+            local_parameters,
+            self._training_table,
+            seed=seed,
+            secret=secret,
+            settings=TrainingSettings(shared_fraction=shared_fraction),
+        )
         listed = resize_product_capacity(trained, self._catalog_size)
         return resize_product_capacity(listed, get_product_capacity(parameters))
 

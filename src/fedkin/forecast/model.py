@@ -203,7 +203,8 @@ def add_local_correction(parameters: Parameters, table: FeatureTable) -> Paramet
     parameters = recreate_initial_parameters(parameters) | parameters
     if not table.is_trainable:
         return parameters
-    examples = table.sample_examples(_CORRECTION_EXAMPLE_COUNT, np.random.default_rng(0))
+    batch_count = math.ceil(min(table.example_count, _CORRECTION_EXAMPLE_COUNT) / _PREDICTION_BATCH_SIZE)
+    examples = table.sample_examples(batch_count * _PREDICTION_BATCH_SIZE, np.random.default_rng(0))
     means = predict_units(parameters, examples)
     coefficients = np.concatenate([parameters[name] for name in LINEAR_NAMES])
     coefficients += fit_local_correction(table, examples, means, coefficients - INITIAL_COEFFICIENTS)

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from fedkin.forecast.history import Floats, Indexes, SalesHistory
 
-SHARED_FRACTION = 0.25
+DEFAULT_SHARED_FRACTION = 0.25
 """An observer who recognizes every shared row ranks the store's range with an AUC of (1 + this) / 2."""
 SECRET_SIZE_BYTES = 32
 MIN_DATE_AGE_DAYS = 91
@@ -27,7 +27,7 @@ _ROW_SCALE = 1e-3
 _MIN_ROW_WEIGHT = 0.01
 
 
-def select_shared_columns(history: SalesHistory, secret: bytes | None) -> Indexes:
+def select_shared_columns(history: SalesHistory, secret: bytes | None, shared_fraction: float) -> Indexes:
     """Return the columns of the shared products. Without a `secret` there are none."""
     if secret is None:
         return np.zeros(0, np.int64)
@@ -37,7 +37,7 @@ def select_shared_columns(history: SalesHistory, secret: bytes | None) -> Indexe
         for index in history.product_indexes[columns].tolist()
     ]
     ranks = np.frombuffer(b"".join(digests), "<u8").argsort()
-    return columns[ranks[: int(SHARED_FRACTION * len(columns))]]
+    return columns[ranks[: int(shared_fraction * len(columns))]]
 
 
 def find_old_periods(history: SalesHistory) -> NDArray[np.bool_]:

@@ -40,6 +40,7 @@ from fedkin.forecast.objective import (
     estimate_evidence,
 )
 from fedkin.forecast.sharing import (
+    DEFAULT_SHARED_FRACTION,
     draw_period_weights,
     encode_relative_levels,
     find_old_periods,
@@ -80,6 +81,8 @@ class TrainingSettings:
     learning_rate: float = 0.04
     proximal_weight: float = 0.01
     """FedAMP's lambda / alpha: the loss gains this / 2 times the squared distance from the cloud model."""
+    shared_fraction: float = DEFAULT_SHARED_FRACTION
+    """Of the products. More helps where store types differ by product, and shows more of the range."""
 
 
 class _Coefficients(NamedTuple):
@@ -111,7 +114,7 @@ def train_model(
     """
     check_product_capacity(parameters, table.history)
     generator = np.random.default_rng(seed)
-    shared_columns = select_shared_columns(table.history, secret)
+    shared_columns = select_shared_columns(table.history, secret, settings.shared_fraction)
     batch_size = 128 if get_product_capacity(parameters) < 500 else 512
     min_step_count = _MIN_FIRST_STEP_COUNT if is_untrained(parameters) else 1
     pass_step_count = min(table.history.observed_count // batch_size, _MAX_STEP_COUNT)

@@ -2,7 +2,7 @@
 
 import functools
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple, Self
 
 import numpy as np
@@ -13,7 +13,7 @@ from fedkin.forecast.features import FeatureTable
 from fedkin.forecast.history import Floats, Indexes, SalesHistory
 from fedkin.forecast.model import forecast_demand
 from fedkin.forecast.sharing import SECRET_SIZE_BYTES
-from fedkin.forecast.training import train_model
+from fedkin.forecast.training import TrainingSettings, train_model
 from fedkin.protocol.schema import Parameters
 
 
@@ -84,11 +84,18 @@ class StoreTask:
     """Called on use, so that a shard generates only its own stores."""
     initial_parameters: Parameters
     seed: int
+    settings: TrainingSettings = field(default_factory=TrainingSettings)
 
     def train_store(self, store_index: int, parameters: Parameters, round_index: int) -> Parameters:
         generator = np.random.default_rng([self.seed, 2, store_index, round_index])
         secret = np.random.default_rng([self.seed, 6, store_index]).bytes(SECRET_SIZE_BYTES)
-        return train_model(parameters, self.get_store(store_index).table, seed=generator, secret=secret)
+        return train_model(
+            parameters,
+            self.get_store(store_index).table,
+            seed=generator,
+            secret=secret,
+            settings=self.settings,
+        )
 
     def train(self, client_indexes: Indexes, stacked: Parameters, round_index: int) -> Parameters:
         models = [
