@@ -13,7 +13,7 @@ MAX_YEAR_COUNT = 3
 YEAR_DECAY = 0.7
 
 # By `period_days`: the recent periods that get an index, and the radius that smooths it.
-_LENGTHS, _RADII = {1: 112, 7: 39}, {1: 10, 7: 2}
+_LENGTHS, _RADII = {1: 112, 7: 39}, {1: 5, 7: 2}
 _MIN_COVERED_SHARE = 0.25
 _MAX_LOG_INDEX = 2.0
 # For the smooth part and for the peaks: the prior slope, and its deviation for a store and for a product.
