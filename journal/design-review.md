@@ -18,7 +18,7 @@ names are technical terms.
 | A search for runs of 6 equal lines | 26 pairs. All were field lists, imports, or the deliberate copy of the old weighting rule |
 | vulture | No dead code. Its hits were callbacks, routes, commands, wire fields and the public API |
 | Listing every function name by its first word | Few exceptions to verb and noun |
-| Running the scripts in `experiments/` and `benchmarks/` | Two were broken, and neither showed that in mypy's default scope or in CI |
+| Running the scripts in `experiments/` and `benchmarks/` | Two were broken. CI runs none of them |
 
 My wrong guess was that the tools would find the duplicates. The real ones were one or two lines long, such as a formula
 or a header's parser, and only reading found them.
@@ -58,7 +58,7 @@ No stored or wire format changed, and no assertion.
 | Before | After |
 |---|---|
 | `ledger/database.py`, 544 lines: the format, checkpoints, deletions, snapshot files and queries | The package `ledger/database`, with one module for each. The statements take a connection, and only `Database` has locks and transactions |
-| `state_machine.py`, 325 lines, with the old rules as methods and the new ones in three modules | A dispatch table, and the package `ledger/rules` of functions with one signature |
+| `state_machine.py`, 325 lines, with the old rules as methods and the new ones in three modules | A dispatch table, and the package `ledger/rules` of functions over the state |
 | `server/models.py` chose versions, found the owner of a payload and queued blends | `models.py`, `recomputation.py` and `sync/blend_queue.py` |
 | `cli/federation.py`, 300 lines | 182, beside `settings_options.py` and `catalog.py` |
 | The client's connection also parsed responses, its sync also verified them, and the admin client also read its file | `http_response.py`, `verification.py` and `admin_file.py` |
@@ -80,7 +80,7 @@ globs numba's cache, and etcd's exits are classified by an experiment. `BatchGat
 | `client/admin.py`, `async_client.py`, `call.py`, `storage/fragments.py`, `faults/checker.py` and `forecast/agent.py` have 300 to 345 lines | Each is one class or one list of checks. A split would share its state across files |
 | `Cycle` in `forecast/agent.py` also reconciles the catalog | It is the next candidate for a split |
 | `purge.py` asks which kind of log it has | etcd's purge needs the member's files, which `ledger` must not know |
-| `FragmentStore.write` and `read` serve only tests and experiments | They are three lines over `write_all` and `read_all` |
+| `FragmentStore.write` and `read` serve only tests and experiments | They are thin wrappers of `write_all` and `read_all` |
 | `testing/node_process.py` only re-exports | About 30 tests and scripts import it |
 | Methods such as `close`, `run` and `clear` have no noun | Their object is the noun |
 
@@ -91,5 +91,5 @@ function. Both are repaired, and the scripts that started a whole run or crashed
 [experiments/README.md](../experiments/README.md) lists them all.
 
 Most were run to their end with small inputs. `locality`, `exact_pairs`, `http_servers/compare` and `store_cycle` printed
-results until a limit of 150 s on a saturated machine, and `large_fleet` and `fashion_mnist` ran that long without an error
-or a result. `weighting/lora` and `promise_check` were only started with `--help`.
+results until a limit of 150 s on a saturated machine, and `large_fleet` ran that long without an error or a result.
+`weighting/lora` and `promise_check` were only started with `--help`.
