@@ -40,3 +40,11 @@ promotion effects in the initial parameters, gave 17.9% against 19.5% and 19.2%.
 `fedkin simulate` first had its own random offline schedule. It now takes the evaluation's, and its training seeds
 depend only on the store and the round. A cluster run with `--concurrency 1` then repeats an offline run, and a test
 compares each store's error within 1%.
+
+## BLAS threads
+
+`make demo` from a fresh clone had not finished after 8 minutes and 31 minutes of CPU time on 32 cores with a load average
+of 80. The tests never showed it, because tests/conftest.py limits OpenBLAS to one thread. The forecaster's local effects
+are many small matrix products, and OpenBLAS's threads spin while they wait for one that the kernel has descheduled.
+Scoring 20 stores took 15 to 21 s and 161 to 202 s of CPU with the default threads, and 0.4 to 0.6 s and 0.14 to 0.25 s with
+one. Limiting XLA's threads too changed little. Every `fedkin` command now defaults to one BLAS thread.

@@ -1,6 +1,7 @@
 """The `fedkin` command. Each subcommand is imported on use, since most need an extra."""
 
 import importlib
+import os
 import sys
 
 import click
@@ -29,6 +30,9 @@ class _LazyGroup(click.Group):
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
         if cmd_name not in _COMMANDS:
             return None
+        # NumPy reads this at its import. The matrices are small, and on a busy machine OpenBLAS's threads
+        # spin for far longer than they compute. See journal/demo.md.
+        os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
         try:
             command: click.Command = importlib.import_module(f"fedkin.cli.{cmd_name}").command
         except ModuleNotFoundError as error:
