@@ -1,5 +1,7 @@
 # The weighting rule
 
+This entry, [self-weight.md](self-weight.md) and [cliques.md](cliques.md) describe the rule of release 0.1.0. [One objective](one-objective.md) replaced it.
+
 ## Problem
 
 The first rule was FedAMP's kernel with a bandwidth per pair: weight = exp(-3 max(0, d / sqrt(r_i r_j) - 1)),

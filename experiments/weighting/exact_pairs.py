@@ -6,6 +6,7 @@ A sketch with at least as many elements as the model is exact. Its size is compi
 the exact runs use a temporary copy of the package with a larger SKETCH_SIZE.
 """
 
+import argparse
 import os
 import re
 import shutil
@@ -20,7 +21,7 @@ from fedkin.simulation.evaluation.aggregator import ServerAggregator
 from fedkin.simulation.evaluation.fleets import create_fleet
 from fedkin.simulation.evaluation.runner import run_rounds
 
-EXACT_SKETCH_SIZES = {"types": 1024, "ring": 1024, "subtle-types": 1024, "types-wide": 204800}
+EXACT_SKETCH_SIZES = {"types-wide": 204800}
 SEEDS = (1, 2, 3)
 
 
@@ -34,7 +35,7 @@ def print_error(label: str, fleet_name: str, neighbor_count: int, seed: int) -> 
 def start_runs(
     directory: Path, label: str, fleet_name: str, neighbor_count: int
 ) -> list[subprocess.Popen[bytes]]:
-    command = [sys.executable, __file__, label, fleet_name, str(neighbor_count)]
+    command = [sys.executable, __file__, "--run", label, fleet_name, str(neighbor_count)]
     environment = os.environ | {"PYTHONPATH": str(directory), "OMP_NUM_THREADS": "1"}
     return [subprocess.Popen([*command, str(seed)], env=environment) for seed in SEEDS]
 
@@ -54,8 +55,10 @@ def compare_runs(temporary_directory: Path) -> None:
 
 
 if __name__ == "__main__":
-    if len(sys.argv) > 1:
-        print_error(sys.argv[1], sys.argv[2], int(sys.argv[3]), int(sys.argv[4]))
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--run", nargs=4, help="Internal: label, fleet, neighbor count and seed of one run.")
+    if run := parser.parse_args().run:
+        print_error(run[0], run[1], int(run[2]), int(run[3]))
     else:
         with tempfile.TemporaryDirectory() as name:
             compare_runs(Path(name))

@@ -8,7 +8,7 @@ on the own type (clustered; the probed clients are of types with 10 members)
 or on the nearest 1% of the fleet (continuous).
 """
 
-import sys
+import argparse
 import time
 
 import numpy as np
@@ -54,7 +54,7 @@ def measure_recall(attention, positions, clients, generator):
 def measure_layout(layout, count, sketcher):
     generator = np.random.default_rng(0)
     positions, probed_clients = create_positions(layout, count, generator)
-    probed_clients = generator.choice(probed_clients, SAMPLE_COUNT, replace=False)
+    probed_clients = generator.choice(probed_clients, min(SAMPLE_COUNT, len(probed_clients)), replace=False)
     attention = Attention(FederationSettings(), sketcher)
     profiles, ordinal = {}, 0
     for pass_number in (1, 2, 3):
@@ -67,11 +67,11 @@ def measure_layout(layout, count, sketcher):
             middle = time.thread_time()
             attention.set_profile(client, profiles[client], ordinal)
             times.append((middle - start, time.thread_time() - middle))
-        attend_us, set_us = 1e6 * np.array(times).T
+        select_us, set_us = 1e6 * np.array(times).T
         recall = measure_recall(attention, positions, probed_clients, generator)
         print(
-            f"{layout} pass {pass_number}: select_neighbors p50 {np.median(attend_us):.0f} us, "
-            f"p99 {np.quantile(attend_us, 0.99):.0f} us; set_profile p50 {np.median(set_us):.0f} us, "
+            f"{layout} pass {pass_number}: select_neighbors p50 {np.median(select_us):.0f} us, "
+            f"p99 {np.quantile(select_us, 0.99):.0f} us; set_profile p50 {np.median(set_us):.0f} us, "
             f"max {set_us.max():.0f} us; recall {recall}",
             flush=True,
         )
@@ -87,6 +87,10 @@ def measure_layout(layout, count, sketcher):
 
 
 def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("client_count", type=int)
+    parser.add_argument("layouts", nargs="*", default=["clustered", "continuous", "alike"])
+    options = parser.parse_args()
     compile_attention_kernels()
     parameters = {"values": np.random.default_rng(0).standard_normal(200_000, np.float32)}
     schema = Schema.from_parameters(parameters)
@@ -96,8 +100,8 @@ def main():
     for _ in range(1000):
         sketcher.compute_sketch(payload)
     print(f"sketch of 200,000 parameters: {1000 * (time.thread_time() - start):.0f} us")
-    for layout in sys.argv[2:] or ("clustered", "continuous", "alike"):
-        measure_layout(layout, int(sys.argv[1]), sketcher)
+    for layout in options.layouts:
+        measure_layout(layout, options.client_count, sketcher)
 
 
 if __name__ == "__main__":
