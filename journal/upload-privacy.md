@@ -1,0 +1,47 @@
+# What an upload shows about a store's sales
+
+## Problem
+
+A client can solve its lineages for its neighbors' uploads, and the server holds them anyway. In release 0.1.0 a product's
+embedding moved exactly when the store sold it. The experiments give the observer every upload and every cloud model.
+
+## The range
+
+`python -m experiments.upload_privacy.infer_range m5.csv.gz --history-days 112`: 10 stores, each with a random half of 150 products,
+30 rounds, one seed. The learned inference also uses the gradients of the shared tensors.
+
+@RANGE@
+
+**A fixed secret perturbation fails.** It hides the size of a row's change, but an unsold row then changes by the same amount in
+every upload, and a sold one does not. Decoy training on unsold products was not built: it has to match the dynamics too, and it
+pollutes the neighbors.
+
+**Chosen: a secret quarter.** Each product's own effects [stay local](mean-forecast.md), and three quarters of the sold rows are returned as they came, like
+the unsold ones. The AUC from the rows is then (1 + 0.25) / 2 whatever the observer does with them. Returned rows dilute nothing at the fixed point.
+The price is that the shared quarter is recognized with certainty. This is not differential privacy.
+
+On real chains sharing costs nothing measurable, as embeddings add little there. On the demo's fleet, whose store types differ by
+department, it does: daily WAPE is 16.0 with a quarter and 14.8 with all products (three seeds), against about 16.5 alone. Hence
+`--shared-fraction`, for chains whose range is no secret.
+
+## One day's units
+
+`python -m experiments.upload_privacy.infer_units FILE --stores 9 --uploads 24`. The observer knows all earlier sales, and averages each day's
+uploads. The figure is the error of the guess with the uploads, divided by that without: 1 means no gain.
+
+| | Favorita, 28 days | Rossmann, full | Rossmann, 28 days |
+|---|---|---|---|
+| No defense | 0.967 | 0.410 | not run |
+@UNITS@
+
+The expected leak was in the product rows. It was in the table of date effects: the entry of the new day is that day's residual, and
+Rossmann has one product per store. Two changes:
+
+- **Dates train only when 91 days old.** They are needed when the date recurs. The first choice, 294 days, missed Christmas in a model that was 12
+  weeks old (weekly Rossmann 54% behind LightGBM instead of 5%). Against no delay, 182 days cost Favorita 1.8% and Rossmann 5%, mostly through Easter, and 91 days
+  0.3% and 1.4%.
+- **Recent periods get secret exponential weights, drawn anew each day.** That noise is the same in all of a day's uploads, so it does not average out,
+  and it is independent between stores. It cost 0.1% over eleven real settings, and 1.4% on the demo's fleet.
+
+What remains: when a day becomes 91 days old, its date effect shows how the whole store did on it, which for a store with one product is that
+product. Noise that hides this would be several times the effects themselves (reasoned, not run).
