@@ -72,13 +72,17 @@ from the hidden layers. Embeddings that modify all inputs cost 2 to 5 on orange 
 Averaging with a per-store LightGBM helped the first version on long histories (weekly Favorita +20.2 to +9.0) and hurt short ones
 (+10.9 to +22.9); it was not tried again on the final model.
 
+**What is left.** On the test periods, an earlier version without the seasonal index was better on Rossmann (4.00 against 4.26) and weekly Favorita
+(6.39 against 6.75). Measuring the drift against the untrained model was better on orange juice (35.2 with a bias of +1.5%, against 36.0 and +3.6%).
+The later versions stayed because of the other windows and the synthetic chain.
+
 ## Stock-outs
 
 A run of zeros is out of stock when its beta-binomial probability is below e^-9. The first rule used a negative binomial at the
 product's mean. After one sale of 20 units it masked every following zero, and the level of lumpy demand came out at 3.4 for a true 1.8.
 
 An order needs the demand, and a backtest can only see sales. So the network learns sales, with the current run as an input, and
-the agent sets that input to "no run". Scoring the agent's forecast against recorded sales costs 0.5 to 0.7 points on M5 and nothing on the
+the agent sets that input to "no run". Scoring the agent's forecast against recorded sales costs 0.3 to 0.7 points on M5 and nothing on the
 other chains. Masking the runs in the held-out data would have hidden that, and changed the scored cells.
 
 ## Quantiles

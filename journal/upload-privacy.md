@@ -10,7 +10,15 @@ embedding moved exactly when the store sold it. The experiments give the observe
 `python -m experiments.upload_privacy.infer_range m5.csv.gz --history-days 112`: 10 stores, each with a random half of 150 products,
 30 rounds, one seed. The learned inference also uses the gradients of the shared tensors.
 
-@RANGE@
+| Shared fraction | Fixed perturbation | AUC by a row's change | By its variation | Learned | Total WAPE, % |
+|---|---|---|---|---|---|
+| 0 | | 0.50 | 0.50 | 0.50 | 29.58 |
+| 0.125 | | 0.56 | 0.56 | 0.59 | 29.65 |
+| **0.25** | | 0.62 | 0.62 | 0.61 | 29.66 |
+| 0.5 | | 0.75 | 0.75 | 0.75 | 29.68 |
+| 1 | | 1.00 | 1.00 | 1.00 | 29.47 |
+| 1 | 0.01 | 1.00 | 1.00 | 1.00 | 29.47 |
+| 1 | 0.1 | 0.71 | 1.00 | 1.00 | 29.68 |
 
 **A fixed secret perturbation fails.** It hides the size of a row's change, but an unsold row then changes by the same amount in
 every upload, and a sold one does not. Decoy training on unsold products was not built: it has to match the dynamics too, and it
@@ -20,7 +28,7 @@ pollutes the neighbors.
 the unsold ones. The AUC from the rows is then (1 + 0.25) / 2 whatever the observer does with them. Returned rows dilute nothing at the fixed point.
 The price is that the shared quarter is recognized with certainty. This is not differential privacy.
 
-On real chains sharing costs nothing measurable, as embeddings add little there. On the demo's fleet, whose store types differ by
+On M5 the quarter costs 0.6%, as embeddings add little on real chains. On the demo's fleet, whose store types differ by
 department, it does: daily WAPE is 16.0 with a quarter and 14.8 with all products (three seeds), against about 16.5 alone. Hence
 `--shared-fraction`, for chains whose range is no secret.
 
@@ -32,7 +40,8 @@ uploads. The figure is the error of the guess with the uploads, divided by that 
 | | Favorita, 28 days | Rossmann, full | Rossmann, 28 days |
 |---|---|---|---|
 | No defense | 0.967 | 0.410 | not run |
-@UNITS@
+| Both changes below | 0.994 for shared products, else 1.000 | 0.973 | 0.967 |
+| The same, guessing the day that has become 91 days old | | 0.320 | |
 
 The expected leak was in the product rows. It was in the table of date effects: the entry of the new day is that day's residual, and
 Rossmann has one product per store. Two changes:
@@ -43,5 +52,5 @@ Rossmann has one product per store. Two changes:
 - **Recent periods get secret exponential weights, drawn anew each day.** That noise is the same in all of a day's uploads, so it does not average out,
   and it is independent between stores. It cost 0.1% over eleven real settings, and 1.4% on the demo's fleet.
 
-What remains: when a day becomes 91 days old, its date effect shows how the whole store did on it, which for a store with one product is that
+The Rossmann figures rest on 216 guesses, and a gain of 3% remains there. Also, when a day becomes 91 days old, its date effect shows how the whole store did on it, which for a store with one product is that
 product. Noise that hides this would be several times the effects themselves (reasoned, not run).
