@@ -18,7 +18,6 @@ _ALLOCATOR_ENVIRONMENT = {
         "glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold=33554432:"
         "glibc.malloc.trim_threshold=268435456:glibc.malloc.top_pad=16777216"
     ),
-    "OPENBLAS_NUM_THREADS": "1",
 }
 
 

@@ -23,7 +23,7 @@ def _probe_cache() -> None:
 
 
 def compile_kernels() -> None:
-    """Compile every kernel, which takes about 15 s once for each installation, or load it from the cache.
+    """Compile every kernel, which takes about 30 s once for each installation, or load it from the cache.
 
     Nodes that start together on one machine wait for the first one, so that only it compiles.
     """
