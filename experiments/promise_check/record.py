@@ -164,7 +164,10 @@ class Recorder:
         return self.send_admin_request("POST", "/credentials", body, **event)
 
     async def upload_and_disconnect(self, client, sequence):
-        """Send a complete upload, close the connection without reading, and look for the upload 5 s later."""
+        """Send an admitted upload, close the connection without reading, and look for the upload 5 s later.
+
+        Without `Expect`, a refusal at admission could not be told from an upload that the node has dropped.
+        """
         node = self.random.choice(self.nodes)
         address = urlsplit(self.endpoints[node])
         body, digest = self.uploads.create_body(client, sequence, 0)
@@ -172,15 +175,22 @@ class Recorder:
         event |= {"status": None, "variant": 0, "start": time.time()}
         try:
             async with asyncio.timeout(5):
-                _, writer = await asyncio.open_connection(address.hostname, address.port, ssl=self.context)
+                reader, writer = await asyncio.open_connection(
+                    address.hostname, address.port, ssl=self.context
+                )
                 lines = [
                     f"PUT {self.prefix}/clients/{client}/uploads/{sequence}?return=model HTTP/1.1",
                     f"Host: {address.netloc}",
                     f"Authorization: Bearer {self.get_token(client)}",
                     f"Content-Length: {len(body)}",
+                    "Expect: 100-continue",
                 ]
-                writer.write("\r\n".join([*lines, "", ""]).encode() + body)
-                await writer.drain()
+                writer.write("\r\n".join([*lines, "", ""]).encode())
+                if (reply := await reader.readline()).startswith(b"HTTP/1.1 100"):
+                    writer.write(body)
+                    await writer.drain()
+                else:
+                    event["message"] = repr(reply)
                 writer.close()
                 await writer.wait_closed()
         except OSError as error:

@@ -9,6 +9,7 @@ from hypothesis import strategies as st
 
 from fedkin.server.http.steering import choose_redirect_target
 from fedkin.testing import LocalCluster
+from fedkin.testing.node_process import wait_until
 from tests.http.raw_client import RawClient, create_body, create_parameters, read_response
 
 BODY = create_body(1.0)
@@ -79,3 +80,20 @@ def test_only_the_excess_is_redirected_and_it_is_spread(own_delay_s, expected_sh
     assert [targets.count(index) / 1000 for index in (1, 2, 3)] == pytest.approx(
         [expected_share] * 3, abs=0.07
     )
+
+
+def test_upload_is_applied_if_the_client_disconnects_before_the_node_reads_it():
+    with LocalCluster(1, tls=True) as cluster:
+        cluster.create_federation("f", create_parameters(size=2000))
+        client, body = RawClient.enroll(cluster, "f"), create_body(1.0, size=2000)
+        with client.connect() as connection:
+            connection.sendall(client.create_head("GET", "", {}))
+            assert read_response(connection).status == 200
+            cluster.pause_node(0)
+            head = client.create_head("PUT", "/uploads/1?return=model", {"Content-Length": len(body)})
+            connection.sendall(head + body)
+            connection.settimeout(0.05)
+            with pytest.raises(TimeoutError):
+                connection.unwrap()
+        cluster.resume_node(0)
+        wait_until(lambda: client.get_highest_sequence() == 1, "the upload is applied", 20)
