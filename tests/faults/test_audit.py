@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Callable, Iterator
+from types import SimpleNamespace
 
 import ml_dtypes
 import numpy as np
@@ -12,6 +13,7 @@ from msgspec.structs import replace
 from fedkin.cli import main
 from fedkin.client.admin import AdminClient
 from fedkin.client.audit import iterate_fragment_reports
+from fedkin.client.call import STALL_TIMEOUT_S
 from fedkin.protocol.admin import Shard
 from fedkin.protocol.errors import InvalidRequestError
 from fedkin.protocol.messages import LineageEntry, ModelInfo
@@ -133,3 +135,20 @@ def test_uploads_are_verified_until_their_fragments_are_destroyed() -> None:
         audit = json.loads(result.output)
         assert (audit["upload_count"], audit["unreadable_count"], audit["not_durable_count"]) == (1, 1, 1)
         assert "unreadable" in run_audit(cluster, "uploads").output.splitlines()[1]
+
+
+def test_audit_of_slow_nodes_requests_pages_that_end_before_the_stall_timeout(monkeypatch):
+    clock, limits, upload_duration_s = SimpleNamespace(now=0.0), [], 0.25
+
+    def verify_uploads(after_upload_id, limit, shard):
+        limits.append(limit)
+        clock.now += limit * upload_duration_s
+        upload_ids = range(after_upload_id + 1, 301)[:limit]
+        return [SimpleNamespace(upload_id=each, start_position=0) for each in upload_ids]
+
+    monkeypatch.setattr("fedkin.client.audit.time", SimpleNamespace(monotonic=lambda: clock.now))
+    monkeypatch.setattr("fedkin.client.audit.SHARDS_PER_NODE", 1)
+    status = SimpleNamespace(nodes=[SimpleNamespace(applied_position=1)])
+    admin = SimpleNamespace(get_cluster_status=lambda: status, verify_uploads=verify_uploads)
+    assert [report.upload_id for report in iterate_fragment_reports(admin)] == list(range(1, 301))
+    assert max(limits) * upload_duration_s < STALL_TIMEOUT_S / 2

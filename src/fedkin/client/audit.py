@@ -1,7 +1,8 @@
 """Checks a cluster from outside: recomputes models from their lineages and verifies stored uploads."""
 
+import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor, as_completed
+from concurrent.futures import Future, ThreadPoolExecutor, as_completed
 
 import msgspec
 
@@ -15,6 +16,9 @@ from fedkin.protocol.schema import Bytes, Schema, compute_digest
 WEIGHT_SUM_TOLERANCE = 1e-6
 MAX_LISTED_FAILURES = 100
 PAGE_SIZE = 100
+PAGE_DURATION_S = 1.0
+"""Pages shrink to take about this long. One that times out is repeated while the node still works on it."""
+_MAX_PAGE_GROWTH = 4
 SHARDS_PER_NODE = 2
 
 
@@ -72,14 +76,21 @@ def iterate_fragment_reports(admin: AdminClient) -> Iterator[FragmentReport]:
     nodes = admin.get_cluster_status().nodes
     last_position = max(node.applied_position for node in nodes)
     shard_count = SHARDS_PER_NODE * len(nodes)
+    pages: dict[Future[list[FragmentReport]], tuple[Shard, int, float]] = {}
     with ThreadPoolExecutor(shard_count) as executor:
-        shards = [Shard(index, shard_count) for index in range(shard_count)]
-        pages = {executor.submit(admin.verify_uploads, 0, PAGE_SIZE, shard): shard for shard in shards}
+
+        def request_page(shard: Shard, after_upload_id: int, limit: int) -> None:
+            page = executor.submit(admin.verify_uploads, after_upload_id, limit, shard)
+            pages[page] = shard, limit, time.monotonic()
+
+        for index in range(shard_count):
+            request_page(Shard(index, shard_count), 0, 1)
         while pages:
             page = next(as_completed(pages))
-            shard, reports = pages.pop(page), page.result()
-            if len(reports) == PAGE_SIZE and reports[-1].start_position <= last_position:
-                pages[executor.submit(admin.verify_uploads, reports[-1].upload_id, PAGE_SIZE, shard)] = shard
+            (shard, limit, started_at), reports = pages.pop(page), page.result()
+            if len(reports) == limit and reports[-1].start_position <= last_position:
+                factor = min(_MAX_PAGE_GROWTH, PAGE_DURATION_S / (time.monotonic() - started_at + 1e-6))
+                request_page(shard, reports[-1].upload_id, max(1, min(PAGE_SIZE, int(factor * limit))))
             yield from reports
 
 

@@ -1,6 +1,7 @@
 """Checks retained uploads against the durability rule by reading every fragment."""
 
 import asyncio
+from itertools import islice
 
 from fedkin.ledger.records import get_start_position
 from fedkin.ledger.state import Upload
@@ -23,8 +24,8 @@ async def verify_uploads(
         raise UnavailableError("this node's disk is full, so it cannot list the uploads")
     reports: list[FragmentReport] = []
     async for page in context.replica.iterate_retained_uploads(after_upload_id, shard):
-        for start in range(0, len(page), _CONCURRENT_UPLOAD_COUNT):
-            uploads = list(filter(context.is_retained, page[start : start + _CONCURRENT_UPLOAD_COUNT]))
+        remaining = filter(context.is_retained, page)
+        while uploads := list(islice(remaining, min(_CONCURRENT_UPLOAD_COUNT, limit - len(reports)))):
             results = await asyncio.gather(*(_verify_upload(context, reader, upload) for upload in uploads))
             if not all(report.is_durable for report in results):
                 # Another node may have expired the upload before this one.
@@ -33,7 +34,7 @@ async def verify_uploads(
                 report for upload, report in zip(uploads, results, strict=True) if context.is_retained(upload)
             )
             if len(reports) >= limit:
-                return reports[:limit]
+                return reports
     return reports
 
 
