@@ -6,7 +6,7 @@ import pytest
 REPOSITORY = Path(__file__).parents[1]
 PAGES = sorted(
     path.relative_to(REPOSITORY)
-    for pattern in ("*.md", "docs/*.md", "deploy/*.md", "journal/*.md")
+    for pattern in ("*.md", "docs/*.md", "deploy/*.md", "experiments/*.md", "journal/*.md")
     for path in REPOSITORY.glob(pattern)
 )
 
