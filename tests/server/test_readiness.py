@@ -5,6 +5,8 @@ import shutil
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 import pytest
@@ -12,6 +14,8 @@ import safetensors.numpy
 
 from fedkin.client.audit import audit_uploads
 from fedkin.protocol.errors import ExpiredError
+from fedkin.server.maintenance.repair import Repairer
+from fedkin.server.slices.reader import UploadLostError
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.http.raw_client import PARAMETER_COUNT, RawClient, create_body, read_metrics
@@ -136,3 +140,17 @@ main()
         cluster.wipe_node(1)
         audit = audit_uploads(cluster.admin)
         assert (audit.upload_count, audit.unreadable_count) == (4 * (next(sequences) - 1), 0)
+
+
+@pytest.mark.parametrize("is_retained", [False, True])
+async def test_upload_is_reported_as_lost_only_if_the_current_ledger_retains_it(is_retained):
+    context = Mock(fragments=SimpleNamespace(is_full=False))
+    context.replica.find_uploads.return_value = [Mock()]
+    context.is_retained.return_value = True
+    context.ledger.wait_until_current = AsyncMock(
+        side_effect=lambda: context.is_retained.configure_mock(return_value=is_retained)
+    )
+    repairer = Repairer(context, None, None)
+    repairer._repair_upload = AsyncMock(side_effect=UploadLostError([7]))
+    await repairer._repair_uploads([7])
+    assert repairer.lost_ids == ({7} if is_retained else set())

@@ -111,7 +111,7 @@ class Repairer:
             upload_id = upload_ids.pop()
             try:
                 for upload in self._context.replica.find_uploads([upload_id]):
-                    await self._repair_upload(upload)
+                    await self._repair_unless_expired(upload)
                 self.lost_ids.discard(upload_id)
             except UploadLostError:
                 if upload_id not in self.lost_ids:
@@ -130,6 +130,15 @@ class Repairer:
                 continue
             self._backlog.discard(upload_id)
             self._scanned_backlog.discard(upload_id)
+
+    async def _repair_unless_expired(self, upload: Upload) -> None:
+        try:
+            await self._repair_upload(upload)
+        except UploadLostError:
+            # A node that is behind, as after a pause, still lists uploads that the others have collected.
+            await self._context.ledger.wait_until_current()
+            if self._context.is_retained(upload):
+                raise
 
     async def _repair_upload(self, upload: Upload) -> None:
         context = self._context
