@@ -152,3 +152,52 @@ of 1,243 parameters, two runs each, it went from 882 to 984 uploads per second t
 
 The layout's minimum is 3.80 model sizes: 2.00 for fragments, 0.93 for standby slices and 0.87 for blended slices. Without standbys it
 would be 2.93, under the target of 3.5, but every failure would then mean decoding all 120,000 latest uploads.
+
+## 12,200 training stores on the 0.2.0 design
+
+One run at 568576a: five servers with 4 cores and TLS, and 120 machines with one core and 101 or 102 stores each. The forecaster has the default
+size, 7,041 parameters, in int8. The machines started evenly over 35 s. 148 s after the first sync, the node whose etcd led got SIGKILL, with its etcd,
+and it was restarted 40 s later. Its cluster had served only a rehearsal with 150 stores on three machines.
+
+```sh
+fedkin simulate --admin-file admin.toml --federation wide --stores 12200 --rounds 8 --round-interval-s 35 \
+    --concurrency 1 --compare-local --shard-index 0 --shard-count 120    # on each machine, with its index
+python benchmarks/check_simulation.py output/simulate/wide               # with the files of all shards
+```
+
+More machines were not needed: one that was sampled used 57 s of CPU in 275 s. With `--concurrency 1` no training competes with a timed sync for the one core.
+The cost is that at most 120 syncs are in progress, and a machine whose sync waits starts no other. So this run tests correctness, not the peak.
+
+| Figure | Result |
+|---|---|
+| Stores that trained and synced | 12,200 |
+| Syncs completed | 68,387 of 68,387, in 284 s, with no omitted neighbor |
+| Sequences, round ids and versions that did not rise | 0 |
+| Uploads that are readable and durable afterwards (`iterate_fragment_reports`, as in `fedkin audit uploads`) | 68,387, with exactly the receipts that the stores hold |
+| Random versions recomputed by `audit_model`, ten per machine, and compared with the digest that the store received | 1,200 of 1,200 match |
+| Forecast error (mean WAPE) | 14.9%, against 16.5% for local training and 39.0% for seasonal naive |
+| Stores that beat their local training | 96.9% |
+| Neighbor weight on stores of the same type, in the last models | 99.9% |
+| Server CPU per sync, with etcd, at 281 syncs/s before the failure | 21 ms over the five nodes. The machines were 45 to 61% busy |
+| Memory of a node, with etcd | At most 0.91 GB |
+| The restarted node | Served after 4.4 s, and repaired 10,943 uploads in about 85 s under the load |
+
+| Syncs that started | Count | p50 | p99 | Maximum |
+|---|---|---|---|---|
+| At any time | 68,387 | 183 ms | 421 ms | 812 ms |
+| Until 2 s before the kill | 35,303 | 203 ms | 437 ms | 691 ms |
+| From then until 5 s after it | 1,371 | 196 ms | 749 ms | 812 ms |
+| In the rest of the outage | 8,909 | 175 ms | 346 ms | 595 ms |
+| In the 40 s after the restart | 9,626 | 166 ms | 394 ms | 595 ms |
+| Later | 13,178 | 159 ms | 344 ms | 510 ms |
+
+The run on 795 machines had a p99 of 1.4 s and a maximum of 3.5 s. It had other machines, a smaller model and many more syncs in progress, so the difference is
+not the design's gain alone.
+
+Nothing failed, and no node logged a warning under the load. These observations were not followed up:
+
+- **A small model does not make a sync cheap.** 21 ms for 7 KB is about twice what 200 KB cost on one machine ([baseline.md](baseline.md)), so the cost here is per
+  message and per connection. The median of 183 ms compares with 53 to 63 ms for three syncs sampled in the rehearsal.
+- **The upload audit is slow between machines:** 68,586 uploads, with the rehearsal's, in 186 s, or 369 per second. Ten callers reached 1,220 per second in the earlier run,
+  with uploads of 5 KB. The model audits shared the servers for part of that time. Every page of 100 uploads first writes a checkpoint, which is a suspect.
+- **etcd's leadership moved twice without a fault,** at commit delays of 99 and 85 ms. No sync around those times took over 0.7 s.
