@@ -199,5 +199,5 @@ Nothing failed, and no node logged a warning under the load. These observations 
 - **A small model does not make a sync cheap.** 21 ms for 7 KB is about twice what 200 KB cost on one machine ([baseline.md](baseline.md)), so the cost here is per
   message and per connection. The median of 183 ms compares with 53 to 63 ms for three syncs sampled in the rehearsal.
 - **The upload audit is slow between machines:** 68,586 uploads, with the rehearsal's, in 186 s, or 369 per second. Ten callers reached 1,220 per second in the earlier run,
-  with uploads of 5 KB. The model audits shared the servers for part of that time. Every page of 100 uploads first writes a checkpoint, which is a suspect.
+  with uploads of 5 KB. The model audits shared the servers for part of that time.
 - **etcd's leadership moved twice without a fault,** at commit delays of 99 and 85 ms. No sync around those times took over 0.7 s.
