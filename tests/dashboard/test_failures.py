@@ -26,6 +26,11 @@ def get_sync_counts(cluster, node_index):
     return [point["syncs_per_s"] * activity["interval_s"] for point in activity["points"]]
 
 
+def wait_for_poll(cluster, node_index):
+    sample_count = len(get_sync_counts(cluster, node_index))
+    wait_until(lambda: len(get_sync_counts(cluster, node_index)) > sample_count + 1, "the node has polled")
+
+
 def expect_unknown_state(page):
     expect(page.locator("#alerts")).to_contain_text(re.compile("does not answer.*out of date"))
     expect(get_tile(page, "Nodes ready")).to_have_text("Unknown")
@@ -39,8 +44,8 @@ def test_dashboard_follows_failures_of_other_nodes_and_of_its_own(page):
         open_dashboard(page, cluster)
         expect(page.get_by_text("There is no federation yet")).to_be_visible()
         cluster.create_federation("chain", create_parameters(size=PARAMETER_COUNT))
-        sample_count = len(get_sync_counts(cluster, 0))
-        wait_until(lambda: len(get_sync_counts(cluster, 0)) > sample_count + 1, "node 0 has polled all nodes")
+        wait_for_poll(cluster, 0)
+        wait_for_poll(cluster, 1)
         for index, weight in enumerate(create_groups([12])[1]):
             # Only node 2 takes syncs, so the rate on node 0 must be the cluster's.
             send_sync(RawClient.enroll(cluster, "chain").select_node(2), index + 1, weight)
@@ -48,7 +53,9 @@ def test_dashboard_follows_failures_of_other_nodes_and_of_its_own(page):
         expect(get_tile(page, FAILURES_LABEL)).to_have_text("1")
         expect(get_tile(page, "Sync latency, p99")).to_contain_text("s")
 
+        # The nodes poll at different times, and node 2 will continue the history of either.
         wait_until(lambda: round(sum(get_sync_counts(cluster, 0))) == 12, "node 0 has counted all syncs")
+        wait_until(lambda: round(sum(get_sync_counts(cluster, 1))) == 12, "node 1 has counted all syncs")
         past_counts = get_sync_counts(cluster, 0)
         cluster.kill_node(2)
         expect(get_tile(page, FAILURES_LABEL)).to_have_text("0")
