@@ -1,11 +1,8 @@
 """Every later version must open a release's clusters whole, also while a minority is down or wiped."""
 
 import contextlib
-import fcntl
 import tarfile
-import tempfile
 import urllib.request
-from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -15,6 +12,7 @@ from fedkin import Client
 from fedkin.protocol.messages import Receipt
 from fedkin.protocol.schema import Schema
 from fedkin.testing import LocalCluster
+from tests.compatibility.fixed_ports import lock_fixed_ports
 from tests.compatibility.write_cluster_fixture import (
     CLIENT_IDS,
     FEDERATION,
@@ -29,15 +27,16 @@ RELEASES = ["0.1.0"]
 
 @pytest.fixture(params=RELEASES)
 def cluster(request, node_count, tmp_path):
-    """The unpacked cluster, with no node started. Its ports are fixed, so one test at a time uses it."""
+    """The unpacked cluster, with no node started."""
     with tarfile.open(get_fixture_path(request.param, node_count)) as archive:
         archive.extractall(tmp_path, filter="data")
-    with Path(tempfile.gettempdir(), f"fedkin-fixture-{node_count}.lock").open("a") as lock_file:
-        fcntl.flock(lock_file, fcntl.LOCK_EX)
-        with contextlib.closing(LocalCluster(node_count, directory=tmp_path)) as cluster:
-            yield cluster
-            for index in range(node_count):
-                cluster.kill_node(index)
+    with (
+        lock_fixed_ports(node_count),
+        contextlib.closing(LocalCluster(node_count, directory=tmp_path)) as cluster,
+    ):
+        yield cluster
+        for index in range(node_count):
+            cluster.kill_node(index)
 
 
 def open_client(cluster, client_id):
