@@ -3,11 +3,15 @@
 import asyncio
 import contextlib
 import random
+import ssl
+import threading
 
 import msgspec
 import numpy as np
+import pytest
 
 from fedkin.client.audit import audit_model, audit_uploads
+from fedkin.cluster.frames import FrameKind, encode_frame
 from fedkin.cluster.peers import PeerError, Peers
 from fedkin.ledger.records import Blend, create_attempt_id
 from fedkin.ledger.state import Model, Upload
@@ -15,9 +19,12 @@ from fedkin.server.recomputation import ReadModel
 from fedkin.server.slices.messages import BlendInputs, BlendSlices, DecodeSlices, ReadParts, StoreParts
 from fedkin.storage.erasure import get_slice_size
 from fedkin.testing import LocalCluster
+from tests.cluster.test_transport import Echo, start_peers, wait_until
+from tests.fuzz.test_parsers import mutate_input
 
 SIZE = 600
 BATCH_COUNT = 20
+CONNECTION_COUNT = 100
 INTEGERS = [-(2**63), -4, -2, -1, 0, 1, 2, 3, 31, 32, 33, 254, 255, 256, 2**31, 2**63 - 1]
 
 
@@ -102,3 +109,32 @@ def test_mutated_peer_requests_neither_stop_a_node_nor_change_a_model(seed=0):
         assert cluster.is_node_running(0), cluster.get_log_path(0).read_text()[-3000:]
         sync_and_audit()
         assert audit_uploads(cluster.admin).unreadable_count == 0
+
+
+@pytest.mark.parametrize("tls", [False, True])
+async def test_mutated_frames_end_only_their_own_connection(tls, seed=0):
+    generator = random.Random(seed)
+    with contextlib.closing(LocalCluster(3, tls=tls)) as cluster:
+        member, files, context = cluster.configs[0].member, cluster.configs[1].tls, None
+        if files:
+            context = ssl.create_default_context(cafile=files.ca_file)
+            context.load_cert_chain(files.certificate_file, files.key_file)
+        async with start_peers(cluster.configs[:2]) as (first, second):
+            await wait_until(lambda: second.is_alive(0))
+            handshake = b"".join(encode_frame(FrameKind.REQUEST, 0, second._compute_handshake(0)))
+            message, reply_count = msgspec.msgpack.encode(("Echo", Echo(1))), 0
+            for number in range(CONNECTION_COUNT):
+                attachments = [bytes(generator.choice([0, 5, 20_000])) for _ in range(generator.randrange(3))]
+                header, *_ = encode_frame(FrameKind.REQUEST, 1, message, attachments)
+                parts = [handshake, header, *attachments, header, *attachments]
+                index = generator.choice([0, 1, 1, 1, len(attachments) + 2])
+                parts[index] = mutate_input(generator, parts[index])
+                reader, writer = await asyncio.open_connection(member.host, member.peer_port, ssl=context)
+                writer.write(b"".join(parts))
+                with contextlib.suppress(OSError):
+                    reply_count += bool(await asyncio.wait_for(reader.read(1), 0.02))
+                writer.transport.abort()
+                assert (await second.call(0, Echo(number), int, timeout_s=30))[0] == number
+            assert 0 < reply_count < CONNECTION_COUNT
+            await wait_until(lambda: sum(each.name == "peer-stream" for each in threading.enumerate()) <= 8)
+            assert first.is_alive(1)
