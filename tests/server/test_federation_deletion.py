@@ -22,6 +22,19 @@ from fedkin.server import federations
 federations.FederationRuntime.__del__ = lambda self: os.write(2, b"layout freed\\n")
 main()
 """
+LATE_REPLYING_NODE = """
+import asyncio
+from fedkin.cli import main
+from fedkin.server.sync.coordinator import Coordinator
+commit_upload = Coordinator.commit_upload
+async def commit_and_wait_for_deletion(self, *arguments):
+    outcome = await commit_upload(self, *arguments)
+    while self._context.state.federations:
+        await asyncio.sleep(0.01)
+    return outcome
+Coordinator.commit_upload = commit_and_wait_for_deletion
+main()
+"""
 
 
 def sync_until_deletion(client):
@@ -83,3 +96,16 @@ def test_node_frees_the_layout_of_a_deleted_federation():
         assert "layout freed" not in cluster.get_log_tail(0)
         cluster.admin.delete_federation("old", confirm="old")
         wait_until(lambda: "layout freed" in cluster.get_log_tail(0), "the layout is freed")
+
+
+def test_model_that_is_committed_just_before_a_deletion_does_not_stay_in_memory():
+    node_command = [sys.executable, "-c", LATE_REPLYING_NODE]
+    with LocalCluster(1, node_command=node_command) as cluster, ThreadPoolExecutor() as executor:
+        admin = cluster.admin
+        cluster.create_federation("old", create_parameters(size=SIZE))
+        sync = executor.submit(cluster.create_client("old", "store").sync, create_parameters(1, SIZE))
+        wait_until(lambda: admin.list_clients("old")[0].version == 1, "the model is committed")
+        wait_until(lambda: admin.get_cluster_status().nodes[0].cache_bytes > 0, "the status has the upload")
+        admin.delete_federation("old", confirm="old")
+        assert sync.result().version == 1
+        wait_until(lambda: admin.get_cluster_status().nodes[0].cache_bytes == 0, "the cache is empty", 30)

@@ -9,7 +9,7 @@ from fedkin.ledger.durability import get_quorum_size
 from fedkin.ledger.ledger import Ledger
 from fedkin.ledger.placement import Placement, get_placement
 from fedkin.ledger.replica import Replica
-from fedkin.ledger.state import LedgerState, Upload
+from fedkin.ledger.state import LedgerState, Model, Upload
 from fedkin.protocol.errors import OverloadedError, UploadRefusedError
 from fedkin.server.federations import FederationRegistry
 from fedkin.server.slices.cache import SliceCache
@@ -66,6 +66,14 @@ class NodeContext:
 
     def get_placement(self, upload: Upload) -> Placement:
         return get_placement(self.config.node_count, upload.data_fragment_count, upload.target_mask)
+
+    def may_cache(self, model: Model) -> bool:
+        """False if a deletion or an erasure of an input was applied since `model` was committed."""
+        federation = self.state.federations.get(model.federation)
+        client = federation.clients.get(model.client_id) if federation else None
+        if not client or not client.upload:
+            return False
+        return not client.has_erased_input or model.version > client.version
 
     def is_retained(self, upload: Upload) -> bool:
         return self.state.is_retained(upload)

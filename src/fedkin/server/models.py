@@ -60,7 +60,8 @@ class ModelReader:
 
     def add_model(self, model: Model, inputs: list[Upload], payload: Bytes) -> CloudModel:
         """Cache and describe a model that this node has just committed."""
-        self._cache.put_payload(model, payload)
+        if self._context.may_cache(model):
+            self._cache.put_payload(model, payload)
         return CloudModel(describe_model(model, inputs), payload)
 
     async def get_model(self, caller: Caller, min_version: int | None) -> ModelReply:

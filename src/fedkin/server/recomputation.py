@@ -109,7 +109,8 @@ class Recomputer:
         if digest != model.blend.digest:
             _logger.error("model_digest_mismatch", client_id=model.client_id, version=model.version)
             raise UnavailableError(f"version {model.version} was recomputed with another digest")
-        self._cache.put_payload(model, payload)
+        if self._context.may_cache(model):
+            self._cache.put_payload(model, payload)
         return payload
 
 
