@@ -140,6 +140,73 @@ about 20. Neither rules out a leak of a few bytes for each sync.
   SQLite's sync committed the shared ext4 journal. The segments now have their own file system in that test.
 - Flipping bits read a whole segment for each bit and stalled the generator for 3 s, which looked like a slow sync.
 
+## Results of release 0.1.0
+
+`python -m faults suite DIRECTORY` at commit `111db36`: 2,048 parameters, TLS, two workers on each node,
+disks in memory, 18 minutes. All 17 nodes and the generators shared 14 overloaded cores of an AMD EPYC machine, so the
+latencies are upper bounds.
+
+| Nodes | Faults | Syncs | Violations | Longest refusal | Longest sync with a quorum | Longest recovery |
+|---|---|---|---|---|---|---|
+| 3 | 94 | 95,121 | 0 | 2.7 s | 5.0 s | 23 s |
+| 5 | 110 | 65,604 | 0 | 2.8 s | 5.0 s | 25 s |
+| 9 | 104 | 40,954 | 0 | 2.6 s | 2.7 s | 38 s |
+
+The syncs of 5.0 s were during combined faults. With a single kind of fault the longest took 3.2 s.
+
+The soak: 37 minutes and 99,504 syncs on 3 nodes with two workers each, at commit `e253e08`, with no violation. Each figure is the
+largest on any node, in MiB, in one sixth of the run. Node memory is the proportional set size of its processes.
+
+```sh
+python -m faults run DIRECTORY --nodes 3 --faults 0 --duration-s 2220 --no-isolate --syncs-per-s 50 \
+  --parameter-count 20000 --neighbor-count 32 --upload-retention-s 20 --history-retention-s 120
+```
+
+| | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Node memory | 310 | 321 | 336 | 342 | 327 | 325 |
+| etcd memory | 94 | 96 | 98 | 100 | 99 | 101 |
+| Fragments (over 7,000 were written) | 181 | 219 | 218 | 236 | 218 | 226 |
+| `ledger.sqlite` | 11.2 | 11.3 | 11.3 | 11.3 | 11.4 | 11.4 |
+| etcd's database | 2.2 | 2.2 | 2.2 | 2.2 | 2.2 | 2.2 |
+| etcd's directory, with its preallocated log | 185 | 246 | 246 | 246 | 246 | 246 |
+
+## The rebuilt system (0.2.0)
+
+Each cluster had a virtual machine with 8 cores to itself. *Late* counts the client library's syncs that took over 3 s outside outages.
+
+| Commit | Nodes | Encoding | Faults | Syncs | Violations | Late |
+|---|---|---|---|---|---|---|
+| `633c09d` | 3 | float32 | 74 | 95,135 | 0 | 51 |
+| `633c09d` | 5 | int8 | 79 | 65,323 | 0 | 110 |
+| `633c09d` | 9 | float32 | 100 | 42,073 | 0 | 73 |
+| `7570093` | 3 | int8 | 75 | 95,500 | 0 | 54 |
+| `7570093` | 5 | float32 | 90 | 65,056 | 0 | 42 |
+| `7570093` | 7 | float32 | 15 | 20,049 | **1** | 466 |
+| `7570093` | 9 | int8 | 18 | 28,364 | **1** | 414 |
+| `af578aa` | 3, 5, 7, 9 | See [promises.md](../docs/promises.md#the-long-suite) | 369 | 242,317 | 0 | 187 |
+| `4b87df2`, shortened | 3 | int8 | 35 | 28,630 | 0 | 3 |
+| `4b87df2`, shortened | 5 | int8 | 50 | 33,976 | 0 | 51 |
+| `4b87df2`, shortened | 5 | float32 | 38 | 30,382 | 0 | 1 |
+| `4b87df2`, shortened | 9 | float32 | 35 | 18,258 | 0 | 41 |
+
+1. **The audit never ended** (both violations). On a busy machine a page of 100 uploads took longer than the client's stall timeout
+   of 10 s. The client asked the next node, the first one went on, and the abandoned pages piled up until syncs took 18 s. Large models would have
+   done the same on any machine. The client now starts with one upload and sizes pages to take 1 s (`af578aa`). Ending a page early
+   on the node would be simpler, but the audit of 0.1.0 takes a short page for the last one.
+2. **A client slept after an outage.** It took its wait on a paused node for a queue, and slept up to twice as long: 42 s in one run. Now only time in
+   which probes showed the node ready counts. Syncs of 13 to 18 s that had been put down to one full disk had begun while all disks were full, and then slept up
+   to 4 s at a time. The backoff is now at most 2 s in the first 30 s (`7570093`). After a pause of a majority for 7 s, the longest sync fell from 23 and 28 s to 11 s.
+3. **A false `upload_lost`.** No checker reads the logs, and at least four of the first seven runs had it. A node that resumed after 75 s repaired uploads that the
+   others had already expired and collected. It now passes a read barrier first (`dc84a7f`), and the runs at `4b87df2` logged none.
+
+Most late syncs that remain waited on a paused majority, and end 3 to 5 s after it resumes. The next fault begins a second after the recovery, and one
+process proxies and records the whole backlog. The shares of those and of the nodes were not measured.
+
+One earlier run left an upload unanswered for 5.2 s on a machine with several times more runnable processes than cores. The node's own message
+showed that it had waited 2.0 s, and reads with the same 2 s timeout took up to 4 s, so the rest was scheduling. On quiet machines the longest was 4.3 s.
+With models of 32 MB and the disks of a majority frozen it was 4.1 s.
+
 ## What I would test next
 
 A deterministic simulation of the membership protocol, since a seed here does not fix the timing; and rolling a

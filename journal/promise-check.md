@@ -6,7 +6,7 @@ recorder that shares no code with fedkin.
 
 ## The promises, and what checks each
 
-"Suite" is `src/fedkin/testing/faults/checker.py`. "Second" is `experiments/promise_check/check.py`. The numbers are
+"Suite" is `faults/checker.py`. "Second" is `experiments/promise_check/check.py`. The numbers are
 those of [docs/promises.md](../docs/promises.md).
 
 | Promise | What the suite's checker misses | What the second checker adds |
@@ -54,7 +54,59 @@ refused ones did not exist, and the slowest answer without a quorum took 2.0 s.
 
 ## On separate machines
 
-[docs/promises.md](../docs/promises.md#separate-machines) has the hardware, the commands and the latency for each fault.
+This section is about release 0.1.0.
+
+One virtual machine with 8 cores for each node, and tunneled links, whose speed varies by up to a factor of 2. TLS,
+200,000 parameters, one run each. Two of the five nodes had `worker_count = 0`. Other machines ran these commands
+together, about 95 syncs a second, for 400 s on five nodes and 320 s on fifteen:
+
+```sh
+python experiments/promise_check/record.py admin.toml check.jsonl load 400 200000
+python experiments/promise_check/check_deletion.py admin.toml deleted.jsonl 400
+python -m faults load admin.toml HISTORY --parameter-count 200000 --neighbor-count 32 \
+  --client-count 120 --syncs-per-s 12 --upload-retention-s 30 --duration-s 400 --read-back-delay-s 600
+fedkin bench burst --admin-file admin.toml --clients 600 --upload-retention 20 --front-share 0 \
+  --syncs 26800 --duration 400 --shard INDEX 4
+```
+
+| | 5 nodes, `f91e327` | 15 nodes, `81675b5` |
+|---|---|---|
+| Syncs | 34,008 | 28,125 |
+| Lost uploads, second round ids, older versions, wrong blends | 0 | 0 |
+| Uploads read back after f nodes were killed and wiped at once, under load | 5,303 of 5,303 | 4,921 of 4,921, with only `record.py` running |
+| Longest answer to an upload without a quorum (target: 5 s) | 4.9 s | 3.0 s |
+| Other failed checks | 6, the last two limits below | 0 |
+
+The longest sync with a quorum, for which the target is 3 s. Each power loss, partition and pause included etcd's leader.
+
+| Fault | 5 nodes | 15 nodes |
+|---|---|---|
+| Power loss of two nodes | 2.2 s | 0.9 s |
+| f nodes cut off | **3.9 s** | 2.3 s |
+| One-way partition of one node | 1.4 s | 1.2 s |
+| One node paused, two paused | 1.6 s, 2.6 s | Not run |
+| Clocks off by 5 hours | **29 s**, in the overload after four outages | 0.3 s |
+| A wiped node | 1.4 s | 0.8 s |
+| 7 adjacent nodes killed, then restarted | | 1.8 s, then **8.1 s** |
+
+- **A restart of a majority under load is followed by overload,** because the caches are empty and all waiting clients
+  return together. Five nodes with four outages in two minutes did not catch up between them: syncs took up to 121 s,
+  outages included, and about 1,500 of the burst's models lacked over 10% of their neighbor weight. Fifteen nodes were back
+  to normal about 5 s after they served again, with 735 such models and two syncs of 36 s.
+- **After the loss of adjacent nodes** of fifteen, their slices must be decoded again. That and their return gave 405 such models.
+- **An overloaded node refuses an upload, and a client that has disconnected never learns that.** 5 of 60 such uploads
+  were not applied, all in that overload of five nodes. Only an acknowledgement shows that an upload is saved.
+- **A node that is cut off can serve a stale model of a deleted federation** to that client's token, as it can to a
+  [revoked one](../docs/threat-model.md#secrets). That happened once, on five nodes.
+
+Two more tests ran on machines with 4 cores (3 in the 15-node cluster). For the first, two machines each ran
+`python -m faults load` with 240 clients.
+
+| Test | Target | Result | Commit |
+|---|---|---|---|
+| Nodes destroyed in the last second of a 30 s burst (`--syncs-per-s 45 --upload-retention-s 3600 --no-verify`) | Every upload is read back | 2 of 5: 2,617 of 2,617. 7 of 15: 2,563 of 2,563 | `e944bc2` |
+| A wiped node of 5 with 12,000 stores, during `fedkin bench burst --front-share 0 --syncs 16000 --duration 240` | Repaired in 5 minutes | 240 s. All syncs completed, the longest in 1.6 s | `418ae67` |
+
 Four loads ran together: both recorders, the deletions and a uniform burst of 67 syncs a second.
 
 | Run | Faults, in order, 20 to 65 s apart |
@@ -138,3 +190,82 @@ Not tried: a deadline for the queue of reads, and dropping the reads of clients 
 
 Full, slow and corrupt disks, old disks, expiry in the second recorder, and a power loss of only a majority of fifteen nodes.
 The long suite covers the disks and expiry on one machine.
+
+## The rebuilt system (0.2.0)
+
+The sync path, the encoding, moves, erasure and conditional reads were new, and the check was again done without
+having written them. [docs/promises.md](../docs/promises.md#separate-machines) has the load and the last results.
+
+### What the recorder gained
+
+| New check | How |
+|---|---|
+| 5, both encodings, bit for bit | `uploads.py` blends a quarter of the models from the text of docs/api.md alone. It matched on the first attempt, so that text is sufficient |
+| 10 | No omitted weight, and a new version needs a new upload unless an input was erased |
+| 304 and `Fedkin-Digest` | Reads send the current or the previous entity tag, also with old tokens. Half of all uploads send their digest |
+| Erasure | One client every 12 s. No later model lists it, and its uploads are gone |
+| A move, an upgrade | One history spans both clusters, or both releases |
+
+### Found by reading
+
+Each has a test that failed before `e966bb5`.
+
+| Fault | Fix |
+|---|---|
+| An erasure rebuilt every federation's index on every node at once (0.44 s of CPU for 120,000 profiles), and started a repair scan, so no node was ready | Only that client's row and the caches change |
+| A node with a full disk answered `/readyz` with 200, although it counts as failed | Readiness is the state that `cluster status` shows |
+| A node with a quorum answered with a stale model if the current one was slow to load, against promise 7 | Only a failed read barrier allows a stale model |
+| An upload whose body was still arriving entered another federation that had been restored under the same name | The caller carries the federation's import position |
+
+### Found on separate machines
+
+**Reads of pending models never drained.** In the first run (`f8f33d9`) the burst of 120 s had not ended after 490 s. A client that
+has lost its answer reads its model. After an outage no node has it cached, and its 33 inputs are displaced, so a node loaded 66 slices
+for each read that it served. Retries on other nodes repeated the blend, the loaded slices expired after 5 s, and a blend gave up after 8 s. One node served 678 reads
+and refused 9,008. Two changes, in `e157077`:
+
+- One node owns each model's recomputation, so retries share it, and an abandoned one ends in a cache that the next retry finds.
+- Each miss extends the lifetime of displaced and loaded slices by 10 ms, up to 60 s. An upload is an input of about 33 models of its
+  period, so it is then loaded once. A fixed 30 s, as in 0.1.0, would grow every node's memory in each burst.
+
+| | `f8f33d9`, 5 and 9 nodes | `32a67b6`, 5 and 9 nodes |
+|---|---|---|
+| The recorders' syncs that failed or took 60 s beyond the outages | 10 of 4,809 and 349 of 2,802 | 0 and 0 |
+| The burst | Not finished | All 22,000 syncs, the longest in 310 s and 225 s |
+
+The gain of each change alone was not measured, and the second run also had two other fixes: the erasure above, and a heartbeat that peers
+rejected during a repair scan (`4bc117e`), which each erasure had triggered. Its burst lasted all 330 s instead of the first 120.
+
+The last runs were at `246d4e7` for the faults and `cdb7e95` for the upgrade and the move. The checker had 689,751 and 665,705 cases on five and
+nine nodes, and noticed all ten mutations of `mutate.py`. The burst's longest sync fell to 197 s and 136 s, with the new peer transport.
+That is still far from 3 s. Five nodes used 76 ms of CPU for each of the burst's syncs, counting the recorders, repairs and a purge after each of 65 deletions. I suspect, and did not test,
+that small federations also cost the large one its turns: they alternate round by round, whatever their queues.
+
+### Found by the fault suite
+
+[fault-testing.md](fault-testing.md#the-rebuilt-system-020) has three more: an audit that never ended, a client that slept after an outage,
+and a false report of lost uploads.
+
+### Mistakes in the check
+
+- The first run destroyed f nodes at a fixed time, while f wiped ones were still repairing. That exceeds the promise, so its read-back
+  means nothing. The last step now waits for `/readyz`.
+- A partition began 3.5 s after its recorded time, which looked like 3 commits without a quorum and 19 late refusals. The times are now measured.
+- In the move, 14 uploads "committed without a quorum" while the source was down. All had gone to the destination.
+- A complete upload followed by a disconnect was missing 10 times in the first run and twice in the second. Those that I looked at
+  had a declined handshake, or came while nodes refused uploads. The recorder could not see a refusal. It now sends the body after `100 Continue`, and a new test
+  covers a client that is gone before the node reads. That test showed one real gap: with TLS, the HTTP library drops a request
+  that arrives together with the connection's close, before the node sees it. Bodies of 52 bytes were dropped, and none of 8 KB or more.
+  Granian has no setting for half-closed connections, so this is not fixed.
+- Twice a machine of the nine was lost to the run by its host. The first time it was the fifth failure, so that read-back is void. The second time
+  one wipe was cancelled and the machine replaced, which ran `4b87df2`.
+
+### Fuzzing
+
+No fault was found. `tests/fuzz` has the tests; these runs used more seeds.
+
+| Input | Amount | Required |
+|---|---|---|
+| Mutated uploads in the rounds of valid ones, both encodings, three rules | 154 federations, 14,784 mutated uploads | Every valid sync succeeds at once, and every model is finite and reproducible |
+| Peer requests with one or two changed fields, to a running node | 48,000 | The node runs, and later models pass the audit |
+| Mutated frames on real connections, with and without TLS | 4,000 connections | Other calls succeed, and no thread stays |
