@@ -59,10 +59,6 @@ class HedgingPolicy:
             self._slow_until[node] = now + _SLOW_DURATION_S
             del self._latencies_s[node]
 
-    def renew_suspicions(self) -> None:
-        """Call while rounds stall: too few of them would run to find a slow node again."""
-        self._slow_until = dict.fromkeys(self.get_suspected_nodes(), time.monotonic() + _SLOW_DURATION_S)
-
     def get_overdue_nodes(self) -> list[int]:
         """Return the nodes that have left a round unanswered for too long. Their next reply can end that."""
         oldest_time = time.monotonic() - self.get_delay_s(0) - _BASE_TIMEOUT_S

@@ -69,10 +69,8 @@ class SliceLoader:
         while True:
             # Without a quorum, the unreachable nodes are more likely to be starting than lost.
             serving_nodes = peers.get_serving_nodes() if context.has_peer_quorum else range(peers.node_count)
-            # A slow node loads nothing, so it cannot take over a slice.
-            blending_nodes = set(serving_nodes).difference(context.slow_nodes)
             context.cache.assign_slices(
-                list_assigned_slices(peers.node_index, peers.node_count, blending_nodes)
+                list_assigned_slices(peers.node_index, peers.node_count, serving_nodes)
             )
             context.cache.evict_slices(context.hedging.get_delay_s(0))
             # Standby slices wait until syncs do not, and a slow node loads nothing until the load allows.

@@ -27,8 +27,7 @@ _MAX_CONCURRENT_READS = 16
 _DECODES = Counter("fedkin_decoded_uploads", "Uploads decoded because no reachable node had a raw slice.")
 
 _Parts: TypeAlias = dict[PartAddress, Bytes]
-_PartFilter: TypeAlias = Callable[[PartAddress], bool]
-_PartChooser: TypeAlias = Callable[[Sequence[int], _PartFilter], set[PartAddress] | None]
+_PartChooser: TypeAlias = Callable[[Sequence[int], Callable[[PartAddress], bool]], set[PartAddress] | None]
 
 
 class UploadLostError(ExpiredError):
@@ -61,21 +60,15 @@ class UploadReader:
         """Read raw copies if there are any. A decode returns the slices of `optional_indexes` too."""
         placement = self._context.get_placement(upload)
         runtime = self._context.registry.get_runtime(upload.federation)
-        # A decode is faster than a slow node.
-        avoided_nodes = self._context.slow_nodes if placement.has_parity else []
-
-        def choose_parts(nodes: Sequence[int], is_available: _PartFilter) -> set[PartAddress] | None:
-            nodes = [node for node in nodes if node not in avoided_nodes]
-            return placement.choose_raw_parts(slice_indexes, nodes, is_available)
-
         with suppress(UnavailableError, UploadLostError):
-            parts = await self._fetch_parts(upload, choose_parts)
+            parts = await self._fetch_parts(
+                upload, lambda *options: placement.choose_raw_parts(slice_indexes, *options)
+            )
             slices = _list_raw_slices(placement, runtime.slice_size, parts)
             return {index: slices[index].copy() for index in slice_indexes}
         # The survivors share the decodes, and the nodes that need slices of one upload share its decode.
         request = DecodeSlices(upload, sorted({*slice_indexes, *optional_indexes}))
-        nodes = [node for node in self._peers.get_serving_nodes() if node not in avoided_nodes]
-        nodes = nodes or [self._peers.node_index]
+        nodes = list(self._peers.get_serving_nodes()) or [self._peers.node_index]
         timeout_s = get_transfer_timeout_s(runtime.schema.size_bytes)
         try:
             _, buffers = await self._peers.call(

@@ -148,8 +148,6 @@ class Assembly:
             self._open_slices.difference_update(message.slice_indexes)
         elif slice_indexes := [index for index in message.slice_indexes if index in self._open_slices]:
             _BLEND_RETRIES.labels("cache_miss").inc()
-            if message.load_timeout_s:
-                self._context.hedging.renew_suspicions()
             self._send_request(node, slice_indexes, 2 * message.load_timeout_s or _FIRST_LOAD_TIMEOUT_S)
         return bool(buffers)
 
