@@ -42,7 +42,7 @@ PAYLOAD = SCHEMA.pack(PARAMETERS).tobytes()
 REQUESTS = [
     StoreParts([bytes(16)], [0, 1]),
     BlendSlices("f", [0], 1.5, msgspec.Raw(b"\x90")),
-    ReadParts(bytes(16), [0, 34], True),
+    ReadParts([(0, bytes(16)), (34, bytes(16))], True),
     ExchangeDiskVersions([(1, 2), (3, 4)], {0: EtcdVersion(3, 4)}, False),
     ReadSnapshot(1, "id", 0),
 ]

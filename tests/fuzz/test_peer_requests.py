@@ -60,7 +60,7 @@ def create_requests(slice_size):
     return [
         (StoreParts([attempt_id], [0, 1, 2]), [slice_size] * 3),
         (BlendSlices("f", [0, 1], 0.01, msgspec.Raw(msgspec.msgpack.encode(inputs))), []),
-        (ReadParts(attempt_id, [0, 1], True), []),
+        (ReadParts([(0, attempt_id), (1, attempt_id)], True), []),
         (DecodeSlices(Upload(1, "f", "c0", 1, 1, "0" * 64, attempt_id, 1, 1, 0.0, 7), [0]), []),
         (ReadModel(Model("f", "c0", 1, 1, 1, blend)), []),
     ]

@@ -2,6 +2,7 @@
 
 import asyncio
 import hmac
+import math
 import socket
 from collections.abc import Coroutine, Sequence
 from typing import Any, TypeAlias, TypeVar
@@ -54,8 +55,8 @@ class PeerStatus(msgspec.Struct, frozen=True, array_like=True):
     is_disk_full: bool = False
     warm_slices: tuple[int, ...] = ()
     """Indexes of the slices that the node has cached for nearly all latest uploads."""
-    complete_slices: tuple[int, ...] = ()
-    """Those that it has cached for all. A large round needs almost any upload that is missing."""
+    missing_counts: dict[int, int] = {}
+    """By resident slice, the latest uploads that are not cached. A large round needs almost any of them."""
     applied_position: int = 0
     synced_position: int = 0
     repair_backlog: int = 0
@@ -69,6 +70,9 @@ class PeerStatus(msgspec.Struct, frozen=True, array_like=True):
     lost_upload_count: int = 0
     suspected_nodes: tuple[int, ...] = ()
     """The nodes that answer this one much more slowly than the others do."""
+
+    def get_missing_count(self, slice_index: int) -> float:
+        return self.missing_counts.get(slice_index, math.inf)
 
 
 class Peers:

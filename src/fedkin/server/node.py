@@ -219,7 +219,7 @@ class Node:
             is_voting=self._membership.is_voting,
             is_disk_full=context.fragments.is_full,
             warm_slices=context.cache.get_warm_slices(),
-            complete_slices=context.cache.get_warm_slices(0),
+            missing_counts=context.cache.get_missing_counts(),
             applied_position=context.state.cluster.position,
             synced_position=context.replica.synced_position,
             repair_backlog=self._repairer.get_backlog_size(),

@@ -5,6 +5,7 @@ import time
 
 import msgspec
 
+from fedkin.cluster.hedging import MIN_DELAY_S
 from fedkin.ledger.ledger import READ_TIMEOUT_S
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.sequences import contains_sequence
@@ -113,7 +114,7 @@ class SyncService:
         digest = await run_kernel(len(payload), compute_digest, payload)
         try:
             await self._context.ledger.wait_until_current(
-                min(READ_TIMEOUT_S, arrived_at + UPLOAD_TIMEOUT_S - time.monotonic())
+                min(READ_TIMEOUT_S, max(arrived_at + UPLOAD_TIMEOUT_S - time.monotonic(), MIN_DELAY_S))
             )
         except UnavailableError as error:
             raise OutcomeUnknownError(f"the retry could not be confirmed: {error}") from error

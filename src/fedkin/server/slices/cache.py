@@ -60,8 +60,11 @@ class SliceCache:
         self._missing: dict[int, dict[bytes, Upload]] = {}
         """For each resident slice, the latest uploads that are not pinned."""
 
-    def get_warm_slices(self, max_missing_count: int = _MAX_WARM_MISSING_COUNT) -> tuple[int, ...]:
-        return tuple(index for index, each in self._missing.items() if len(each) <= max_missing_count)
+    def get_missing_counts(self) -> dict[int, int]:
+        return {index: len(missing) for index, missing in self._missing.items()}
+
+    def get_warm_slices(self) -> tuple[int, ...]:
+        return tuple(index for index, each in self._missing.items() if len(each) <= _MAX_WARM_MISSING_COUNT)
 
     def list_missing_slices(self, attempt_id: bytes) -> list[int]:
         return [index for index, missing in self._missing.items() if attempt_id in missing]

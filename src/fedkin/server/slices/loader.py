@@ -8,7 +8,7 @@ from typing import TypeAlias
 
 from prometheus_client import Counter
 
-from fedkin.cluster.peers import HEARTBEAT_INTERVAL_S
+from fedkin.cluster.peers import HEARTBEAT_INTERVAL_S, PeerError
 from fedkin.ledger.ledger import READ_TIMEOUT_S
 from fedkin.ledger.placement import get_part_key, list_assigned_slices
 from fedkin.ledger.state import Upload
@@ -16,12 +16,14 @@ from fedkin.protocol.errors import FedkinError, UnavailableError
 from fedkin.protocol.schema import Bytes
 from fedkin.server.context import NodeContext
 from fedkin.server.slices.cache import SliceKey
+from fedkin.server.slices.messages import ReadParts
 from fedkin.server.slices.reader import UploadLostError, UploadReader
 
 MAX_LOAD_COUNT = 65_536
 _WARM_BATCH_SIZE = 128
 _MAX_PEER_READS_PER_LOAD = 8
 """Half of the reader's limit, so that a blend does not queue behind a whole batch of the warming."""
+_MAX_REQUEST_BYTES = 2 * 2**20
 _BUSY_QUEUE_DELAY_S = 0.5
 
 _LOADS = Counter("fedkin_slice_loads", "Slices loaded into the cache, by source.", ["source"])
@@ -111,6 +113,10 @@ class SliceLoader:
                 with suppress(TimeoutError):
                     await asyncio.wait_for(context.ledger.wait_for_position(position), READ_TIMEOUT_S)
                 uploads = context.replica.find_uploads(list(slice_indexes))
+                for key, data in (await self._copy_raw_slices(uploads, slice_indexes)).items():
+                    results[key] = data
+                    slice_indexes[upload_ids[key]].remove(key[0])
+                uploads = [upload for upload in uploads if slice_indexes[upload.upload_id]]
 
                 async def read_uploads() -> None:
                     while uploads:
@@ -124,6 +130,45 @@ class SliceLoader:
         finally:
             for key in upload_ids:
                 del self._loads[key]
+
+    async def _copy_raw_slices(
+        self, uploads: list[Upload], slice_indexes: Mapping[int, list[int]]
+    ) -> dict[SliceKey, Bytes]:
+        """Ask each node for many slices at once. Return those that arrive in time, without a second attempt.
+
+        With one request for each upload, a node catches up more slowly than uploads arrive.
+        """
+        context, peers = self._context, self._context.peers
+        nodes = sorted(
+            peers.get_serving_nodes().keys() - {peers.node_index},
+            key=context.list_skipped_nodes().__contains__,
+        )
+        keys_by_node: defaultdict[int, list[SliceKey]] = defaultdict(list)
+        slice_size = 1
+        for upload in uploads:
+            placement = context.get_placement(upload)
+            if placement.target_mask and (runtime := context.registry.runtimes.get(upload.federation)):
+                slice_size = max(slice_size, runtime.slice_size)
+                targets = [node for node in nodes if node in placement.targets]
+                for index in slice_indexes[upload.upload_id]:
+                    if holders := [node for node in targets if index in placement.slices[node]]:
+                        keys_by_node[holders[0]].append((index, upload.attempt_id))
+        count = _MAX_REQUEST_BYTES // slice_size
+        slices: dict[SliceKey, Bytes] = {}
+
+        async def copy_slices(node: int, keys: list[SliceKey]) -> None:
+            with suppress(PeerError):
+                for start in range(0, len(keys), count):
+                    request = ReadParts(keys[start : start + count], True)
+                    timeout_s = 2 * context.hedging.get_delay_s(len(request.parts) * slice_size)
+                    positions, buffers = await peers.call(node, request, list[int], timeout_s=timeout_s)
+                    for position, data in zip(positions, buffers, strict=True):
+                        slices[request.parts[position]] = data
+                        context.cache.put_slice(*request.parts[position], data)
+
+        await asyncio.gather(*(copy_slices(*each) for each in keys_by_node.items() if count > 1))
+        _LOADS.labels("peer").inc(len(slices))
+        return slices
 
     async def _read_upload(self, upload: Upload, slice_indexes: Collection[int], results: _Results) -> None:
         cache = self._context.cache

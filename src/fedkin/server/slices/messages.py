@@ -41,10 +41,10 @@ class BlendSlices(msgspec.Struct, frozen=True, array_like=True):
 
 
 class ReadParts(msgspec.Struct, frozen=True, array_like=True):
-    """The reply lists the parts that the node has, and has one attachment for each."""
+    """The reply lists the positions in `parts` that the node has, and has one attachment for each."""
 
-    attempt_id: bytes
-    parts: list[int]
+    parts: list[tuple[int, bytes]]
+    """A part and an attempt id."""
     may_use_cache: bool
 
 

@@ -89,11 +89,12 @@ class UploadReader:
         (expected,) = await run_kernel(len(payload), runtime.encode_parts, placement, [payload])
 
         async def check_node(node: int) -> bool:
-            request = ReadParts(upload.attempt_id, list(placement.parts[node]), may_use_cache=False)
+            request = ReadParts([(part, upload.attempt_id) for part in placement.parts[node]], False)
             with suppress(PeerError):
                 timeout_s = get_transfer_timeout_s(len(payload))
-                parts, buffers = await self._peers.call(node, request, list[int], timeout_s=timeout_s)
-                return parts == request.parts and all(map(np.array_equal, buffers, expected[node].values()))
+                found, buffers = await self._peers.call(node, request, list[int], timeout_s=timeout_s)
+                is_complete = len(found) == len(request.parts)
+                return is_complete and all(map(np.array_equal, buffers, expected[node].values()))
             return False
 
         nodes = list(filter(self._peers.is_alive, range(placement.node_count)))
@@ -147,10 +148,8 @@ class UploadReader:
                     parts_by_node[node].append(part)
                 requested |= addresses
                 for node, parts in parts_by_node.items():
-                    calls[peers.start_call(node, ReadParts(upload.attempt_id, parts, True), list[int])] = (
-                        node,
-                        parts,
-                    )
+                    request = ReadParts([(part, upload.attempt_id) for part in parts], True)
+                    calls[peers.start_call(node, request, list[int])] = node, parts
                 done, _ = await asyncio.wait(
                     calls, timeout=hedging.get_delay_s(size_bytes), return_when=asyncio.FIRST_COMPLETED
                 )
@@ -161,7 +160,8 @@ class UploadReader:
                     if call.exception():
                         nodes = [each for each in nodes if each != node]
                         continue
-                    found_parts, buffers = call.result()
+                    positions, buffers = call.result()
+                    found_parts = [parts[position] for position in positions]
                     received |= {(node, part): data for part, data in zip(found_parts, buffers, strict=True)}
                     absent |= {(node, part) for part in parts if part not in found_parts}
         if not choose_parts(range(peers.node_count), is_available):
@@ -170,14 +170,14 @@ class UploadReader:
 
     async def _serve_parts(self, request: ReadParts, buffers: list[Bytes]) -> tuple[list[int], list[Bytes]]:
         context, found = self._context, {}
-        keys = {part: get_part_key(request.attempt_id, part) for part in request.parts}
-        for part, key in keys.items():
+        keys = [get_part_key(attempt_id, part) for part, attempt_id in request.parts]
+        for (part, attempt_id), key in zip(request.parts, keys, strict=True):
             is_cacheable = request.may_use_cache and 0 <= part < PARITY_PART
-            if is_cacheable and (entry := context.cache.tables[part].get(request.attempt_id)):
+            if is_cacheable and (entry := context.cache.tables[part].get(attempt_id)):
                 found[key] = entry.data
-        found |= await context.fragments.read_all([key for key in keys.values() if key not in found])
-        parts = [part for part, key in keys.items() if key in found]
-        return parts, [found[keys[part]] for part in parts]
+        found |= await context.fragments.read_all([key for key in keys if key not in found])
+        positions = [position for position, key in enumerate(keys) if key in found]
+        return positions, [found[keys[position]] for position in positions]
 
     async def _serve_decode(self, request: DecodeSlices, buffers: list[Bytes]) -> tuple[bool, list[Bytes]]:
         _DECODES.inc()

@@ -163,16 +163,18 @@ def choose_blender(
     The preferred nodes are the coordinator, which saves a transfer, and those that get a request anyway.
     """
 
-    def rank_node(node: int) -> tuple[bool, bool, bool, bool, int]:
+    def rank_node(node: int) -> tuple[bool, bool, float, bool, bool, int]:
         is_cold = slice_index not in candidates[node].warm_slices
+        missing_count = candidates[node].get_missing_count(slice_index)
         preference = (
             len(preferred_nodes) if is_cold or node not in preferred_nodes else preferred_nodes.index(node)
         )
         return (
             not candidates[node].has_quorum,
             is_cold,
+            missing_count if is_cold else 0,
             node in skipped_nodes,
-            slice_index not in candidates[node].complete_slices,
+            missing_count > 0,
             preference,
         )
 

@@ -120,10 +120,13 @@ class Distribution:
         return stored
 
     def _has_standby(self, node: int, targets: list[int]) -> bool:
-        """Whether the other targets have the node's slices cached. Otherwise every blend would load them."""
+        """Whether other targets have cached as much of each of the node's slices, which blends would load."""
         statuses = self._context.peers.get_serving_nodes()
-        warm_slices = {index for each in targets if each != node for index in statuses[each].warm_slices}
-        return warm_slices.issuperset(statuses[node].warm_slices)
+        others = [statuses[each] for each in targets if each != node]
+        return all(
+            any(index in each.warm_slices or each.get_missing_count(index) <= count for each in others)
+            for index, count in statuses[node].missing_counts.items()
+        )
 
     def _record_reply(self, call: Call[int]) -> None:
         node, parts = self._calls.pop(call)
