@@ -1,5 +1,7 @@
 # A node on several cores
 
+This design was replaced by [rounds in one process](rounds.md). It runs at commit 0bfaa27.
+
 ## Problem
 
 Every node takes part in every sync, and each node had one event loop. On 15 machines with 8 cores the loops were at 90% and
