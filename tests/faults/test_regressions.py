@@ -36,6 +36,14 @@ def test_blend_is_hedged_to_a_cold_node_only_if_no_warm_node_is_ready() -> None:
     assert choose_blender(0, {0: cold, 1: cold}, [1], skipped_nodes=[]) == 0
 
 
+def test_blend_goes_to_the_cold_node_that_lacks_the_fewest_uploads():
+    statuses = {
+        node: PeerStatus(is_serving=True, has_quorum=True, missing_counts=missing_counts)
+        for node, missing_counts in enumerate([{}, {0: 15_000}, {0: 40}])
+    }
+    assert choose_blender(0, statuses, [0], skipped_nodes=[2]) == 2
+
+
 async def test_write_is_refused_as_soon_as_another_program_takes_the_reserve(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

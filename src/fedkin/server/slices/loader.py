@@ -10,7 +10,7 @@ from prometheus_client import Counter
 
 from fedkin.cluster.peers import HEARTBEAT_INTERVAL_S, PeerError
 from fedkin.ledger.ledger import READ_TIMEOUT_S
-from fedkin.ledger.placement import get_part_key, list_assigned_slices
+from fedkin.ledger.placement import choose_placement, get_part_key, list_assigned_slices
 from fedkin.ledger.state import Upload
 from fedkin.protocol.errors import FedkinError, UnavailableError
 from fedkin.protocol.schema import Bytes
@@ -69,11 +69,7 @@ class SliceLoader:
         """Follow the node's assignment, and load the resident slices that the cache lacks."""
         context, peers = self._context, self._context.peers
         while True:
-            # Without a quorum, the unreachable nodes are more likely to be starting than lost.
-            serving_nodes = peers.get_serving_nodes() if context.has_peer_quorum else range(peers.node_count)
-            context.cache.assign_slices(
-                list_assigned_slices(peers.node_index, peers.node_count, serving_nodes)
-            )
+            context.cache.assign_slices(self._list_assigned_slices())
             context.cache.evict_slices(context.hedging.get_delay_s(0))
             # Standby slices wait until syncs do not, and a slow node loads nothing until the load allows.
             index_count = 1 if peers.local_status.queue_delay_s > _BUSY_QUEUE_DELAY_S else None
@@ -88,6 +84,25 @@ class SliceLoader:
                     await asyncio.sleep(0)
                     continue
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+
+    def _list_assigned_slices(self) -> list[int]:
+        context, peers = self._context, self._context.peers
+        statuses, nodes = peers.get_serving_nodes(), range(peers.node_count)
+        # Without a quorum, the unreachable nodes are more likely to be starting than lost.
+        slices = list_assigned_slices(
+            peers.node_index, len(nodes), statuses if context.has_peer_quorum else nodes
+        )
+        placement = choose_placement(len(nodes), set(nodes).difference(context.slow_nodes))
+        if not placement.has_parity:
+            return slices
+        # A slice has only two caches, and a slow node's is cold. Its substitute stays until both are warm.
+        others = [status for node, status in statuses.items() if node != peers.node_index]
+        substituted = set(placement.slices[peers.node_index]).union(
+            index
+            for index in context.cache.get_missing_counts()
+            if sum(index in status.warm_slices for status in others) < 2
+        )
+        return slices + sorted(substituted.difference(slices))
 
     def _start_load(self, upload_ids: dict[SliceKey, int], position: int) -> asyncio.Task[_Results]:
         if len(self._loads) >= MAX_LOAD_COUNT:
