@@ -16,7 +16,7 @@ them, a plain Python loop took 32 to 110 ms, so some were always slow.
 | 2. Late after 100 ms and four times the latency | 403 to 474 | A spare reply is not awaited, so its node was never late. Its queue grew without bound, and its own clients waited 10 s |
 | 3. A spare reply can be late too | 225 to 383 | Worse, see below |
 | 4. The nodes agree on which are slow | 68 to 321 | Collapse, see below |
-| 5. A round waits for its blend, and a slice's last cached copy is never skipped | 504, 561, 516 | Stable, also at twice the concurrency |
+| 5. A round waits for its blend, and a slice's last cached copy is never skipped | 504, 561, 516 | Stable in a closed loop, but not under open overload ([scale.md](scale.md#stalls-on-15-nodes)) |
 
 ## What was wrong
 

@@ -201,3 +201,70 @@ Nothing failed, and no node logged a warning under the load. These observations 
 - **The upload audit is slow between machines:** 68,586 uploads, with the rehearsal's, in 186 s, or 369 per second. Ten callers reached 1,220 per second in the earlier run,
   with uploads of 5 KB. The model audits shared the servers for part of that time.
 - **etcd's leadership moved twice without a fault,** at commit delays of 99 and 85 ms. No sync around those times took over 0.7 s.
+
+## The runs behind the figures of 0.2.0
+
+The page of figures for 0.1.0 is docs/performance.md at 0bfaa27. Each row below ran on the same machines on both sides.
+
+| Run | Commit | 0bfaa27 | 0.2.0 |
+|---|---|---|---|
+| Five nodes, float32, three alternating runs | 5a84327 | 123 to 139 syncs/s, 52 to 57 ms | 162 to 175, 30 to 31 ms; int8 399 to 423, 13 ms |
+| The same on quieter hosts, one run | 31dcd1c before a rebase | 196, 35.7 ms | 264, 21.1 ms; int8 636, 9.0 ms |
+| 1,000 parameters | 5a84327 | 497 to 556, 15.1 to 15.9 ms | 751 to 838, 6.9 to 7.3 ms |
+| Idle median | 5a84327 | 140 to 154 ms | 123 to 134 ms |
+| The closing burst in float32, p99 without and with a kill | 5a84327 | 5,050 and 4,976 ms | 4,297 and 4,285 ms |
+| 15 nodes, float32 | cdb7e95 | 291, 75.2 ms | 312, 52.9 ms |
+
+The other cluster sizes, the restart and the failures of 15 nodes are from cdb7e95, 15 nodes in int8 from 3e4f09b, the storm from 9fec2de, and Flower from ca3027c.
+
+## Stalls on 15 nodes
+
+Two runs at cdb7e95 stalled, with no wrong answer:
+
+- Two adjacent nodes were killed in the burst. Next to no sync completed for 52 s, although the nodes returned after 15 s.
+- 120,000 clients arrived at 667 syncs/s, above the capacity of about 550. Throughput fell to zero after 30 s, *before* the planned kill, and 71,696 of
+  89,645 operations failed. With 24,000 clients at ca3027c it fell to zero after 22 s, for 116 s. 0.1.0 was never run above its capacity at this size.
+
+The first did not reproduce on one machine (maximum 1.9 s) until node 8 ran a quarter of the time, from the preload on. A skipped node's cache goes cold, so each
+of its slices has one warm cache left. And without node 8, the two raw copies of slice 1 are on nodes 1 and 0, which are adjacent. The stride of the chains
+protects against adjacent losses only while no node is skipped.
+
+| Attempt, with node 8 slow and nodes 0 and 1 killed | Longest sync |
+|---|---|
+| None | 65 s |
+| The next node takes over from a slow one, and a decode is preferred to reading from it | 57 s |
+| And up to 256 concurrent reads instead of 16 | 75 s, and 23 syncs failed. Decodes blocked the event loops |
+| The first attempt, and a suspicion that lasts while rounds stall | 65 s. Reverted |
+| Missing slices are copied in batches, and the least cold node blends | 57 s |
+
+These ran once each beside other work, so none is a gain. I had guessed four times before logging what each blend waited for. The log showed that the node which *stored* the slow
+node's slices did not cache them, and dropped them whenever the slow node's heartbeat returned. Now it caches them until two other nodes are warm. With node 8
+slow and node 0 alone killed, on an idle machine, the longest sync took 2.8 s, against 10.7 s at cdb7e95 (one run each).
+
+Still open:
+
+- With both raw copies lost, every latest upload must be decoded while syncs wait. The last change does not address that.
+- The collapse under overload is unexplained. The logs say "inputs are being loaded", and the machines were under 60% busy. One candidate is fixed: a slow node
+  that was slightly cold counted as having nothing to lose, so both caches of a slice could be skipped. No run has confirmed it.
+- A third raw copy above five nodes would remove most of this, for one more model size between nodes. It was not built.
+
+## Other interfaces in 0.1.0
+
+```sh
+python benchmarks/interfaces.py
+```
+
+Three nodes without workers on six cores of a shared machine, with 120,000 clients of 1,000 parameters. The model read and the audit use 200,000 parameters.
+One run. [client.md](../docs/client.md) has the client's own cost.
+
+| Operation | Time |
+|---|---|
+| Enroll 120,000 clients | 4.6 s |
+| List them | 0.6 s |
+| Rotate a token | 21 ms |
+| Read a model | 11 ms at most, 5 ms when repeated |
+| Read a lineage | 4 ms |
+| `fedkin audit model`, with the start of Python | 1.0 s |
+| Verify the fragments of 100 uploads | 60 ms |
+| Node ready after SIGTERM and a restart | 4.9 s |
+| Node ready after SIGKILL and a restart | 4.0 s, with 1.3 GB resident |
