@@ -126,10 +126,20 @@ def test_eviction_spares_the_older_half_until_it_is_overdue(clock):
     admit_upload(5)
     with pytest.raises(OverloadedError):
         admit_upload("only the older half is slow")
-    assert [reservation.client_key for reservation in reservations if reservation.size_bytes] == [0, 1, 4, 5]
+    assert [reservation.client_key for reservation in reservations if not reservation.is_evicted] == [
+        0,
+        1,
+        4,
+        5,
+    ]
     clock.now = 10.0
     admit_upload(6)
-    assert [reservation.client_key for reservation in reservations if reservation.size_bytes] == [1, 4, 5, 6]
+    assert [reservation.client_key for reservation in reservations if not reservation.is_evicted] == [
+        1,
+        4,
+        5,
+        6,
+    ]
     assert aborted_keys == [3, 2, 0]
 
 

@@ -10,7 +10,6 @@ from fedkin.ledger.ledger import READ_TIMEOUT_S
 from fedkin.ledger.retention import MAX_ATTEMPT_AGE_S
 from fedkin.protocol.schema import MAX_PAYLOAD_BYTES
 from fedkin.server import timeouts
-from fedkin.server.http.admission import MAX_QUEUE_DELAY_S
 from fedkin.server.sync.coordinator import MAX_ROUND_BYTES, ROUND_INTERVAL_PER_PEER_S
 
 VALUES = {name: value for name, value in vars(timeouts).items() if name.endswith("_S")} | {
@@ -18,7 +17,6 @@ VALUES = {name: value for name, value in vars(timeouts).items() if name.endswith
     "COMMIT_TIMEOUT_S": COMMIT_TIMEOUT_S,
     "READ_TIMEOUT_S": READ_TIMEOUT_S,
     "MAX_ATTEMPT_AGE_S": MAX_ATTEMPT_AGE_S,
-    "MAX_QUEUE_DELAY_S": MAX_QUEUE_DELAY_S,
     "MAX_ROUND_INTERVAL_S": 30 * ROUND_INTERVAL_PER_PEER_S,
     "MAX_TRANSFER_TIME_S": max(MAX_PAYLOAD_BYTES, MAX_ROUND_BYTES) / timeouts.SLOWEST_BYTES_PER_S,
     "CLIENT_STALL_TIMEOUT_S": STALL_TIMEOUT_S,
@@ -60,6 +58,7 @@ ORDERS = {
     ),
     "a client waits for a refusal": (["REFUSAL_TIMEOUT_S"], "CLIENT_STALL_TIMEOUT_S"),
     "a client waits for a slow blend": (["BLEND_TIMEOUT_S"], "CLIENT_STALL_TIMEOUT_S"),
+    "a stalled body gives way before its client gives up": (["SLOW_BODY_DELAY_S"], "CLIENT_STALL_TIMEOUT_S"),
     "a stopping node finishes a slow blend": (["BLEND_TIMEOUT_S"], "DRAIN_BODY_TIMEOUT_S"),
     "a client can try a second node": (["REFUSAL_TIMEOUT_S", "REFUSAL_TIMEOUT_S"], "CLIENT_TIMEOUT_S"),
 }

@@ -22,7 +22,7 @@ from fedkin.protocol.errors import (
 from fedkin.protocol.messages import ClientStatus, ModelEnvelope, ModelInfo, Receipt
 from fedkin.protocol.names import validate_sequence
 from fedkin.protocol.schema import Buffer, Bytes, compute_digest
-from fedkin.server.authentication import Caller, authenticate, get_client
+from fedkin.server.authentication import Caller, get_client
 from fedkin.server.context import NodeContext
 from fedkin.server.holder.reader import UploadReader
 from fedkin.server.models import CloudModel, ModelReader, ModelReply, describe_model
@@ -41,11 +41,6 @@ class SyncService:
         self._coordinator = coordinator
         self._models = models
         self._reader = reader
-
-    async def authenticate(
-        self, federation: str, client_id: str, token: str, allow_admin: bool = False
-    ) -> Caller:
-        return await authenticate(self._context, federation, client_id, token, allow_admin)
 
     async def upload(self, caller: Caller, sequence: int, body: Buffer) -> Receipt:
         receipt, _ = await self._ingest(caller, sequence, body, should_blend=False)

@@ -21,6 +21,10 @@ TRANSFER_TIMEOUT_S = UPLOAD_TIMEOUT_S / 2
 """For the nodes to store a round, or to return fragments."""
 BLEND_TIMEOUT_S = UPLOAD_TIMEOUT_S * 2
 """For the holders to blend a round, whose inputs may all be on a slow disk."""
+MAX_QUEUE_DELAY_S = UPLOAD_TIMEOUT_S - 2 * FAILURE_TIMEOUT_S
+"""A slow node takes fewer requests, since an upload that waits until its deadline has wasted its body."""
+SLOW_BODY_DELAY_S = FAILURE_TIMEOUT_S * 2
+"""A body that is unfinished after this time comes over a slow link, and may be evicted for a faster one."""
 DRAIN_BODY_TIMEOUT_S = REFUSAL_TIMEOUT_S * 3
 """A stopping node waits this long for bodies, and then `REFUSAL_TIMEOUT_S` for the last answers."""
 

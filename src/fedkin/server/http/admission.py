@@ -13,6 +13,7 @@ from typing import Literal
 
 from fedkin.protocol.errors import OverloadedError, RateLimitedError
 from fedkin.server.http.retry_schedule import RetrySchedule
+from fedkin.server.timeouts import MAX_QUEUE_DELAY_S, SLOW_BODY_DELAY_S
 
 RequestKind = Literal["upload", "read", "query"]
 """An upload has a body, a read returns parameters, and a query does neither."""
@@ -21,16 +22,10 @@ MAX_CLIENT_REQUEST_COUNT = 8
 MAX_PROCESSING_COUNTS: dict[RequestKind, int] = {"upload": 256, "read": 256, "query": 1024}
 MIN_QUEUED_COUNT = 16
 """With this many requests of a kind in processing, the node completes them at its service rate."""
-MAX_QUEUE_DELAY_S = 3.0
-"""A slow node takes fewer requests, since an upload that waits until its deadline has wasted its body."""
 REFUSALS_PER_COMPLETION = 0.25
-MAX_EXCESS_REFUSAL_COUNT = 256
-"""With this many refusals beyond `REFUSALS_PER_COMPLETION`, a half-full queue declines handshakes."""
-MIN_REQUEST_BYTES = 128 * 2**10
-"""The least that a request is charged, which bounds the number of admitted requests."""
+"""With a full queue of refusals beyond this share, a half-full queue declines handshakes."""
 BURST_DURATION_S = 4.0
-MIN_BURST_COUNT = 4
-EVICTION_AGE_S = 1.0
+"""A client may use this much of its rate at once, and at least as many requests."""
 SLOW_LINK_BYTES_PER_S = 125_000
 
 
@@ -41,6 +36,7 @@ class Reservation:
     client_key: Hashable | None
     kind: RequestKind
     size_bytes: int
+    is_evicted: bool = False
 
 
 class QueueFullError(OverloadedError):
@@ -101,13 +97,12 @@ class Admission:
         self._max_admitted_bytes = max_admitted_bytes
         self._max_request_count = max_request_count
         self._client_rate_per_s = client_rate_per_s
-        self._request_limiter = RateLimiter(
-            client_rate_per_s, max(MIN_BURST_COUNT, BURST_DURATION_S * client_rate_per_s)
-        )
+        self._request_limiter = RateLimiter(client_rate_per_s, BURST_DURATION_S * max(1, client_rate_per_s))
         self._client_request_counts: dict[Hashable, int] = {}
         self._read_bytes = 0
         self._read_count = 0
         self._excess_refusal_count = 0.0
+        self._is_shedding = False
         self._receiving: dict[Reservation, tuple[float, Callable[[], None]]] = {}
         self._processing: dict[RequestKind, dict[Reservation, float]] = {
             kind: {} for kind in MAX_PROCESSING_COUNTS
@@ -134,7 +129,7 @@ class Admission:
 
         With `abort_receiving` the request waits for its body until `start_processing`, and may be evicted.
         """
-        size_bytes = min(max(size_bytes, MIN_REQUEST_BYTES), self._max_admitted_bytes)
+        size_bytes = min(size_bytes, self._max_admitted_bytes)
         if client_key is not None and not is_repeated:
             self._check_client_limits(client_key)
         if cause := self._free_capacity(kind, size_bytes):
@@ -174,7 +169,7 @@ class Admission:
         """Return the `Retry-After` of a request that was refused for overload."""
         if kind == "upload":
             self._excess_refusal_count = min(
-                self._excess_refusal_count + refusal_count, 2 * MAX_EXCESS_REFUSAL_COUNT
+                self._excess_refusal_count + refusal_count, 2 * MAX_PROCESSING_COUNTS["upload"]
             )
         return self._retry_schedules[kind].reserve_delay_s(time.monotonic(), refusal_count)
 
@@ -214,7 +209,7 @@ class Admission:
             self._abort_upload(reservation)
 
     def _update_totals(self, reservation: Reservation, sign: int) -> None:
-        if not reservation.size_bytes:  # It was aborted.
+        if reservation.is_evicted:
             return
         if (client_key := reservation.client_key) is not None:
             self._client_request_counts[client_key] = self._client_request_counts.get(client_key, 0) + sign
@@ -225,24 +220,22 @@ class Admission:
             self._read_count += sign
 
     def _update_shedding(self) -> None:
-        if self._excess_refusal_count < MAX_EXCESS_REFUSAL_COUNT:
-            self.set_shedding(False)
-            return
-        # A body that began a moment ago is about to join the queue.
-        now = time.monotonic()
-        recent = itertools.takewhile(
-            lambda entry: now - entry[0] < EVICTION_AGE_S, reversed(self._receiving.values())
-        )
         upload_count = len(self._processing["upload"])
-        self.set_shedding(
-            upload_count > 0
-            and 2 * (upload_count + len(list(recent))) >= self._get_processing_limit("upload")
-        )
+        if is_shedding := upload_count > 0 and self._excess_refusal_count >= MAX_PROCESSING_COUNTS["upload"]:
+            # A body that began a moment ago is about to join the queue.
+            start_time = time.monotonic() - SLOW_BODY_DELAY_S
+            recent = itertools.takewhile(
+                lambda entry: entry[0] > start_time, reversed(self._receiving.values())
+            )
+            is_shedding = 2 * (upload_count + len(list(recent))) >= self._get_processing_limit("upload")
+        if is_shedding != self._is_shedding:
+            self._is_shedding = is_shedding
+            self.set_shedding(is_shedding)
 
     def _abort_upload(self, reservation: Reservation) -> None:
         _, abort_receiving = self._receiving.pop(reservation)
         self._update_totals(reservation, -1)
-        reservation.size_bytes = 0
+        reservation.is_evicted = True
         abort_receiving()
 
     def _select_upload_to_evict(self, now: float) -> Reservation | None:
@@ -252,14 +245,9 @@ class Admission:
         exempt: otherwise, with only slow clients, each would be aborted before it finishes.
         """
         for reservation, (start_time, _) in itertools.islice(self._receiving.items(), 1):
-            if now - start_time >= EVICTION_AGE_S + reservation.size_bytes / SLOW_LINK_BYTES_PER_S:
+            if now - start_time >= SLOW_BODY_DELAY_S + reservation.size_bytes / SLOW_LINK_BYTES_PER_S:
                 return reservation
         newer_half = itertools.islice(reversed(self._receiving.items()), len(self._receiving) // 2)
         return next(
-            (
-                reservation
-                for reservation, (start_time, _) in newer_half
-                if now - start_time >= EVICTION_AGE_S
-            ),
-            None,
+            (each for each, (start_time, _) in newer_half if now - start_time >= SLOW_BODY_DELAY_S), None
         )

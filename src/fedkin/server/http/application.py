@@ -20,7 +20,7 @@ from fedkin.protocol.errors import (
 )
 from fedkin.protocol.messages import ErrorBody
 from fedkin.server import metrics
-from fedkin.server.authentication import is_admin_token
+from fedkin.server.authentication import authenticate, is_admin_token
 from fedkin.server.http.admin_routes import AdminRoutes
 from fedkin.server.http.admission import Admission, QueueFullError
 from fedkin.server.http.client_routes import ClientRoutes
@@ -113,14 +113,14 @@ class Application:
             if not is_admin_token(self._config, request.token):
                 raise AuthenticationError("token is not the admin token")
         else:
-            federation, client_id = request.get_name("federation"), request.get_name("client_id")
+            federation, client_id = request.parameters["federation"], request.parameters["client_id"]
             token, is_serving = request.token, self._node.is_serving
             if request.has_preference("redirect") and (request.method == "PUT" or not is_serving):
                 self._redirect_if_busy(request)
             if not is_serving and request.has_preference("failover"):
                 raise UploadRefusedError(f"node {self._config.node_index} has no quorum or is catching up")
-            request.caller = await self._node.service.authenticate(
-                federation, client_id, token, allow_admin=access == "client_or_admin"
+            request.caller = await authenticate(
+                self._node.context, federation, client_id, token, allow_admin=access == "client_or_admin"
             )
         request.is_authorized = True
 
@@ -146,13 +146,11 @@ class Application:
             metrics.LOOP_DELAY.observe(loop_delay_s := max(0.0, time.monotonic() - wake_time))
             delay_s = self.admission.get_queue_delay_s() + loop_delay_s
             self._node.queue_delay_s += (delay_s - self._node.queue_delay_s) / QUEUE_DELAY_SMOOTHING_COUNT
-            if (
-                count := sum(thread.status["declined_count"].item() for thread in self.threads)
-                - recorded_count
-            ):
+            declined_count = sum(thread.status["declined_count"].item() for thread in self.threads)
+            if count := declined_count - recorded_count:
                 metrics.REQUEST_ERRORS.labels("handshake", OverloadedError.code).inc(count)
                 self.admission.reserve_retry_delay_s("upload", count)
-                recorded_count += count
+            recorded_count = declined_count
 
     def _report_error(self, request: Request, operation: str, error: FedkinError) -> Response:
         metrics.REQUEST_ERRORS.labels(operation, error.code).inc()

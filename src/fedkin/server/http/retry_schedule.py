@@ -3,12 +3,12 @@
 import math
 import random
 
+from fedkin.server.timeouts import FAILURE_TIMEOUT_S
+
 MAX_RETRY_AFTER_S = 30
 # Retries arrive this much faster than the service rate, so that an error in it cannot leave the node idle.
 RETRY_RATE_FACTOR = 1.25
 INITIAL_INTERVAL_S = 0.01
-# A longer time between two completions is a stall, such as an election, and says nothing about the rate.
-MAX_INTERVAL_S = 0.5
 SMOOTHING_COUNT = 128
 
 
@@ -23,7 +23,8 @@ class RetrySchedule:
     def record_completion(self, now: float, has_queue: bool) -> None:
         """Only a time in which requests were queued measures the service rate and not the arrival rate."""
         if self._busy_since is not None:
-            interval_s = min(now - self._busy_since, MAX_INTERVAL_S)
+            # A longer interval is a stall, such as an election, and says nothing about the rate.
+            interval_s = min(now - self._busy_since, FAILURE_TIMEOUT_S)
             self.service_interval_s += (interval_s - self.service_interval_s) / SMOOTHING_COUNT
         self._busy_since = now if has_queue else None
 
