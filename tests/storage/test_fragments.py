@@ -15,6 +15,10 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from fedkin.cluster.channel import get_extents
+from fedkin.server.holder.codec import EncodedFragments
+from fedkin.server.holder.frames import UPLOAD_DTYPE
+from fedkin.server.holder.inbox import Inbox
 from fedkin.server.maintenance.scrubbing import scrub_fragments
 from fedkin.storage.compaction import compact_segments
 from fedkin.storage.errors import DiskFullError, StoreClosedError
@@ -101,20 +105,29 @@ def test_store_behaves_like_a_dictionary(operations):
         store.close()
 
 
-def test_write_is_acknowledged_only_after_the_sync_and_shares_it(store, sync_gate):
+def test_write_is_acknowledged_only_after_the_sync_and_shares_it(store, sync_gate, monkeypatch):
     permits, calls = sync_gate
+    inbox = Inbox(lambda federation_ids, uploads, batch: store.write_batch(batch) or 7)
+    real_read, waiting_events = os.eventfd_read, []
+    monkeypatch.setattr(os, "eventfd_read", lambda event: waiting_events.append(event) or real_read(event))
+
+    def store_frame(number):
+        data, uploads = create_fragment(number), np.array([(number.to_bytes(16), 0, 0)], UPLOAD_DTYPE)
+        extents = get_extents(memoryview(data)[:7], memoryview(data)[7:])
+        return inbox.store_locally(1, uploads, EncodedFragments(extents, len(data), ()))
+
     with ThreadPoolExecutor(21) as executor:
-        futures = [executor.submit(write_fragments, store, [0])]
+        futures = [executor.submit(store_frame, 0)]
         wait_until(lambda: calls, "the first sync has started")
-        futures += [executor.submit(write_fragments, store, [number]) for number in range(1, 21)]
-        wait_until(lambda: len(store._queue) == 20, "the later writes are queued")
+        futures += [executor.submit(store_frame, number) for number in range(1, 21)]
+        wait_until(lambda: len(waiting_events) == 21, "the later writes are queued")
         assert not any(future.done() for future in futures)
         assert read_all(store) == {}
         permits.release()
         wait_until(lambda: len(calls) == 2 and futures[0].done(), "the second sync has started")
         assert not any(future.done() for future in futures[1:])
         permits.release()
-    assert [future.exception() for future in futures] == [None] * 21
+    assert [future.result() for future in futures] == [7] * 21
     assert read_all(store) == {number: create_fragment(number) for number in range(21)}
     assert len(calls) == 2
 

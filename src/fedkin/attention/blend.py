@@ -53,12 +53,12 @@ def blend_rows(
         return
     if input_counts.min() < 1 or input_counts.max() > max_input_count:
         raise ValueError(f"input_counts must be between 1 and {max_input_count}, got {input_counts}")
-    # Writable contiguous copies, so that one compiled signature serves every caller.
+    # Writable and contiguous, so that one compiled signature serves every caller.
     rows = (
-        np.array(input_addresses, np.uintp, order="C"),
-        np.array(weights, np.float64, order="C"),
-        np.array(input_counts, np.int64),
-        np.array(output_addresses, np.uintp),
+        np.require(input_addresses, np.uintp, ("C", "W")),
+        np.require(weights, np.float64, ("C", "W")),
+        np.require(input_counts, np.int64, ("C", "W")),
+        np.require(output_addresses, np.uintp, ("C", "W")),
     )
     position = 0
     if isinstance(schema, Int8Schema):
@@ -136,7 +136,7 @@ def _cast_to_pointer(typing_context: Any, address: Any) -> Any:
 
 
 @numba.njit(inline="always")
-def _view_input(address: int, offset: int, count: int, dtype: Any) -> Any:
+def view_memory(address: int, offset: int, count: int, dtype: Any) -> Any:
     return numba.carray(_cast_to_pointer(np.intp(address) + offset), count, dtype)  # type: ignore[attr-defined, call-arg]
 
 
@@ -166,8 +166,8 @@ def _copy_first_inputs(
     input_addresses: NDArray[np.uintp], output_addresses: NDArray[np.uintp], start: int, stop: int
 ) -> None:
     for row in range(len(output_addresses)):
-        source = _view_input(input_addresses[row, 0], start, stop - start, np.uint8)
-        target = _view_input(output_addresses[row], start, stop - start, np.uint8)
+        source = view_memory(input_addresses[row, 0], start, stop - start, np.uint8)
+        target = view_memory(output_addresses[row], start, stop - start, np.uint8)
         for i in range(len(target)):
             target[i] = source[i]
 
@@ -185,7 +185,7 @@ def _blend_floats(
     limit: float,
 ) -> None:
     for row, count in enumerate(input_counts):
-        output = _view_input(output_addresses[row], offset, element_count, dtype)
+        output = view_memory(output_addresses[row], offset, element_count, dtype)
         _sum_inputs(input_addresses[row, :count], offset, weights[row, :count], dtype, table, limit, output)
 
 
@@ -203,7 +203,7 @@ def _sum_inputs(
 
     Rounded weights can sum to slightly more than 1, so results are clamped to the finite range.
     """
-    item_size = _view_input(addresses[0], 0, 0, dtype).itemsize
+    item_size = view_memory(addresses[0], 0, 0, dtype).itemsize
     # The last pass is filled up with the last input at weight 0, which changes no bit of the sums.
     padding_count = -len(addresses) % _STREAM_COUNT
     addresses = np.concatenate((addresses, np.full(padding_count, addresses[-1])))
@@ -217,17 +217,17 @@ def _sum_inputs(
         for first in range(0, len(addresses), _STREAM_COUNT):
             # Written out, because LLVM does not vectorize a loop that contains a loop over the inputs.
             factors: Any = to_fixed_tuple(weights[first:], _STREAM_COUNT)  # type: ignore[call-arg]
-            input_0 = _view_input(addresses[first], block_offset, count, dtype)
-            input_1 = _view_input(addresses[first + 1], block_offset, count, dtype)
-            input_2 = _view_input(addresses[first + 2], block_offset, count, dtype)
-            input_3 = _view_input(addresses[first + 3], block_offset, count, dtype)
-            input_4 = _view_input(addresses[first + 4], block_offset, count, dtype)
-            input_5 = _view_input(addresses[first + 5], block_offset, count, dtype)
-            input_6 = _view_input(addresses[first + 6], block_offset, count, dtype)
-            input_7 = _view_input(addresses[first + 7], block_offset, count, dtype)
-            input_8 = _view_input(addresses[first + 8], block_offset, count, dtype)
-            input_9 = _view_input(addresses[first + 9], block_offset, count, dtype)
-            input_10 = _view_input(addresses[first + 10], block_offset, count, dtype)
+            input_0 = view_memory(addresses[first], block_offset, count, dtype)
+            input_1 = view_memory(addresses[first + 1], block_offset, count, dtype)
+            input_2 = view_memory(addresses[first + 2], block_offset, count, dtype)
+            input_3 = view_memory(addresses[first + 3], block_offset, count, dtype)
+            input_4 = view_memory(addresses[first + 4], block_offset, count, dtype)
+            input_5 = view_memory(addresses[first + 5], block_offset, count, dtype)
+            input_6 = view_memory(addresses[first + 6], block_offset, count, dtype)
+            input_7 = view_memory(addresses[first + 7], block_offset, count, dtype)
+            input_8 = view_memory(addresses[first + 8], block_offset, count, dtype)
+            input_9 = view_memory(addresses[first + 9], block_offset, count, dtype)
+            input_10 = view_memory(addresses[first + 10], block_offset, count, dtype)
             for i in range(count):
                 total = sums[i]
                 total += factors[0] * _decode_value(input_0[i], table)

@@ -73,7 +73,7 @@ def _move_extents(bio: int, extents: Extents, is_write: bool) -> bool:
 @numba.njit(  # type: ignore[untyped-decorator]
     _word(_word, *[_array(types.int64, 2, "A", readonly=True)] * 2), nogil=True, cache=IS_CACHE_WRITABLE
 )
-def _transfer_extents(bio: int, sent: Extents, received: Extents) -> int:
+def transfer_extents(bio: int, sent: Extents, received: Extents) -> int:
     """Return the number of bytes sent, or -1."""
     if not _move_extents(bio, sent, True):
         return -1
@@ -112,7 +112,15 @@ class Channel:
 
     def transfer(self, sent: Extents, received: Extents) -> None:
         """Send all of `sent`, then fill all of `received`, with one release of the GIL."""
-        self._run_operation(_transfer_extents, sent, received)
+        self._run_operation(transfer_extents, sent, received)
+
+    def run_kernel(self, kernel: Callable[..., int], *arguments: Any, record_count: int) -> None:
+        """Run a compiled loop of `transfer_extents` that sends at most `record_count` small records.
+
+        It takes the BIO, the socket's descriptor and `arguments`, and returns like `transfer_extents`.
+        """
+        self._key_usage_bytes += record_count * RECORD_BYTES
+        self._run_operation(lambda bio: kernel(bio, self._socket.fileno(), *arguments))
 
     def disable_blocking(self) -> None:
         """Use `send_now` and `receive_now` instead of `transfer`. They keep the GIL."""

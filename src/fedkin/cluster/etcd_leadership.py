@@ -1,4 +1,4 @@
-"""Moves etcd's leadership away from a node that stops, or whose disk or network is slow.
+"""Moves etcd's leadership away from a node that stops, or whose disk, network or CPU is slow.
 
 Raft replaces only a leader that misses the election timeout. One that is slow but on time delays every
 commit.
@@ -11,6 +11,8 @@ from collections.abc import Iterable, Mapping, Sequence
 
 import structlog
 
+from fedkin.cluster.peers import Peers
+from fedkin.cluster.slow_nodes import list_slow_nodes
 from fedkin.ledger.etcd_connection import EtcdConnection, EtcdError
 
 _SLOW_DELAY_S = 0.05
@@ -44,9 +46,10 @@ class CommitDelays:
 
 
 class Leadership:
-    def __init__(self, connections: Sequence[EtcdConnection], local_index: int, delays: CommitDelays) -> None:
+    def __init__(self, connections: Sequence[EtcdConnection], peers: Peers, delays: CommitDelays) -> None:
         self._connections = connections
-        self._local = connections[local_index]
+        self._local = connections[peers.node_index]
+        self._peers = peers
         self._delays = delays
 
     async def transfer(self) -> None:
@@ -54,7 +57,11 @@ class Leadership:
         await self._transfer([other for other in self._connections if other is not self._local])
 
     async def transfer_if_slow(self) -> None:
-        if indexes := self._delays.find_faster_peers():
+        indexes, slow_nodes = self._delays.find_faster_peers(), list_slow_nodes(self._peers)
+        # A node that is short of CPU time answers a small probe in time, but no round.
+        if self._peers.node_index in slow_nodes:
+            indexes = [index for index in self._peers.get_serving_nodes() if index not in slow_nodes]
+        if indexes:
             await self._transfer([self._connections[index] for index in indexes])
 
     async def _transfer(self, candidates: Iterable[EtcdConnection]) -> None:

@@ -47,7 +47,7 @@ class EtcdSupervisor:
         self._witness = witness
         self._peer_url = config.get_etcd_peer_url(config.node_index)
         self._replacement = MemberReplacement(config, peers, self.connections)
-        self._leadership = Leadership(self.connections, config.node_index, witness.commit_delays)
+        self._leadership = Leadership(self.connections, peers, witness.commit_delays)
         self._maintenance = EtcdMaintenance(config, self.connections[config.node_index], self._leadership)
         self._is_verified = False
         self._has_joined = asyncio.Event()

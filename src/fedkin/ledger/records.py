@@ -4,7 +4,7 @@ Applying a record twice has the effect of applying it once, so an entry may be a
 result of an append is unknown.
 """
 
-import secrets
+import random
 from typing import Literal, TypeAlias
 
 import msgspec
@@ -18,6 +18,8 @@ from fedkin.protocol.transfer import ChangeLogInfo, ExportCursor, ExportSummary
 FORMAT_VERSION = 3
 """Versions 2 and 3 add record types and trailing fields, so an older entry decodes unchanged."""
 ATTEMPT_ID_DTYPE = np.dtype([("start_position", ">u8"), ("nonce", "u8")])
+_NONCES = random.Random()
+"""Seeded by the system. A nonce is no secret, and `os.urandom` would release the GIL for each."""
 
 
 class _Record(msgspec.Struct, frozen=True, array_like=True, tag=True):
@@ -282,7 +284,7 @@ def decode_entry(data: bytes) -> Entry:
 
 def create_attempt_id(start_position: int) -> bytes:
     """Return a unique 16-byte id that records the log position at which an attempt began."""
-    return start_position.to_bytes(8, "big") + secrets.token_bytes(8)
+    return start_position.to_bytes(8, "big") + _NONCES.randbytes(8)
 
 
 def get_start_position(attempt_id: bytes) -> int:

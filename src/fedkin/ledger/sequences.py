@@ -14,7 +14,14 @@ def contains_sequence(boundaries: tuple[int, ...], sequence: int) -> bool:
 
 def add_sequence(boundaries: tuple[int, ...], sequence: int) -> tuple[int, ...]:
     """Add a sequence that is not in the set. Past `MAX_RANGE_COUNT`, the lowest gap counts as used."""
-    result = sorted(set(boundaries) ^ {sequence, sequence + 1})
+    if boundaries and sequence == boundaries[-1]:
+        return *boundaries[:-1], sequence + 1
+    is_highest = not boundaries or sequence > boundaries[-1]
+    result = (
+        [*boundaries, sequence, sequence + 1]
+        if is_highest
+        else sorted(set(boundaries) ^ {sequence, sequence + 1})
+    )
     if len(result) > 2 * MAX_RANGE_COUNT:
         del result[1:3]
     return tuple(result)

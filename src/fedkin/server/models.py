@@ -25,7 +25,7 @@ from fedkin.server.federations import FederationRuntime
 from fedkin.server.holder.reader import UploadLostError
 from fedkin.server.sync.coordinator import Coordinator
 from fedkin.server.sync.plan import plan_blend, plan_repeat
-from fedkin.server.timeouts import ISOLATED_READ_TIMEOUT_S, UPLOAD_TIMEOUT_S
+from fedkin.server.timeouts import FAILURE_TIMEOUT_S, ISOLATED_READ_TIMEOUT_S, UPLOAD_TIMEOUT_S
 
 _logger = structlog.get_logger()
 
@@ -84,7 +84,7 @@ class ModelReader:
 
     async def read_current_model(self, caller: Caller) -> CloudModel:
         """Return the model of the client's latest upload. Only if it has none is a version built."""
-        deadline = time.monotonic() + UPLOAD_TIMEOUT_S
+        deadline, delay_s = time.monotonic() + UPLOAD_TIMEOUT_S, HEARTBEAT_INTERVAL_S / 2
         while True:
             runtime, client = get_client(self._context, caller)
             version = client.version
@@ -97,8 +97,8 @@ class ModelReader:
                 if client.version == version:
                     raise
             except UnavailableError as error:
-                cause = error
-                await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+                cause, delay_s = error, min(2 * delay_s, FAILURE_TIMEOUT_S)
+                await asyncio.sleep(delay_s)
             if time.monotonic() > deadline:
                 raise cause
 

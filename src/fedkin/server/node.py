@@ -1,6 +1,7 @@
 """One node: its parts, its start-up order, and its status."""
 
 import asyncio
+import math
 import os
 from contextlib import suppress
 from typing import Literal
@@ -10,6 +11,7 @@ import structlog
 from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.membership import Membership
 from fedkin.cluster.peers import DEAD_TICK_COUNT, HEARTBEAT_INTERVAL_S, Peers, PeerStatus
+from fedkin.cluster.slow_nodes import list_slow_nodes
 from fedkin.cluster.snapshots import SnapshotExchange
 from fedkin.ledger.durability import get_quorum_size
 from fedkin.ledger.ledger import Ledger
@@ -33,7 +35,6 @@ from fedkin.server.maintenance.scrubbing import scrub_repeatedly
 from fedkin.server.maintenance.verification import verify_uploads
 from fedkin.server.models import ModelReader
 from fedkin.server.service import SyncService
-from fedkin.server.slow_nodes import find_slow_nodes
 from fedkin.server.sync.coordinator import Coordinator
 from fedkin.server.sync.links import Links
 from fedkin.server.upgrade.chain_layout import ChainLayout, ReadParts
@@ -68,7 +69,7 @@ class Node:
         self._snapshots = SnapshotExchange(peers, replica, config.data_path / "snapshots")
         self.reader = UploadReader(context, ChainLayout)
         self.caches = SliceCaches(context)
-        self._catch_up = CatchUp(context, self.reader)
+        self._catch_up = CatchUp(context, self.reader, self.caches)
         holder = Holder(context, self.caches, self._catch_up)
         self._links = Links(peers, holder, max(1, len(os.sched_getaffinity(0)) // 2))
         self.coordinator = Coordinator(context, self._links)
@@ -77,6 +78,7 @@ class Node:
         )
         self.admin = AdminService(self.context)
         self._ready_tick_count = 0
+        self._slow_nodes: list[int] = []
         self.queue_delay_s = 0.0
         """The time that a sync now spends on this node. The HTTP layer updates it."""
         self.handle_reset()
@@ -139,6 +141,7 @@ class Node:
 
     def handle_reset(self) -> None:
         self.context.registry.rebuild_runtimes()
+        self.caches.needs_warming = True
         self._catch_up.handle_reset()
 
     def get_healthy_endpoints(self) -> list[str]:
@@ -147,9 +150,15 @@ class Node:
         return [self.config.get_endpoint(index) for index in self.context.peers.get_serving_nodes()]
 
     def get_queue_delays_s(self) -> dict[int, float]:
-        """Return the `queue_delay_s` of each node that can complete a sync, by node index."""
-        statuses = self.context.peers.get_serving_nodes()
-        return {index: status.queue_delay_s for index, status in statuses.items() if status.has_quorum}
+        """Return the `queue_delay_s` of each node that can complete a sync, by node index.
+
+        That of a slow node is infinite, because it also applies the ledger late.
+        """
+        return {
+            index: math.inf if index in self._slow_nodes else status.queue_delay_s
+            for index, status in self.context.peers.get_serving_nodes().items()
+            if status.has_quorum
+        }
 
     def get_local_status(self) -> NodeStatus:
         return self._get_node_status(self.config.node_index)
@@ -180,6 +189,7 @@ class Node:
     async def _publish_status(self) -> None:
         while True:
             self.context.peers.local_status = status = self._get_peer_status()
+            self._slow_nodes = list_slow_nodes(self.context.peers)
             # The other nodes learn of a change from heartbeats, so this node reports readiness after them.
             is_ready = _classify_status(status) == "ready"
             self._ready_tick_count = self._ready_tick_count + 1 if is_ready else 0
@@ -210,7 +220,6 @@ class Node:
         endpoint = self.config.get_endpoint(node_index)
         if not (status := self.context.peers.get_status(node_index)):
             return NodeStatus(node_index, endpoint, "unreachable")
-        statuses = self.context.peers.get_serving_nodes()
         return NodeStatus(
             node_index,
             endpoint,
@@ -220,8 +229,7 @@ class Node:
             status.fragment_bytes,
             status.cache_bytes,
             status.lost_upload_count,
-            node_index
-            in find_slow_nodes({index: each.store_latencies_s for index, each in statuses.items()}),
+            node_index in self._slow_nodes,
         )
 
     def _handle_fatal_error(self, error: BaseException) -> None:

@@ -20,8 +20,6 @@ from fedkin.server.http import serve_http
 from fedkin.server.node import Node
 
 MAX_OPEN_FILE_COUNT = 2**20
-# A thread waits this long for the GIL after each disk read while the event loop is busy. The default is 5 ms.
-_SWITCH_INTERVAL_S = 0.0005
 
 _logger = structlog.get_logger()
 
@@ -32,7 +30,6 @@ def run_node(config: NodeConfig) -> None:
     _raise_open_file_limit()
     if not IS_CACHE_WRITABLE:
         _logger.warning("kernel_cache_unwritable", hint="set NUMBA_CACHE_DIR, or every start compiles")
-    sys.setswitchinterval(_SWITCH_INTERVAL_S)
     try:
         uvloop.run(_serve(config))
     except* FedkinError as errors:

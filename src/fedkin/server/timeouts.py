@@ -1,5 +1,8 @@
 """The timeouts of the sync path. All derive from three values, and a test checks their order."""
 
+import statistics
+from collections.abc import Sequence
+
 from fedkin.cluster.peers import DEAD_TICK_COUNT, HEARTBEAT_INTERVAL_S
 
 REFUSAL_TIMEOUT_S = 5.0
@@ -15,6 +18,8 @@ ISOLATED_READ_TIMEOUT_S = HEARTBEAT_INTERVAL_S * 2
 """Without a quorum of peers a read barrier almost certainly fails, so a stale read waits only this long."""
 FAILURE_TIMEOUT_S = HEARTBEAT_INTERVAL_S * DEAD_TICK_COUNT
 """After this time a silent node is unreachable, and a node that has not taken a frame is behind."""
+MAX_ROUND_INTERVAL_S = FAILURE_TIMEOUT_S / 2
+"""The longest that an upload waits for others to share its round."""
 UPLOAD_TIMEOUT_S = REFUSAL_TIMEOUT_S - 2 * FAILURE_TIMEOUT_S
 """One deadline for all waits of an upload, with slack for a busy node."""
 TRANSFER_TIMEOUT_S = UPLOAD_TIMEOUT_S / 2
@@ -36,3 +41,12 @@ def extend_timeout_s(timeout_s: float, size_bytes: int) -> float:
 def get_hedge_delay_s(typical_latency_s: float) -> float:
     """Return the time after which a node is late. Asking another one costs work, so it is generous."""
     return MIN_HEDGE_DELAY_S + 3 * typical_latency_s
+
+
+def get_round_interval_s(queue_delays_s: Sequence[float]) -> float:
+    """Return the time between two rounds that are not full, given the time of a sync on each serving node.
+
+    A round costs every node about 5 ms whatever its size, so a large or busy cluster collects larger ones.
+    """
+    idle_interval_s = HEARTBEAT_INTERVAL_S * (len(queue_delays_s) - 1) / 16
+    return min(max(idle_interval_s, statistics.median(queue_delays_s or [0.0]) / 2), MAX_ROUND_INTERVAL_S)

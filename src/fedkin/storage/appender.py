@@ -3,7 +3,6 @@
 import contextlib
 import errno
 import os
-from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
@@ -64,22 +63,19 @@ class SegmentAppender:
         self._size = 0
         self._entries: list[Entries] = []
 
-    def append_batches(self, batches: Sequence[RecordBatch]) -> tuple[Segment, int, list[Entries]]:
-        """Write and sync `batches`. Return their segment, its new size and their entries."""
+    def append_batch(self, batch: RecordBatch) -> tuple[Segment, int, Entries]:
+        """Write and sync `batch`. Return its segment, that one's new size, and its entries."""
         if self._size >= self._segment_bytes:
             self.seal_segment()
         segment = self._segment or self._create_segment()
-        entries, end = [], self._size
         # Each batch starts a new block, so a torn write cannot damage an earlier, acknowledged one.
-        for batch in batches:
-            entries.append(batch.assign_position(segment, end))
-            end += len(batch.buffer)
-        self._write_blocks([batch.buffer.data for batch in batches])
+        entries = batch.assign_position(segment, self._size)
+        self._write_blocks(batch.buffer.data)
         os.fdatasync(self._descriptor)
-        self._space.added_bytes += end - self._size
-        self._size = end
-        self._entries += entries
-        return segment, end, entries
+        self._space.added_bytes += len(batch.buffer)
+        self._size += len(batch.buffer)
+        self._entries.append(entries)
+        return segment, self._size, entries
 
     def seal_segment(self) -> None:
         if self._segment is None:
@@ -107,16 +103,11 @@ class SegmentAppender:
         self._next_number += 1
         return segment
 
-    def _write_blocks(self, buffers: list[memoryview]) -> None:
-        offset = self._size
+    def _write_blocks(self, data: memoryview) -> None:
+        written = 0
         try:
-            while buffers:
-                written = os.pwritev(self._descriptor, buffers, offset)
-                offset += written
-                while buffers and written >= len(buffers[0]):
-                    written -= len(buffers.pop(0))
-                if written:
-                    buffers[0] = buffers[0][written:]
+            while written < len(data):
+                written += os.pwritev(self._descriptor, [data[written:]], self._size + written)
         except OSError as error:
             if error.errno not in _NO_SPACE_ERRORS:
                 raise

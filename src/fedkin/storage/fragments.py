@@ -1,10 +1,8 @@
 """The durable store of one node's fragments, in append-only segment files."""
 
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
-from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
@@ -22,14 +20,6 @@ from fedkin.storage.segments import ENTRY_DTYPE, Entries, Segment, list_segments
 READER_THREAD_COUNT = 8
 
 _logger = structlog.get_logger()
-
-
-@dataclass(slots=True)
-class _Write:
-    batch: RecordBatch
-    predecessors: Entries | None
-    is_done: bool = False
-    error: Exception | None = None
 
 
 class FragmentStore:
@@ -61,9 +51,7 @@ class FragmentStore:
         self._appender = SegmentAppender(self.space, max(self.segments, default=0) + 1)
         self._on_fatal_error = on_fatal_error
         self._readers = ThreadPoolExecutor(READER_THREAD_COUNT, "segment-reader")
-        self._condition = threading.Condition(threading.Lock())
-        self._queue: list[_Write] = []
-        self._is_appending = False
+        self._write_lock = threading.Lock()
         self._stop_reason: str | None = None
         self._refused_bytes = 0
 
@@ -74,21 +62,28 @@ class FragmentStore:
 
     def get_sizes(self, keys: Keys) -> Integers:
         """Return the size of each key's fragment, or 0."""
-        return self.index.find_entries(keys)["size"].astype(np.int64)
+        return self.index.get_sizes(keys)
 
     def write_batch(self, batch: RecordBatch, predecessors: Entries | None = None) -> None:
         """Return after `fdatasync`. Raises `DiskFullError` or `StoreClosedError`.
 
-        The batches that arrive during a write share the next one, which one of their threads performs.
         A batch with `predecessors` moves those fragments, and may use the disk's reserve.
         """
         batch.compute_checksums()
-        self._queue.append(write := _Write(batch, predecessors))
-        with self._lock_appender(lambda: write.is_done) as is_locked:
-            if is_locked:
-                self._write_group([self._queue.pop(0) for _ in range(len(self._queue))])
-        if write.error:
-            raise write.error
+        with self._write_lock:
+            try:
+                self._append_batch(batch, predecessors)
+            except StoreClosedError:
+                raise
+            except DiskFullError:
+                if predecessors is None:
+                    self._refused_bytes = len(batch.buffer)
+                raise
+            except Exception as error:
+                # After a failed sync the kernel may have dropped the data, so a retry proves nothing.
+                self._stop_reason = f"the fragment store stopped after an I/O error: {error}"
+                self._on_fatal_error(error)
+                raise StoreClosedError(self._stop_reason) from error
 
     def read_fragments(self, keys: Keys, thread_count: int = READER_THREAD_COUNT) -> Fragments:
         """Return the verified fragments of `keys`. A corrupt one is deleted and counted."""
@@ -123,70 +118,34 @@ class FragmentStore:
 
     def seal_segment(self) -> None:
         """Make later writes go to a new segment."""
-        with self._lock_appender():
+        with self._write_lock:
             if self._stop_reason:
                 raise StoreClosedError(self._stop_reason)
             self._appender.seal_segment()
 
     def close(self) -> None:
-        with self._lock_appender():
+        with self._write_lock:
             if not self._stop_reason:
                 self._stop_reason = "the fragment store is closed"
                 self._appender.seal_segment()
 
-    @contextmanager
-    def _lock_appender(self, is_done: Callable[[], bool] = bool) -> Iterator[bool]:
-        """Wait until the appender is free, and yield True, or until `is_done`."""
-        with self._condition:
-            while self._is_appending and not is_done():
-                self._condition.wait()
-            is_locked = not is_done()
-            self._is_appending |= is_locked
-        try:
-            yield is_locked
-        finally:
-            if is_locked:
-                with self._condition:
-                    self._is_appending = False
-                    self._condition.notify_all()
-
-    def _write_group(self, group: list[_Write]) -> None:
-        accepted = group
-        try:
-            accepted = self._reserve_space(group)
-            if self._stop_reason:
-                raise StoreClosedError(self._stop_reason)
-            if accepted:
-                segment, size, entries = self._appender.append_batches([each.batch for each in accepted])
-                self.segments[segment.number] = segment, size
-                for write, batch_entries in zip(accepted, entries, strict=True):
-                    self.index.add_entries(batch_entries, write.predecessors)
-        except Exception as error:
-            if not isinstance(error, DiskFullError | StoreClosedError):
-                # After a failed sync the kernel may have dropped the data, so a retry proves nothing.
-                self._stop_reason = f"the fragment store stopped after an I/O error: {error}"
-                self._on_fatal_error(error)
-            for write in accepted:
-                write.error = StoreClosedError(self._stop_reason) if self._stop_reason else error
-        for write in group:
-            if write.predecessors is None:
-                self._refused_bytes = len(write.batch.buffer) if isinstance(write.error, DiskFullError) else 0
-            write.is_done = True
-
-    def _reserve_space(self, group: list[_Write]) -> list[_Write]:
-        """Return the writes that fit, and give the others their error."""
+    def _append_batch(self, batch: RecordBatch, predecessors: Entries | None) -> None:
+        if self._stop_reason:
+            raise StoreClosedError(self._stop_reason)
         (space := self.space).measure_capacity()
-        available_bytes = space.available_bytes
-        for write in group:
-            if write.predecessors is not None or len(write.batch.buffer) <= available_bytes:
-                available_bytes -= len(write.batch.buffer)
-            else:
-                write.error = DiskFullError(
-                    f"no disk space for records of {len(write.batch.buffer)} bytes: segments hold "
-                    f"{space.size_bytes} bytes, max_fragment_bytes is {space.max_bytes} and "
-                    f"disk_reserve_bytes is {space.reserve_bytes}"
-                )
-        return [write for write in group if not write.error]
+        if predecessors is None and len(batch.buffer) > space.available_bytes:
+            raise DiskFullError(
+                f"no disk space for records of {len(batch.buffer)} bytes: segments hold {space.size_bytes} "
+                f"bytes, max_fragment_bytes is {space.max_bytes} and disk_reserve_bytes is "
+                f"{space.reserve_bytes}"
+            )
+        segment, size, entries = self._appender.append_batch(batch)
+        self.segments[segment.number] = segment, size
+        if predecessors is None:
+            self._refused_bytes = 0
+            self.index.add_entries(entries)
+        else:
+            self.index.move_entries(entries, predecessors)
 
     def _read_group(self, entries: Entries, fragments: Fragments, indexes: Integers) -> None:
         """Read `indexes`, which are sorted by segment, and clear the sizes of those that fail."""

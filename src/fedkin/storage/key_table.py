@@ -16,6 +16,7 @@ Keys: TypeAlias = NDArray[np.void]
 ABSENT = -1
 
 _MULTIPLIERS = np.uint64(0x9E3779B97F4A7C15), np.uint64(0xC2B2AE3D27D4EB4F)
+_WORD_PAIR = np.dtype((np.int64, 2))
 _ROWS: Any = types.int64[:, ::1]
 _WORDS: Any = types.Array(types.int64, 2, "A", readonly=True)
 
@@ -37,12 +38,18 @@ class KeyTable:
         values: Integers = _get_values(self._rows, _view_words(keys))
         return values
 
+    def find_absent(self, keys: Keys) -> Integers:
+        """Return the indexes of the keys that are not in the table."""
+        indexes: Integers = _find_absent(self._rows, _view_words(keys))
+        return indexes
+
     def set_values(self, keys: Keys, values: Integers) -> None:
         """Of repeated keys, the last one counts."""
-        required_count = (self._count + len(keys)) / self._max_load
-        if required_count > len(self._rows):
-            self._rows = _resize_rows(self._rows, 2 ** int(required_count).bit_length())
-        self._count += _set_values(self._rows, _view_words(keys), values)
+        self._insert_keys(keys, values, True)
+
+    def add_absent(self, keys: Keys, values: Integers) -> Integers:
+        """Add the keys that are not in the table yet, and return their indexes."""
+        return self._insert_keys(keys, values, False)
 
     def remove_keys(self, keys: Keys) -> None:
         self._count -= _remove_keys(self._rows, _view_words(keys))
@@ -55,9 +62,17 @@ class KeyTable:
         rows = self._rows[self._rows[:, 2] != ABSENT]
         return np.ascontiguousarray(rows[:, :2]).view(KEY_DTYPE).reshape(-1), rows[:, 2:]
 
+    def _insert_keys(self, keys: Keys, values: Integers, should_replace: bool) -> Integers:
+        required_count = (self._count + len(keys)) / self._max_load
+        if required_count > len(self._rows):
+            self._rows = _resize_rows(self._rows, 2 ** int(required_count).bit_length())
+        indexes: Integers = _insert_keys(self._rows, _view_words(keys), values, should_replace)
+        self._count += len(indexes)
+        return indexes
+
 
 def _view_words(keys: Keys) -> Integers:
-    return np.ascontiguousarray(keys).view(np.int64).reshape(-1, 2)
+    return keys.view(_WORD_PAIR)
 
 
 @numba.njit(inline="always")
@@ -81,7 +96,7 @@ def _copy_row(target: Integers, source: Integers) -> None:
         target[column] = source[column]
 
 
-# The next three kernels keep the GIL, since they take less time than a thread needs to get it back.
+# The next four kernels keep the GIL, since they take less time than a thread needs to get it back.
 @numba.njit((_ROWS, _WORDS), cache=IS_CACHE_WRITABLE)
 def _get_values(rows: Integers, words: Integers) -> Integers:
     values = np.empty((len(words), rows.shape[1] - 2), np.int64)
@@ -90,16 +105,22 @@ def _get_values(rows: Integers, words: Integers) -> Integers:
     return values
 
 
-@numba.njit((_ROWS, _WORDS, _WORDS), cache=IS_CACHE_WRITABLE)
-def _set_values(rows: Integers, words: Integers, values: Integers) -> int:
-    """Return the number of new keys."""
-    added_count = 0
+@numba.njit((_ROWS, _WORDS), cache=IS_CACHE_WRITABLE)
+def _find_absent(rows: Integers, words: Integers) -> Integers:
+    return np.flatnonzero(_get_values(rows, words)[:, 0] == ABSENT)
+
+
+@numba.njit((_ROWS, _WORDS, _WORDS, types.boolean), cache=IS_CACHE_WRITABLE)
+def _insert_keys(rows: Integers, words: Integers, values: Integers, should_replace: bool) -> Integers:
+    """Return the indexes of the new keys."""
+    is_new = np.empty(len(words), np.bool_)
     for index in range(len(words)):
         row = rows[_find_row(rows, words[index, 0], words[index, 1])]
-        added_count += row[2] == ABSENT
-        _copy_row(row, words[index])
-        _copy_row(row[2:], values[index])
-    return added_count
+        is_new[index] = row[2] == ABSENT
+        if is_new[index] or should_replace:
+            _copy_row(row, words[index])
+            _copy_row(row[2:], values[index])
+    return np.flatnonzero(is_new)
 
 
 @numba.njit((_ROWS, _WORDS), cache=IS_CACHE_WRITABLE)

@@ -39,10 +39,11 @@ def allocate_aligned(size: int) -> Bytes:
     return buffer[start : start + size]
 
 
+@numba.njit((types.Array(types.uint8, 2, "C", readonly=True),), cache=IS_CACHE_WRITABLE)
 def get_row_addresses(matrix: Bytes) -> Integers:
-    """Return the address of each row of a contiguous matrix."""
-    address: int = get_address(matrix.reshape(-1))
-    return np.arange(len(matrix)) * int(matrix.shape[1]) + address
+    """Compiled, since NumPy's `arange` releases the GIL."""
+    addresses: Integers = np.intp(matrix.ctypes.data) + matrix.shape[1] * np.arange(len(matrix))
+    return addresses
 
 
 @numba.njit(types.void(INTEGERS, INTEGERS, INTEGERS), nogil=True, cache=IS_CACHE_WRITABLE)

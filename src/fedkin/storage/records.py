@@ -8,7 +8,7 @@ import numba
 import numpy as np
 from numba import types
 
-from fedkin.attention.blend import get_address
+from fedkin.attention.blend import get_address, view_memory
 from fedkin.attention.kernel_cache import IS_CACHE_WRITABLE
 from fedkin.attention.vectors import load_scalar
 from fedkin.protocol.schema import Bytes
@@ -33,7 +33,10 @@ from fedkin.storage.segments import (
 )
 
 _CHECKED_HEADER_BYTES = HEADER_BYTES - 8
-_FRAGMENT_CHECKSUM_OFFSET = dict(HEADER_DTYPE.fields or ())["fragment_checksum"][1]
+_FIELD_OFFSETS = {name: field[1] for name, field in dict(HEADER_DTYPE.fields or ()).items()}
+_FRAGMENT_CHECKSUM_OFFSET = _FIELD_OFFSETS["fragment_checksum"]
+_SIZE_WORD, _KEY_WORD = _FIELD_OFFSETS["size"] // 4, _FIELD_OFFSETS["key"] // 4
+_MAGIC_WORD = int.from_bytes(RECORD_MAGIC, "little")
 _read_range: Any = types.ExternalFunction("pread", types.intp(types.intc, types.intp, types.intp, types.intp))
 
 
@@ -57,29 +60,19 @@ class RecordBatch:
     """Whole blocks of a segment. The caller fills the fragments at `addresses` before the write."""
 
     def __init__(self, keys: Keys, sizes: Integers) -> None:
-        if not len(keys) or len(keys) != len(sizes) or sizes.min() < 1 or (sizes % HEADER_BYTES).any():
-            raise ValueError(f"expected {len(keys)} positive multiples of {HEADER_BYTES} as sizes: {sizes}")
         self.keys, self.sizes = keys, sizes
-        ends = (sizes + HEADER_BYTES).cumsum()
-        self._offsets = ends - sizes - HEADER_BYTES
-        self.buffer = allocate_aligned(round_up(int(ends[-1]), BLOCK_BYTES))
-        self.buffer.data[ends[-1] :] = bytes(len(self.buffer) - ends[-1])
-        self.addresses = self._offsets + (get_address(self.buffer) + HEADER_BYTES)
-        self._headers = np.zeros(len(keys), HEADER_DTYPE)
+        self.buffer, self.addresses = _allocate_records(len(keys), sizes)
 
     def compute_checksums(self) -> None:
-        headers = self._headers
-        headers["magic"], headers["version"] = RECORD_MAGIC, FORMAT_VERSION
-        headers["size"], headers["key"] = self.sizes, self.keys
-        headers["fragment_checksum"] = _compute_checksums(self.addresses, self.sizes)
+        """Write the headers, except for their own checksums."""
+        _write_headers(self.addresses, np.frombuffer(self.keys.tobytes(), np.uint8), self.sizes)
 
     def assign_position(self, segment: Segment, offset: int) -> Entries:
         """Complete the records for a write at `offset`, and return their entries."""
-        rows = self._headers.view(np.uint64).reshape(len(self.keys), -1)
-        _store_headers(self.buffer.view(np.uint64), self._offsets, rows, segment.salt + offset)
-        entries = np.empty(len(self.keys), ENTRY_DTYPE)
-        entries["key"], entries["segment"] = self.keys, segment.number
-        entries["offset"], entries["size"] = self._offsets + offset, self.sizes
+        words = _seal_headers(
+            self.buffer.view(np.uint32), self.addresses, segment.number, segment.salt, offset
+        )
+        entries: Entries = np.frombuffer(words, ENTRY_DTYPE)
         return entries
 
 
@@ -104,20 +97,44 @@ def read_records(segment: Segment, offsets: Integers, sizes: Integers, addresses
         os.close(descriptor)
 
 
-@numba.njit((INTEGERS, INTEGERS), nogil=True, cache=IS_CACHE_WRITABLE)
-def _compute_checksums(addresses: Integers, sizes: Integers) -> Any:
-    checksums = np.empty(len(sizes), np.uint64)
-    for index in range(len(sizes)):
-        checksums[index] = compute_checksum(addresses[index], sizes[index], 0)
-    return checksums
+@numba.njit((types.int64, INTEGERS), cache=IS_CACHE_WRITABLE)
+def _allocate_records(key_count: int, sizes: Integers) -> tuple[Bytes, Integers]:
+    """Return an aligned buffer whose padding is zero, and the fragments' addresses in it."""
+    if not key_count or key_count != len(sizes) or sizes.min() < 1 or (sizes % HEADER_BYTES).any():
+        raise ValueError("expected a positive multiple of 64 as the size of each key's fragment")
+    ends = (sizes + HEADER_BYTES).cumsum()
+    memory = np.empty(ends[-1] + 2 * BLOCK_BYTES, np.uint8)
+    buffer = memory[-np.intp(memory.ctypes.data) % BLOCK_BYTES :][: ends[-1] + -ends[-1] % BLOCK_BYTES]
+    buffer[ends[-1] :] = 0
+    return buffer, np.intp(buffer.ctypes.data) + ends - sizes
 
 
-@numba.njit((types.uint64[::1], INTEGERS, types.uint64[:, ::1], types.int64), cache=IS_CACHE_WRITABLE)
-def _store_headers(words: Any, offsets: Integers, headers: Any, seed: int) -> None:
-    for index, header in enumerate(headers):
-        header[-1] = compute_checksum(header.ctypes.data, _CHECKED_HEADER_BYTES, seed + offsets[index])
-        for column, word in enumerate(header):
-            words[offsets[index] // 8 + column] = word
+@numba.njit(
+    (INTEGERS, types.Array(types.uint8, 1, "C", readonly=True), INTEGERS), nogil=True, cache=IS_CACHE_WRITABLE
+)
+def _write_headers(addresses: Integers, key_bytes: Bytes, sizes: Integers) -> None:
+    for index, address in enumerate(addresses):
+        header = view_memory(address - HEADER_BYTES, 0, HEADER_BYTES, np.uint8)
+        header[:] = 0
+        words = header.view(np.uint32)
+        words[0], words[1], words[_SIZE_WORD] = _MAGIC_WORD, FORMAT_VERSION, sizes[index]
+        header[4 * _KEY_WORD : _FRAGMENT_CHECKSUM_OFFSET] = key_bytes[16 * index :][:16]
+        checksum = compute_checksum(address, sizes[index], 0)
+        view_memory(address - HEADER_BYTES, _FRAGMENT_CHECKSUM_OFFSET, 1, np.uint64)[0] = checksum
+
+
+@numba.njit((types.uint32[::1], INTEGERS, types.int64, types.int64, types.int64), cache=IS_CACHE_WRITABLE)
+def _seal_headers(words: Any, addresses: Integers, number: int, salt: int, position: int) -> Any:
+    """Store each header's checksum, and return the words of the entries."""
+    entries = np.empty((len(addresses), 7), np.uint32)
+    for index, address in enumerate(addresses):
+        offset = address - HEADER_BYTES - np.intp(words.ctypes.data)
+        checksum = compute_checksum(address - HEADER_BYTES, _CHECKED_HEADER_BYTES, salt + position + offset)
+        view_memory(address - HEADER_BYTES, _CHECKED_HEADER_BYTES, 1, np.uint64)[0] = checksum
+        header, entry = words[offset // 4 :], entries[index]
+        entry[:4] = header[_KEY_WORD : _KEY_WORD + 4]
+        entry[4], entry[5], entry[6] = number, position + offset, header[_SIZE_WORD]
+    return entries
 
 
 @numba.njit((types.intc, types.int64, INTEGERS, INTEGERS, INTEGERS), nogil=True, cache=IS_CACHE_WRITABLE)

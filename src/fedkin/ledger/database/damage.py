@@ -6,6 +6,7 @@ fragment, or make this replica diverge from the others. See journal/library-revi
 
 import sqlite3
 import zlib
+from collections.abc import Sequence
 from pathlib import Path
 from typing import TypeVar
 
@@ -43,21 +44,24 @@ def verify_row(table: str, row: object) -> memoryview:
     raise InvalidRowError(f"a row of table {table} differs from its checksum")
 
 
-def verify_table(connection: sqlite3.Connection, schema: str, table: str, rows_per_group: int) -> None:
-    """Check every row of a table without gaps in its row ids. Raises `InvalidRowError`.
+def select_rows(connection: sqlite3.Connection, query: str, parameters: Sequence[object]) -> list[bytes]:
+    """Return the column `data` of `query`, with an empty row for a value that is no blob.
 
     SQLite releases the GIL for each result, which is slow beside a busy event loop, so rows are joined.
     """
-    query = (
-        "SELECT group_concat(CASE typeof(data) WHEN 'blob' THEN hex(data) ELSE '' END) "
-        f"FROM {schema}.{table} WHERE rowid > ? AND rowid <= ?"
-    )
+    joined = f"SELECT group_concat(CASE typeof(data) WHEN 'blob' THEN hex(data) ELSE '' END) FROM ({query})"
+    (text,) = connection.execute(joined, parameters).fetchone()
+    return [] if text is None else list(map(bytes.fromhex, text.split(",")))
+
+
+def verify_table(connection: sqlite3.Connection, schema: str, table: str, rows_per_group: int) -> None:
+    """Check every row of a table without gaps in its row ids. Raises `InvalidRowError`."""
+    query = f"SELECT data FROM {schema}.{table} WHERE rowid > ? AND rowid <= ?"
     (row_count,) = connection.execute(f"SELECT count(*) FROM {schema}.{table}").fetchone()
     verified_count = 0
     for start in range(0, row_count, rows_per_group):
-        (group,) = connection.execute(query, (start, start + rows_per_group)).fetchone()
-        for row in (group or "").split(","):
-            verify_row(table, bytes.fromhex(row))
+        for row in select_rows(connection, query, (start, start + rows_per_group)):
+            verify_row(table, row)
             verified_count += 1
     if verified_count != row_count:
         raise InvalidRowError(f"table {table} has {row_count} rows, but {verified_count} consecutive row ids")

@@ -4,6 +4,7 @@ import sqlite3
 import threading
 from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
+from operator import attrgetter
 from pathlib import Path
 from typing import Any
 
@@ -17,6 +18,7 @@ from fedkin.ledger.database.damage import (
     decode_row,
     get_marker_path,
     is_damage,
+    select_rows,
     verify_row,
 )
 from fedkin.ledger.database.history import HistoryGap, read_gap, write_gap
@@ -191,9 +193,10 @@ class Database:
             return not is_busy
 
     def _select_uploads(self, condition: str, parameters: Sequence[Any]) -> list[Upload]:
+        """Return the uploads in the order of their ids."""
         with self._detect_damage():
-            rows = self._get_reader().execute(f"SELECT data FROM uploads WHERE {condition}", parameters)
-            return [decode_row("uploads", data, Upload) for (data,) in rows.fetchall()]
+            rows = select_rows(self._get_reader(), f"SELECT data FROM uploads WHERE {condition}", parameters)
+            return sorted((decode_row("uploads", row, Upload) for row in rows), key=attrgetter("upload_id"))
 
     @contextmanager
     def _write_transaction(self) -> Iterator[sqlite3.Connection]:

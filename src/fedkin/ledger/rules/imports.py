@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from fedkin.ledger.outcomes import Changes, Verdict
 from fedkin.ledger.records import ImportPageRecord, ImportRowsRecord, ImportUploadsRecord
 from fedkin.ledger.rules.erasure import record_erasure
-from fedkin.ledger.rules.uploads import add_upload, check_fragments
+from fedkin.ledger.rules.uploads import add_upload, check_fragments, get_holder_mask
 from fedkin.ledger.state import (
     Client,
     ClusterState,
@@ -60,11 +60,20 @@ def apply_uploads(state: LedgerState, changes: Changes, record: ImportUploadsRec
         return Verdict.PREDECESSOR_CHANGED
     uploads = [each for each in record.uploads if each.source_upload_id > progress.last_source_upload_id]
     for upload in uploads:
-        if upload.record.attempt_id and (verdict := check_fragments(state, upload.record)):
+        if upload.record.attempt_id and (
+            verdict := check_fragments(state, upload.record, get_holder_mask(state, upload.record))
+        ):
             return verdict
     for upload in uploads:
         _assign_upload_id(state.cluster, progress, upload.source_upload_id)
-        add_upload(state, changes, upload.record, upload.round_id, upload.ordinal)
+        add_upload(
+            state,
+            changes,
+            upload.record,
+            upload.round_id,
+            upload.ordinal,
+            get_holder_mask(state, upload.record),
+        )
         if upload.is_lost:
             progress.lost_upload_ids.append(state.cluster.last_upload_id)
     changes.federation_names.add(record.federation)

@@ -35,12 +35,15 @@ def apply_upload(state: LedgerState, changes: Changes, record: UploadRecord) -> 
         return Outcome(Verdict.CREDENTIAL_CHANGED)
     if not lifecycle.accepts_attempt(federation, record.attempt_id):
         return Outcome(Verdict.NOT_ACTIVE)
-    if verdict := check_fragments(state, record):
+    holder_mask = get_holder_mask(state, record)
+    if verdict := check_fragments(state, record, holder_mask):
         return Outcome(verdict)
 
     cluster.last_upload_id += 1
     ordinal = cluster.upload_counts[federation.name] = cluster.upload_counts.get(federation.name, 0) + 1
-    upload = add_upload(state, changes, record, federation.get_round_id(cluster.position), ordinal)
+    upload = add_upload(
+        state, changes, record, federation.get_round_id(cluster.position), ordinal, holder_mask
+    )
     client.used_sequences = add_sequence(client.used_sequences, record.sequence)
     if (mark := client.restore_mark) and mark.next_sequence is None and record.sequence > mark.sequence:
         client.restore_mark = replace(mark, next_sequence=record.sequence)
@@ -68,11 +71,11 @@ def apply_model(state: LedgerState, changes: Changes, record: ModelRecord) -> Ou
     return Outcome(Verdict.APPLIED, model=model)
 
 
-def check_fragments(state: LedgerState, record: UploadRecord) -> Verdict | None:
+def check_fragments(state: LedgerState, record: UploadRecord, holder_mask: int) -> Verdict | None:
     """Return the verdict that rejects the upload's fragments, if there is one."""
     if state.is_attempt_expired(record.attempt_id):
         return Verdict.ATTEMPT_EXPIRED
-    node_count, holder_mask = len(state.cluster.nodes), _get_holder_mask(state, record)
+    node_count = len(state.cluster.nodes)
     if record.data_fragment_count:
         placement = get_placement(node_count, record.data_fragment_count, record.target_mask)
         is_durable = placement.is_durable([node for node in range(node_count) if holder_mask >> node & 1])
@@ -81,17 +84,17 @@ def check_fragments(state: LedgerState, record: UploadRecord) -> Verdict | None:
     return None if is_durable else Verdict.NOT_DURABLE
 
 
-def _get_holder_mask(state: LedgerState, record: UploadRecord) -> int:
+def get_holder_mask(state: LedgerState, record: UploadRecord) -> int:
     """Return the holders whose disks are still current."""
-    incarnations, mask = record.holder_incarnations, 0
-    for index, node in enumerate(state.cluster.nodes):
-        if incarnations.get(index) == node.incarnation:
+    nodes, mask = state.cluster.nodes, 0
+    for index, incarnation in record.holder_incarnations.items():
+        if 0 <= index < len(nodes) and nodes[index].incarnation == incarnation:
             mask |= 1 << index
     return mask
 
 
 def add_upload(
-    state: LedgerState, changes: Changes, record: UploadRecord, round_id: int, ordinal: int
+    state: LedgerState, changes: Changes, record: UploadRecord, round_id: int, ordinal: int, holder_mask: int
 ) -> Upload:
     """Add the upload with the id `last_upload_id`."""
     upload = Upload(
@@ -107,7 +110,7 @@ def add_upload(
         record.received_at_s,
         record.target_mask,
         record.parity_count,
-        0 if record.data_fragment_count else _get_holder_mask(state, record),
+        0 if record.data_fragment_count else holder_mask,
     )
     changes.uploads[upload.upload_id] = upload
     return upload

@@ -17,6 +17,7 @@ from fedkin.protocol.errors import NotFoundError
 from fedkin.server.context import NodeContext
 from fedkin.server.dashboard.cache import LIFETIME_FACTOR, MAX_LIFETIME_S, AdaptiveCache
 from fedkin.server.dashboard.client_history import HistoryReader
+from fedkin.server.timeouts import MIN_HEDGE_DELAY_S
 
 SAMPLED_CLIENT_COUNT = 128
 METRICS_INTERVAL_S = 60.0
@@ -51,6 +52,8 @@ class SignalView:
             for federation in self._context.state.cluster.deleted_federations:
                 _remove_metrics(federation)
             for federation in list(self._context.registry.runtimes):
+                while self._context.peers.local_status.queue_delay_s > MIN_HEDGE_DELAY_S:
+                    await asyncio.sleep(1)  # The sample costs as much as hundreds of syncs.
                 start_time = time.monotonic()
                 try:
                     await self.get_fleet_signals(federation)

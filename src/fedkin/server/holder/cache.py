@@ -10,13 +10,16 @@ import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 
+import numba
 import numpy as np
+from numba import types
 from numpy.typing import NDArray
 
 from fedkin.attention.blend import get_address
+from fedkin.attention.kernel_cache import IS_CACHE_WRITABLE
 from fedkin.server.holder.frames import MAX_ROUND_ROWS, UPLOAD_DTYPE, Uploads
 from fedkin.storage.key_table import ABSENT, Keys, KeyTable
-from fedkin.storage.memory import Integers, copy_ranges
+from fedkin.storage.memory import INTEGERS, Integers, copy_ranges
 
 _MAX_SLOT_COUNT = 2**21
 _SPARE_FRACTION = 0.25
@@ -64,33 +67,49 @@ class SliceCache:
             is_cached: NDArray[np.bool_] = self._table.get_values(keys)[:, 0] != ABSENT
         return is_cached
 
+    def find_uncached(self, keys: Keys) -> Integers:
+        """Return the indexes of the keys that are not cached."""
+        with self._lock:
+            return self._table.find_absent(keys)
+
     @contextmanager
     def pin_slices(self, keys: Keys) -> Iterator[Integers]:
         """Yield the address of each slice, or 0 if it is not cached."""
         with self._lock:
             tick, slots = next(self._ticks), self._table.get_values(keys)[:, 0]
-            self._use_ticks[slots], self._pinned_slots[tick] = tick, slots
+            addresses, self._pinned_slots[tick] = self._use_slots(slots, tick), slots
         try:
-            yield (slots * self.slice_size + self._address) * (slots != ABSENT)
+            yield addresses
         finally:
             del self._pinned_slots[tick]
 
-    def put_slices(self, uploads: Uploads, addresses: Integers, target_count: int | None = None) -> None:
-        """Copy as many slices as fit. The uploads are distinct. Past `target_count`, slots are reused."""
+    def put_slices(self, uploads: Uploads, addresses: Integers, target_count: int | None = None) -> bool:
+        """Copy the slices, and return whether all fit. Past `target_count`, slots are reused."""
         with self._lock:
             slots = self._take_slots(len(uploads), min(target_count or self._max_count, self._max_count))
             tick = next(self._ticks)
-            self._pinned_slots[tick] = slots
-        copy_ranges(slots * self.slice_size + self._address, addresses, np.full(len(slots), self.slice_size))
+            targets, self._pinned_slots[tick] = self._use_slots(slots, tick), slots
+        copy_ranges(targets, addresses, np.array([self.slice_size] * len(slots), np.int64))
         with self._lock:
             del self._pinned_slots[tick]
-            uploads = uploads[: len(slots)]
-            is_new = self._table.get_values(uploads["key"])[:, 0] == ABSENT
-            if not is_new.all():
-                self._free_slots += slots[~is_new].tolist()
-                uploads, slots = uploads[is_new], slots[is_new]
-            self._uploads[slots], self._use_ticks[slots] = uploads, tick
-            self._table.set_values(uploads["key"], slots[:, None])
+            new_uploads = uploads[: len(slots)]
+            if len(new_indexes := self._table.add_absent(new_uploads["key"], slots[:, None])) < len(slots):
+                self._release_slots(np.delete(slots, new_indexes))
+                new_uploads, slots = new_uploads[new_indexes], slots[new_indexes]
+            self._uploads.put(slots, new_uploads)
+        return len(targets) == len(uploads)
+
+    def add_spare_slots(self, latest_count: int) -> None:
+        """Touch the memory of the spare slots, which would otherwise delay the rounds of the first burst."""
+        with self._lock:
+            first, tick = self._slot_count, next(self._ticks)
+            self._slot_count = max(first, min(int((1 + _SPARE_FRACTION) * latest_count), self._max_count))
+            slots = self._pinned_slots[tick] = np.arange(first, self._slot_count)
+        np.frombuffer(self._memory, np.uint8)[first * self.slice_size :][
+            : len(slots) * self.slice_size : mmap.PAGESIZE
+        ] = 0
+        with self._lock:
+            self._free_slots += self._pinned_slots.pop(tick).tolist()
 
     def set_limit(self, max_bytes: int) -> None:
         """Change the share of the node's memory. While a slot above it is in use, nothing changes."""
@@ -107,6 +126,10 @@ class SliceCache:
                 if (start := -(-self.size_bytes // mmap.PAGESIZE) * mmap.PAGESIZE) < len(self._memory):
                     self._memory.madvise(mmap.MADV_DONTNEED, start)
             self._max_count = count
+
+    def _use_slots(self, slots: Integers, tick: int) -> Integers:
+        addresses: Integers = _mark_slots(self._use_ticks, slots, tick, self._address, self.slice_size)
+        return addresses
 
     def _take_slots(self, count: int, target_count: int) -> Integers:
         """Prefer new slots up to `target_count`, slices that are not live, new slots, and live slices."""
@@ -135,8 +158,19 @@ class SliceCache:
 
     def _evict_slots(self, slots: Integers) -> None:
         self._table.remove_keys(self._uploads["key"][slots])
+        self._release_slots(slots)
+
+    def _release_slots(self, slots: Integers) -> None:
         self._use_ticks[slots] = 0
         self._free_slots += slots.tolist()
+
+
+@numba.njit((types.int64[::1], INTEGERS, types.int64, types.int64, types.int64), cache=IS_CACHE_WRITABLE)
+def _mark_slots(use_ticks: Integers, slots: Integers, tick: int, address: int, slot_size: int) -> Integers:
+    """Record the use of `slots` and return their addresses. NumPy would release the GIL at each step."""
+    use_ticks[slots] = tick
+    addresses: Integers = (address + slots * slot_size) * (slots != ABSENT)
+    return addresses
 
 
 def _map_array(count: int, dtype: np.dtype) -> NDArray:  # type: ignore[type-arg]

@@ -27,14 +27,22 @@ class SliceCaches:
     def __init__(self, context: NodeContext) -> None:
         memory_bytes = psutil.virtual_memory().total
         self.max_bytes = min(context.config.cache_bytes or memory_bytes // 2, memory_bytes)
+        self.needs_warming = True
+        """Whether latest uploads may have reached the disk without passing through the caches."""
         self._context = context
         self._own_slice = context.grid.get_slice_index(context.config.node_index)
         self._caches: dict[tuple[int, int], SliceCache] = {}
+        self._requested_slices: set[int] = set()
         self._lock = threading.Lock()
 
     @property
     def size_bytes(self) -> int:
         return sum(cache.size_bytes for cache in list(self._caches.values()))
+
+    @property
+    def stands_in(self) -> bool:
+        """Whether this node blends a slice that is not its own, and so reads new uploads from its disk."""
+        return any(slice_index != self._own_slice for _, slice_index in list(self._caches))
 
     @property
     def shortfall_bytes(self) -> int:
@@ -43,6 +51,7 @@ class SliceCaches:
 
     def get_cache(self, runtime: FederationRuntime, slice_index: int) -> SliceCache:
         key = runtime.federation_id, slice_index
+        self._requested_slices.add(slice_index)
         if (cache := self._caches.get(key)) is None:
             with self._lock:
                 cache = SliceCache(
@@ -72,12 +81,16 @@ class SliceCaches:
     async def run(self) -> None:
         """Keep the latest uploads in memory, as far as they fit."""
         while True:
-            held_slices = self._context.get_held_slices() - {self._own_slice}
+            held_slices = self._context.get_held_slices() - {self._own_slice} - self._requested_slices
+            self._requested_slices = set()
             for federation_id, slice_index in list(self._caches):
                 if slice_index in held_slices or not self._context.registry.find_runtime(federation_id):
                     del self._caches[federation_id, slice_index]
             await asyncio.to_thread(self._divide_memory)
-            await self._warm_caches()
+            if self.needs_warming:
+                self.needs_warming = False
+                await self._warm_caches()
+            await asyncio.to_thread(self._add_spare_slots)
             await asyncio.sleep(2 * FAILURE_TIMEOUT_S)
 
     async def _warm_caches(self) -> None:
@@ -94,6 +107,10 @@ class SliceCaches:
     def _warm_cache(self, runtime: FederationRuntime, uploads: Uploads) -> None:
         is_cached = self.get_cache(runtime, self._own_slice).contains_keys(uploads["key"])
         self.load_slices(runtime, self._own_slice, uploads[~is_cached], thread_count=2)
+
+    def _add_spare_slots(self) -> None:
+        for runtime in list(self._context.registry.runtimes.values()):
+            self.get_cache(runtime, self._own_slice).add_spare_slots(runtime.latest_count)
 
     def _divide_memory(self) -> None:
         """Each cache gets a share in proportion to its federation's needs."""

@@ -18,6 +18,7 @@ from fedkin.ledger.state import Upload
 from fedkin.protocol.errors import FedkinError
 from fedkin.protocol.schema import Bytes
 from fedkin.server.context import NodeContext
+from fedkin.server.holder.caches import SliceCaches
 from fedkin.server.holder.codec import FragmentCodec
 from fedkin.server.holder.reader import UploadLostError, UploadReader
 from fedkin.server.timeouts import FAILURE_TIMEOUT_S
@@ -25,8 +26,9 @@ from fedkin.storage.key_table import KEY_DTYPE, Keys
 from fedkin.storage.memory import Integers, copy_ranges
 from fedkin.storage.records import RecordBatch
 
-BATCH_BYTES = 8 * 2**20
-"""One batch is in progress, beside one round of each coordinator. That is its share of links and disks."""
+BATCH_BYTES = 4 * 2**20
+STREAM_COUNT = 4
+"""Batches in progress, each from its own sources. That is the fixed share of the links and disks."""
 MAX_BATCH_COUNT = 256
 # A lost upload becomes readable if an old disk returns, and is forgotten once it has expired.
 _LOST_RETRY_INTERVAL_S = 30.0
@@ -49,17 +51,19 @@ class _Backlog:
 
 
 class CatchUp:
-    def __init__(self, context: NodeContext, reader: UploadReader) -> None:
+    def __init__(self, context: NodeContext, reader: UploadReader, caches: SliceCaches) -> None:
         self.lost_ids: set[int] = set()
         """The retained uploads that this node lacks and that the fragments on all nodes do not recover."""
         self._context = context
         self._reader = reader
+        self._caches = caches
         self._loop = asyncio.get_running_loop()
         # In the order of their priority.
         self._requested, self._requested_copies = _Backlog(), _Backlog(needs_full_copy=True)
         self._latest, self._latest_copies = _Backlog(), _Backlog(needs_full_copy=True)
         self._scanned, self._lost = _Backlog(), _Backlog()
         self._has_work = asyncio.Event()
+        self._active_ids: set[int] = set()
         self._recent_uploads: list[Upload] = []
         self._stands_in = False
         # The corrupt fragment count at the last scan of all uploads. None requests a scan.
@@ -70,6 +74,11 @@ class CatchUp:
     def is_in_sync(self) -> bool:
         """Whether this node has the latest uploads, except for frames in flight."""
         return self._scanned_corrupt_count is not None and not self._latest
+
+    @property
+    def is_copying(self) -> bool:
+        """Whether a missing upload is more likely in a backlog than in a frame in flight."""
+        return not self.is_in_sync or bool(self._latest_copies)
 
     @property
     def is_repaired(self) -> bool:
@@ -99,7 +108,8 @@ class CatchUp:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._scan_uploads())
             tasks.create_task(self._check_recent_uploads())
-            tasks.create_task(self._copy_backlogs())
+            for _ in range(STREAM_COUNT):
+                tasks.create_task(self._copy_backlogs())
 
     def _list_backlogs(self) -> tuple[_Backlog, ...]:
         return (
@@ -164,7 +174,7 @@ class CatchUp:
             if time.monotonic() - lost_retried_at > _LOST_RETRY_INTERVAL_S and not self._lost:
                 self._add_ids(self._lost, self.lost_ids)
                 lost_retried_at = time.monotonic()
-            if self._stands_in and len(context.get_held_slices()) == context.grid.slice_count:
+            if self._stands_in and not self._caches.stands_in:
                 self._stands_in, self._latest_copies = False, _Backlog(needs_full_copy=True)
             for backlog in filter(attrgetter("failed_ids"), self._list_backlogs()):
                 self._add_ids(backlog, backlog.failed_ids)
@@ -184,18 +194,21 @@ class CatchUp:
         context = self._context
         size_bytes = max((each.codec.padded_size for each in context.registry.runtimes.values()), default=1)
         count = min(max(1, BATCH_BYTES // size_bytes), MAX_BATCH_COUNT)
-        upload_ids = backlog.upload_ids[-count:]
+        taken_ids = set(backlog.upload_ids[-count:])
         del backlog.upload_ids[-count:]
-        backlog.active_count = len(upload_ids)
-        uploads = await asyncio.to_thread(context.replica.find_uploads, sorted(set(upload_ids)))
+        upload_ids, failed_ids = taken_ids - self._active_ids, taken_ids & self._active_ids
+        self._active_ids |= upload_ids
+        backlog.active_count += len(taken_ids)
+        uploads = await asyncio.to_thread(context.replica.find_uploads, list(upload_ids))
         missing = self._select_missing(uploads, backlog.needs_full_copy)
-        self.lost_ids -= set(upload_ids).difference(upload.upload_id for upload in missing)
+        self.lost_ids -= upload_ids.difference(upload.upload_id for upload in missing)
         missing.sort(key=attrgetter("federation"))
         for _, group in itertools.groupby(missing, attrgetter("federation")):
-            failed_ids = await self._copy_uploads(list(group), backlog.needs_full_copy)
-            if backlog not in (self._requested, self._requested_copies):
-                backlog.failed_ids.extend(failed_ids)
-        backlog.active_count = 0
+            failed_ids |= await self._copy_uploads(list(group), backlog.needs_full_copy)
+        if backlog not in (self._requested, self._requested_copies):
+            backlog.failed_ids.extend(failed_ids)
+        self._active_ids -= upload_ids
+        backlog.active_count -= len(taken_ids)
 
     async def _copy_uploads(self, uploads: list[Upload], needs_full_copy: bool) -> set[int]:
         """Store this node's fragments of one federation's uploads. Return the ids to try again."""
@@ -250,6 +263,7 @@ class CatchUp:
         batch = RecordBatch(get_keys(list(fragments)), np.array(list(map(len, fragments.values()))))
         copy_ranges(batch.addresses, np.array(list(map(get_address, fragments.values()))), batch.sizes)
         self._context.fragments.write_batch(batch)
+        self._caches.needs_warming = True
 
     def _get_parity_count(self, upload: Upload, needs_full_copy: bool = False) -> int:
         context = self._context

@@ -10,7 +10,7 @@ from fedkin.cluster.channel import Extents
 from fedkin.ledger.grid import SYMBOLS_PER_SLICE, Grid
 from fedkin.protocol.schema import Bytes
 from fedkin.storage.erasure import SYMBOL_ALIGNMENT_BYTES, convert_symbols
-from fedkin.storage.memory import Integers, copy_ranges, get_row_addresses, round_up
+from fedkin.storage.memory import copy_ranges, get_row_addresses, round_up
 
 
 class EncodedFragments(NamedTuple):
@@ -21,11 +21,6 @@ class EncodedFragments(NamedTuple):
     fragment_size: int
     buffers: tuple[Bytes, ...]
     """The memory of `extents`."""
-
-    def copy_to(self, addresses: Integers) -> None:
-        targets = addresses.repeat(2)
-        targets[1::2] += self.extents[::2, 1]
-        copy_ranges(targets, self.extents[:, 0], self.extents[:, 1])
 
 
 class FragmentCodec:
@@ -90,7 +85,8 @@ class FragmentCodec:
     def encode_fragment(self, payload: Bytes, node: int, parity_count: int) -> Bytes:
         fragments = self.encode_fragments(self.pad_payloads([payload]), {node: parity_count})[node]
         fragment = np.empty((1, fragments.fragment_size), np.uint8)
-        fragments.copy_to(get_row_addresses(fragment))
+        sources, sizes = fragments.extents.T
+        copy_ranges(get_row_addresses(fragment) + sizes.cumsum() - sizes, sources, sizes)
         return fragment.reshape(-1)
 
     def decode_payload(self, fragments: Mapping[int, Bytes]) -> Bytes:

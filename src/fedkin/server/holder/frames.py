@@ -8,18 +8,18 @@ reply: an `InputState` for each input; the slice of each row whose inputs are al
 """
 
 import enum
+import itertools
 from typing import NamedTuple, Protocol, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fedkin.attention.blend import get_address
 from fedkin.cluster.channel import NO_EXTENTS, Channel, Extents, get_extents
-from fedkin.protocol.schema import MAX_PAYLOAD_BYTES, Bytes
+from fedkin.protocol.schema import Bytes
 from fedkin.server.holder.codec import EncodedFragments
 from fedkin.storage.key_table import KEY_DTYPE
-from fedkin.storage.memory import Integers, get_row_addresses
-from fedkin.storage.records import RecordBatch
-from fedkin.storage.segments import HEADER_BYTES
+from fedkin.storage.memory import Integers
 
 MAX_ROUND_ROWS = 32
 UPLOAD_DTYPE = np.dtype([("key", KEY_DTYPE), ("upload_id", "<i8"), ("client_index", "<i8")])
@@ -40,10 +40,10 @@ class BlendRows(NamedTuple):
     inputs: Uploads
     weights: NDArray[np.float64]
 
-    def find_complete_rows(self, states: Bytes) -> NDArray[np.bool_]:
-        starts = self.input_counts.cumsum() - self.input_counts
-        is_complete: NDArray[np.bool_] = np.maximum.reduceat(states, starts) == 0
-        return is_complete
+    def list_complete_rows(self, states: Bytes) -> list[int]:
+        data = states.tobytes()
+        ends = itertools.accumulate(counts := self.input_counts.tolist())
+        return [row for row, end in enumerate(ends) if data.count(0, end - counts[row], end) == counts[row]]
 
 
 class BlendReply(NamedTuple):
@@ -53,7 +53,7 @@ class BlendReply(NamedTuple):
 
 
 class FrameHandler(Protocol):
-    def store_batch(self, federation_id: int, uploads: Uploads, batch: RecordBatch) -> int: ...
+    def store_locally(self, federation_id: int, uploads: Uploads, fragments: EncodedFragments) -> int: ...
 
     def blend_slice(self, federation_id: int, slice_index: int, rows: BlendRows) -> BlendReply: ...
 
@@ -64,9 +64,7 @@ class StoreRequest(NamedTuple):
     fragments: EncodedFragments
 
     def call_locally(self, holder: FrameHandler) -> int:
-        batch = RecordBatch(self.uploads["key"], np.full(len(self.uploads), self.fragments.fragment_size))
-        self.fragments.copy_to(batch.addresses)
-        return holder.store_batch(self.federation_id, self.uploads, batch)
+        return holder.store_locally(*self)
 
     def call_peer(self, channel: Channel) -> int:
         prefix = np.array([self.federation_id, len(self.uploads), self.fragments.fragment_size])
@@ -94,27 +92,6 @@ class BlendRequest(NamedTuple):
         return reply
 
 
-def serve_stores(holder: FrameHandler, channel: Channel) -> None:
-    prefix, reply = np.empty(3, np.int64), np.empty(1, np.uint64)
-    prefix_extents, reply_extents = get_extents(prefix), get_extents(reply)
-    channel.transfer(NO_EXTENTS, prefix_extents)
-    while True:
-        federation_id, count, size = prefix.tolist()
-        if (
-            not (0 < count <= MAX_ROUND_ROWS and 0 < count * size <= 2 * MAX_PAYLOAD_BYTES)
-            or size % HEADER_BYTES
-        ):
-            raise ConnectionError(f"invalid frame: {count} fragments of {size} bytes")
-        uploads = np.empty(count, UPLOAD_DTYPE)
-        batch = RecordBatch(uploads["key"], np.full(count, size))
-        extents = np.empty((1 + count, 2), np.int64)
-        extents[0], extents[1:, 0], extents[1:, 1] = get_extents(uploads), batch.addresses, size
-        channel.transfer(NO_EXTENTS, extents)
-        reply[0] = holder.store_batch(federation_id, uploads, batch)
-        del batch
-        channel.transfer(reply_extents, prefix_extents)
-
-
 def serve_blends(holder: FrameHandler, channel: Channel) -> None:
     prefix = np.empty(4, np.int64)
     channel.transfer(NO_EXTENTS, get_extents(prefix))
@@ -135,5 +112,6 @@ def serve_blends(holder: FrameHandler, channel: Channel) -> None:
 
 
 def _list_slice_extents(rows: BlendRows, reply: BlendReply) -> Extents:
-    addresses = get_row_addresses(reply.slices)[rows.find_complete_rows(reply.states)]
-    return np.stack([addresses, np.full(len(addresses), reply.slices.shape[1])], axis=1)
+    address, size = get_address(reply.slices.reshape(-1)), reply.slices.shape[1]
+    extents = [(address + row * size, size) for row in rows.list_complete_rows(reply.states)]
+    return np.array(extents, np.int64).reshape(-1, 2)

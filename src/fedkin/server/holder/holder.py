@@ -3,14 +3,15 @@
 import functools
 import threading
 import time
-from contextlib import suppress
-from typing import Any
 
+import numba
 import numpy as np
+from numba import types
 from numpy.typing import NDArray
 from prometheus_client import Counter
 
 from fedkin.attention.blend import blend_rows
+from fedkin.attention.kernel_cache import IS_CACHE_WRITABLE
 from fedkin.protocol.errors import UploadRefusedError
 from fedkin.protocol.schema import MAX_PAYLOAD_BYTES, Bytes
 from fedkin.server.context import NodeContext
@@ -18,9 +19,10 @@ from fedkin.server.federations import FederationRuntime
 from fedkin.server.holder.cache import SliceCache, get_target_count
 from fedkin.server.holder.caches import SliceCaches
 from fedkin.server.holder.catch_up import CatchUp
-from fedkin.server.holder.frames import BlendReply, BlendRows, InputState, Uploads, serve_blends, serve_stores
+from fedkin.server.holder.frames import BlendReply, BlendRows, InputState, Uploads, serve_blends
+from fedkin.server.holder.inbox import Inbox
 from fedkin.server.timeouts import IN_FLIGHT_TIMEOUT_S
-from fedkin.storage.memory import Integers, get_row_addresses
+from fedkin.storage.memory import INTEGERS, Integers, get_row_addresses
 from fedkin.storage.records import RecordBatch
 
 _DECLINED_ROWS = Counter(
@@ -38,24 +40,43 @@ class Holder:
         self._own_slice = context.grid.get_slice_index(context.config.node_index)
         self._has_stored = threading.Condition(threading.Lock())
         self._store_count = 0
-        context.peers.register_channel("store", functools.partial(serve_stores, self))
+        self._write_duration_s = 0.0
+        inbox = Inbox(self._store_batch)
+        self.store_locally = inbox.store_locally
+        context.peers.register_channel("store", inbox.serve_channel)
         context.peers.register_channel("blend", functools.partial(serve_blends, self))
 
-    def store_batch(self, federation_id: int, uploads: Uploads, batch: RecordBatch) -> int:
+    def _store_batch(self, federation_ids: Integers, uploads: Uploads, batch: RecordBatch) -> int:
         """Return the incarnation that has synced `batch`, or 0."""
-        context = self._context
+        context, started_at = self._context, time.monotonic()
         if not context.is_serving:
             return 0
-        runtime = context.registry.find_runtime(federation_id)
-        if runtime and batch.sizes[0] >= runtime.codec.slice_size and uploads["client_index"][0] >= 0:
-            cache = self._caches.get_cache(runtime, self._own_slice)
-            cache.put_slices(uploads, batch.addresses, get_target_count(runtime.latest_count))
-            self._notify_blends()
-        with suppress(UploadRefusedError):
+        are_cached = [
+            self._cache_slices(each, federation_ids, uploads, batch) for each in set(federation_ids.data)
+        ]
+        self._notify_blends()
+        try:
             context.fragments.write_batch(batch)
+        except UploadRefusedError:
+            return 0
+        self._write_duration_s = time.monotonic() - started_at
+        if not all(are_cached) or self._caches.stands_in:
             self._notify_blends()
-            return context.incarnation
-        return 0
+        return context.incarnation
+
+    def _cache_slices(
+        self, federation_id: int, federation_ids: Integers, uploads: Uploads, batch: RecordBatch
+    ) -> bool:
+        """Return whether all uploads of the federation are cached. Those of an import are not."""
+        if not (runtime := self._context.registry.find_runtime(federation_id)):
+            return False
+        is_selected = (federation_ids == federation_id) & (uploads["client_index"] >= 0)
+        rows = (is_selected & (batch.sizes >= runtime.codec.slice_size)).nonzero()[0]
+        cache, target_count = (
+            self._caches.get_cache(runtime, self._own_slice),
+            get_target_count(runtime.latest_count),
+        )
+        return cache.put_slices(uploads.take(rows), batch.addresses.take(rows), target_count)
 
     def blend_slice(self, federation_id: int, slice_index: int, rows: BlendRows) -> BlendReply:
         runtime = self._context.registry.find_runtime(federation_id)
@@ -63,19 +84,18 @@ class Holder:
             states = np.full(len(rows.inputs), InputState.MISSING, np.uint8)
             return BlendReply(states, np.empty((len(rows.input_counts), 0), np.uint8))
         cache = self._caches.get_cache(runtime, slice_index)
-        is_uncached, states = self._wait_for_inputs(runtime, slice_index, cache, rows.inputs)
-        reply = BlendReply(states, np.empty((len(rows.input_counts), cache.slice_size), np.uint8))
-        input_rows = np.arange(len(rows.input_counts)).repeat(rows.input_counts)
+        states, load_count = self._wait_for_inputs(runtime, slice_index, cache, rows.inputs)
+        row_count, load_bytes = len(rows.input_counts), load_count * cache.slice_size
+        reply = BlendReply(states, np.empty((row_count, cache.slice_size), np.uint8))
         # Inputs from the disk need memory of their own, so their rows are blended in groups.
-        row_loads = np.bincount(input_rows, is_uncached).cumsum() * cache.slice_size
-        groups = np.where(rows.find_complete_rows(states), row_loads // MAX_PAYLOAD_BYTES, -1)
-        for group in set(groups.tolist()) - {-1}:
-            self._blend_group(runtime, slice_index, cache, rows, groups == group, reply)
-        if states.any():
-            missing_ids = rows.inputs["upload_id"] * (states != 0)
-            states[np.isin(missing_ids, list(self._catch_up.lost_ids))] = InputState.LOST
+        step = max(1, row_count * MAX_PAYLOAD_BYTES // max(load_bytes, MAX_PAYLOAD_BYTES))
+        for start in range(0, row_count, step):
+            self._blend_group(runtime, slice_index, cache, rows, slice(start, start + step), reply)
+        if declined_count := row_count - len(rows.list_complete_rows(reply.states)):
+            missing_ids = rows.inputs["upload_id"] * (reply.states != 0)
+            reply.states[np.isin(missing_ids, list(self._catch_up.lost_ids))] = InputState.LOST
             self._catch_up.request_uploads(missing_ids[missing_ids > 0], slice_index != self._own_slice)
-            _DECLINED_ROWS.inc(int((~rows.find_complete_rows(states)).sum()))
+            _DECLINED_ROWS.inc(declined_count)
         return reply
 
     def _notify_blends(self) -> None:
@@ -85,26 +105,28 @@ class Holder:
 
     def _wait_for_inputs(
         self, runtime: FederationRuntime, slice_index: int, cache: SliceCache, inputs: Uploads
-    ) -> tuple[NDArray[np.bool_], Bytes]:
-        """Wait briefly for frames in flight. Return which inputs are not cached, and their states."""
-        deadline = time.monotonic() + IN_FLIGHT_TIMEOUT_S
-        states = np.zeros(len(inputs), np.uint8)
-        while True:
-            store_count = self._store_count
-            states[:] = is_uncached = ~cache.contains_keys(inputs["key"])
-            if is_uncached.any():
-                sizes = self._context.fragments.get_sizes(inputs["key"][is_uncached])
-                states[is_uncached] = sizes < self._caches.get_required_size(runtime, slice_index)
-            missing_ids = inputs["upload_id"][states != 0]
+    ) -> tuple[Bytes, int]:
+        """Wait briefly for frames in flight. Return the inputs' states, and how many are only on the disk."""
+        deadline = time.monotonic() + IN_FLIGHT_TIMEOUT_S + self._write_duration_s
+        required_size = self._caches.get_required_size(runtime, slice_index)
+        states, load_count = np.zeros(len(inputs), np.uint8), 0
+        store_count, missing = self._store_count, cache.find_uncached(inputs["key"])
+        while len(missing):
+            is_missing = self._context.fragments.get_sizes(inputs["key"][missing]) < required_size
+            load_count, missing = load_count + len(missing) - is_missing.sum(), missing[is_missing]
             # A node that is behind expects only the uploads of the round itself.
-            if not len(missing_ids) or (missing_ids.all() and not self._catch_up.is_in_sync):
-                return is_uncached, states
+            if not len(missing) or (self._catch_up.is_copying and inputs["upload_id"][missing].all()):
+                break
             with self._has_stored:
-                remaining_s = deadline - time.monotonic()
-                if remaining_s <= 0:
-                    return is_uncached, states
-                if store_count == self._store_count:
-                    self._has_stored.wait(remaining_s)
+                if store_count == self._store_count and not self._has_stored.wait(
+                    deadline - time.monotonic()
+                ):
+                    break
+            store_count, missing = self._store_count, missing[cache.find_uncached(inputs["key"][missing])]
+            if time.monotonic() > deadline:
+                break
+        states[missing] = InputState.MISSING
+        return states, int(load_count)
 
     def _blend_group(
         self,
@@ -112,37 +134,44 @@ class Holder:
         slice_index: int,
         cache: SliceCache,
         rows: BlendRows,
-        is_selected: NDArray[np.bool_],
+        group: slice,
         reply: BlendReply,
     ) -> None:
-        indexes = np.flatnonzero(is_selected.repeat(rows.input_counts))
-        inputs, counts = rows.inputs[indexes], rows.input_counts[is_selected]
+        counts = rows.input_counts.tolist()
+        span = slice(sum(counts[: group.start]), sum(counts[: group.stop]))
+        inputs, size = rows.inputs[span], cache.slice_size
         with cache.pin_slices(inputs["key"]) as addresses:
-            if not addresses.all():
-                is_uncached = addresses == 0
-                _buffer, addresses[is_uncached] = self._caches.load_slices(
-                    runtime, slice_index, inputs[is_uncached]
+            if 0 in addresses.data:
+                # A row that lacks an input is declined, so its other inputs are not read.
+                is_complete = np.isin(range(len(counts)), rows.list_complete_rows(reply.states))
+                is_loaded = (addresses == 0) & is_complete.repeat(counts)[span]
+                _buffer, addresses[is_loaded] = self._caches.load_slices(
+                    runtime, slice_index, inputs[is_loaded]
                 )
-                reply.states[indexes] = addresses == 0
-            outputs = get_row_addresses(reply.slices)[is_selected]
-            is_complete = rows.find_complete_rows(reply.states)[is_selected]
-            _blend_complete_rows(
-                runtime, slice_index, addresses, rows.weights[indexes], counts, outputs, is_complete
-            )
+                reply.states[span][is_loaded] = addresses[is_loaded] == 0
+            outputs = get_row_addresses(reply.slices[group])
+            arrays = _arrange_complete_rows(addresses, rows.weights[span], rows.input_counts[group], outputs)
+            blend_rows(runtime.schema, slice_index * size, size, *arrays)
 
 
-def _blend_complete_rows(
-    runtime: FederationRuntime,
-    slice_index: int,
-    addresses: Integers,
-    weights: NDArray[np.float64],
-    counts: Integers,
-    outputs: Integers,
-    is_complete: NDArray[np.bool_],
-) -> None:
-    is_input = np.arange(counts.max()) < counts[:, None]
-    address_rows, weight_rows = np.zeros(is_input.shape, np.uintp), np.zeros(is_input.shape)
-    address_rows[is_input], weight_rows[is_input] = addresses, weights
-    size = runtime.codec.slice_size
-    arrays: list[Any] = [each[is_complete] for each in (address_rows, weight_rows, counts, outputs)]
-    blend_rows(runtime.schema, slice_index * size, size, *arrays)
+@numba.njit((INTEGERS, types.float64[::1], INTEGERS, INTEGERS), cache=IS_CACHE_WRITABLE)
+def _arrange_complete_rows(
+    addresses: Integers, weights: NDArray[np.float64], counts: Integers, outputs: Integers
+) -> tuple[NDArray[np.uintp], NDArray[np.float64], Integers, NDArray[np.uintp]]:
+    """Return the arrays of `blend_rows`, without the rows that have an address of 0."""
+    address_rows = np.zeros((len(counts), counts.max()), np.uintp)
+    weight_rows, is_complete = np.zeros(address_rows.shape), np.zeros(len(counts), np.bool_)
+    start = 0
+    for row, count in enumerate(counts):
+        address_rows[row, :count], weight_rows[row, :count] = (
+            addresses[start:][:count],
+            weights[start:][:count],
+        )
+        is_complete[row] = address_rows[row, :count].all()
+        start += count
+    return (
+        address_rows[is_complete],
+        weight_rows[is_complete],
+        counts[is_complete],
+        outputs[is_complete].view(np.uintp),
+    )

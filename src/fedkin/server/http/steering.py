@@ -24,14 +24,16 @@ def choose_redirect_target(
 ) -> int | None:
     """Return the node that should take a sync instead of `node_index`, if any.
 
-    The delays are a heartbeat old. So only the excess is redirected, and it is spread over the better half of
-    the other nodes: sending everything to the best node would move the queue there.
+    The delays are a heartbeat old. So the redirected share rises gradually, and it is spread over the better
+    half of the other nodes: sending everything to the best node would move the queue there.
     """
     own_delay_s = delays_s.get(node_index, 0.0)
     if own_delay_s < MIN_EXCESS_DELAY_S or len(delays_s) < 2:
         return None
     others = {index: delay_s for index, delay_s in delays_s.items() if index != node_index}
     median_s = statistics.median(others.values())
-    if generator.random() * own_delay_s <= MAX_DELAY_RATIO * median_s + MIN_EXCESS_DELAY_S:
+    if own_delay_s <= (MAX_DELAY_RATIO * median_s + MIN_EXCESS_DELAY_S) * generator.uniform(
+        1, MAX_DELAY_RATIO
+    ):
         return None
     return generator.choice([index for index, delay_s in others.items() if delay_s <= median_s])

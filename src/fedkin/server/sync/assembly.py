@@ -145,8 +145,8 @@ class Assembly:
                 return
             if reply:
                 self._replies.append(reply)
-                is_complete = self._rows.find_complete_rows(reply.states)
-                each.addresses[is_complete] = get_row_addresses(reply.slices)[is_complete]
+                rows = self._rows.list_complete_rows(reply.states)
+                each.addresses[rows] = get_row_addresses(reply.slices)[rows]
             if each.addresses.all():
                 self._open_indexes.remove(each.index)
                 self._blended_at = time.monotonic()

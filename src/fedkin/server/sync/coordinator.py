@@ -24,13 +24,17 @@ from fedkin.server.sync.distribution import Distribution, Durability, list_stori
 from fedkin.server.sync.links import Links
 from fedkin.server.sync.plan import BlendPlan
 from fedkin.server.sync.round import PendingBlend, PendingUpload, record_phase, run_round
-from fedkin.server.timeouts import FAILURE_TIMEOUT_S, UPLOAD_TIMEOUT_S, extend_timeout_s
+from fedkin.server.timeouts import (
+    FAILURE_TIMEOUT_S,
+    MAX_ROUND_INTERVAL_S,
+    UPLOAD_TIMEOUT_S,
+    extend_timeout_s,
+    get_round_interval_s,
+)
 
 MAX_RUNNING_ROUNDS = 3
 """Rounds between their start and their replies. The uploads that arrive meanwhile form the next round."""
 MAX_ROUND_BYTES = 8 * 2**20
-ROUND_INTERVAL_PER_PEER_S = 0.005
-"""A round costs every peer a wake-up whatever its size, so those that are not full are this far apart."""
 
 _ROUND_SIZE = Histogram(
     "fedkin_round_uploads", "Uploads in each round of this node.", buckets=(1, 2, 4, 8, 16)
@@ -54,6 +58,7 @@ class Coordinator:
         self._links = links
         self._queues: dict[FederationRuntime, _Queue] = {}
         self._has_rows = asyncio.Event()
+        self._has_full_round = asyncio.Future[bool]()
         self._round_slots = asyncio.Semaphore(MAX_RUNNING_ROUNDS)
         self._executor = ThreadPoolExecutor(MAX_RUNNING_ROUNDS, "round")
         self._committed_at = 0.0
@@ -61,7 +66,6 @@ class Coordinator:
 
     async def run(self) -> None:
         """Start rounds while rows wait. The federations take turns."""
-        interval_s = ROUND_INTERVAL_PER_PEER_S * (self._context.config.node_count - 1)
         async with asyncio.TaskGroup() as tasks:
             while await self._has_rows.wait() and await self._round_slots.acquire():
                 runtime = next(iter(self._queues))
@@ -69,13 +73,29 @@ class Coordinator:
                 # Reads get a quarter of a round, and whatever the uploads leave.
                 blends = _take_rows(queue.blends, max(capacity // 4, capacity - len(queue.uploads), 1))
                 uploads = _take_rows(queue.uploads, max(capacity - len(blends), 1))
-                tasks.create_task(self._finish_round(runtime, uploads, blends))
+                task = tasks.create_task(self._finish_round(runtime, uploads, blends))
                 if queue:
                     self._queues[runtime] = queue
-                elif not self._queues:
-                    self._has_rows.clear()
-                    await asyncio.sleep(interval_s if len(uploads) + len(blends) < capacity else 0)
                 del runtime, uploads, blends  # An idle node must not keep a deleted federation.
+                if not self._queues:
+                    self._has_rows.clear()
+                    await self._collect_rows(task)
+
+    async def _collect_rows(self, previous_round: asyncio.Task[None]) -> None:
+        """Return once the next round is full, or else after the interval and the previous round.
+
+        That round's duration shows a burst sooner than the other nodes' heartbeats do.
+        """
+        delays_s = [status.queue_delay_s for status in self._context.peers.get_serving_nodes().values()]
+        interval_s = get_round_interval_s(delays_s)
+        is_full = self._has_full_round = asyncio.Future()
+        await asyncio.wait([is_full], timeout=interval_s)
+        if not previous_round.done() and interval_s < MAX_ROUND_INTERVAL_S:
+            await asyncio.wait(
+                [is_full, previous_round],
+                timeout=MAX_ROUND_INTERVAL_S - interval_s,
+                return_when=asyncio.FIRST_COMPLETED,
+            )
 
     async def commit_upload(
         self, runtime: FederationRuntime, upload: PendingUpload, arrived_at: float
@@ -90,12 +110,8 @@ class Coordinator:
         self._get_queue(runtime).uploads.append(upload)
         while not upload.result.done():
             remaining_s = max(arrived_at, self._get_progress_time()) + UPLOAD_TIMEOUT_S - time.monotonic()
-            if (
-                extend_timeout_s(
-                    remaining_s, len(upload.payload) * self._context.peers.local_status.has_quorum
-                )
-                <= 0
-            ):
+            transfer_bytes = len(upload.payload) if self._context.peers.local_status.has_quorum else 0
+            if extend_timeout_s(remaining_s, transfer_bytes) <= 0:
                 upload.result.cancel()
                 if upload.is_sent_to_ledger:
                     raise OutcomeUnknownError(
@@ -131,6 +147,8 @@ class Coordinator:
         self._has_rows.set()
         if runtime not in self._queues:
             self._queues[runtime] = _Queue()
+        if len(self._queues[runtime]) + 1 >= _get_round_capacity(runtime):
+            _set_result(self._has_full_round, True)
         return self._queues[runtime]
 
     async def _finish_round(

@@ -1,12 +1,12 @@
 """A coordinator's queues of requests to each node. Each has threads that send one request at a time."""
 
 import math
+import queue
 import statistics
 import threading
 import time
 from collections import deque
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any, NamedTuple
 
@@ -18,6 +18,8 @@ from fedkin.ledger.durability import get_quorum_size
 from fedkin.server.holder.frames import BlendRequest, FrameHandler, StoreRequest
 from fedkin.server.timeouts import FAILURE_TIMEOUT_S
 
+STORE_CHANNEL_COUNT = 2
+"""One frame travels while the previous one is written."""
 _SMOOTHING_COUNT = 8
 
 _logger = structlog.get_logger()
@@ -45,10 +47,10 @@ class Link:
         self._idle_channels: list[Channel] = []
         self._queue: deque[Call] = deque()
         self._running_start_times: list[float] = []
-        self._thread_count = thread_count
-        self._worker_count = 0
+        self._wakeups: queue.SimpleQueue[None] = queue.SimpleQueue()
         self._lock = threading.Lock()
-        self._executor = ThreadPoolExecutor(thread_count, f"{name}-link")
+        for _ in range(thread_count):
+            threading.Thread(target=self._run_calls, name=f"{name}-link", daemon=True).start()
 
     def get_waiting_time_s(self) -> float:
         """Return the age of the oldest call that is being answered."""
@@ -60,24 +62,20 @@ class Link:
             while self._queue and self._queue[0].is_obsolete():
                 self._queue.popleft()
             self._queue.append(call)
-            if self._worker_count < self._thread_count:
-                self._executor.submit(self._run_calls)
-                self._worker_count += 1
+        self._wakeups.put(None)
 
     def _run_calls(self) -> None:
-        while True:
+        while self._wakeups.get() is None:
             with self._lock:
-                if not self._queue:
-                    self._worker_count -= 1
-                    return
-                call = self._queue.popleft()
-            if not call.is_obsolete():
+                call = self._queue.popleft() if self._queue else None
+            if call and not call.is_obsolete():
                 self._running_start_times.append(call.started_at)
                 reply = self._send_request(call.request)
                 self._running_start_times.remove(call.started_at)
                 latency_s = min(time.monotonic() - call.started_at, self.latency_s + FAILURE_TIMEOUT_S)
                 self.latency_s += (latency_s - self.latency_s) / _SMOOTHING_COUNT
                 call.on_reply(reply)
+            call = reply = None  # An idle link must not keep a round's buffers.
 
     def _send_request(self, request: StoreRequest | BlendRequest) -> Any:
         try:
@@ -108,7 +106,7 @@ class Links:
 
     def __init__(self, peers: Peers, holder: FrameHandler, local_thread_count: int) -> None:
         nodes = range(peers.node_count)
-        self.stores = [Link(peers, holder, node, "store") for node in nodes]
+        self.stores = [Link(peers, holder, node, "store", STORE_CHANNEL_COUNT) for node in nodes]
         self.blends = [
             Link(peers, holder, node, "blend", local_thread_count if node == peers.node_index else 1)
             for node in nodes

@@ -2,7 +2,7 @@
 
 from array import array
 from collections.abc import Sequence
-from itertools import chain
+from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -11,6 +11,10 @@ from fedkin.attention import Selection
 from fedkin.ledger.records import Blend
 from fedkin.ledger.state import Federation, Upload
 from fedkin.server.holder.frames import UPLOAD_DTYPE, BlendRows
+from fedkin.storage.key_table import KEY_DTYPE
+
+_get_attempt_id = attrgetter("attempt_id")
+_get_upload_id = attrgetter("upload_id")
 
 
 class BlendPlan(NamedTuple):
@@ -22,7 +26,7 @@ class BlendPlan(NamedTuple):
     """The self weight, then one weight for each neighbor."""
 
     def create_blend(self, digest: str) -> Blend:
-        upload_ids = array("q", [upload.upload_id for upload in self.neighbors])
+        upload_ids = array("q", map(_get_upload_id, self.neighbors))
         return Blend(digest, upload_ids.tobytes(), array("d", self.weights).tobytes())
 
 
@@ -44,12 +48,13 @@ def plan_repeat(federation: Federation, inputs: list[Upload], weights: list[floa
 
 
 def create_rows(plans: Sequence[BlendPlan]) -> BlendRows:
-    inputs = []
-    for plan in plans:
-        inputs.append(plan.own_input)
-        inputs += [
-            (upload.attempt_id, upload.upload_id, index)
-            for upload, index in zip(plan.neighbors, plan.neighbor_indexes, strict=True)
-        ]
-    weights = np.fromiter(chain.from_iterable(plan.weights for plan in plans), np.float64, len(inputs))
-    return BlendRows(np.array([len(plan.weights) for plan in plans]), np.array(inputs, UPLOAD_DTYPE), weights)
+    keys, upload_ids, indexes, weights = [], array("q"), array("q"), array("d")
+    for (key, upload_id, index), neighbors, neighbor_indexes, plan_weights in plans:
+        keys += [key, *map(_get_attempt_id, neighbors)]
+        upload_ids.fromlist([upload_id, *map(_get_upload_id, neighbors)])
+        indexes.fromlist([index, *neighbor_indexes])
+        weights.fromlist(plan_weights)
+    inputs = np.empty(len(keys), UPLOAD_DTYPE)
+    inputs["key"], inputs["upload_id"] = np.frombuffer(b"".join(keys), KEY_DTYPE), upload_ids
+    inputs["client_index"] = indexes
+    return BlendRows(np.array([len(plan.weights) for plan in plans]), inputs, np.frombuffer(weights))

@@ -1,9 +1,9 @@
-"""Names slow nodes in the status. No request depends on it: each coordinator measures its own links."""
+"""Finds the slow nodes. The status names them, and they pass on their clients and etcd's leadership."""
 
 import statistics
 from collections.abc import Mapping, Sequence
 
-from fedkin.server.timeouts import MIN_HEDGE_DELAY_S
+from fedkin.cluster.peers import HEARTBEAT_INTERVAL_S, Peers
 
 _SLOW_FACTOR = 2.5
 """Equal machines differ by a factor of two."""
@@ -23,5 +23,9 @@ def find_slow_nodes(latencies_s: Mapping[int, Sequence[float]]) -> list[int]:
             ]
         )
     }
-    limit_s = _SLOW_FACTOR * statistics.median_low(medians_s.values() or [0.0]) + MIN_HEDGE_DELAY_S / 4
+    limit_s = _SLOW_FACTOR * statistics.median_low(medians_s.values() or [0.0]) + HEARTBEAT_INTERVAL_S / 4
     return [node for node, latency_s in medians_s.items() if latency_s > limit_s]
+
+
+def list_slow_nodes(peers: Peers) -> list[int]:
+    return find_slow_nodes({node: each.store_latencies_s for node, each in peers.get_serving_nodes().items()})
