@@ -6,6 +6,7 @@ import ctypes
 import math
 import signal
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import ml_dtypes
 import numpy as np
@@ -108,6 +109,31 @@ async def test_signals_do_not_disturb_a_transfer(configs):
             signal.pthread_kill(thread_ids[0], signal.SIGUSR1)
             await asyncio.sleep(0)
         await transfer
+    signal.signal(signal.SIGUSR1, previous_handler)
+
+
+async def test_signals_do_not_disturb_a_flush_to_a_full_socket(configs):
+    previous_handler, may_read = signal.signal(signal.SIGUSR1, lambda *_: None), threading.Event()
+    message, message_count = bytes(2**16), 400  # Each fits the buffer of the channel, but not all the socket.
+
+    def receive_late(channel):
+        may_read.wait()
+        data = bytearray(message_count * len(message))
+        channel.transfer(NO_EXTENTS, get_extents(data))
+
+    def send_messages(channel):
+        for _ in range(message_count):
+            channel.transfer(get_extents(message), NO_EXTENTS)
+
+    async with open_test_channel(configs, receive_late) as (_, _, channel):
+        with ThreadPoolExecutor(1) as executor:
+            thread_id = executor.submit(threading.get_ident).result()
+            sending = asyncio.wrap_future(executor.submit(send_messages, channel))
+            for _ in range(50):
+                signal.pthread_kill(thread_id, signal.SIGUSR1)
+                await asyncio.sleep(0.01)
+            may_read.set()
+            await sending
     signal.signal(signal.SIGUSR1, previous_handler)
 
 

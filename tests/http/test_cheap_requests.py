@@ -70,7 +70,9 @@ def test_redirect_goes_only_to_a_much_shorter_queue(delays_s, generator):
     assert target is None or 1.5 * delays_s[target] + 0.1 <= delays_s[0]
 
 
-@pytest.mark.parametrize(("own_delay_s", "expected_share"), [(0.2, 0), (0.3125, 0.5), (0.4, 1), (2.5, 1)])
+@pytest.mark.parametrize(
+    ("own_delay_s", "expected_share"), [(0.2, 0), (0.25, 0), (0.3125, 0.5), (0.4, 1), (2.5, 1)]
+)
 def test_redirected_share_rises_with_the_excess_and_is_spread(own_delay_s, expected_share):
     delays_s, generator = {0: own_delay_s, 1: 0.1, 2: 0.1, 3: 0.1, 4: 3.0}, random.Random(0)
     targets = [choose_redirect_target(delays_s, 0, generator) for _ in range(3000)]

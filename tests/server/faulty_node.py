@@ -23,9 +23,10 @@ def has_fault(name):
     return Path(sys.argv[-1]).with_name(name).exists()
 
 
-def store_batch(*arguments, original=Holder.store_batch):
+def store_batch(*arguments, original=Holder._store_batch):
     while has_fault("delay_frames"):
         time.sleep(0.01)
+    time.sleep(0.4 * has_fault("throttle_frames"))
     return 0 if has_fault("drop_frames") else original(*arguments)
 
 
@@ -55,7 +56,7 @@ def is_store_full(store, original=FragmentStore.is_full.fget):
 
 
 if __name__ == "__main__":
-    Holder.store_batch, Holder.blend_slice, CatchUp.run = store_batch, blend_slice, run_catch_up
+    Holder._store_batch, Holder.blend_slice, CatchUp.run = store_batch, blend_slice, run_catch_up
     UploadReader.request_fragments, Peers.start_call = request_fragments, start_call
     FragmentStore.is_full = property(is_store_full)
     main()

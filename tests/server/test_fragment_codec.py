@@ -1,5 +1,6 @@
 """The durability rule on real bytes: a reader decodes what was stored, after any minority is lost."""
 
+import ctypes
 import itertools
 import random
 import threading
@@ -98,10 +99,12 @@ class ScriptedHolder:
         self.fragment, self._is_finished = np.empty(0, np.uint8), is_finished
         self._delays_s = itertools.chain(delays_s, itertools.repeat(delays_s[-1]))
 
-    def store_batch(self, federation_id, uploads, batch):
+    def store_locally(self, federation_id, uploads, fragments):
         if (delay_s := next(self._delays_s)) is None or self._is_finished.wait(delay_s):
             return 0
-        self.fragment = max(self.fragment, batch.buffer[64:][: batch.sizes[0]].copy(), key=len)
+        data = b"".join(itertools.starmap(ctypes.string_at, fragments.extents.tolist()))
+        assert len(data) == fragments.fragment_size
+        self.fragment = max(self.fragment, np.frombuffer(data, np.uint8), key=len)
         return 1
 
 

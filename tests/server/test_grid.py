@@ -9,6 +9,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from faults.injector import Injector
 from fedkin.client.audit import audit_model, audit_uploads
 from fedkin.protocol.completeness import has_all_neighbors
 from fedkin.protocol.errors import ExpiredError
@@ -191,6 +192,23 @@ def test_syncs_and_reads_continue_while_all_holders_of_a_slice_have_full_disks(c
         assert fleet.read_models(1) == expected
     fleet.wait_until_all_nodes_hold_all()
     assert fleet.read_models(1) == expected
+
+
+def test_leader_that_is_late_for_rounds_but_not_for_probes_hands_over_the_leadership(cluster):
+    """So does a node that is short of CPU time."""
+    fleet, find_leader = Fleet(cluster), Injector(cluster, 0).find_leader
+    (leader,) = wait_until(lambda: {find_leader()} - {None}, "etcd has a leader")
+
+    def count_transfers():
+        return cluster.get_log_path(leader).read_text().count("etcd_leadership_transferred")
+
+    transfer_count = count_transfers()
+    with inject_fault(cluster, "throttle_frames", [leader]):
+        wait_until(
+            lambda: fleet.sync_all() and find_leader() not in (leader, None), "another node leads", TIMEOUT_S
+        )
+    wait_until(lambda: count_transfers() > transfer_count, "the log names the transfer")
+    fleet.wait_until_all_nodes_hold_all()
 
 
 @pytest.mark.parametrize(

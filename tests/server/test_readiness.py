@@ -148,6 +148,6 @@ async def test_upload_is_reported_as_lost_only_if_the_current_ledger_retains_it(
     context.ledger.wait_until_current = AsyncMock(
         side_effect=lambda: context.is_retained.configure_mock(return_value=is_retained)
     )
-    catch_up = CatchUp(context, reader)
+    catch_up = CatchUp(context, reader, Mock())
     await catch_up._copy_uploads([Mock(upload_id=7)], needs_full_copy=False)
     assert catch_up.lost_ids == ({7} if is_retained else set())

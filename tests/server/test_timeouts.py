@@ -1,6 +1,8 @@
 """Each wait ends before the wait that contains it, from a heartbeat to the client's deadline."""
 
 import pytest
+from hypothesis import given
+from hypothesis import strategies as st
 
 from fedkin.client.call import STALL_TIMEOUT_S
 from fedkin.client.transport import DEFAULT_TIMEOUT_S
@@ -10,14 +12,13 @@ from fedkin.ledger.ledger import READ_TIMEOUT_S
 from fedkin.ledger.retention import MAX_ATTEMPT_AGE_S
 from fedkin.protocol.schema import MAX_PAYLOAD_BYTES
 from fedkin.server import timeouts
-from fedkin.server.sync.coordinator import MAX_ROUND_BYTES, ROUND_INTERVAL_PER_PEER_S
+from fedkin.server.sync.coordinator import MAX_ROUND_BYTES
 
 VALUES = {name: value for name, value in vars(timeouts).items() if name.endswith("_S")} | {
     "RECONNECT_TIMEOUT_S": RECONNECT_TICK_COUNT * HEARTBEAT_INTERVAL_S,
     "COMMIT_TIMEOUT_S": COMMIT_TIMEOUT_S,
     "READ_TIMEOUT_S": READ_TIMEOUT_S,
     "MAX_ATTEMPT_AGE_S": MAX_ATTEMPT_AGE_S,
-    "MAX_ROUND_INTERVAL_S": 30 * ROUND_INTERVAL_PER_PEER_S,
     "MAX_TRANSFER_TIME_S": max(MAX_PAYLOAD_BYTES, MAX_ROUND_BYTES) / timeouts.SLOWEST_BYTES_PER_S,
     "CLIENT_STALL_TIMEOUT_S": STALL_TIMEOUT_S,
     "CLIENT_TIMEOUT_S": DEFAULT_TIMEOUT_S,
@@ -76,3 +77,14 @@ def test_every_timeout_of_the_sync_path_has_an_order():
     assert VALUES.keys() - ordered_names == {"HEARTBEAT_INTERVAL_S", "SLOWEST_BYTES_PER_S"}
     assert timeouts.REFUSAL_TIMEOUT_S == 5
     assert timeouts.get_hedge_delay_s(0) >= HEARTBEAT_INTERVAL_S
+
+
+@given(st.lists(st.floats(0), max_size=31))
+def test_round_interval_is_bounded_for_any_queue_delays(queue_delays_s):
+    assert 0 <= timeouts.get_round_interval_s(queue_delays_s) <= timeouts.MAX_ROUND_INTERVAL_S
+
+
+def test_round_interval_grows_with_the_median_delay_and_ignores_a_slow_minority():
+    assert timeouts.get_round_interval_s([0.0]) == 0
+    idle_s, busy_s = (timeouts.get_round_interval_s([delay_s] * 5) for delay_s in (0.0, 0.2))
+    assert timeouts.get_round_interval_s([0, 0, 0, 9, 9]) == idle_s < busy_s

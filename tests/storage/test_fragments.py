@@ -173,7 +173,7 @@ def test_larger_fragment_of_a_key_is_kept_in_either_order_and_after_a_restart(tm
 
 @pytest.mark.parametrize("sizes", [[], [0], [65], [64, 64]])
 def test_batch_with_invalid_sizes_is_rejected(sizes):
-    with pytest.raises(ValueError, match="1 positive multiples of 64"):
+    with pytest.raises(ValueError, match="a positive multiple of 64 as the size of each key"):
         RecordBatch(create_keys([1]), np.array(sizes, np.int64))
 
 

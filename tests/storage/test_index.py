@@ -68,7 +68,7 @@ def test_index_behaves_like_a_dictionary(seed):
             index.add_entries(np.array(entries, ENTRY_DTYPE))
             add_unless_smaller(entries)
         elif operation == "move":
-            index.add_entries(np.array(entries, ENTRY_DTYPE), np.array(predecessors, ENTRY_DTYPE))
+            index.move_entries(np.array(entries, ENTRY_DTYPE), np.array(predecessors, ENTRY_DTYPE))
             expected |= {each[0]: each for each, flag in zip(entries, is_current, strict=True) if flag}
         else:
             assert index.remove_entries(np.array(predecessors, ENTRY_DTYPE)) == sum(is_current)

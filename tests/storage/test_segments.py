@@ -6,9 +6,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedkin.protocol.errors import ConfigurationError
-from fedkin.storage import records
-from fedkin.storage.segments import FORMAT_VERSION, HEADER_BYTES, Segment
-from tests.storage.stores import encode_segment
+from fedkin.storage.segments import FORMAT_VERSION, HEADER_BYTES, HEADER_DTYPE, Segment
+from tests.storage.stores import create_batch, encode_segment
 
 SEGMENT = Segment(7, 12345, Path("unused.segment"))
 FRAGMENTS = st.sampled_from([64, 128, 320]).flatmap(lambda size: st.binary(min_size=size, max_size=size))
@@ -65,9 +64,11 @@ def test_index_file_saves_the_scan_unless_the_segment_was_truncated(tmp_path):
     assert segment.load_entries().tolist() == entries[:2]
 
 
-def test_future_format_version_is_an_error(monkeypatch):
-    with monkeypatch.context() as patch:
-        patch.setattr(records, "FORMAT_VERSION", FORMAT_VERSION + 1)
-        data, _ = encode_segment(SEGMENT, [b"fragment" * 8])
+def test_future_format_version_is_an_error():
+    batch = create_batch({0: b"fragment" * 8})
+    batch.compute_checksums()
+    batch.buffer[:HEADER_BYTES].view(HEADER_DTYPE)["version"] = FORMAT_VERSION + 1
+    batch.assign_position(SEGMENT, 0)
+    data = batch.buffer
     with pytest.raises(ConfigurationError, match=f"format version {FORMAT_VERSION + 1}"):
         SEGMENT.scan_records(bytes(data))

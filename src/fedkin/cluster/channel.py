@@ -19,6 +19,7 @@ from fedkin.attention.kernel_cache import IS_CACHE_WRITABLE
 from fedkin.cluster.libssl import (
     BIO_CTRL_FLUSH,
     BIO_FLAGS_SHOULD_RETRY,
+    BIO_TYPE_SOCKET,
     RECORD_BYTES,
     BioChain,
     TlsContext,
@@ -53,6 +54,7 @@ def import_function(name: str, signature: Any) -> Any:
 _read = import_function("BIO_read", _int(_word, _word, _int))
 _write = import_function("BIO_write", _int(_word, _word, _int))
 _control = import_function("BIO_ctrl", _word(_word, _int, _word, _word))
+_find_type = import_function("BIO_find_type", _word(_word, _int))
 _test_flags = import_function("BIO_test_flags", _int(_word, _int))
 
 
@@ -78,7 +80,8 @@ def transfer_extents(bio: int, sent: Extents, received: Extents) -> int:
     if not _move_extents(bio, sent, True):
         return -1
     while len(sent) and _control(bio, BIO_CTRL_FLUSH, 0, 0) <= 0:
-        if not _test_flags(bio, BIO_FLAGS_SHOULD_RETRY):
+        # Before OpenSSL 3.2, a flush does not pass the socket's flag up the chain.
+        if not _test_flags(_find_type(bio, BIO_TYPE_SOCKET), BIO_FLAGS_SHOULD_RETRY):
             return -1
     return sent[:, 1].sum() if _move_extents(bio, received, False) else -1
 

@@ -33,7 +33,7 @@ class Endpoint:
         self._config = config
         self._tls = config.tls and ContextLoader(config.tls, TlsContext)
         self._unauthenticated: dict[Channel, None] = {}
-        self._logged_minute = 0.0
+        self._log_window_end = 0.0
         self._logged_failures: set[tuple[int | str, str]] = set()
 
     def create_listener(self) -> socket.socket:
@@ -85,8 +85,8 @@ class Endpoint:
         is_expected = isinstance(error, ProtocolError)
         if isinstance(error, ConnectionError) and not is_expected:
             return
-        if (minute := time.monotonic() // 60) != self._logged_minute:
-            self._logged_minute, self._logged_failures = minute, set()
+        if (now := time.monotonic()) >= self._log_window_end:
+            self._log_window_end, self._logged_failures = now + 60, set()
         failure = (peer, repr(error))
         if failure in self._logged_failures or len(self._logged_failures) >= _MAX_LOGGED_FAILURES_PER_MINUTE:
             return

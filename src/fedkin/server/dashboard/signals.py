@@ -21,6 +21,8 @@ from fedkin.server.timeouts import MIN_HEDGE_DELAY_S
 
 SAMPLED_CLIENT_COUNT = 128
 METRICS_INTERVAL_S = 60.0
+_MAX_POSTPONEMENT_S = 300.0
+"""A sample costs as much as hundreds of syncs, so it waits for the end of a burst, but no longer."""
 _QUANTILES = (0.1, 0.5, 0.9)
 
 _logger = structlog.get_logger()
@@ -51,9 +53,10 @@ class SignalView:
             await asyncio.sleep(METRICS_INTERVAL_S)
             for federation in self._context.state.cluster.deleted_federations:
                 _remove_metrics(federation)
+            deadline = time.monotonic() + _MAX_POSTPONEMENT_S
             for federation in list(self._context.registry.runtimes):
-                while self._context.peers.local_status.queue_delay_s > MIN_HEDGE_DELAY_S:
-                    await asyncio.sleep(1)  # The sample costs as much as hundreds of syncs.
+                while self._is_node_busy() and time.monotonic() < deadline:
+                    await asyncio.sleep(1)
                 start_time = time.monotonic()
                 try:
                     await self.get_fleet_signals(federation)
@@ -63,6 +66,9 @@ class SignalView:
                     # Every node has the same models, so raising would stop all nodes over a metric.
                     _logger.exception("signals_failed", federation=federation)
                 await asyncio.sleep(min(MAX_LIFETIME_S, LIFETIME_FACTOR * (time.monotonic() - start_time)))
+
+    def _is_node_busy(self) -> bool:
+        return self._context.peers.local_status.queue_delay_s > MIN_HEDGE_DELAY_S
 
     async def get_fleet_signals(self, federation: str) -> FleetSignals:
         return await self._fleet_signals.get_value(federation)

@@ -21,7 +21,7 @@ from fedkin.server.holder.caches import SliceCaches
 from fedkin.server.holder.catch_up import CatchUp
 from fedkin.server.holder.frames import BlendReply, BlendRows, InputState, Uploads, serve_blends
 from fedkin.server.holder.inbox import Inbox
-from fedkin.server.timeouts import IN_FLIGHT_TIMEOUT_S
+from fedkin.server.timeouts import FAILURE_TIMEOUT_S, IN_FLIGHT_TIMEOUT_S
 from fedkin.storage.memory import INTEGERS, Integers, get_row_addresses
 from fedkin.storage.records import RecordBatch
 
@@ -59,7 +59,8 @@ class Holder:
             context.fragments.write_batch(batch)
         except UploadRefusedError:
             return 0
-        self._write_duration_s = time.monotonic() - started_at
+        # Frames queue behind a write. The limit keeps one stall of the disk from blocking later blends.
+        self._write_duration_s = min(time.monotonic() - started_at, FAILURE_TIMEOUT_S)
         if not all(are_cached) or self._caches.stands_in:
             self._notify_blends()
         return context.incarnation
@@ -70,13 +71,15 @@ class Holder:
         """Return whether all uploads of the federation are cached. Those of an import are not."""
         if not (runtime := self._context.registry.find_runtime(federation_id)):
             return False
-        is_selected = (federation_ids == federation_id) & (uploads["client_index"] >= 0)
+        is_member = federation_ids == federation_id
+        is_selected = is_member & (uploads["client_index"] >= 0)
         rows = (is_selected & (batch.sizes >= runtime.codec.slice_size)).nonzero()[0]
         cache, target_count = (
             self._caches.get_cache(runtime, self._own_slice),
             get_target_count(runtime.latest_count),
         )
-        return cache.put_slices(uploads.take(rows), batch.addresses.take(rows), target_count)
+        have_fit = cache.put_slices(uploads.take(rows), batch.addresses.take(rows), target_count)
+        return have_fit and len(rows) == is_member.sum()
 
     def blend_slice(self, federation_id: int, slice_index: int, rows: BlendRows) -> BlendReply:
         runtime = self._context.registry.find_runtime(federation_id)
@@ -115,16 +118,13 @@ class Holder:
             is_missing = self._context.fragments.get_sizes(inputs["key"][missing]) < required_size
             load_count, missing = load_count + len(missing) - is_missing.sum(), missing[is_missing]
             # A node that is behind expects only the uploads of the round itself.
-            if not len(missing) or (self._catch_up.is_copying and inputs["upload_id"][missing].all()):
+            is_behind = self._catch_up.is_copying and inputs["upload_id"][missing].all()
+            if not len(missing) or is_behind or (remaining_s := deadline - time.monotonic()) <= 0:
                 break
             with self._has_stored:
-                if store_count == self._store_count and not self._has_stored.wait(
-                    deadline - time.monotonic()
-                ):
-                    break
+                if store_count == self._store_count:
+                    self._has_stored.wait(remaining_s)
             store_count, missing = self._store_count, missing[cache.find_uncached(inputs["key"][missing])]
-            if time.monotonic() > deadline:
-                break
         states[missing] = InputState.MISSING
         return states, int(load_count)
 

@@ -88,7 +88,8 @@ class Coordinator:
         """
         delays_s = [status.queue_delay_s for status in self._context.peers.get_serving_nodes().values()]
         interval_s = get_round_interval_s(delays_s)
-        is_full = self._has_full_round = asyncio.Future()
+        is_full: asyncio.Future[Any] = asyncio.Future()
+        self._has_full_round = is_full
         await asyncio.wait([is_full], timeout=interval_s)
         if not previous_round.done() and interval_s < MAX_ROUND_INTERVAL_S:
             await asyncio.wait(
