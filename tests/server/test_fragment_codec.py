@@ -5,6 +5,7 @@ import itertools
 import random
 import threading
 from types import SimpleNamespace
+from unittest.mock import ANY
 
 import numpy as np
 import pytest
@@ -16,7 +17,7 @@ from fedkin.server.holder.codec import FragmentCodec
 from fedkin.server.holder.frames import UPLOAD_DTYPE
 from fedkin.server.holder.reader import GridLayout
 from fedkin.server.sync.distribution import Distribution
-from fedkin.server.sync.links import Links
+from fedkin.server.sync.links import STORE_CHANNEL_COUNT, Links
 from tests.ledger.test_durability import NODE_COUNTS, list_subsets, list_worst_survivors
 
 KEY = bytes(16)
@@ -118,16 +119,17 @@ def distribute_payload(codec, payload, holders):
         peers=SimpleNamespace(get_serving_nodes=lambda: statuses),
         create_refusal=UploadRefusedError,
     )
-    links = Links(SimpleNamespace(node_index=0, node_count=node_count), None, 1)
+    links = Links(SimpleNamespace(node_index=ANY, node_count=node_count), None, 1)
     for node, holder in holders.items():
-        links.stores[node] = Links(SimpleNamespace(node_index=node, node_count=node_count), holder, 1).stores[
-            node
-        ]
+        links.stores[node]._holder = holder
     runtime, uploads = SimpleNamespace(codec=codec, federation_id=1), np.zeros(1, UPLOAD_DTYPE)
     try:
         return Distribution(context, links, runtime, uploads, [payload]).wait_until_durable()
     except UploadRefusedError:
         return None
+    finally:
+        for link in links.stores * STORE_CHANNEL_COUNT + links.blends:
+            link._wakeups.put(False)  # Ends one thread.
 
 
 @pytest.mark.parametrize("node_count", [3, 5, 7, 9, 11, 15, 31])
