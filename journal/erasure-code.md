@@ -1,5 +1,7 @@
 # A rotated erasure code
 
+This entry describes the design up to release 0.2.0 (2098167). [grid.md](grid.md) says what replaced which part, and why.
+
 ## Problem
 
 The blend runs on slices: node i blends bytes i/N to (i + 1)/N of every model ([blend-placement.md](blend-placement.md)). Durability

@@ -1,5 +1,7 @@
 # Late and slow nodes
 
+This entry describes the design up to release 0.2.0 (2098167). [grid.md](grid.md) says what replaced which part, and why.
+
 ## Problem
 
 Every node takes part in every round, so the slowest machine sets everyone's rate. Release 0.1.0 had three policies

@@ -1,5 +1,7 @@
 # What each node stores
 
+This entry describes the design up to release 0.2.0 (2098167). [grid.md](grid.md) says what replaced which part, and why.
+
 ## Problem
 
 Release 0.1.0 cached three slices of every upload on each of five nodes, but stored one slice and parity. After a restart

@@ -1,5 +1,7 @@
 # Reads and retries
 
+This entry describes the design up to release 0.2.0 (2098167). [grid.md](grid.md) says what replaced which part, and why.
+
 ## Problem
 
 In release 0.1.0 every read was a blend, often of uploads that had left the cache. A storm of reads stalled syncs for

@@ -1,5 +1,7 @@
 # Rounds in one process
 
+This entry describes the design up to release 0.2.0 (2098167). [grid.md](grid.md) says what replaced which part, and why.
+
 ## Problem
 
 On five 4-core machines with TLS, release 0.1.0 served 120 to 200 syncs/s for 43 to 57 ms of CPU each. With models of 1,000

@@ -215,7 +215,8 @@ The page of figures for 0.1.0 is docs/performance.md at 0bfaa27. Each row below 
 | The closing burst in float32, p99 without and with a kill | 5a84327 | 5,050 and 4,976 ms | 4,297 and 4,285 ms |
 | 15 nodes, float32 | cdb7e95 | 291, 75.2 ms | 312, 52.9 ms |
 
-The other cluster sizes, the restart and the failures of 15 nodes are from cdb7e95, 15 nodes in int8 from 3e4f09b, the storm from 9fec2de, and Flower from ca3027c.
+The other cluster sizes, the restart and the failures of 15 nodes are from cdb7e95, and Flower from ca3027c.
+The runs of 15 nodes in int8 and of the storm were made on commits between those two that a rebase then replaced, so they cannot be repeated exactly.
 
 ## Stalls on 15 nodes
 

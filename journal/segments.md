@@ -1,5 +1,7 @@
 # How fragments are stored
 
+This entry describes the design up to release 0.2.0 (2098167). [grid.md](grid.md) says what replaced which part, and why.
+
 ## Problem
 
 Every sync waits for a durable write on almost every node: 400 KB on each of five nodes, 115 KB on each of fifteen. A node

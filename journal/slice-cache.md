@@ -1,5 +1,7 @@
 # The slice cache
 
+This entry describes the design up to release 0.2.0 (2098167). [grid.md](grid.md) says what replaced which part, and why.
+
 ## Private memory or mapped segments
 
 Now that a node stores what it blends, the page cache could be the cache. `experiments/slice_cache/compare_mapping.py`,

@@ -1,7 +1,7 @@
 """A systematic Reed-Solomon code over GF(256), on many payloads in one call and without the GIL.
 
 Symbol i is data symbol i if i is below the data count, and otherwise the sum over all j of data symbol j
-divided by (i XOR j). That is ISA-L's Cauchy code. journal/erasure-code.md compares the speeds.
+divided by (i XOR j). That is ISA-L's Cauchy code. journal/grid.md compares the speeds.
 """
 
 import functools

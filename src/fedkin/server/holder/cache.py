@@ -1,7 +1,7 @@
 """One slice of a federation's uploads, in memory. Every cached slice is also on this node's disk.
 
 No timer decides what stays. When slots are needed, the ledger's state tells which slices are *live*: each
-client's latest upload, and later attempts that can still commit. See journal/slice-cache.md.
+client's latest upload, and later attempts that can still commit. See journal/grid.md.
 """
 
 import itertools

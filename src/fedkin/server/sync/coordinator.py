@@ -1,4 +1,4 @@
-"""Groups uploads and reads into rounds, and commits them. See journal/rounds.md."""
+"""Groups uploads and reads into rounds, and commits them. See journal/grid.md."""
 
 import asyncio
 import time

@@ -1,0 +1,99 @@
+# A grid of in-sync holders
+
+## Problem
+
+Release 0.2.0 did not scale and stalled. Fifteen nodes served about 610 syncs/s where five served 490, 120,000 clients at 667 syncs/s had a p99
+of 47 s, and losing the two raw copies of one slice stopped syncs for 32 s. Five versions of the hedging policy ([hedging.md](hedging.md)) did not
+cure that, and paced rounds, longer lifetimes and full copies together reached only 759 syncs/s. Profiles and the stalled runs showed six causes:
+
+1. Every node ran Python for each upload and each input, on about 30 threads that share the GIL.
+2. Every round needed every node, twice. Skipping a slow one made its cache cold, which needed a vote, substitutes and standby rules.
+3. Blends loaded their inputs from peers. Warmth was guessed from counts and lifetimes were timers, and each of them was a feedback loop.
+4. Above five nodes a slice had only two raw copies.
+5. Scans of all clients blocked the event loop for longer than peers wait for a heartbeat.
+6. Reads recomputed through a queue of two slots.
+
+## Design
+
+Node i holds slice i mod S of every upload, with S = N // 3, so each slice has at least three holders and five nodes have full copies.
+
+| Decision | Reason |
+|---|---|
+| A blend uses the holder's memory or its own disk, or is declined | A miss then costs one more request to another holder, and starts no work that could cause more misses |
+| Inputs are named by attempt id | A holder can blend an upload whose commit it has not applied yet, and needs no ledger lookup |
+| Each coordinator picks blenders from its own store latencies | Every round measures every link for free, so no estimate goes stale and there is nothing to agree on |
+| Slow nodes still get every frame, from a queue that drops finished rounds after 0.5 s | Being behind has one cure, the catch-up, whatever its cause |
+| A third of the nodes beyond a quorum may be late | On 15 nodes that is two parity symbols, and any three nodes can be late or lost without a second trip |
+| The upload's record names its holders, and only they need parity | A restarted node copies one slice from one holder. Only a wiped one gathers whole payloads |
+| A cached slice is *live* by a function of the ledger's state, evaluated only when slots run out | Nothing is marked at apply time, so no order of frames, commits and snapshots can leak or lose a slot |
+| Stores and blends have separate links | With one, a blend that reads a slow disk made every holder late, and uploads were refused despite a quorum. I saw that on paper only |
+| The upgrade converts nothing in place | Each node finds that it lacks its fragments, and the catch-up builds them from the old parts. A kill needs no recovery code |
+| If all holders of a slice are down, the next node stands in with full copies | A full copy is just the highest parity count, so the round and the catch-up needed no second format |
+
+Gone: loads in a blend, warmth counts, timed lifetimes, substitutes, the model cache with its fetch from the owner, the two blend queues, and write priorities.
+The heartbeats still carry latencies, from which the status names a slow node. That node also redirects its clients and gives up etcd's leadership, but no round depends on it.
+
+## Rejected: a home node for each client
+
+Whole uploads on a few nodes, with neighbors only from there, were prototyped beside the grid. They ran at 763 to 964 syncs/s on five nodes and 1,733 to 2,064 on fifteen,
+against 579 to 778 and 1,586 to 1,723 for the grid's prototype. But the models get worse. The table has the share of the gain over local training that remains, with 12,000 clients on 15 nodes.
+
+| Homes | All clients | Rare types | New clients | Busiest node when a third of the types close together |
+|---|---|---|---|---|
+| By hash | 84% | 43% | 93% | 1.1 x the mean |
+| By similarity | 97% | 99% | 87% | 2.9 x |
+| By hash, and one fetch for each sync | 98% | 93% | 98% | 1.1 x |
+| By similarity, and one fetch for each sync | 100% | 100% | 100% | 3.6 x |
+
+A fetch brings the quality back, and with it a transfer, a cache and a load inside the blend. Similar stores also close at the same time. Neither prototype is in this repository.
+
+## From the first version to the last
+
+Separate 4-core machines, TLS, a new connection for each sync, `int8`, 12,000 clients, a closed loop. Each row adds to the one above, and has one to four runs of 12 s
+that did not alternate. Hosts drift by a third within an hour, so the small steps are not established; the next section reverses single decisions.
+
+| Five nodes, 480 in progress | Syncs/s | CPU ms |
+|---|---|---|
+| 0.2.0 | 560 | 11.4 |
+| The grid, with rounds 20 ms apart | 616 to 655 | 10.5 to 11.5 |
+| Three store channels for each peer | 648 to 657 | 10.3 to 11.3 |
+| Not kept: CUBIC instead of BBR | 580 to 625 | 10.7 to 12.8 |
+| Two channels, and a switch interval of 5 ms | 692 | 10.8 |
+| The same with rounds 60 ms apart | 762 | 9.6 |
+| The interval follows the cluster's median sync time | 779 to 859 | 7.8 to 9.1 |
+
+| Fifteen nodes, 1,100 in progress | Syncs/s | CPU ms | p99 s |
+|---|---|---|---|
+| 0.2.0 | 829 | 22.0 | 3.4 |
+| The grid, paced as above | 1,301 to 1,363 | 14.8 to 15.5 | 2.5 to 4.5 |
+| Half as many NumPy calls for a frame, and steeper redirects | 1,349 to 1,379 | 14.9 to 15.0 | 1.7 to 1.8 |
+| Frames received by a compiled loop, and stored by one thread | 1,512 | 13.5 | 1.6 |
+| The prototype, which has no authentication, checksums, lineage tables or reads; 750 and 1,100 in progress | 1,741 and 1,906 | 14.5 and 14.3 | 1.0 and 1.2 |
+
+With 120,000 clients at 667 syncs/s, the compiled loop took the p99 from 945 to 1,021 ms down to 541 to 724 ms.
+
+## What limits it, and how I found out
+
+- **The GIL, through its hand-overs.** Machines stayed 70% busy whatever I changed, and a commit took 200 ms while the network's round trip was 10 ms. The event loop used 27% of a
+  core and ran 30 ms late. A preloaded wrapper of `PyEval_SaveThread` counted 3,700 releases a second on one node, and a wait of 1.5 to 2 ms after each long one. `np.arange`, `bincount`,
+  fancy indexing, `os.urandom`, `zlib.crc32` and each SQLite row all release it. Pinning the node to two of its four cores lost nothing.
+- **Rounds, not uploads.** Fitting CPU per sync to the round size gave 7.5 ms for each upload and 24 ms for each round on five nodes. On fifteen a round costs about 100 ms, a quarter of it in etcd.
+  So pacing gained more than all other tuning together.
+- **Cold caches.** A NumPy call that takes 2 µs in a loop took about 20 µs after a wake-up, behind a megabyte of frames. Work for each wake-up matters, and microbenchmarks hide it.
+- **The links.** They carry 200 to 300 MB/s for each machine, and cost it 8 to 10 ms of CPU for each MB sent and received. A sync's 1.05 MB on five nodes thus allows 950 to 1,430 syncs/s, and
+  its 1.35 MB on fifteen 2,200 to 3,300. TLS between nodes alone costs a fifteen-node sync 3.1 ms in the processes, the client's exchange 2.2, the kernels 1.2, the disks 0.6 and etcd 1.5.
+  That floor of 8.6 ms without any Python is 34 to 39% of what 0.2.0 takes on the same machines.
+
+## Wrong guesses
+
+- **The network was full.** Store phases of 100 to 200 ms looked like queues in the tunnel, so I tried more channels, another congestion control and fewer bytes. None helped, and a probe during the run showed round trips of 8 to 18 ms.
+- **A short switch interval helps.** It did in 0.2.0, where the loop held the GIL. With the work on threads, it only interrupted the loop more often.
+- **Process priority would help,** since the tunnel preempts a thread that holds the GIL. `nice` and `SCHED_BATCH` stayed within the noise.
+- **One catch-up stream is enough.** One connection between these machines carries 30 to 40 MB/s, so a stand-in decoded 230 uploads a second, and syncs stalled for 40 s. It has four streams now.
+- **A restarted node is slow because of its backlog.** It took 39 s from serving to ready with 120,000 clients. Its scan of the ledger released the GIL for every row, and so did each read of a lineage on the event loop. SQLite now joins the rows.
+
+## Own kernels instead of libraries
+
+pyeclib holds the GIL and xxhash releases it for every fragment, so both are numba kernels, tested against those libraries. The parity needs only XOR, and is portable:
+114 µs for an `int8` upload on 15 nodes against ISA-L's 79, and 547 against 288 in `float32` (`experiments/grid/parity_speed.py`). XXH64 takes 14 µs for 208 KB where XXH3 took 4.
+The hash table and these kernels are why the path lost constants but hardly any lines.
