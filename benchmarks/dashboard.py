@@ -15,7 +15,7 @@ import click
 import numpy as np
 import psutil
 
-from fedkin.client.admin_file import load_admin_file
+from fedkin.client.admin.admin_file import load_admin_file
 from fedkin.protocol.messages import FederationSettings
 from fedkin.server.dashboard.cache import MAX_LIFETIME_S
 from fedkin.simulation.burst.runner import BurstRunner

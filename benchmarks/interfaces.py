@@ -16,9 +16,9 @@ import click
 import psutil
 
 from fedkin import Client, Credentials
-from fedkin.client.admin_file import load_admin_file
-from fedkin.client.event_loop import run_blocking
-from fedkin.client.transport import Request, Transport
+from fedkin.client.admin.admin_file import load_admin_file
+from fedkin.client.http.event_loop import run_blocking
+from fedkin.client.http.transport import Request, Transport
 from fedkin.protocol.messages import FederationSettings
 from fedkin.simulation.burst.fleet import SyntheticFleet
 from fedkin.simulation.burst.runner import BurstRunner

@@ -20,8 +20,8 @@ import numpy as np
 import psutil
 
 from fedkin.cluster.config import NodeConfig, load_config
-from fedkin.cluster.libssl import HttpsContext
-from fedkin.cluster.sockets import create_listener
+from fedkin.cluster.network.libssl import HttpsContext
+from fedkin.cluster.network.sockets import create_listener
 from fedkin.server.http.io_thread import Connection, IoThread
 
 MODEL = os.urandom(800_000)

@@ -25,7 +25,7 @@ from faults.fleet import RecordingFleet
 from faults.history import History
 from faults.workload import Workload
 from fedkin.client.admin import AdminClient
-from fedkin.client.audit import audit_uploads
+from fedkin.client.admin.audit import audit_uploads
 from fedkin.client.transfer import back_up_federation, move_federation, restore_federation, verify_backup
 from fedkin.protocol.errors import FedkinError
 from fedkin.testing import LocalCluster

@@ -22,7 +22,7 @@ import psutil
 import uvloop
 
 from fedkin import Credentials, FedkinError
-from fedkin.client.transport import Request, Transport
+from fedkin.client.http.transport import Request, Transport
 from fedkin.protocol.schema import Schema
 from fedkin.testing import LocalCluster
 

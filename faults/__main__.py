@@ -23,9 +23,9 @@ from faults.report import Report, create_report, format_report
 from faults.runner import LAUNCHER, run_faults
 from faults.schedule import DISK_FAULTS, NETWORK_FAULTS, generate_episodes
 from faults.traffic import TrafficSettings, open_traffic, verify_durability
-from fedkin.cli.bench_options import add_load_options, list_failing_nodes
+from fedkin.cli.options.bench import add_load_options, list_failing_nodes
 from fedkin.client.admin import AdminClient
-from fedkin.client.admin_file import load_admin_file
+from fedkin.client.admin.admin_file import load_admin_file
 from fedkin.protocol.errors import FedkinError
 from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.schema import Encoding

@@ -10,8 +10,8 @@ from faults.history import Fingerprint, Header, History, Operation, OperationKin
 from faults.workload import Workload
 from fedkin import AsyncClient
 from fedkin.client.credentials import Credentials
+from fedkin.client.http.transport import Request, decode_json
 from fedkin.client.model import Model
-from fedkin.client.transport import Request, decode_json
 from fedkin.protocol.errors import FedkinError
 from fedkin.protocol.messages import ClientStatus, FederationSettings, ModelInfo, Receipt
 from fedkin.protocol.schema import Parameters

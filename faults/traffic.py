@@ -17,7 +17,7 @@ from faults.proxy import run_proxy
 from faults.recorder import Recorder
 from faults.workload import Workload
 from fedkin.client.admin import AdminClient
-from fedkin.client.audit import iterate_fragment_reports
+from fedkin.client.admin.audit import iterate_fragment_reports
 from fedkin.client.credentials import Credentials
 from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.schema import Encoding

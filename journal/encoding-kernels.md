@@ -13,7 +13,7 @@ machine with `NUMBA_CPU_NAME=haswell`.
 ## The blend
 
 numba does not vectorize a loop that contains a loop over the inputs, so the float kernel writes out eleven inputs. Here
-`attention/vectors.py` gives numba a 64-lane vector type instead. A block is one vector, its 64 sums stay in registers while all inputs
+`compiled/vectors.py` gives numba a 64-lane vector type instead. A block is one vector, its 64 sums stay in registers while all inputs
 are added, and it is rounded and stored at once. The two header bytes are computed like values and overwritten.
 
 µs for 33 cold inputs of 41 KB, which is one node's share among five. Reading them and doing nothing took 48.

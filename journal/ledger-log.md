@@ -120,7 +120,7 @@ new uploads succeed; 0.2.0 had none and 40%. An upload waits for the entry befor
 order of a node's entries. Barriers have no order, so one starts 0.1 s after a slow one. Committing etcd's database every 5 s instead of every second
 gave 90 of 90 reads, and no difference beyond the noise on fast disks; a commit five times as large would stall a busy cluster, so it stays.
 
-All other timeouts towards etcd are now multiples of the election timeout, in `ledger/etcd_timeouts.py`. Five replace 20 constants.
+All other timeouts towards etcd are now multiples of the election timeout, in `ledger/etcd/timeouts.py`. Five replace 20 constants.
 
 ## An election on request
 
@@ -163,7 +163,7 @@ No build of 3.6 was at hand; its Raft library has the same message.
 ## A gRPC client of our own
 
 Every node reads every entry on its event loop. At 15 nodes and 600 entries a second, grpclib and h2 would take a quarter of that loop. They build events and
-validate headers for each frame, and a call needs a task of its own. `ledger/grpc_protocol.py` is only what etcd's calls need, and is tested against h2 as the server.
+validate headers for each frame, and a call needs a task of its own. `ledger/etcd/grpc_protocol.py` is only what etcd's calls need, and is tested against h2 as the server.
 
 | CPU ms, with TLS and entries of 10 KB | grpclib | Own |
 |---|---|---|

@@ -1,6 +1,6 @@
 # The transport between nodes
 
-Nodes talk through blocking *channels* (`cluster/channel.py`). A numba loop calls the public C API of the system's libssl, and
+Nodes talk through blocking *channels* (`cluster/network/channel.py`). A numba loop calls the public C API of the system's libssl, and
 moves all buffers of a request and its reply with one release of the GIL. The first part of this entry explains that choice. The last
 part has the measurements of release 0.2.0, which established that the bytes must move without the GIL.
 

@@ -14,7 +14,7 @@ import numpy as np
 
 from fedkin.attention.blend import blend_rows
 from fedkin.attention.sketch import Sketcher
-from fedkin.attention.vectors import fill_vector, load_vector, prefetch_line, reduce_maximum
+from fedkin.compiled.vectors import fill_vector, load_vector, prefetch_line, reduce_maximum
 from fedkin.protocol.int8 import create_schema
 from fedkin.protocol.schema import Schema
 

@@ -1,11 +1,11 @@
-"""Times the parity of one upload with the compiled kernel and with ISA-L through pyeclib, which holds the GIL."""
+"""Times the parity of one upload with the compiled kernel and with ISA-L, whose binding holds the GIL."""
 
 import timeit
 
 import numpy as np
 from pyeclib.ec_iface import ECDriver
 
-from fedkin.ledger.grid import get_grid
+from fedkin.ledger.placement.grid import get_grid
 from fedkin.server.holder.codec import FragmentCodec
 
 ROW_COUNT = 8

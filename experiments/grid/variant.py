@@ -16,7 +16,7 @@ from fedkin.server.kernels import compile_kernels
 
 def two_slices():
     """Five nodes hold half of each upload and parity, instead of full copies."""
-    from fedkin.ledger import grid
+    from fedkin.ledger.placement import grid
 
     grid.MIN_HOLDER_COUNT = 2
     grid.get_grid.cache_clear()
@@ -46,7 +46,7 @@ def one_store_channel():
 
 def no_spare_replies():
     """A round has the least parity with which it is durable, and so needs nearly every node."""
-    from fedkin.ledger.grid import Grid, create_node_mask
+    from fedkin.ledger.placement.grid import Grid, create_node_mask
 
     def choose_least_parity(grid, targets):
         return next(

@@ -15,8 +15,8 @@ import time
 import numpy as np
 import psutil
 
-from fedkin.client import call
-from fedkin.client.transport import Request, Transport
+from fedkin.client.http import call
+from fedkin.client.http.transport import Request, Transport
 from fedkin.protocol.errors import FedkinError
 from fedkin.protocol.schema import Schema
 from fedkin.testing import LocalCluster

@@ -22,7 +22,7 @@ import numpy as np
 import uvloop
 
 from experiments.http_clients.libraries import LIBRARIES
-from fedkin.cluster.tls import create_authority
+from fedkin.cluster.network.tls import create_authority
 from fedkin.protocol.schema import Schema
 from fedkin.testing import LocalCluster
 from tests.client.scripted_server import (

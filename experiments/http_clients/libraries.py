@@ -12,7 +12,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 from urllib.request import getproxies
 
-from fedkin.client.endpoints import create_endpoint
+from fedkin.client.http.endpoints import create_endpoint
 
 CHUNK_BYTES = 256 * 2**10
 HEADERS = {"Expect": "100-continue", "Connection": "close"}
@@ -37,7 +37,7 @@ def check_response(status, body):
 @asynccontextmanager
 async def open_fedkin_transport(ca_path):
     """Includes the retry loop, the race and the monitor, which any library would need on top."""
-    from fedkin.client.transport import Request, Transport
+    from fedkin.client.http.transport import Request, Transport
 
     ca_certificate = Path(ca_path).read_text()
 
@@ -56,7 +56,7 @@ async def open_fedkin_transport(ca_path):
 @asynccontextmanager
 async def open_fedkin_connection(ca_path):
     """The part that a library would replace."""
-    from fedkin.client.connections import ConnectionPool
+    from fedkin.client.http.connections import ConnectionPool
 
     get_endpoint = functools.cache(lambda origin: create_endpoint(origin, Path(ca_path).read_text()))
 
@@ -268,8 +268,8 @@ async def open_pyreqwest(ca_path):
 
 # By name: the function, and the module whose import time is measured.
 LIBRARIES = {
-    "fedkin_transport": (open_fedkin_transport, "fedkin.client.transport"),
-    "fedkin_connection": (open_fedkin_connection, "fedkin.client.connections"),
+    "fedkin_transport": (open_fedkin_transport, "fedkin.client.http.transport"),
+    "fedkin_connection": (open_fedkin_connection, "fedkin.client.http.connections"),
     "aiohttp": (open_aiohttp, "aiohttp"),
     "aiohttp_with_hooks": (open_aiohttp_with_hooks, "aiohttp"),
     "httpx2": (open_httpx2, "httpx2"),

@@ -22,7 +22,7 @@ import psutil
 import uvloop
 from granian.server.embed.asyncio import Server
 
-from fedkin.cluster.tls import create_authority, issue_certificate
+from fedkin.cluster.network.tls import create_authority, issue_certificate
 
 HOST = "127.0.0.1"
 CONTINUE = b"HTTP/1.1 100 Continue\r\n\r\n"

@@ -24,7 +24,7 @@ import click
 import numpy as np
 import uvloop
 
-from fedkin.client.transport import Request, Transport
+from fedkin.client.http.transport import Request, Transport
 from fedkin.protocol.schema import Schema
 from fedkin.testing import LocalCluster
 
@@ -35,7 +35,7 @@ HTTP_ONLY_LAUNCHER = """
 from fedkin.cli import main
 from fedkin.server.kernels import compile_kernels
 compile_kernels()
-from fedkin.server.service import SyncService
+from fedkin.server.operations.service import SyncService
 replies, run_sync = [], SyncService.sync
 async def repeat_reply(*arguments):
     if len(replies) < 100:

@@ -18,9 +18,9 @@ from aiohttp import web
 
 from faults.network import FIRST_GROUP_ID
 from fedkin.cluster.config import load_config
-from fedkin.cluster.membership import Membership
-from fedkin.cluster.peers import Peers
-from fedkin.ledger.appender import Appender
+from fedkin.cluster.membership.membership import Membership
+from fedkin.cluster.network.peers import Peers
+from fedkin.ledger.log.appender import Appender
 from fedkin.ledger.records import DeletionRecord, decode_entry
 from fedkin.protocol.errors import FedkinError
 

@@ -9,9 +9,9 @@ from pathlib import Path
 import grpc
 
 from fedkin.cluster.config import NodeConfig
-from fedkin.ledger.etcd_connection import EtcdConnection, EtcdError
-from fedkin.ledger.etcd_messages import METHOD_TYPES
-from fedkin.ledger.etcd_timeouts import EtcdTimeouts
+from fedkin.ledger.etcd.connection import EtcdConnection, EtcdError
+from fedkin.ledger.etcd.messages import METHOD_TYPES
+from fedkin.ledger.etcd.timeouts import EtcdTimeouts
 
 _OPTIONS = [
     ("grpc.enable_http_proxy", 0),

@@ -10,9 +10,9 @@ from grpclib.client import Channel
 from grpclib.const import Cardinality
 
 from fedkin.cluster.config import NodeConfig
-from fedkin.cluster.tls import create_client_context
-from fedkin.ledger.etcd_connection import EtcdConnection, EtcdError
-from fedkin.ledger.etcd_messages import METHOD_TYPES
+from fedkin.cluster.network.tls import create_client_context
+from fedkin.ledger.etcd.connection import EtcdConnection, EtcdError
+from fedkin.ledger.etcd.messages import METHOD_TYPES
 
 
 class GrpclibConnection(EtcdConnection):

@@ -25,14 +25,14 @@ import structlog
 import uvloop
 
 from fedkin.cluster.config import Member
-from fedkin.cluster.etcd_election import EarlyElection
-from fedkin.cluster.etcd_process import connect_to_members, get_member_name, start_etcd
-from fedkin.cluster.etcd_version import find_etcd
-from fedkin.cluster.membership_state import write_bootstrap_marker
+from fedkin.cluster.etcd.election import EarlyElection
+from fedkin.cluster.etcd.member_state import write_bootstrap_marker
+from fedkin.cluster.etcd.process import connect_to_members, get_member_name, start_etcd
+from fedkin.cluster.etcd.version import find_etcd
 from fedkin.cluster.provision import ClusterDirectory
-from fedkin.ledger.appender import COMMIT_TIMEOUT_S
-from fedkin.ledger.etcd_log import EtcdLog
-from fedkin.ledger.log import LogTimeoutError, LogUnavailableError
+from fedkin.ledger.etcd.log import EtcdLog
+from fedkin.ledger.log.appender import COMMIT_TIMEOUT_S
+from fedkin.ledger.log.interface import LogTimeoutError, LogUnavailableError
 from fedkin.testing.node_process import LOOPBACK_HOST, reserve_port
 
 

@@ -22,7 +22,7 @@ from pathlib import Path
 import psutil
 
 from faults.network import Network
-from fedkin.cluster.etcd_process import connect_to_members
+from fedkin.cluster.etcd.process import connect_to_members
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_faults import kill_nodes, pause_nodes
 

@@ -10,7 +10,7 @@ import numpy as np
 import psutil
 import uvloop
 
-from fedkin.cluster.peers import Peers
+from fedkin.cluster.network.peers import Peers
 from fedkin.testing import LocalCluster
 
 

@@ -4,8 +4,8 @@ import ctypes
 import os
 import ssl
 
-from fedkin.cluster import libssl
-from fedkin.cluster.channel import Channel, get_extents
+from fedkin.cluster.network import libssl
+from fedkin.cluster.network.channel import Channel, get_extents
 
 BUFFER_BYTES = 2**18
 

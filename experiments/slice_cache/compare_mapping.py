@@ -13,9 +13,9 @@ import time
 
 import numpy as np
 
-from fedkin.attention.blend import blend_rows, get_address
+from fedkin.attention.blend import blend_rows
+from fedkin.compiled.memory import allocate_aligned, get_address
 from fedkin.protocol.schema import Schema
-from fedkin.storage.memory import allocate_aligned
 
 SLICE_BYTES, ROUND_SIZE, ROUND_COUNT, INPUT_COUNT, CLIENT_COUNT = 40 * 4096, 10, 1200, 33, 4000
 

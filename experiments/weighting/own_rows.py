@@ -9,7 +9,7 @@ import argparse
 
 import numpy as np
 
-from fedkin.client import own_rows
+from fedkin.client.sync import own_rows
 from fedkin.simulation.evaluation.aggregator import ServerAggregator
 from fedkin.simulation.evaluation.baselines import FedAvg, LocalOnly
 from fedkin.simulation.evaluation.function_task import FunctionTask

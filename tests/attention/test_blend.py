@@ -5,7 +5,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedkin.attention.blend import blend_parameters, blend_range, blend_rows
-from fedkin.ledger.grid import get_grid
+from fedkin.ledger.placement.grid import get_grid
 from fedkin.protocol.schema import DTYPES, FLOAT_DTYPES, Schema
 from fedkin.server.holder.codec import FragmentCodec
 

@@ -4,8 +4,8 @@ import asyncio
 import contextlib
 import ssl
 
-from fedkin.client.transport import Transport
-from fedkin.cluster.tls import issue_certificate
+from fedkin.client.http.transport import Transport
+from fedkin.cluster.network.tls import issue_certificate
 
 OK = b"HTTP/1.1 200 OK\r\nContent-Length: 4\r\n\r\ndone"
 CONTINUE = b"HTTP/1.1 100 Continue\r\n\r\n"

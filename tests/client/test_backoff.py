@@ -7,9 +7,9 @@ from unittest.mock import AsyncMock
 import pytest
 
 from faults.checker import SYNC_TARGET_S
-from fedkin.client import call
-from fedkin.client.attempt import Attempt, Request
-from fedkin.client.endpoints import Endpoint
+from fedkin.client.http import call
+from fedkin.client.http.attempt import Attempt, Request
+from fedkin.client.http.endpoints import Endpoint
 from fedkin.protocol.errors import OutcomeUnknownError, OverloadedError, UnavailableError
 
 

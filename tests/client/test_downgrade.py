@@ -6,7 +6,7 @@ import json
 import pytest
 
 from fedkin import AsyncClient, ConfigurationError, Credentials
-from fedkin.cluster.tls import create_authority
+from fedkin.cluster.network.tls import create_authority
 from fedkin.protocol.schema import compute_digest
 from tests.client.scripted_server import create_response, create_server_context, run_server
 

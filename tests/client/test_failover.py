@@ -12,7 +12,7 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer as HttpServer
 
 from fedkin import UnavailableError, UploadRefusedError
-from fedkin.client.transport import Request, Transport
+from fedkin.client.http.transport import Request, Transport
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.client.fixtures import PARAMETER_COUNT, create_parameters

@@ -12,9 +12,9 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from fedkin import AsyncClient, OutcomeUnknownError, UnavailableError, UploadRefusedError
-from fedkin.client.endpoints import create_endpoint, parse_url
-from fedkin.client.transport import Request, Transport
-from fedkin.cluster.tls import create_authority
+from fedkin.client.http.endpoints import create_endpoint, parse_url
+from fedkin.client.http.transport import Request, Transport
+from fedkin.cluster.network.tls import create_authority
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.client.fixtures import create_parameters

@@ -11,8 +11,8 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer as HttpServer
 
 from fedkin import AsyncClient, ModelPendingError, UploadRefusedError
-from fedkin.client.model_cache import ModelCache
-from fedkin.client.state import StateDirectory
+from fedkin.client.sync.model_cache import ModelCache
+from fedkin.client.sync.state import StateDirectory
 from fedkin.protocol.schema import compute_digest
 from tests.client.fixtures import PARAMETER_COUNT, create_parameters
 

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from fedkin.client.own_rows import find_own_rows
+from fedkin.client.sync.own_rows import find_own_rows
 
 CLIENT_COUNT = 4
 

@@ -7,10 +7,10 @@ import random
 import pytest
 
 from fedkin import UnavailableError
-from fedkin.client.connections import ConnectionPool
-from fedkin.client.endpoints import create_tls_context
-from fedkin.client.transport import Request, Transport
-from fedkin.cluster.tls import create_authority
+from fedkin.client.http.connections import ConnectionPool
+from fedkin.client.http.endpoints import create_tls_context
+from fedkin.client.http.transport import Request, Transport
+from fedkin.cluster.network.tls import create_authority
 from tests.client.scripted_server import STREAM_ERRORS, create_server_context
 
 BODY = random.Random(0).randbytes(800_000)

@@ -11,8 +11,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedkin import ConfigurationError, OutcomeUnknownError, UnavailableError
-from fedkin.client.http_response import IncomingResponse
-from fedkin.client.transport import Request, Transport
+from fedkin.client.http.http_response import IncomingResponse
+from fedkin.client.http.transport import Request, Transport
 from tests.client.scripted_server import CONTINUE, OK, UPLOAD, create_error_response, run_server, send_request
 
 

@@ -10,8 +10,8 @@ import urllib.error
 import urllib.request
 from pathlib import Path
 
-from fedkin.cluster.etcd_process import connect_to_members
-from fedkin.ledger.log import LogTimeoutError, LogTrimmedError, LogUnavailableError
+from fedkin.cluster.etcd.process import connect_to_members
+from fedkin.ledger.log.interface import LogTimeoutError, LogTrimmedError, LogUnavailableError
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 

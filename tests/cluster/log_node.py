@@ -13,9 +13,9 @@ import uvloop
 from aiohttp import web
 
 from fedkin.cluster.config import load_config
-from fedkin.cluster.membership import Membership
-from fedkin.cluster.peers import Peers
-from fedkin.ledger.log import Log, LogTimeoutError, LogTrimmedError, LogUnavailableError
+from fedkin.cluster.membership.membership import Membership
+from fedkin.cluster.network.peers import Peers
+from fedkin.ledger.log.interface import Log, LogTimeoutError, LogTrimmedError, LogUnavailableError
 
 
 def create_application(log: Log, membership: Membership) -> web.Application:

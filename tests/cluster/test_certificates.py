@@ -25,8 +25,8 @@ def load_certificate(config):
 
 def create_cluster(monkeypatch, node_count, validity):
     with monkeypatch.context() as patches:
-        patches.setattr("fedkin.cluster.tls.NODE_VALIDITY", validity)
-        patches.setattr("fedkin.cluster.tls._CLOCK_SKEW_MARGIN", timedelta(days=100))
+        patches.setattr("fedkin.cluster.network.tls.NODE_VALIDITY", validity)
+        patches.setattr("fedkin.cluster.network.tls._CLOCK_SKEW_MARGIN", timedelta(days=100))
         return LocalCluster(node_count, tls=True)
 
 

@@ -13,10 +13,10 @@ import numpy as np
 import pytest
 from prometheus_client import REGISTRY
 
-from fedkin.cluster import channel as channel_module
-from fedkin.cluster.channel import NO_EXTENTS, get_extents
-from fedkin.cluster.libssl import libssl
-from fedkin.cluster.peers import PeerStatus
+from fedkin.cluster.network import channel as channel_module
+from fedkin.cluster.network.channel import NO_EXTENTS, get_extents
+from fedkin.cluster.network.libssl import libssl
+from fedkin.cluster.network.peers import PeerStatus
 from fedkin.testing import LocalCluster
 from tests.cluster.test_transport import Echo, record_logs, start_peers, wait_until
 

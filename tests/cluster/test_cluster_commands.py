@@ -17,8 +17,8 @@ from click.testing import CliRunner
 from fedkin.cli import main
 from fedkin.client.admin import AdminClient
 from fedkin.cluster.config import load_config
+from fedkin.cluster.network.tls import get_host_names
 from fedkin.cluster.provision import ClusterDirectory
-from fedkin.cluster.tls import get_host_names
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.testing import LocalCluster
 from fedkin.testing.local_cluster import NodeStartError

@@ -9,8 +9,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from fedkin.cluster.etcd_election import EarlyElection, choose_successor
-from fedkin.cluster.etcd_process import connect_to_members
+from fedkin.cluster.etcd.election import EarlyElection, choose_successor
+from fedkin.cluster.etcd.process import connect_to_members
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.cluster.log_cluster import LogCluster

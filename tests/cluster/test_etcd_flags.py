@@ -2,9 +2,9 @@
 
 import pytest
 
-from fedkin.cluster.etcd_process import start_etcd
-from fedkin.cluster.etcd_version import find_etcd
-from fedkin.cluster.membership_state import get_etcd_directory
+from fedkin.cluster.etcd.member_state import get_etcd_directory
+from fedkin.cluster.etcd.process import start_etcd
+from fedkin.cluster.etcd.version import find_etcd
 from fedkin.testing import LocalCluster
 
 

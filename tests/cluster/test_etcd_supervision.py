@@ -15,7 +15,7 @@ import msgspec
 import pytest
 
 from fedkin import ConfigurationError
-from fedkin.cluster.etcd_version import EtcdVersion, check_version
+from fedkin.cluster.etcd.version import EtcdVersion, check_version
 from fedkin.testing.local_cluster import NodeStartError
 from tests.cluster.log_cluster import LogCluster
 

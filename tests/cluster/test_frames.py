@@ -8,8 +8,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedkin.cluster.channel import Channel, ProtocolError
-from fedkin.cluster.frames import FrameKind, encode_frame, receive_frame
+from fedkin.cluster.network.channel import Channel, ProtocolError
+from fedkin.cluster.network.frames import FrameKind, encode_frame, receive_frame
 
 MAX_FRAME_BYTES = 200_000
 _contents = st.builds(lambda pattern, count: pattern * count, st.binary(max_size=9), st.integers(0, 3000))

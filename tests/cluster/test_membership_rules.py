@@ -6,10 +6,10 @@ from dataclasses import replace
 
 import pytest
 
-from fedkin.cluster.etcd_leadership import CommitDelays
-from fedkin.cluster.membership_replacement import EtcdMember, get_retired_url, plan_addition, plan_promotion
-from fedkin.cluster.membership_state import StateFile, write_bootstrap_marker
-from fedkin.cluster.membership_witness import WITNESS_TIMEOUT_S, has_enough_witnesses
+from fedkin.cluster.etcd.leadership import CommitDelays
+from fedkin.cluster.etcd.member_state import StateFile, write_bootstrap_marker
+from fedkin.cluster.membership.replacement import EtcdMember, get_retired_url, plan_addition, plan_promotion
+from fedkin.cluster.membership.witness import WITNESS_TIMEOUT_S, has_enough_witnesses
 from fedkin.cluster.provision import ClusterDirectory, create_member
 from fedkin.protocol.errors import ConfigurationError
 

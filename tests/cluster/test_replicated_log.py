@@ -9,10 +9,10 @@ import ssl
 import psutil
 import pytest
 
-from fedkin.cluster.etcd_process import connect_to_members
-from fedkin.cluster.tls import create_authority, issue_certificate
-from fedkin.ledger.etcd_connection import EtcdConnection, EtcdError
-from fedkin.ledger.log import MAX_ENTRY_BYTES, LogTimeoutError, LogTrimmedError, LogUnavailableError
+from fedkin.cluster.etcd.process import connect_to_members
+from fedkin.cluster.network.tls import create_authority, issue_certificate
+from fedkin.ledger.etcd.connection import EtcdConnection, EtcdError
+from fedkin.ledger.log.interface import MAX_ENTRY_BYTES, LogTimeoutError, LogTrimmedError, LogUnavailableError
 from fedkin.testing.node_process import wait_until
 from tests.cluster.log_cluster import LogCluster
 

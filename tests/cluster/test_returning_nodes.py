@@ -6,7 +6,7 @@ import signal
 
 import pytest
 
-from fedkin.cluster.membership_state import lock_data_directory, write_bootstrap_marker
+from fedkin.cluster.etcd.member_state import lock_data_directory, write_bootstrap_marker
 from fedkin.cluster.provision import ClusterDirectory
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.testing.local_cluster import NodeStartError

@@ -3,7 +3,7 @@ import socket
 
 import pytest
 
-from fedkin.cluster.sockets import connect_to_peer, create_peer_listener
+from fedkin.cluster.network.sockets import connect_to_peer, create_peer_listener
 
 
 @pytest.mark.parametrize("host", ["127.0.0.1", "localhost"])

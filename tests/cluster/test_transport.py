@@ -18,10 +18,10 @@ import psutil
 import pytest
 import structlog.testing
 
-from fedkin.cluster import tls, transport
-from fedkin.cluster.endpoint import MAX_UNAUTHENTICATED_COUNT
-from fedkin.cluster.frames import FrameKind, encode_frame
-from fedkin.cluster.peers import PeerError, Peers, PeerStatus
+from fedkin.cluster.network import tls, transport
+from fedkin.cluster.network.endpoint import MAX_UNAUTHENTICATED_COUNT
+from fedkin.cluster.network.frames import FrameKind, encode_frame
+from fedkin.cluster.network.peers import PeerError, Peers, PeerStatus
 from fedkin.testing import LocalCluster
 
 

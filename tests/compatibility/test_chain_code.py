@@ -8,8 +8,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedkin.ledger.chain_placement import PARITY_PART, WHOLE_FRAGMENT_PART, get_part_key, get_placement
-from fedkin.ledger.grid import create_node_mask, get_grid
+from fedkin.ledger.placement.chain import PARITY_PART, WHOLE_FRAGMENT_PART, get_part_key, get_placement
+from fedkin.ledger.placement.grid import create_node_mask, get_grid
 from fedkin.ledger.records import create_attempt_id
 from fedkin.ledger.state import Upload
 from fedkin.protocol.schema import compute_digest

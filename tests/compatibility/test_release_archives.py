@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from fedkin import AuthenticationError, Client
-from fedkin.client.audit import audit_model, audit_uploads
+from fedkin.client.admin.audit import audit_model, audit_uploads
 from fedkin.forecast.agent_state import load_export_record, load_model, load_or_create_secret
 from fedkin.testing import LocalCluster
 from tests.compatibility.fixed_ports import lock_fixed_ports

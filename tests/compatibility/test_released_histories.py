@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from fedkin import AuthenticationError
-from fedkin.client.audit import audit_model, audit_uploads
+from fedkin.client.admin.audit import audit_model, audit_uploads
 from fedkin.client.credentials import load_credentials
 from fedkin.protocol.errors import ExpiredError
 from fedkin.protocol.messages import Receipt

@@ -5,7 +5,7 @@ import tarfile
 
 import pytest
 
-from fedkin.client.audit import audit_model, audit_uploads
+from fedkin.client.admin.audit import audit_model, audit_uploads
 from fedkin.testing import LocalCluster
 from tests.compatibility.fixed_ports import lock_fixed_ports
 from tests.compatibility.write_stuck_fixture import ARCHIVE_PATH, FAULTS

@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from fedkin.client.audit import audit_model, audit_uploads
+from fedkin.client.admin.audit import audit_model, audit_uploads
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.compatibility.test_released_histories import check_cluster

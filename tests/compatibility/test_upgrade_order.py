@@ -7,7 +7,7 @@ import threading
 
 import pytest
 
-from fedkin.client.audit import audit_uploads
+from fedkin.client.admin.audit import audit_uploads
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.compatibility.fixed_ports import lock_fixed_ports

@@ -1,5 +1,6 @@
-"""Writes the clusters that a malformed import has stopped. Run it once, with the source of 2098167.
+"""Writes the clusters that a malformed import has stopped.
 
+It was run once, as it is at commit e2c8342, with the source of 2098167 on PYTHONPATH.
 Each has a federation `chain` with two syncs of each client, and a stuck import of a federation `bad`.
 """
 
@@ -12,8 +13,8 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from fedkin.client.admin import AdminClient
-from fedkin.client.backup_file import read_backup
 from fedkin.client.transfer import back_up_federation, restore_federation
+from fedkin.client.transfer.backup_file import read_backup
 from fedkin.protocol.errors import FedkinError
 from fedkin.testing import LocalCluster
 from fedkin.testing.local_cluster import NodeStartError

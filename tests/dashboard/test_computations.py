@@ -13,7 +13,7 @@ from fedkin.server.dashboard.client_history import MAX_SAMPLED_VERSION_COUNT, Hi
 from fedkin.server.dashboard.client_table import ClientQuery, read_client_table
 from fedkin.server.dashboard.layout import compute_layout
 from fedkin.server.dashboard.outliers import compute_map, find_outliers
-from fedkin.server.metrics import DURATION_BUCKETS_S
+from fedkin.server.monitoring.metrics import DURATION_BUCKETS_S
 from tests.dashboard.pages import create_groups
 
 

@@ -9,7 +9,7 @@ import pytest
 import safetensors.numpy
 
 from fedkin import InvalidRequestError, InvalidUploadError, OutcomeUnknownError
-from fedkin.client.audit import audit_model
+from fedkin.client.admin.audit import audit_model
 from fedkin.protocol.messages import FederationSettings
 from fedkin.testing import LocalCluster
 from tests.client.fixtures import create_federation  # noqa: F401

@@ -8,8 +8,8 @@ from fedkin.attention import Attention, Selection
 from fedkin.cli import main
 from fedkin.ledger.rules import uploads
 from fedkin.protocol.errors import UploadRefusedError
-from fedkin.server import service
 from fedkin.server.holder import holder
+from fedkin.server.operations import service
 from fedkin.server.sync import round as sync_round
 from fedkin.storage.fragments import FragmentStore
 

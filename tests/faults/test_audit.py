@@ -12,8 +12,8 @@ from msgspec.structs import replace
 
 from fedkin.cli import main
 from fedkin.client.admin import AdminClient
-from fedkin.client.audit import iterate_fragment_reports
-from fedkin.client.call import STALL_TIMEOUT_S
+from fedkin.client.admin.audit import iterate_fragment_reports
+from fedkin.client.http.call import STALL_TIMEOUT_S
 from fedkin.protocol.admin import Shard
 from fedkin.protocol.errors import InvalidRequestError
 from fedkin.protocol.messages import LineageEntry, ModelInfo
@@ -103,7 +103,7 @@ def test_unknown_version_is_an_error(cluster: LocalCluster) -> None:
 def test_concurrent_shards_report_each_upload_once(
     cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch, page_size: int
 ) -> None:
-    monkeypatch.setattr("fedkin.client.audit.PAGE_SIZE", page_size)
+    monkeypatch.setattr("fedkin.client.admin.audit.PAGE_SIZE", page_size)
     upload_ids = [report.upload_id for report in iterate_fragment_reports(cluster.admin)]
     assert sorted(upload_ids) == list(range(1, 2 * CLIENT_COUNT + 1))
 
@@ -146,8 +146,8 @@ def test_audit_of_slow_nodes_requests_pages_that_end_before_the_stall_timeout(mo
         upload_ids = range(after_upload_id + 1, 301)[:limit]
         return [SimpleNamespace(upload_id=each, start_position=0) for each in upload_ids]
 
-    monkeypatch.setattr("fedkin.client.audit.time", SimpleNamespace(monotonic=lambda: clock.now))
-    monkeypatch.setattr("fedkin.client.audit.SHARDS_PER_NODE", 1)
+    monkeypatch.setattr("fedkin.client.admin.audit.time", SimpleNamespace(monotonic=lambda: clock.now))
+    monkeypatch.setattr("fedkin.client.admin.audit.SHARDS_PER_NODE", 1)
     status = SimpleNamespace(nodes=[SimpleNamespace(applied_position=1)])
     admin = SimpleNamespace(get_cluster_status=lambda: status, verify_uploads=verify_uploads)
     assert [report.upload_id for report in iterate_fragment_reports(admin)] == list(range(1, 301))

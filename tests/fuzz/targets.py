@@ -16,13 +16,13 @@ import safetensors.numpy
 from fedkin.attention import SKETCH_SIZE, Attention, Sketcher
 from fedkin.attention.blend import blend_parameters
 from fedkin.client.model import parse_model
-from fedkin.client.state import ClientState, StateDirectory
-from fedkin.cluster.channel import Channel, ProtocolError
-from fedkin.cluster.etcd_version import EtcdVersion
-from fedkin.cluster.frames import MAX_FRAME_BYTES, FrameKind, encode_frame
-from fedkin.cluster.membership_witness import ExchangeDiskVersions
+from fedkin.client.sync.state import ClientState, StateDirectory
+from fedkin.cluster.etcd.version import EtcdVersion
+from fedkin.cluster.membership.witness import ExchangeDiskVersions
+from fedkin.cluster.network.channel import Channel, ProtocolError
+from fedkin.cluster.network.frames import MAX_FRAME_BYTES, FrameKind, encode_frame
+from fedkin.cluster.network.transport import InboundConnection
 from fedkin.cluster.snapshots import ReadSnapshot
-from fedkin.cluster.transport import InboundConnection
 from fedkin.ledger.records import FederationRecord, ModelRecord, decode_entry, encode_entry, encode_record
 from fedkin.ledger.state import Federation, FederationDefinition
 from fedkin.protocol.errors import ConfigurationError, FedkinError, InvalidUploadError
@@ -30,9 +30,9 @@ from fedkin.protocol.int8 import Int8Schema
 from fedkin.protocol.messages import FederationSettings, LineageEntry, ModelEnvelope, ModelInfo
 from fedkin.protocol.reference_blend import blend_payloads
 from fedkin.protocol.schema import Schema, compute_digest
-from fedkin.server.admin import _parse_initial_parameters
-from fedkin.server.federations import FederationRuntime
 from fedkin.server.holder.reader import ReadFragments
+from fedkin.server.operations.admin import _parse_initial_parameters
+from fedkin.server.state.federations import FederationRuntime
 from fedkin.server.upgrade.chain_layout import ReadParts
 from fedkin.storage.segments import HEADER_BYTES, Segment
 from tests.cluster.test_frames import parse_stream

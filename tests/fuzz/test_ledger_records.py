@@ -18,7 +18,7 @@ from fedkin.protocol.errors import InvalidRequestError
 from fedkin.protocol.messages import FederationSettings, Location
 from fedkin.protocol.schema import TensorSpec, compute_digest
 from fedkin.protocol.transfer import ChangeLogInfo, ExportCursor, ExportSummary
-from fedkin.server.federations import FederationRegistry
+from fedkin.server.state.federations import FederationRegistry
 from tests.ledger.records import PROFILE, LedgerDriver, create_blend
 
 SEED_COUNT = int(os.environ.get("FEDKIN_FUZZ_SEED_COUNT", "150"))

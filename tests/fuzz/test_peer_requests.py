@@ -12,17 +12,17 @@ import msgspec
 import numpy as np
 import pytest
 
-from fedkin.client.audit import audit_model, audit_uploads
-from fedkin.cluster.channel import get_extents
-from fedkin.cluster.frames import FrameKind, encode_frame
-from fedkin.cluster.peers import PeerError, Peers
-from fedkin.ledger.grid import get_grid
+from fedkin.client.admin.audit import audit_model, audit_uploads
+from fedkin.cluster.network.channel import get_extents
+from fedkin.cluster.network.frames import FrameKind, encode_frame
+from fedkin.cluster.network.peers import PeerError, Peers
+from fedkin.ledger.placement.grid import get_grid
 from fedkin.ledger.records import create_attempt_id
 from fedkin.ledger.replica import open_replica
-from fedkin.server.federations import FederationRuntime
 from fedkin.server.holder.codec import FragmentCodec
 from fedkin.server.holder.frames import UPLOAD_DTYPE
 from fedkin.server.holder.reader import ReadFragments
+from fedkin.server.state.federations import FederationRuntime
 from fedkin.server.upgrade.chain_layout import ReadParts
 from fedkin.testing import LocalCluster
 from tests.cluster.test_transport import Echo, start_peers, wait_until

@@ -12,10 +12,10 @@ from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
 from fedkin import OverloadedError
-from fedkin.client.connections import ConnectionPool
-from fedkin.client.endpoints import create_endpoint
-from fedkin.cluster.libssl import HttpsContext
-from fedkin.cluster.sockets import create_listener
+from fedkin.client.http.connections import ConnectionPool
+from fedkin.client.http.endpoints import create_endpoint
+from fedkin.cluster.network.libssl import HttpsContext
+from fedkin.cluster.network.sockets import create_listener
 from fedkin.server.http.io_thread import IoThread
 from tests.http.raw_client import RawClient, create_body, read_response
 

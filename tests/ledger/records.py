@@ -3,7 +3,7 @@
 from array import array
 
 from fedkin.attention.profiles import PROFILE_SIZE, PROFILE_VERSION
-from fedkin.ledger.grid import get_grid
+from fedkin.ledger.placement.grid import get_grid
 from fedkin.ledger.records import (
     Blend,
     CredentialChange,

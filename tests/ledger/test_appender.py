@@ -4,9 +4,9 @@ import asyncio
 
 import pytest
 
-from fedkin.ledger import appender as appender_module
-from fedkin.ledger.appender import Appender
-from fedkin.ledger.log import LogTimeoutError, LogUnavailableError
+from fedkin.ledger.log import appender as appender_module
+from fedkin.ledger.log.appender import Appender
+from fedkin.ledger.log.interface import LogTimeoutError, LogUnavailableError
 from fedkin.ledger.records import DeletionRecord, decode_entry
 from fedkin.protocol.errors import OutcomeUnknownError, UnavailableError
 

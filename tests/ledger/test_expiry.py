@@ -11,8 +11,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from fedkin.ledger import retention
 from fedkin.ledger.records import CredentialChange, CredentialRecord, SettingsRecord
+from fedkin.ledger.rules import retention
 from fedkin.ledger.state import create_state
 from fedkin.ledger.state_machine import StateMachine
 from tests.ledger.records import CLIENT_IDS, LedgerDriver

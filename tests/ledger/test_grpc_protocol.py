@@ -9,7 +9,7 @@ import h2.events
 import h2.settings
 import pytest
 
-from fedkin.ledger.grpc_protocol import STREAM_WINDOW_BYTES, GrpcError, GrpcProtocol, encode_headers
+from fedkin.ledger.etcd.grpc_protocol import STREAM_WINDOW_BYTES, GrpcError, GrpcProtocol, encode_headers
 
 HEADERS = encode_headers([(":method", "POST"), (":scheme", "http"), (":path", "/echo"), (":authority", "a")])
 

@@ -5,11 +5,11 @@ import contextlib
 
 import pytest
 
-from fedkin.ledger.barrier import ReadBarrier
-from fedkin.ledger.etcd_connection import EtcdError
-from fedkin.ledger.etcd_selector import MemberSelector
-from fedkin.ledger.etcd_timeouts import EtcdTimeouts
-from fedkin.ledger.log import LogUnavailableError
+from fedkin.ledger.etcd.connection import EtcdError
+from fedkin.ledger.etcd.selector import MemberSelector
+from fedkin.ledger.etcd.timeouts import EtcdTimeouts
+from fedkin.ledger.log.barrier import ReadBarrier
+from fedkin.ledger.log.interface import LogUnavailableError
 
 
 class Member:

@@ -18,7 +18,7 @@ from fedkin.ledger.records import (
     encode_entry,
     encode_record,
 )
-from fedkin.ledger.retention import add_time_mark, find_time_mark
+from fedkin.ledger.rules.retention import add_time_mark, find_time_mark
 from fedkin.ledger.sequences import MAX_RANGE_COUNT, add_sequence, contains_sequence
 from fedkin.ledger.state import TimeMark, create_state
 from fedkin.ledger.state_machine import StateMachine

@@ -8,7 +8,7 @@ from pathlib import Path
 from prometheus_client import Counter
 
 from fedkin.cli import main
-from fedkin.cluster.peers import PeerError, Peers
+from fedkin.cluster.network.peers import PeerError, Peers
 from fedkin.server.holder.catch_up import CatchUp
 from fedkin.server.holder.holder import Holder
 from fedkin.server.holder.reader import ReadFragments, UploadReader

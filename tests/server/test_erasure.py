@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-from fedkin.client.audit import audit_model, audit_uploads
+from fedkin.client.admin.audit import audit_model, audit_uploads
 from fedkin.client.client import Client
 from fedkin.ledger import state
 from fedkin.ledger.database.damage import decode_row
@@ -23,11 +23,12 @@ PATTERN_BYTES = 32
 NODE_SCRIPT = """
 import sys
 from fedkin.cli import main
-from fedkin.ledger import retention
-from fedkin.server import admin, node
+from fedkin.ledger.rules import retention
+from fedkin.server.operations import admin
+from fedkin.server import node
 retention.MAX_ATTEMPT_AGE_S = 4
 admin.MAX_FEDERATION_COUNT = 4
-if etcd_purge := sys.modules.get("fedkin.cluster.etcd_purge"):
+if etcd_purge := sys.modules.get("fedkin.cluster.etcd.purge"):
     etcd_purge._STEP_INTERVAL_S = 0.02
 main()
 """

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from fedkin.client.audit import audit_model, audit_uploads
+from fedkin.client.admin.audit import audit_model, audit_uploads
 from fedkin.protocol.errors import AuthenticationError, ConflictError, NotFoundError
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
@@ -18,7 +18,7 @@ CLIENT_COUNT = 4
 LAYOUT_LOGGING_NODE = """
 import os
 from fedkin.cli import main
-from fedkin.server import federations
+from fedkin.server.state import federations
 federations.FederationRuntime.__del__ = lambda self: os.write(2, b"layout freed\\n")
 main()
 """

@@ -10,7 +10,7 @@ from unittest.mock import ANY
 import numpy as np
 import pytest
 
-from fedkin.ledger.grid import create_node_mask, get_grid
+from fedkin.ledger.placement.grid import create_node_mask, get_grid
 from fedkin.ledger.state import Upload
 from fedkin.protocol.errors import UploadRefusedError
 from fedkin.server.holder.codec import FragmentCodec

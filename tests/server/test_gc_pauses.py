@@ -2,7 +2,7 @@ import asyncio
 import gc
 import weakref
 
-from fedkin.server import gc_pauses
+from fedkin.server.runtime import gc_pauses
 
 
 class Cycle:

@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from faults.injector import Injector
-from fedkin.client.audit import audit_model, audit_uploads
+from fedkin.client.admin.audit import audit_model, audit_uploads
 from fedkin.protocol.completeness import has_all_neighbors
 from fedkin.protocol.errors import ExpiredError
 from fedkin.testing import LocalCluster

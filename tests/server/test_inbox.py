@@ -15,8 +15,8 @@ import pytest
 from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
-from fedkin.cluster import channel as channel_module
-from fedkin.cluster.channel import NO_EXTENTS, Channel, get_extents
+from fedkin.cluster.network import channel as channel_module
+from fedkin.cluster.network.channel import NO_EXTENTS, Channel, get_extents
 from fedkin.protocol.schema import MAX_PAYLOAD_BYTES
 from fedkin.server.holder.codec import EncodedFragments
 from fedkin.server.holder.frames import MAX_ROUND_ROWS, UPLOAD_DTYPE, StoreRequest

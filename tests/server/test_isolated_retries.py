@@ -9,10 +9,10 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from fedkin.protocol.errors import AuthenticationError, ModelPendingError, NotFoundError, UnavailableError
-from fedkin.server.authentication import Caller, get_client
-from fedkin.server.federations import FederationRegistry
-from fedkin.server.models import ModelReader
-from fedkin.server.service import SyncService
+from fedkin.server.operations.models import ModelReader
+from fedkin.server.operations.service import SyncService
+from fedkin.server.state.authentication import Caller, get_client
+from fedkin.server.state.federations import FederationRegistry
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.http.raw_client import RawClient, create_body, create_parameters
@@ -77,7 +77,7 @@ def test_deletion_after_authentication_invalidates_only_a_client_token(generatio
 
 async def test_node_with_a_quorum_refuses_a_read_instead_of_answering_it_with_an_older_model(monkeypatch):
     client = SimpleNamespace(version=3, has_erased_input=False)
-    monkeypatch.setattr("fedkin.server.models.get_client", lambda context, caller: (None, client))
+    monkeypatch.setattr("fedkin.server.operations.models.get_client", lambda context, caller: (None, client))
     ledger = SimpleNamespace(wait_until_current=AsyncMock(), confirmed_at=time.monotonic())
     context = SimpleNamespace(
         ledger=ledger, peers=Mock(), has_peer_quorum=True, config=SimpleNamespace(max_stale_read_s=60)

@@ -2,7 +2,7 @@ import re
 import sys
 from collections import Counter
 
-from fedkin.client.audit import audit_model
+from fedkin.client.admin.audit import audit_model
 from fedkin.testing import LocalCluster
 from tests.server.test_sync_service import Fleet
 

@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
-from fedkin.client.audit import audit_uploads
+from fedkin.client.admin.audit import audit_uploads
 from fedkin.protocol.errors import ExpiredError
 from fedkin.server.holder.catch_up import CatchUp
 from fedkin.server.holder.reader import UploadLostError

@@ -6,13 +6,13 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedkin.ledger.grid import get_grid
-from fedkin.ledger.retention import MAX_ATTEMPT_AGE_S
-from fedkin.server.federations import FederationRegistry
+from fedkin.compiled.memory import copy_ranges, get_row_addresses
+from fedkin.ledger.placement.grid import get_grid
+from fedkin.ledger.rules.retention import MAX_ATTEMPT_AGE_S
 from fedkin.server.holder.cache import SliceCache, get_target_count
 from fedkin.server.holder.caches import SliceCaches
 from fedkin.server.holder.frames import UPLOAD_DTYPE
-from fedkin.storage.memory import copy_ranges, get_row_addresses
+from fedkin.server.state.federations import FederationRegistry
 from tests.ledger.records import LedgerDriver
 from tests.storage.stores import create_keys
 

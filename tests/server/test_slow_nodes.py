@@ -8,7 +8,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from fedkin.cluster.slow_nodes import find_slow_nodes
+from fedkin.cluster.network.slow_nodes import find_slow_nodes
 from fedkin.server.sync.links import Call, Links
 from fedkin.testing.node_process import wait_until
 

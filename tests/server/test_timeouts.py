@@ -4,12 +4,12 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from fedkin.client.call import STALL_TIMEOUT_S
-from fedkin.client.transport import DEFAULT_TIMEOUT_S
-from fedkin.cluster.peers import HEARTBEAT_INTERVAL_S, RECONNECT_TICK_COUNT
-from fedkin.ledger.appender import COMMIT_TIMEOUT_S
+from fedkin.client.http.call import STALL_TIMEOUT_S
+from fedkin.client.http.transport import DEFAULT_TIMEOUT_S
+from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S, RECONNECT_TICK_COUNT
 from fedkin.ledger.ledger import READ_TIMEOUT_S
-from fedkin.ledger.retention import MAX_ATTEMPT_AGE_S
+from fedkin.ledger.log.appender import COMMIT_TIMEOUT_S
+from fedkin.ledger.rules.retention import MAX_ATTEMPT_AGE_S
 from fedkin.protocol.schema import MAX_PAYLOAD_BYTES
 from fedkin.server import timeouts
 from fedkin.server.sync.coordinator import MAX_ROUND_BYTES

@@ -3,7 +3,7 @@
 import asyncio
 from types import SimpleNamespace
 
-from fedkin.cluster.peers import PeerStatus
+from fedkin.cluster.network.peers import PeerStatus
 from fedkin.ledger.state import create_state
 from fedkin.server.maintenance import ledger_tasks
 

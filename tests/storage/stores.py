@@ -5,11 +5,10 @@ import random
 import numpy as np
 import pytest
 
-from fedkin.attention.blend import get_address
+from fedkin.compiled.memory import copy_ranges, get_address
 from fedkin.protocol.schema import view_bytes
 from fedkin.storage.fragments import FragmentStore
 from fedkin.storage.key_table import KEY_DTYPE
-from fedkin.storage.memory import copy_ranges
 from fedkin.storage.records import RecordBatch
 
 FRAGMENT_SIZE = 5056

@@ -5,8 +5,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from fedkin.compiled.memory import get_row_addresses
 from fedkin.storage.erasure import SYMBOL_ALIGNMENT_BYTES, convert_symbols
-from fedkin.storage.memory import get_row_addresses
 from tests.compatibility.chain_code import encode_symbols
 
 

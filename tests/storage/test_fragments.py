@@ -15,7 +15,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedkin.cluster.channel import get_extents
+from fedkin.cluster.network.channel import get_extents
 from fedkin.server.holder.codec import EncodedFragments
 from fedkin.server.holder.frames import UPLOAD_DTYPE
 from fedkin.server.holder.inbox import Inbox

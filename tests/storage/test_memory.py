@@ -3,8 +3,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from xxhash import xxh64_intdigest
 
-from fedkin.attention.blend import get_address
-from fedkin.storage.memory import BLOCK_BYTES, allocate_aligned, compute_checksum, copy_ranges
+from fedkin.compiled.memory import BLOCK_BYTES, allocate_aligned, compute_checksum, copy_ranges, get_address
 
 DATA = np.random.default_rng(0).integers(256, size=2**20, dtype=np.uint8)
 

@@ -4,7 +4,7 @@ import msgspec
 from msgspec.structs import replace
 
 from faults.workload import Workload
-from fedkin.client.backup_file import read_backup, write_backup
+from fedkin.client.transfer.backup_file import read_backup, write_backup
 from fedkin.ledger.state import Client, Model
 from fedkin.protocol.transfer import PageRows, UploadBatch
 

@@ -7,9 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from msgspec.structs import replace
 
-from fedkin.client import transfer
-from fedkin.client.audit import audit_model, audit_uploads
-from fedkin.client.backup_file import read_backup
+from fedkin.client.admin.audit import audit_model, audit_uploads
+from fedkin.client.transfer import operations as transfer
+from fedkin.client.transfer.backup_file import read_backup
 from fedkin.protocol.errors import ExpiredError, FedkinError, InvalidRequestError
 from fedkin.protocol.transfer import ExportDefinition, PageRows, PhaseChange, UploadBatch
 from fedkin.testing import LocalCluster

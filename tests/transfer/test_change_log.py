@@ -2,8 +2,8 @@
 
 import json
 
-from fedkin.client.change_log import read_change_log
-from fedkin.client.missing_changes import find_missing_changes
+from fedkin.client.admin.change_log import read_change_log
+from fedkin.client.admin.missing_changes import find_missing_changes
 from fedkin.protocol.admin import ClientSummary
 from fedkin.protocol.transfer import PhaseStatus
 

@@ -7,8 +7,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedkin import Client
-from fedkin.client import transfer
 from fedkin.client.admin import AdminClient
+from fedkin.client.transfer import operations as transfer
 from fedkin.protocol.errors import AuthenticationError, ConflictError, UploadRefusedError
 from fedkin.protocol.names import hash_token
 from fedkin.testing import LocalCluster

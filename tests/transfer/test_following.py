@@ -5,7 +5,7 @@ import pytest
 from faults.workload import Workload
 from fedkin import Client
 from fedkin.client.credentials import Credentials
-from fedkin.client.following import merge_endpoints
+from fedkin.client.sync.following import merge_endpoints
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import reserve_port
 

@@ -8,8 +8,8 @@ import pytest
 from faults.checker import check_history
 from faults.fleet import RecordingFleet
 from faults.workload import Workload
-from fedkin.client import page_streams
-from fedkin.client.audit import audit_model, audit_uploads
+from fedkin.client.admin.audit import audit_model, audit_uploads
+from fedkin.client.transfer import page_streams
 from fedkin.protocol.errors import ConflictError, ExpiredError, FederationMovedError, UploadRefusedError
 from fedkin.protocol.messages import Location
 from fedkin.protocol.transfer import PhaseChange

@@ -9,7 +9,7 @@ import pytest
 from faults.workload import Workload
 from fedkin import Client
 from fedkin.client.admin import AdminClient
-from fedkin.client.audit import audit_model, audit_uploads
+from fedkin.client.admin.audit import audit_model, audit_uploads
 from fedkin.client.transfer import back_up_federation, restore_federation
 from fedkin.protocol.errors import AuthenticationError, ExpiredError, FedkinError
 from fedkin.testing import LocalCluster

@@ -12,13 +12,12 @@ from typing import Any
 
 import numba
 import numpy as np
-from numba import types
-from numba.extending import intrinsic
 from numba.np.unsafe.ndarray import to_fixed_tuple
 from numpy.typing import NDArray
 
 from fedkin.attention.int8_blend import blend_blocks
-from fedkin.attention.kernel_cache import IS_CACHE_WRITABLE
+from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
+from fedkin.compiled.memory import get_address, view_memory
 from fedkin.protocol.int8 import BLOCK_BYTES, Int8Schema
 from fedkin.protocol.schema import DTYPES, FLOAT_LIMITS, Buffer, Bytes, Schema, view_bytes
 
@@ -116,28 +115,6 @@ def blend_parameters(schema: Schema, payloads: Sequence[Buffer], weights: Sequen
 def _get_table(dtype_name: str) -> NDArray[np.float32]:
     """Return the value of every bit pattern of a 16-bit float type, which numba cannot read itself."""
     return np.arange(2**16, dtype=np.uint16).view(DTYPES[dtype_name]).astype(np.float32)
-
-
-# The signatures reject strided arrays, whose address would not describe their content.
-@numba.njit(
-    [(types.Array(types.uint8, 1, "C", readonly=is_readonly),) for is_readonly in (False, True)],
-    cache=IS_CACHE_WRITABLE,
-)
-def get_address(array: Bytes) -> int:
-    return array.ctypes.data
-
-
-@intrinsic
-def _cast_to_pointer(typing_context: Any, address: Any) -> Any:
-    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        return builder.inttoptr(arguments[0], context.get_value_type(types.voidptr))
-
-    return types.voidptr(address), generate_code
-
-
-@numba.njit(inline="always")
-def view_memory(address: int, offset: int, count: int, dtype: Any) -> Any:
-    return numba.carray(_cast_to_pointer(np.intp(address) + offset), count, dtype)  # type: ignore[attr-defined, call-arg]
 
 
 @numba.njit

@@ -11,8 +11,8 @@ import numba
 import numpy as np
 from numpy.typing import NDArray
 
-from fedkin.attention.kernel_cache import IS_CACHE_WRITABLE
-from fedkin.attention.vectors import (
+from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
+from fedkin.compiled.vectors import (
     add_product,
     clip_vector,
     convert_vector,

@@ -11,8 +11,8 @@ import numba
 import numpy as np
 from numpy.typing import NDArray
 
-from fedkin.attention.kernel_cache import IS_CACHE_WRITABLE
-from fedkin.attention.vectors import CACHE_LINE_SIZE, LANE_COUNT, add_product, load_vector, store_vector
+from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
+from fedkin.compiled.vectors import CACHE_LINE_SIZE, LANE_COUNT, add_product, load_vector, store_vector
 
 Float64Array: TypeAlias = NDArray[np.float64]
 Float32Array: TypeAlias = NDArray[np.float32]

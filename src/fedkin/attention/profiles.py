@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from fedkin.attention.kernels import compile_kernel, compute_dot, quantize_vector
 from fedkin.attention.sketch import SKETCH_SIZE, Sketch
-from fedkin.attention.vectors import count_bits
+from fedkin.compiled.vectors import count_bits
 
 PROFILE_VERSION = 2
 LINK_COUNT = 16

@@ -12,9 +12,9 @@ import numpy as np
 from numba.np.numpy_support import carray
 from numpy.typing import NDArray
 
-from fedkin.attention.kernel_cache import IS_CACHE_WRITABLE
 from fedkin.attention.kernels import Float32Array, Float64Array, Indexes, compile_kernel
-from fedkin.attention.vectors import (
+from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
+from fedkin.compiled.vectors import (
     CACHE_LINE_SIZE,
     add_product,
     convert_to_pointer,

@@ -14,7 +14,7 @@ from fedkin.attention.kernels import Float64Array, compile_kernel, find_smallest
 from fedkin.attention.profiles import LINK_COUNT, PROFILE_SIZE, ClientIndexes, Profile, Profiles
 from fedkin.attention.sketch import SKETCH_SIZE, Sketch
 from fedkin.attention.table import CODE_BLOCK_SIZE, CODE_SIZE, RECENT_UPLOAD_COUNT, TableArrays, fold_sketch
-from fedkin.attention.vectors import CACHE_LINE_SIZE, prefetch_line
+from fedkin.compiled.vectors import CACHE_LINE_SIZE, prefetch_line
 
 # Numba compiles a kernel once more for each integer type and each literal that it is called with.
 _convert_integer: Any = np.int64

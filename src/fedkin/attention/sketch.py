@@ -11,7 +11,6 @@ import numba
 import numpy as np
 from numpy.typing import NDArray
 
-from fedkin.attention.kernel_cache import IS_CACHE_WRITABLE
 from fedkin.attention.kernels import Float32Array, Indexes
 from fedkin.attention.projection import (
     FLOAT_FORMATS,
@@ -24,6 +23,7 @@ from fedkin.attention.projection import (
     compute_sketches,
     project_floats,
 )
+from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
 from fedkin.protocol.errors import InvalidUploadError
 from fedkin.protocol.int8 import BLOCK_BYTES, BLOCK_HEADER_BYTES, VALUES_PER_BLOCK, Int8Schema
 from fedkin.protocol.schema import DTYPES, FLOAT_DTYPES, Buffer, Bytes, Schema, TensorSpec, view_bytes

@@ -4,9 +4,9 @@ import sys
 
 import click
 
-from fedkin.cli.admin_options import json_option, pass_admin_client, print_json, print_table
+from fedkin.cli.options.admin import json_option, pass_admin_client, print_json, print_table
 from fedkin.client.admin import AdminClient
-from fedkin.client.audit import audit_model, audit_uploads
+from fedkin.client.admin.audit import audit_model, audit_uploads
 
 
 @click.group("audit")

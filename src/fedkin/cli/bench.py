@@ -9,9 +9,9 @@ from typing import IO, Any
 import click
 import msgspec
 
-from fedkin.cli.bench_options import add_load_options, list_failing_nodes
-from fedkin.cli.parameter_types import EXISTING_FILE, POSITIVE_INTEGER
-from fedkin.client.admin_file import load_admin_file
+from fedkin.cli.options.bench import add_load_options, list_failing_nodes
+from fedkin.cli.options.parameter_types import EXISTING_FILE, POSITIVE_INTEGER
+from fedkin.client.admin.admin_file import load_admin_file
 from fedkin.protocol.messages import FederationSettings
 from fedkin.simulation.burst.report import create_report, format_report
 from fedkin.simulation.burst.results import RunResult, merge_results

@@ -9,7 +9,8 @@ import click
 import msgspec
 
 from fedkin.attention.signals import compute_signals
-from fedkin.cli.admin_options import (
+from fedkin.cli.client_list import read_client_ids
+from fedkin.cli.options.admin import (
     choose_client_route,
     client_route_options,
     format_time,
@@ -18,11 +19,10 @@ from fedkin.cli.admin_options import (
     print_json,
     print_table,
 )
-from fedkin.cli.client_list import read_client_ids
-from fedkin.cli.parameter_types import DIRECTORY_PATH, EXISTING_FILE
+from fedkin.cli.options.parameter_types import DIRECTORY_PATH, EXISTING_FILE
 from fedkin.client.admin import AdminClient
+from fedkin.client.admin.enrollment import enroll_into_directory, lock_directory, rotate_into_directory
 from fedkin.client.credentials import Credentials
-from fedkin.client.enrollment import enroll_into_directory, lock_directory, rotate_into_directory
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.names import generate_token
 

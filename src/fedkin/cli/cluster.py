@@ -8,14 +8,14 @@ from urllib.parse import urlsplit
 
 import click
 
-from fedkin.cli.admin_options import json_option, pass_admin_client, print_json, print_table
-from fedkin.cli.parameter_types import DIRECTORY_PATH
+from fedkin.cli.options.admin import json_option, pass_admin_client, print_json, print_table
+from fedkin.cli.options.parameter_types import DIRECTORY_PATH
 from fedkin.client.admin import AdminClient
-from fedkin.client.change_log import get_change_log_path
-from fedkin.client.change_tracker import RolledBackError
+from fedkin.client.admin.change_log import get_change_log_path
+from fedkin.client.admin.change_tracker import RolledBackError
 from fedkin.cluster.config import Member, is_loopback, load_config
-from fedkin.cluster.local_nodes import LocalNodes
-from fedkin.cluster.membership_state import write_bootstrap_marker
+from fedkin.cluster.etcd.member_state import write_bootstrap_marker
+from fedkin.cluster.local.nodes import LocalNodes
 from fedkin.cluster.provision import ClusterDirectory, create_member
 from fedkin.protocol.errors import ConfigurationError, NotFoundError
 from fedkin.protocol.files import write_atomically

@@ -4,8 +4,8 @@ from pathlib import Path
 
 import click
 
-from fedkin.cli.output_directory import create_output_directory
-from fedkin.cli.parameter_types import DIRECTORY_PATH
+from fedkin.cli.options.output_directory import create_output_directory
+from fedkin.cli.options.parameter_types import DIRECTORY_PATH
 from fedkin.simulation.demo.run import run_demo
 from fedkin.simulation.retail import DEFAULT_STORE_COUNT
 

@@ -8,9 +8,9 @@ from pathlib import Path
 
 import click
 
-from fedkin.cli.holiday_option import pass_holiday_region
-from fedkin.cli.output_directory import create_output_directory
-from fedkin.cli.parameter_types import DIRECTORY_PATH, EXISTING_FILE, POSITIVE_INTEGER
+from fedkin.cli.options.holidays import pass_holiday_region
+from fedkin.cli.options.output_directory import create_output_directory
+from fedkin.cli.options.parameter_types import DIRECTORY_PATH, EXISTING_FILE, POSITIVE_INTEGER
 from fedkin.forecast.sales.options import DateOrder
 from fedkin.simulation.evaluation.comparison import LIGHTGBM_METHOD, METHODS, SIMPLE_BASELINES
 from fedkin.simulation.evaluation.fleets import FLEETS, LARGE_FLEETS, create_fleet

@@ -9,11 +9,11 @@ import click
 import msgspec
 
 from fedkin.cli import transfer
-from fedkin.cli.admin_options import json_option, pass_admin_client, print_json, print_table
 from fedkin.cli.catalog import create_forecaster_parameters, register_appended_products
-from fedkin.cli.parameter_types import EXISTING_FILE
-from fedkin.cli.settings_options import pass_settings
-from fedkin.cli.table_options import pass_catalog_options
+from fedkin.cli.options.admin import json_option, pass_admin_client, print_json, print_table
+from fedkin.cli.options.parameter_types import EXISTING_FILE
+from fedkin.cli.options.settings import pass_settings
+from fedkin.cli.options.tables import pass_catalog_options
 from fedkin.client.admin import AdminClient
 from fedkin.protocol.errors import ConfigurationError, InvalidUploadError
 from fedkin.protocol.messages import (

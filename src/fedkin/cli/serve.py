@@ -7,7 +7,7 @@ from pathlib import Path
 import click
 import msgspec
 
-from fedkin.cli.parameter_types import FILE_PATH
+from fedkin.cli.options.parameter_types import FILE_PATH
 from fedkin.cluster.config import choose_listen_host, load_config
 
 # By default malloc maps each model-sized buffer again and faults in every 4 KiB page. These settings reuse

@@ -12,9 +12,9 @@ import click
 import msgspec
 import numpy as np
 
-from fedkin.cli.admin_options import pass_admin_client
-from fedkin.cli.output_directory import create_output_directory
-from fedkin.cli.parameter_types import DIRECTORY_PATH, EXISTING_FILE, POSITIVE_INTEGER
+from fedkin.cli.options.admin import pass_admin_client
+from fedkin.cli.options.output_directory import create_output_directory
+from fedkin.cli.options.parameter_types import DIRECTORY_PATH, EXISTING_FILE, POSITIVE_INTEGER
 from fedkin.client.admin import AdminClient
 from fedkin.forecast.model import ModelSize
 from fedkin.forecast.sales.options import DateOrder

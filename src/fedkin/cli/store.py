@@ -8,11 +8,11 @@ from typing import TYPE_CHECKING, Any
 
 import click
 
-from fedkin.cli.holiday_option import pass_holiday_region
-from fedkin.cli.parameter_types import DIRECTORY_PATH, EXISTING_FILE, FILE_PATH
+from fedkin.cli.options.holidays import pass_holiday_region
+from fedkin.cli.options.parameter_types import DIRECTORY_PATH, EXISTING_FILE, FILE_PATH
+from fedkin.cli.options.tables import SalesReader, pass_catalog_options, pass_sales_reader
 from fedkin.cli.store_inspect import inspect_sales
 from fedkin.cli.store_schedule import repeat_without_once
-from fedkin.cli.table_options import SalesReader, pass_catalog_options, pass_sales_reader
 from fedkin.forecast.sharing import DEFAULT_SHARED_FRACTION
 
 if TYPE_CHECKING:

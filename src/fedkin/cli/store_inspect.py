@@ -5,8 +5,8 @@ from typing import Any
 
 import click
 
-from fedkin.cli.parameter_types import EXISTING_FILE, FILE_PATH
-from fedkin.cli.table_options import SalesReader, pass_catalog_options, pass_sales_reader
+from fedkin.cli.options.parameter_types import EXISTING_FILE, FILE_PATH
+from fedkin.cli.options.tables import SalesReader, pass_catalog_options, pass_sales_reader
 
 
 @click.command("inspect")

@@ -17,7 +17,7 @@ from typing import Any, NoReturn
 
 import click
 
-from fedkin.cli.table_options import Command
+from fedkin.cli.options.tables import Command
 
 INTERVAL_JITTER = 0.2
 _ALLOCATOR_SETTINGS = {

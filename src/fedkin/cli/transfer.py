@@ -4,7 +4,7 @@ from pathlib import Path
 
 import click
 
-from fedkin.cli.admin_options import (
+from fedkin.cli.options.admin import (
     choose_client_route,
     client_route_options,
     format_time,
@@ -13,19 +13,19 @@ from fedkin.cli.admin_options import (
     print_json,
     print_table,
 )
-from fedkin.cli.parameter_types import EXISTING_FILE, FILE_PATH
+from fedkin.cli.options.parameter_types import EXISTING_FILE, FILE_PATH
 from fedkin.client.admin import AdminClient
-from fedkin.client.backup_check import check_backup
-from fedkin.client.backup_file import is_backup
-from fedkin.client.change_log import LogContent, read_change_log
-from fedkin.client.missing_changes import MissingChanges
-from fedkin.client.page_streams import describe_lost_upload
+from fedkin.client.admin.change_log import LogContent, read_change_log
+from fedkin.client.admin.missing_changes import MissingChanges
 from fedkin.client.transfer import (
     back_up_federation,
     cancel_move,
     move_federation,
     restore_federation,
 )
+from fedkin.client.transfer.backup_check import check_backup
+from fedkin.client.transfer.backup_file import is_backup
+from fedkin.client.transfer.page_streams import describe_lost_upload
 from fedkin.protocol.admin import RestoreGap
 from fedkin.protocol.errors import ConfigurationError, FedkinError, InvalidRequestError
 from fedkin.protocol.transfer import ExportSummary

@@ -11,14 +11,19 @@ from typing import Self
 from numpy.typing import ArrayLike
 
 from fedkin.client.credentials import Credentials, load_credentials
-from fedkin.client.following import FollowingTransport
+from fedkin.client.http.transport import DEFAULT_TIMEOUT_S, Request, Response, decode_json
 from fedkin.client.model import Model
-from fedkin.client.model_cache import ModelCache
-from fedkin.client.own_rows import OwnRows
 from fedkin.client.parameters import convert_to_arrays
-from fedkin.client.state import StateDirectory
-from fedkin.client.transport import DEFAULT_TIMEOUT_S, Request, Response, decode_json
-from fedkin.client.verification import check_receipt, check_status, parse_any_version, parse_current_model
+from fedkin.client.sync.following import FollowingTransport
+from fedkin.client.sync.model_cache import ModelCache
+from fedkin.client.sync.own_rows import OwnRows
+from fedkin.client.sync.state import StateDirectory
+from fedkin.client.sync.verification import (
+    check_receipt,
+    check_status,
+    parse_any_version,
+    parse_current_model,
+)
 from fedkin.protocol.errors import (
     EncodingRequiredError,
     ExpiredError,

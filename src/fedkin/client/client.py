@@ -10,9 +10,9 @@ from numpy.typing import ArrayLike
 
 from fedkin.client.async_client import AsyncClient
 from fedkin.client.credentials import Credentials, load_credentials
-from fedkin.client.event_loop import get_background_loop, run_blocking
+from fedkin.client.http.event_loop import get_background_loop, run_blocking
+from fedkin.client.http.transport import DEFAULT_TIMEOUT_S
 from fedkin.client.model import Model
-from fedkin.client.transport import DEFAULT_TIMEOUT_S
 from fedkin.protocol.messages import ClientStatus, LineageEntry, Receipt
 
 

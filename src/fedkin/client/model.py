@@ -5,8 +5,8 @@ from dataclasses import dataclass, field
 
 import msgspec
 
+from fedkin.client.http.transport import decode_json
 from fedkin.client.schemas import get_schema
-from fedkin.client.transport import decode_json
 from fedkin.protocol.errors import EncodingRequiredError, InvalidUploadError, UnavailableError
 from fedkin.protocol.int8 import ENCODING_KEY
 from fedkin.protocol.messages import LineageEntry, ModelEnvelope, Receipt

@@ -9,7 +9,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 from fedkin.cluster.config import Host, Member, NodeConfig, load_config, read_config_file
-from fedkin.cluster.tls import KeyPair, create_authority, get_host_names, issue_certificate
+from fedkin.cluster.network.tls import KeyPair, create_authority, get_host_names, issue_certificate
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.files import create_directory, write_atomically
 from fedkin.protocol.names import generate_token, hash_token

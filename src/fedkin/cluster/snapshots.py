@@ -13,7 +13,7 @@ import blake3
 import msgspec
 import structlog
 
-from fedkin.cluster.peers import PeerError, Peers, PeerStatus
+from fedkin.cluster.network.peers import PeerError, Peers, PeerStatus
 from fedkin.ledger.database.history import HistoryGap
 from fedkin.ledger.replica import Replica
 from fedkin.protocol.errors import ConfigurationError

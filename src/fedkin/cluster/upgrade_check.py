@@ -9,12 +9,12 @@ from contextlib import closing
 
 import structlog
 
-from fedkin.cluster.channel import ChannelGroup
 from fedkin.cluster.config import NodeConfig
-from fedkin.cluster.endpoint import HANDSHAKE_TIMEOUT_S, Endpoint
-from fedkin.cluster.frames import PROTOCOL_VERSION
-from fedkin.cluster.membership_state import read_protocol_version
-from fedkin.cluster.sockets import connect_to_peer
+from fedkin.cluster.etcd.member_state import read_protocol_version
+from fedkin.cluster.network.channel import ChannelGroup
+from fedkin.cluster.network.endpoint import HANDSHAKE_TIMEOUT_S, Endpoint
+from fedkin.cluster.network.frames import PROTOCOL_VERSION
+from fedkin.cluster.network.sockets import connect_to_peer
 
 CHANNEL_NAME = "upgrade-check"
 """Its handshake shows that the peer has this node's protocol version. It carries no data."""

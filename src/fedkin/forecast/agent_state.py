@@ -13,7 +13,7 @@ import msgspec
 
 from fedkin.client.client import Client
 from fedkin.client.credentials import Credentials
-from fedkin.client.state import ForeignStateError
+from fedkin.client.sync.state import ForeignStateError
 from fedkin.forecast.completeness import ExportRecord
 from fedkin.forecast.sharing import SECRET_SIZE_BYTES
 from fedkin.protocol.errors import ConfigurationError, FedkinError, InvalidUploadError

@@ -9,9 +9,9 @@ from typing import Protocol
 
 import structlog
 
-from fedkin.ledger.appender import Appender
-from fedkin.ledger.barrier import ReadBarrier
-from fedkin.ledger.log import Log, LogTrimmedError
+from fedkin.ledger.log.appender import Appender
+from fedkin.ledger.log.barrier import ReadBarrier
+from fedkin.ledger.log.interface import Log, LogTrimmedError
 from fedkin.ledger.outcomes import Outcome, Verdict
 from fedkin.ledger.records import Record, decode_entry
 from fedkin.ledger.replica import Replica

@@ -24,8 +24,8 @@ from fedkin.ledger.records import (
     UploadRecord,
 )
 from fedkin.ledger.rules import erasure, federations, imports, lifecycle, nodes, uploads
+from fedkin.ledger.rules.validation import VALIDATION_ERRORS, check_record
 from fedkin.ledger.state import LedgerState
-from fedkin.ledger.validation import VALIDATION_ERRORS, check_record
 
 _logger = structlog.get_logger()
 

@@ -8,7 +8,7 @@ import numba
 import numpy as np
 
 from fedkin.attention import Sketcher, compile_attention_kernels
-from fedkin.attention.kernel_cache import IS_CACHE_WRITABLE
+from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
 from fedkin.protocol.file_lock import FileLock
 from fedkin.protocol.int8 import Int8Schema
 from fedkin.protocol.schema import DTYPES, FLOAT_DTYPES, Schema, view_bytes

@@ -9,32 +9,32 @@ from typing import Literal
 import structlog
 
 from fedkin.cluster.config import NodeConfig
-from fedkin.cluster.membership import Membership
-from fedkin.cluster.peers import DEAD_TICK_COUNT, HEARTBEAT_INTERVAL_S, Peers, PeerStatus
-from fedkin.cluster.slow_nodes import list_slow_nodes
+from fedkin.cluster.membership.membership import Membership
+from fedkin.cluster.network.peers import DEAD_TICK_COUNT, HEARTBEAT_INTERVAL_S, Peers, PeerStatus
+from fedkin.cluster.network.slow_nodes import list_slow_nodes
 from fedkin.cluster.snapshots import SnapshotExchange
-from fedkin.ledger.durability import get_quorum_size
 from fedkin.ledger.ledger import Ledger
 from fedkin.ledger.outcomes import Outcome
+from fedkin.ledger.placement.durability import get_quorum_size
 from fedkin.ledger.records import IncarnationRecord, Record
 from fedkin.ledger.replica import open_replica
 from fedkin.protocol.admin import Shard
 from fedkin.protocol.errors import OutcomeUnknownError, UnavailableError
 from fedkin.protocol.messages import ClusterStatus, FragmentReport, NodeStatus
-from fedkin.server.admin import AdminService
-from fedkin.server.context import NodeContext
-from fedkin.server.copied_disk import confirm_disk
-from fedkin.server.federations import FederationRegistry
 from fedkin.server.holder.caches import SliceCaches
 from fedkin.server.holder.catch_up import CatchUp
 from fedkin.server.holder.holder import Holder
 from fedkin.server.holder.reader import UploadReader
 from fedkin.server.maintenance.collection import collect_fragments
+from fedkin.server.maintenance.copied_disk import confirm_disk
 from fedkin.server.maintenance.ledger_tasks import report_progress, trim_log, write_checkpoints
 from fedkin.server.maintenance.scrubbing import scrub_repeatedly
 from fedkin.server.maintenance.verification import verify_uploads
-from fedkin.server.models import ModelReader
-from fedkin.server.service import SyncService
+from fedkin.server.operations.admin import AdminService
+from fedkin.server.operations.models import ModelReader
+from fedkin.server.operations.service import SyncService
+from fedkin.server.state.context import NodeContext
+from fedkin.server.state.federations import FederationRegistry
 from fedkin.server.sync.coordinator import Coordinator
 from fedkin.server.sync.links import Links
 from fedkin.server.upgrade.chain_layout import ChainLayout, ReadParts

@@ -10,14 +10,14 @@ import sys
 import structlog
 import uvloop
 
-from fedkin.attention.kernel_cache import IS_CACHE_WRITABLE
 from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.upgrade_check import wait_for_upgraded_peers
+from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
 from fedkin.protocol.errors import FedkinError
-from fedkin.server.certificates import monitor_certificates
-from fedkin.server.gc_pauses import limit_gc_pauses
 from fedkin.server.http import serve_http
+from fedkin.server.monitoring.certificates import monitor_certificates
 from fedkin.server.node import Node
+from fedkin.server.runtime.gc_pauses import limit_gc_pauses
 
 MAX_OPEN_FILE_COUNT = 2**20
 

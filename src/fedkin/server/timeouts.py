@@ -3,7 +3,7 @@
 import statistics
 from collections.abc import Sequence
 
-from fedkin.cluster.peers import DEAD_TICK_COUNT, HEARTBEAT_INTERVAL_S
+from fedkin.cluster.network.peers import DEAD_TICK_COUNT, HEARTBEAT_INTERVAL_S
 
 REFUSAL_TIMEOUT_S = 5.0
 """Promised: without a quorum, an upload is refused within this time."""

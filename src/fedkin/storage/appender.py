@@ -7,8 +7,8 @@ from pathlib import Path
 
 import numpy as np
 
+from fedkin.compiled.memory import BLOCK_BYTES
 from fedkin.storage.errors import DiskFullError
-from fedkin.storage.memory import BLOCK_BYTES
 from fedkin.storage.records import RecordBatch
 from fedkin.storage.segments import Entries, Segment, open_direct
 

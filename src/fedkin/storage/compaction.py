@@ -3,9 +3,9 @@
 import numpy as np
 import structlog
 
+from fedkin.compiled.memory import BLOCK_BYTES, copy_ranges, round_up
 from fedkin.storage.errors import DiskFullError, StoreClosedError
 from fedkin.storage.fragments import FragmentStore
-from fedkin.storage.memory import BLOCK_BYTES, copy_ranges, round_up
 from fedkin.storage.records import RecordBatch
 from fedkin.storage.segments import HEADER_BYTES, Entries
 

@@ -11,10 +11,10 @@ import numba
 import numpy as np
 from numba import types
 
-from fedkin.attention.kernel_cache import IS_CACHE_WRITABLE
-from fedkin.attention.vectors import LANE_COUNT, fill_vector, load_vector, store_vector
+from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
+from fedkin.compiled.memory import Integers
+from fedkin.compiled.vectors import LANE_COUNT, fill_vector, load_vector, store_vector
 from fedkin.protocol.schema import Bytes
-from fedkin.storage.memory import Integers
 
 SYMBOL_ALIGNMENT_BYTES = 4 * LANE_COUNT
 _POLYNOMIAL = 0x11D

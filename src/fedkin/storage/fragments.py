@@ -8,12 +8,12 @@ from pathlib import Path
 import numpy as np
 import structlog
 
+from fedkin.compiled.memory import BLOCK_BYTES, Integers
 from fedkin.protocol.files import create_directory, sync_directory
 from fedkin.storage.appender import DiskSpace, SegmentAppender
 from fedkin.storage.errors import DiskFullError, StoreClosedError
 from fedkin.storage.index import FragmentIndex
 from fedkin.storage.key_table import Keys
-from fedkin.storage.memory import BLOCK_BYTES, Integers
 from fedkin.storage.records import Fragments, RecordBatch, allocate_fragments, read_records
 from fedkin.storage.segments import ENTRY_DTYPE, Entries, Segment, list_segments
 

@@ -8,9 +8,9 @@ import numba
 import numpy as np
 from numba import types
 
-from fedkin.attention.kernel_cache import IS_CACHE_WRITABLE
+from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
+from fedkin.compiled.memory import Integers
 from fedkin.storage.key_table import Keys, KeyTable
-from fedkin.storage.memory import Integers
 from fedkin.storage.segments import ENTRY_DTYPE, HEADER_BYTES, Entries
 
 _OFFSET_BITS = 32

@@ -8,8 +8,8 @@ import numpy as np
 from numba import types
 from numpy.typing import NDArray
 
-from fedkin.attention.kernel_cache import IS_CACHE_WRITABLE
-from fedkin.storage.memory import Integers
+from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
+from fedkin.compiled.memory import Integers
 
 KEY_DTYPE = np.dtype("V16")
 Keys: TypeAlias = NDArray[np.void]

@@ -8,19 +8,20 @@ import numba
 import numpy as np
 from numba import types
 
-from fedkin.attention.blend import get_address, view_memory
-from fedkin.attention.kernel_cache import IS_CACHE_WRITABLE
-from fedkin.attention.vectors import load_scalar
-from fedkin.protocol.schema import Bytes
-from fedkin.storage.key_table import Keys
-from fedkin.storage.memory import (
+from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
+from fedkin.compiled.memory import (
     BLOCK_BYTES,
     INTEGERS,
     Integers,
     allocate_aligned,
     compute_checksum,
+    get_address,
     round_up,
+    view_memory,
 )
+from fedkin.compiled.vectors import load_scalar
+from fedkin.protocol.schema import Bytes
+from fedkin.storage.key_table import Keys
 from fedkin.storage.segments import (
     ENTRY_DTYPE,
     FORMAT_VERSION,

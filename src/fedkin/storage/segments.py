@@ -27,10 +27,10 @@ import numpy as np
 from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest, xxh64_intdigest
 
+from fedkin.compiled.memory import round_up
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.files import open_descriptor, sync_path
 from fedkin.storage.key_table import KEY_DTYPE
-from fedkin.storage.memory import round_up
 
 FORMAT_VERSION = 2
 RECORD_MAGIC = b"FKSR"

@@ -10,10 +10,10 @@ from typing import Any
 import msgspec
 
 from fedkin.client.admin import AdminClient
-from fedkin.client.change_log import get_change_log_path
+from fedkin.client.admin.change_log import get_change_log_path
 from fedkin.client.client import Client
 from fedkin.client.credentials import Credentials
-from fedkin.cluster.local_nodes import LocalNodes, NodeStartError
+from fedkin.cluster.local.nodes import LocalNodes, NodeStartError
 from fedkin.protocol.messages import FederationInfo, FederationSettings
 from fedkin.protocol.schema import Parameters
 

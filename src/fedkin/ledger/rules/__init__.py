@@ -1,1 +1,1 @@
-"""The state machine's rule for each type of record. Every rule is deterministic and does no I/O."""
+"""The state machine's rules, and the checks and expiry decisions on its state. None performs I/O."""

@@ -11,6 +11,7 @@ from fedkin.ledger.records import (
     SettingsRecord,
 )
 from fedkin.ledger.rules import imports, lifecycle
+from fedkin.ledger.rules.validation import check_definition
 from fedkin.ledger.state import (
     Client,
     Federation,
@@ -18,7 +19,6 @@ from fedkin.ledger.state import (
     InitialChunks,
     LedgerState,
 )
-from fedkin.ledger.validation import check_definition
 from fedkin.protocol.schema import compute_digest
 
 _CHANGE_LOG_LIFETIME_MS = 90 * 86_400_000

@@ -7,6 +7,7 @@ from fedkin.ledger.outcomes import Changes, Verdict
 from fedkin.ledger.records import ImportPageRecord, ImportRowsRecord, ImportUploadsRecord
 from fedkin.ledger.rules.erasure import record_erasure
 from fedkin.ledger.rules.uploads import add_upload, check_fragments, get_holder_mask
+from fedkin.ledger.rules.validation import check_client, check_client_indexes, check_model
 from fedkin.ledger.state import (
     Client,
     ClusterState,
@@ -17,7 +18,6 @@ from fedkin.ledger.state import (
     Model,
     Retention,
 )
-from fedkin.ledger.validation import check_client, check_client_indexes, check_model
 
 CLIENT_DECODER = msgspec.msgpack.Decoder(Client)
 MODEL_DECODER = msgspec.msgpack.Decoder(Model)

@@ -2,11 +2,11 @@
 
 from msgspec.structs import replace
 
-from fedkin.ledger.durability import get_quorum_size
 from fedkin.ledger.outcomes import Changes, Outcome, Verdict
+from fedkin.ledger.placement.durability import get_quorum_size
 from fedkin.ledger.records import CopiedDiskRecord, PhaseRecord, get_start_position
+from fedkin.ledger.rules.validation import check_counters
 from fedkin.ledger.state import Client, ClusterState, Federation, LedgerState, RestoreMark
-from fedkin.ledger.validation import check_counters
 from fedkin.protocol.messages import Phase
 from fedkin.protocol.transfer import PAUSE_TIMEOUT_S
 

@@ -1,13 +1,12 @@
 """The rules for the nodes' reports, which advance ledger time and everything that expires by it."""
 
-from fedkin.ledger import retention
-from fedkin.ledger.durability import get_quorum_value
 from fedkin.ledger.outcomes import Changes, Verdict
+from fedkin.ledger.placement.durability import get_quorum_value
 from fedkin.ledger.records import (
     IncarnationRecord,
     ProgressRecord,
 )
-from fedkin.ledger.rules import lifecycle
+from fedkin.ledger.rules import lifecycle, retention
 from fedkin.ledger.state import (
     LedgerState,
     NodeState,

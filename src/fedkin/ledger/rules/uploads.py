@@ -2,9 +2,9 @@
 
 from msgspec.structs import replace
 
-from fedkin.ledger.chain_placement import get_placement
-from fedkin.ledger.grid import get_grid
 from fedkin.ledger.outcomes import Changes, Outcome, Verdict
+from fedkin.ledger.placement.chain import get_placement
+from fedkin.ledger.placement.grid import get_grid
 from fedkin.ledger.records import (
     Blend,
     ModelRecord,

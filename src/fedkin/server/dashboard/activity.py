@@ -14,9 +14,9 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from fedkin.cluster.peers import PeerError, Peers
+from fedkin.cluster.network.peers import PeerError, Peers
 from fedkin.protocol.schema import Bytes
-from fedkin.server import metrics
+from fedkin.server.monitoring import metrics
 
 INTERVAL_S = 2.0
 SAMPLE_COUNT = 300

@@ -5,7 +5,7 @@ import time
 from collections.abc import Awaitable, Callable
 from typing import Generic, TypeVar
 
-from fedkin.server.context import NodeContext
+from fedkin.server.state.context import NodeContext
 
 MIN_LIFETIME_S = 2.0
 MAX_LIFETIME_S = 120.0

@@ -14,7 +14,7 @@ from fedkin.ledger.replica import Replica
 from fedkin.ledger.state import Client, Model
 from fedkin.protocol.messages import LineageEntry, ModelInfo
 from fedkin.server.dashboard.client_table import STEP_PAUSE_S, FleetClient, describe_client, get_age_s
-from fedkin.server.models import describe_model
+from fedkin.server.operations.models import describe_model
 
 MAX_PAGE_VERSION_COUNT = 48
 MAX_SAMPLED_VERSION_COUNT = 256

@@ -11,7 +11,6 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from fedkin.server.context import NodeContext
 from fedkin.server.dashboard.cache import AdaptiveCache
 from fedkin.server.dashboard.client_table import (
     STEP_CLIENT_COUNT,
@@ -25,7 +24,8 @@ from fedkin.server.dashboard.client_table import (
     read_client_table,
 )
 from fedkin.server.dashboard.outliers import compute_map
-from fedkin.server.federations import FederationRuntime
+from fedkin.server.state.context import NodeContext
+from fedkin.server.state.federations import FederationRuntime
 
 MAX_LISTED_CLIENTS = 16_000
 MAX_ADDED_ISOLATED_CLIENTS = 1000

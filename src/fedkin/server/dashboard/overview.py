@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from fedkin.ledger.durability import get_quorum_size
+from fedkin.ledger.placement.durability import get_quorum_size
 from fedkin.protocol.messages import ClusterStatus, Phase
 from fedkin.protocol.schema import Encoding
 from fedkin.server.node import Node

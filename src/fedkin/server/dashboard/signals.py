@@ -14,9 +14,9 @@ from prometheus_client import Gauge
 from fedkin.attention.signals import Signals, summarize_signals
 from fedkin.ledger.replica import HistoryIncompleteError
 from fedkin.protocol.errors import NotFoundError
-from fedkin.server.context import NodeContext
 from fedkin.server.dashboard.cache import LIFETIME_FACTOR, MAX_LIFETIME_S, AdaptiveCache
 from fedkin.server.dashboard.client_history import HistoryReader
+from fedkin.server.state.context import NodeContext
 from fedkin.server.timeouts import MIN_HEDGE_DELAY_S
 
 SAMPLED_CLIENT_COUNT = 128

@@ -15,11 +15,10 @@ import numpy as np
 from numba import types
 from numpy.typing import NDArray
 
-from fedkin.attention.blend import get_address
-from fedkin.attention.kernel_cache import IS_CACHE_WRITABLE
+from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
+from fedkin.compiled.memory import INTEGERS, Integers, copy_ranges, get_address
 from fedkin.server.holder.frames import MAX_ROUND_ROWS, UPLOAD_DTYPE, Uploads
 from fedkin.storage.key_table import ABSENT, Keys, KeyTable
-from fedkin.storage.memory import INTEGERS, Integers, copy_ranges
 
 _MAX_SLOT_COUNT = 2**21
 _SPARE_FRACTION = 0.25

@@ -8,13 +8,13 @@ import psutil
 from numpy.typing import NDArray
 from prometheus_client import Counter
 
+from fedkin.compiled.memory import Integers
 from fedkin.protocol.schema import Bytes
-from fedkin.server.context import NodeContext
-from fedkin.server.federations import FederationRuntime, get_start_positions
 from fedkin.server.holder.cache import SliceCache, get_target_count
 from fedkin.server.holder.frames import Uploads
+from fedkin.server.state.context import NodeContext
+from fedkin.server.state.federations import FederationRuntime, get_start_positions
 from fedkin.server.timeouts import FAILURE_TIMEOUT_S
-from fedkin.storage.memory import Integers
 
 _WARM_BATCH_BYTES = 16 * 2**20
 

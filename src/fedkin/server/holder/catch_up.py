@@ -12,18 +12,17 @@ import numpy as np
 import structlog
 from prometheus_client import Counter
 
-from fedkin.attention.blend import get_address
-from fedkin.cluster.peers import HEARTBEAT_INTERVAL_S
+from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S
+from fedkin.compiled.memory import Integers, copy_ranges, get_address
 from fedkin.ledger.state import Upload
 from fedkin.protocol.errors import FedkinError
 from fedkin.protocol.schema import Bytes
-from fedkin.server.context import NodeContext
 from fedkin.server.holder.caches import SliceCaches
 from fedkin.server.holder.codec import FragmentCodec
 from fedkin.server.holder.reader import UploadLostError, UploadReader
+from fedkin.server.state.context import NodeContext
 from fedkin.server.timeouts import FAILURE_TIMEOUT_S
 from fedkin.storage.key_table import KEY_DTYPE, Keys
-from fedkin.storage.memory import Integers, copy_ranges
 from fedkin.storage.records import RecordBatch
 
 BATCH_BYTES = 4 * 2**20

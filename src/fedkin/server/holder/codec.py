@@ -5,12 +5,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedkin.attention.blend import get_address
-from fedkin.cluster.channel import Extents
-from fedkin.ledger.grid import SYMBOLS_PER_SLICE, Grid
+from fedkin.cluster.network.channel import Extents
+from fedkin.compiled.memory import copy_ranges, get_address, get_row_addresses, round_up
+from fedkin.ledger.placement.grid import SYMBOLS_PER_SLICE, Grid
 from fedkin.protocol.schema import Bytes
 from fedkin.storage.erasure import SYMBOL_ALIGNMENT_BYTES, convert_symbols
-from fedkin.storage.memory import copy_ranges, get_row_addresses, round_up
 
 
 class EncodedFragments(NamedTuple):

@@ -14,12 +14,11 @@ from typing import NamedTuple, Protocol, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
-from fedkin.attention.blend import get_address
-from fedkin.cluster.channel import NO_EXTENTS, Channel, Extents, get_extents
+from fedkin.cluster.network.channel import NO_EXTENTS, Channel, Extents, get_extents
+from fedkin.compiled.memory import Integers, get_address
 from fedkin.protocol.schema import Bytes
 from fedkin.server.holder.codec import EncodedFragments
 from fedkin.storage.key_table import KEY_DTYPE
-from fedkin.storage.memory import Integers
 
 MAX_ROUND_ROWS = 32
 UPLOAD_DTYPE = np.dtype([("key", KEY_DTYPE), ("upload_id", "<i8"), ("client_index", "<i8")])

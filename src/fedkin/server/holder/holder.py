@@ -11,18 +11,18 @@ from numpy.typing import NDArray
 from prometheus_client import Counter
 
 from fedkin.attention.blend import blend_rows
-from fedkin.attention.kernel_cache import IS_CACHE_WRITABLE
+from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
+from fedkin.compiled.memory import INTEGERS, Integers, get_row_addresses
 from fedkin.protocol.errors import UploadRefusedError
 from fedkin.protocol.schema import MAX_PAYLOAD_BYTES, Bytes
-from fedkin.server.context import NodeContext
-from fedkin.server.federations import FederationRuntime
 from fedkin.server.holder.cache import SliceCache, get_target_count
 from fedkin.server.holder.caches import SliceCaches
 from fedkin.server.holder.catch_up import CatchUp
 from fedkin.server.holder.frames import BlendReply, BlendRows, InputState, Uploads, serve_blends
 from fedkin.server.holder.inbox import Inbox
+from fedkin.server.state.context import NodeContext
+from fedkin.server.state.federations import FederationRuntime
 from fedkin.server.timeouts import FAILURE_TIMEOUT_S, IN_FLIGHT_TIMEOUT_S
-from fedkin.storage.memory import INTEGERS, Integers, get_row_addresses
 from fedkin.storage.records import RecordBatch
 
 _DECLINED_ROWS = Counter(

@@ -16,13 +16,12 @@ import numpy as np
 import structlog
 from numba import types
 
-from fedkin.attention.blend import view_memory
-from fedkin.attention.kernel_cache import IS_CACHE_WRITABLE
-from fedkin.cluster.channel import Channel, Extents, get_extents, transfer_extents
+from fedkin.cluster.network.channel import Channel, Extents, get_extents, transfer_extents
+from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
+from fedkin.compiled.memory import Integers, copy_ranges, view_memory
 from fedkin.protocol.schema import MAX_PAYLOAD_BYTES, Bytes
 from fedkin.server.holder.codec import EncodedFragments
 from fedkin.server.holder.frames import MAX_ROUND_ROWS, UPLOAD_DTYPE, Uploads
-from fedkin.storage.memory import Integers, copy_ranges
 from fedkin.storage.records import RecordBatch
 from fedkin.storage.segments import HEADER_BYTES
 

@@ -11,15 +11,15 @@ import msgspec
 import numpy as np
 from prometheus_client import Counter
 
-from fedkin.cluster.peers import HEARTBEAT_INTERVAL_S, PeerError
+from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S, PeerError
+from fedkin.compiled.memory import copy_ranges, get_row_addresses
 from fedkin.ledger.state import Upload
 from fedkin.protocol.errors import ExpiredError, FedkinError, UnavailableError
 from fedkin.protocol.schema import Bytes, compute_digest
-from fedkin.server.context import NodeContext
 from fedkin.server.holder.codec import FragmentCodec
+from fedkin.server.state.context import NodeContext
 from fedkin.server.timeouts import TRANSFER_TIMEOUT_S, extend_timeout_s
 from fedkin.storage.key_table import KEY_DTYPE
-from fedkin.storage.memory import copy_ranges, get_row_addresses
 
 Address: TypeAlias = tuple[int, bytes]
 """A node, and a key in its store."""

@@ -7,7 +7,7 @@ import time
 
 import structlog
 
-from fedkin.cluster.peers import HEARTBEAT_INTERVAL_S
+from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S
 from fedkin.protocol.errors import (
     AuthenticationError,
     FederationMovedError,
@@ -19,8 +19,6 @@ from fedkin.protocol.errors import (
     UploadRefusedError,
 )
 from fedkin.protocol.messages import ErrorBody
-from fedkin.server import metrics
-from fedkin.server.authentication import authenticate, is_admin_token
 from fedkin.server.http.admin_routes import AdminRoutes
 from fedkin.server.http.admission import Admission, QueueFullError
 from fedkin.server.http.client_routes import ClientRoutes
@@ -31,7 +29,9 @@ from fedkin.server.http.monitoring_routes import MonitoringRoutes
 from fedkin.server.http.routing import Access, MethodNotAllowedError, Router
 from fedkin.server.http.steering import MIN_EXCESS_DELAY_S, RedirectedError, choose_redirect_target
 from fedkin.server.http.transfer_routes import TransferRoutes
+from fedkin.server.monitoring import metrics
 from fedkin.server.node import Node
+from fedkin.server.state.authentication import authenticate, is_admin_token
 from fedkin.server.timeouts import DRAIN_BODY_TIMEOUT_S, REFUSAL_TIMEOUT_S
 
 QUEUE_DELAY_SMOOTHING_COUNT = 3

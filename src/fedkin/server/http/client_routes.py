@@ -15,13 +15,13 @@ from fedkin.protocol.errors import (
 )
 from fedkin.protocol.messages import ClientStatus, ModelEnvelope, ModelInfo, Receipt, format_etag
 from fedkin.protocol.schema import Buffer, view_bytes
-from fedkin.server import metrics
-from fedkin.server.authentication import Caller, get_client
 from fedkin.server.http.admission import UploadQuota
 from fedkin.server.http.exchange import SAFETENSORS_TYPE, Request, Response, create_json_response
 from fedkin.server.http.routing import route
-from fedkin.server.models import ModelReply
+from fedkin.server.monitoring import metrics
 from fedkin.server.node import Node
+from fedkin.server.operations.models import ModelReply
+from fedkin.server.state.authentication import Caller, get_client
 from fedkin.server.timeouts import UPLOAD_TIMEOUT_S
 
 CLIENT_PATH = "/v1/federations/{federation}/clients/{client_id}"

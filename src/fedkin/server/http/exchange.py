@@ -23,10 +23,10 @@ from fedkin.protocol.errors import (
 )
 from fedkin.protocol.names import MAX_SEQUENCE, validate_name
 from fedkin.protocol.schema import Buffer
-from fedkin.server.authentication import Caller
 from fedkin.server.http.admission import Admission, Reservation
 from fedkin.server.http.io_kernel import BUFFER_BYTES
 from fedkin.server.http.io_thread import Connection
+from fedkin.server.state.authentication import Caller
 
 MIN_UPLOAD_BYTES_PER_S = 16_000
 JSON_TYPE = "application/json"

@@ -14,10 +14,15 @@ import numba
 import numpy as np
 from numba import types
 
-from fedkin.attention.kernel_cache import IS_CACHE_WRITABLE
-from fedkin.cluster.channel import KEY_LIFETIME_BYTES, import_function
-from fedkin.cluster.libssl import BIO_C_SET_BUFF_SIZE, BIO_CTRL_FLUSH, BIO_FLAGS_SHOULD_RETRY, BIO_FLAGS_WRITE
-from fedkin.cluster.peers import HEARTBEAT_INTERVAL_S
+from fedkin.cluster.network.channel import KEY_LIFETIME_BYTES, import_function
+from fedkin.cluster.network.libssl import (
+    BIO_C_SET_BUFF_SIZE,
+    BIO_CTRL_FLUSH,
+    BIO_FLAGS_SHOULD_RETRY,
+    BIO_FLAGS_WRITE,
+)
+from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S
+from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
 
 BUFFER_BYTES = 2**16
 """Limits a request's head, and the bytes of one system call under TLS."""

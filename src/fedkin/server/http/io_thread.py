@@ -12,8 +12,8 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fedkin.cluster.channel import get_extents
-from fedkin.cluster.libssl import HttpsContext
+from fedkin.cluster.network.channel import get_extents
+from fedkin.cluster.network.libssl import HttpsContext
 from fedkin.protocol.schema import Buffer
 from fedkin.server.http import io_kernel as kernel
 

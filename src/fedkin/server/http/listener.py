@@ -8,8 +8,8 @@ import socket
 import structlog
 
 from fedkin.cluster.config import NodeConfig
-from fedkin.cluster.libssl import HttpsContext
-from fedkin.cluster.sockets import create_listener
+from fedkin.cluster.network.libssl import HttpsContext
+from fedkin.cluster.network.sockets import create_listener
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.server.http.application import Application
 from fedkin.server.node import Node

@@ -4,11 +4,11 @@ from collections.abc import Callable
 
 import prometheus_client
 
-from fedkin.server import metrics
 from fedkin.server.http.admission import Admission
 from fedkin.server.http.exchange import JSON_TYPE, Request, Response, create_json_response
 from fedkin.server.http.openapi import create_openapi_document
 from fedkin.server.http.routing import Router, route
+from fedkin.server.monitoring import metrics
 from fedkin.server.node import Node
 from fedkin.server.transfer.metrics import update_transfer_metrics
 

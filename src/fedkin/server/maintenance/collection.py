@@ -7,10 +7,10 @@ from collections.abc import Callable
 import numpy as np
 
 from fedkin.ledger.records import ATTEMPT_ID_DTYPE
-from fedkin.ledger.retention import get_expiry_interval_s
-from fedkin.server.context import NodeContext
+from fedkin.ledger.rules.retention import get_expiry_interval_s
 from fedkin.server.maintenance.ledger_tasks import CHECKPOINT_INTERVAL_S
 from fedkin.server.maintenance.purge import purge_deleted_data
+from fedkin.server.state.context import NodeContext
 from fedkin.storage.compaction import compact_segments
 from fedkin.storage.key_table import Keys
 

@@ -5,11 +5,11 @@ import time
 from collections import deque
 from contextlib import suppress
 
-from fedkin.ledger.durability import get_quorum_value
-from fedkin.ledger.log import LogUnavailableError
+from fedkin.ledger.log.interface import LogUnavailableError
+from fedkin.ledger.placement.durability import get_quorum_value
 from fedkin.ledger.records import ProgressRecord
 from fedkin.protocol.errors import OutcomeUnknownError, UnavailableError
-from fedkin.server.context import NodeContext
+from fedkin.server.state.context import NodeContext
 
 CHECKPOINT_INTERVAL_S = 1.0
 TRIM_INTERVAL_S = 5.0

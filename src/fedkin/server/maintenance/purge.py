@@ -7,12 +7,12 @@ from collections.abc import Awaitable, Callable
 
 import structlog
 
-from fedkin.cluster.etcd_purge import purge_etcd_files
+from fedkin.cluster.etcd.purge import purge_etcd_files
 from fedkin.ledger.database.damage import QUARANTINE_DIRECTORY_NAME
-from fedkin.ledger.embedded_log import EmbeddedLog
-from fedkin.ledger.log import LogUnavailableError
+from fedkin.ledger.log.embedded import EmbeddedLog
+from fedkin.ledger.log.interface import LogUnavailableError
 from fedkin.protocol.files import write_atomically
-from fedkin.server.context import NodeContext
+from fedkin.server.state.context import NodeContext
 
 _COUNT_FILE_NAME = "purged-count.1"
 """The number of deletions and erasures that are purged. The 1 is the format version."""

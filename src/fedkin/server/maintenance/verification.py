@@ -6,16 +6,16 @@ from itertools import islice
 
 import numpy as np
 
-from fedkin.cluster.peers import PeerError
-from fedkin.ledger.grid import create_node_mask
+from fedkin.cluster.network.peers import PeerError
+from fedkin.ledger.placement.grid import create_node_mask
 from fedkin.ledger.records import get_start_position
 from fedkin.ledger.state import Upload
 from fedkin.protocol.admin import Shard
 from fedkin.protocol.errors import FedkinError, UnavailableError
 from fedkin.protocol.messages import FragmentReport
-from fedkin.server.context import NodeContext
 from fedkin.server.holder.reader import ReadFragments, UploadReader
-from fedkin.server.offload import run_kernel
+from fedkin.server.runtime.offload import run_kernel
+from fedkin.server.state.context import NodeContext
 
 _CONCURRENT_UPLOAD_COUNT = 8
 

@@ -11,17 +11,17 @@ from typing import NamedTuple
 import numpy as np
 from prometheus_client import Counter
 
-from fedkin.cluster.peers import HEARTBEAT_INTERVAL_S
+from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S
+from fedkin.compiled.memory import Integers, copy_ranges, get_row_addresses
 from fedkin.protocol.errors import FedkinError, UnavailableError
 from fedkin.protocol.schema import Bytes, compute_digest
-from fedkin.server.context import NodeContext
-from fedkin.server.federations import FederationRuntime
 from fedkin.server.holder.frames import BlendReply, BlendRequest, InputState
 from fedkin.server.holder.reader import UploadLostError
+from fedkin.server.state.context import NodeContext
+from fedkin.server.state.federations import FederationRuntime
 from fedkin.server.sync.links import Call, Links
 from fedkin.server.sync.plan import BlendPlan, create_rows
 from fedkin.server.timeouts import BLEND_TIMEOUT_S, MIN_HEDGE_DELAY_S, extend_timeout_s, get_hedge_delay_s
-from fedkin.storage.memory import Integers, copy_ranges, get_row_addresses
 
 _BLEND_RETRIES = Counter(
     "fedkin_blend_retries", "Further requests for a blend, after a holder declined or was late.", ["cause"]

@@ -10,15 +10,15 @@ from typing import Any, TypeVar
 import numpy as np
 from prometheus_client import Histogram
 
-from fedkin.cluster.peers import HEARTBEAT_INTERVAL_S
-from fedkin.ledger.appender import COMMIT_TIMEOUT_S
+from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S
+from fedkin.ledger.log.appender import COMMIT_TIMEOUT_S
 from fedkin.ledger.outcomes import Outcome
 from fedkin.ledger.records import create_attempt_id
 from fedkin.protocol.errors import OutcomeUnknownError, UnavailableError, UploadRefusedError
 from fedkin.protocol.schema import Bytes
-from fedkin.server.context import NodeContext
-from fedkin.server.federations import FederationRuntime
 from fedkin.server.holder.frames import MAX_ROUND_ROWS, UPLOAD_DTYPE
+from fedkin.server.state.context import NodeContext
+from fedkin.server.state.federations import FederationRuntime
 from fedkin.server.sync.assembly import ModelBytes
 from fedkin.server.sync.distribution import Distribution, Durability, list_storing_nodes
 from fedkin.server.sync.links import Links

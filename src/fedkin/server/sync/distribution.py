@@ -9,14 +9,14 @@ from typing import NamedTuple
 
 from prometheus_client import Counter
 
-from fedkin.cluster.peers import HEARTBEAT_INTERVAL_S
-from fedkin.ledger.durability import get_quorum_size
-from fedkin.ledger.grid import create_node_mask
+from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S
+from fedkin.ledger.placement.durability import get_quorum_size
+from fedkin.ledger.placement.grid import create_node_mask
 from fedkin.protocol.errors import UploadRefusedError
 from fedkin.protocol.schema import Bytes
-from fedkin.server.context import NodeContext
-from fedkin.server.federations import FederationRuntime
 from fedkin.server.holder.frames import StoreRequest, Uploads
+from fedkin.server.state.context import NodeContext
+from fedkin.server.state.federations import FederationRuntime
 from fedkin.server.sync.links import Call, Links
 from fedkin.server.timeouts import FAILURE_TIMEOUT_S, TRANSFER_TIMEOUT_S, extend_timeout_s, get_hedge_delay_s
 

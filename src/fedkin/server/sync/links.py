@@ -12,9 +12,9 @@ from typing import Any, NamedTuple
 
 import structlog
 
-from fedkin.cluster.channel import Channel
-from fedkin.cluster.peers import Peers
-from fedkin.ledger.durability import get_quorum_size
+from fedkin.cluster.network.channel import Channel
+from fedkin.cluster.network.peers import Peers
+from fedkin.ledger.placement.durability import get_quorum_size
 from fedkin.server.holder.frames import BlendRequest, FrameHandler, StoreRequest
 from fedkin.server.timeouts import FAILURE_TIMEOUT_S
 

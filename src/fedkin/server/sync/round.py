@@ -14,10 +14,10 @@ from fedkin.ledger.records import UploadRecord, create_attempt_id
 from fedkin.ledger.sequences import contains_sequence
 from fedkin.protocol.errors import FedkinError
 from fedkin.protocol.schema import Bytes, compute_digest
-from fedkin.server.authentication import Caller, get_client
-from fedkin.server.context import NodeContext
-from fedkin.server.federations import FederationRuntime
 from fedkin.server.holder.frames import UPLOAD_DTYPE
+from fedkin.server.state.authentication import Caller, get_client
+from fedkin.server.state.context import NodeContext
+from fedkin.server.state.federations import FederationRuntime
 from fedkin.server.sync.assembly import Assembly, ModelBytes
 from fedkin.server.sync.distribution import Distribution, Durability
 from fedkin.server.sync.links import Links

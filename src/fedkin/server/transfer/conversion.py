@@ -6,7 +6,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedkin.ledger.database import Database
-from fedkin.ledger.export_checks import describe_missing_uploads, list_input_ids, list_required_ids
+from fedkin.ledger.rules.export_checks import describe_missing_uploads, list_input_ids, list_required_ids
 from fedkin.ledger.state import Client, ImportProgress, Model, Upload
 
 

@@ -19,7 +19,7 @@ from fedkin.protocol.transfer import (
 )
 from fedkin.server.holder.reader import UploadLostError
 from fedkin.server.node import Node
-from fedkin.server.phases import check_not_moved, get_history_id
+from fedkin.server.state.phases import check_not_moved, get_history_id
 
 ROWS_PER_PAGE = 4096
 """The limit for each of uploads, models and clients."""

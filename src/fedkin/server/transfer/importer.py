@@ -6,7 +6,6 @@ from contextlib import contextmanager
 
 import msgspec
 
-from fedkin.ledger.export_checks import check_batch, check_export_definition, decode_rows
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import (
     DeletionRecord,
@@ -17,14 +16,15 @@ from fedkin.ledger.records import (
     Record,
     UploadRecord,
 )
+from fedkin.ledger.rules.export_checks import check_batch, check_export_definition, decode_rows
 from fedkin.ledger.rules.imports import check_rows
+from fedkin.ledger.rules.validation import VALIDATION_ERRORS
 from fedkin.ledger.state import ImportProgress
-from fedkin.ledger.validation import VALIDATION_ERRORS
 from fedkin.protocol.errors import ConflictError, InvalidRequestError, UnavailableError
 from fedkin.protocol.schema import view_bytes
 from fedkin.protocol.transfer import ExportDefinition, ExportedUpload, ImportStatus, PageRows, UploadBatch
 from fedkin.server.node import Node
-from fedkin.server.phases import get_history_id
+from fedkin.server.state.phases import get_history_id
 from fedkin.server.transfer.conversion import check_required_uploads, convert_rows
 
 _RECORD_BYTES = 512 * 2**10

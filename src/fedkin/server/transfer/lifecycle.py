@@ -9,7 +9,7 @@ from fedkin.protocol.admin import RestoreGap, RestoreReport
 from fedkin.protocol.errors import ConflictError, InvalidRequestError, UnavailableError
 from fedkin.protocol.transfer import ChangeLogInfo, PhaseChange, PhaseStatus
 from fedkin.server.node import Node
-from fedkin.server.phases import compute_counter_floor, get_history_id
+from fedkin.server.state.phases import compute_counter_floor, get_history_id
 
 
 class LifecycleService:

@@ -1,17 +1,17 @@
-"""Recovers an upload from the parts of `fedkin.ledger.chain_placement`."""
+"""Recovers an upload from the parts of `fedkin.ledger.placement.chain`."""
 
 from collections.abc import Mapping, Sequence
 
 import msgspec
 import numpy as np
 
-from fedkin.ledger.chain_placement import PARITY_PART, WHOLE_FRAGMENT_PART, get_part_key, get_placement
+from fedkin.compiled.memory import get_row_addresses, round_up
+from fedkin.ledger.placement.chain import PARITY_PART, WHOLE_FRAGMENT_PART, get_part_key, get_placement
 from fedkin.ledger.state import Upload
 from fedkin.protocol.schema import Bytes
 from fedkin.server.holder.codec import FragmentCodec
 from fedkin.server.holder.reader import Address, Received
 from fedkin.storage.erasure import SYMBOL_ALIGNMENT_BYTES, convert_symbols
-from fedkin.storage.memory import get_row_addresses, round_up
 
 _SLICE_ALIGNMENT_BYTES = 64
 

@@ -12,10 +12,10 @@ import numpy as np
 import structlog
 
 from fedkin.cluster.config import NodeConfig
-from fedkin.cluster.peers import Peers
-from fedkin.ledger.chain_placement import PARITY_PART, WHOLE_FRAGMENT_PART
-from fedkin.ledger.durability import get_quorum_size
-from fedkin.ledger.grid import get_grid
+from fedkin.cluster.network.peers import Peers
+from fedkin.ledger.placement.chain import PARITY_PART, WHOLE_FRAGMENT_PART
+from fedkin.ledger.placement.durability import get_quorum_size
+from fedkin.ledger.placement.grid import get_grid
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.files import sync_directory
 from fedkin.protocol.schema import Bytes, view_bytes

@@ -9,10 +9,10 @@ import zlib
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 
-from fedkin.client.admin_file import AdminFile
-from fedkin.client.connections import SharedPool
+from fedkin.client.admin.admin_file import AdminFile
+from fedkin.client.http.connections import SharedPool
+from fedkin.client.http.transport import Request, Response, Transport
 from fedkin.client.model import Model, parse_model
-from fedkin.client.transport import Request, Response, Transport
 from fedkin.protocol.errors import FedkinError, ModelPendingError, UnavailableError
 from fedkin.protocol.messages import format_etag
 from fedkin.protocol.schema import compute_digest

@@ -5,8 +5,8 @@ from collections.abc import Sequence
 
 from prometheus_client.parser import text_string_to_metric_families
 
-from fedkin.client.admin_file import AdminFile
-from fedkin.client.transport import Request, Transport
+from fedkin.client.admin.admin_file import AdminFile
+from fedkin.client.http.transport import Request, Transport
 from fedkin.protocol.errors import FedkinError
 from fedkin.simulation.burst.results import NodeUsage
 

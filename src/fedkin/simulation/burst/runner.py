@@ -18,7 +18,7 @@ from typing import Any, Self, TypeAlias
 import msgspec
 import uvloop
 
-from fedkin.client.admin_file import AdminFile
+from fedkin.client.admin.admin_file import AdminFile
 from fedkin.client.model import Model
 from fedkin.protocol.errors import ConfigurationError, UnavailableError
 from fedkin.simulation.burst.fleet import SyntheticFleet

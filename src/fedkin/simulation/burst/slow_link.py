@@ -6,8 +6,8 @@ import functools
 import random
 from collections.abc import AsyncIterator, Mapping, Sequence
 
-from fedkin.client.endpoints import Address, parse_url
-from fedkin.client.transport import Transport
+from fedkin.client.http.endpoints import Address, parse_url
+from fedkin.client.http.transport import Transport
 
 LINK_BITS_PER_S = (1e6, 3e6)
 _CHUNK_BYTES = 16 * 2**10

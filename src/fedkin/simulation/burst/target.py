@@ -5,7 +5,7 @@ import hmac
 from msgspec.structs import asdict, replace
 
 from fedkin.client.admin import AdminClient
-from fedkin.client.admin_file import AdminFile
+from fedkin.client.admin.admin_file import AdminFile
 from fedkin.client.credentials import Credentials
 from fedkin.protocol.messages import FederationSettings
 from fedkin.simulation.burst.fleet import SyntheticFleet

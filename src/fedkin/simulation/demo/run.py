@@ -15,7 +15,7 @@ from rich.progress import MofNCompleteColumn, Progress, TimeElapsedColumn
 from rich.table import Table
 
 from fedkin.client.model import Model
-from fedkin.cluster.etcd_version import find_etcd
+from fedkin.cluster.etcd.version import find_etcd
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.simulation.demo.baselines import (
     FINE_TUNING_PASS_COUNT,

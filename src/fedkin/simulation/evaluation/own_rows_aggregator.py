@@ -1,6 +1,6 @@
 """The server's rule, followed by what the client library does to embeddings."""
 
-from fedkin.client.own_rows import find_own_rows, is_embedding
+from fedkin.client.sync.own_rows import find_own_rows, is_embedding
 from fedkin.simulation.evaluation.aggregator import Aggregator
 from fedkin.simulation.evaluation.task import Indexes, Matrix
 

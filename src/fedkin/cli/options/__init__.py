@@ -1,0 +1,1 @@
+"""The options and parameter types that several commands share."""

@@ -1,0 +1,125 @@
+"""Checks a cluster from outside: recomputes models from their lineages and verifies stored uploads."""
+
+import time
+from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor, as_completed
+
+import msgspec
+
+from fedkin.client.admin.client import AdminClient
+from fedkin.protocol.admin import Shard
+from fedkin.protocol.errors import ExpiredError, NotFoundError
+from fedkin.protocol.messages import FragmentReport, ModelInfo
+from fedkin.protocol.reference_blend import blend_payloads
+from fedkin.protocol.schema import Bytes, Schema, compute_digest
+
+WEIGHT_SUM_TOLERANCE = 1e-6
+MAX_LISTED_FAILURES = 100
+PAGE_SIZE = 100
+PAGE_DURATION_S = 1.0
+"""Pages shrink to take about this long. One that times out is repeated while the node still works on it."""
+_MAX_PAGE_GROWTH = 4
+SHARDS_PER_NODE = 2
+
+
+class ModelAudit(msgspec.Struct, frozen=True):
+    federation: str
+    model: ModelInfo
+    recomputed_digest: str
+    problems: list[str]
+    """Empty if the listed uploads reproduce the model bit for bit."""
+
+
+class UploadAudit(msgspec.Struct):
+    upload_count: int = 0
+    unreadable_count: int = 0
+    not_durable_count: int = 0
+    failures: list[FragmentReport] = []
+    """The first `MAX_LISTED_FAILURES` uploads that are unreadable or not durable."""
+
+
+def audit_model(
+    admin: AdminClient, federation: str, client_id: str, version: int | None = None
+) -> ModelAudit:
+    """Recompute a version, by default the current one. Raises `ExpiredError` if it is no longer retained."""
+    info = admin.get_federation(federation)
+    if version is None:
+        version = admin.get_client_status(federation, client_id).version
+    model = admin.get_lineage(federation, client_id, version)
+    digest, problems = info.initial_digest, list[str]()
+    if model.lineage:
+        is_encoded = info.settings.encoding != "float32"
+        schema = admin.get_schema(federation, client_id) if is_encoded else Schema(info.tensors)
+        digest, problems = _recompute_digest(admin, federation, schema, model)
+    if digest != model.digest:
+        problems.append(f"the inputs give digest {digest}, expected {model.digest}")
+    return ModelAudit(federation, model, digest, problems)
+
+
+def audit_uploads(admin: AdminClient) -> UploadAudit:
+    """Have the cluster read every node's fragment of every retained upload."""
+    audit = UploadAudit()
+    for report in iterate_fragment_reports(admin):
+        audit.upload_count += 1
+        audit.unreadable_count += not report.is_readable
+        audit.not_durable_count += not report.is_durable
+        if not (report.is_readable and report.is_durable) and len(audit.failures) < MAX_LISTED_FAILURES:
+            audit.failures.append(report)
+    return audit
+
+
+def iterate_fragment_reports(admin: AdminClient) -> Iterator[FragmentReport]:
+    """Report on the uploads that were committed before the call. Under load new ones would never end.
+
+    Shards are verified concurrently on all nodes, so the reports are in no order.
+    """
+    nodes = admin.get_cluster_status().nodes
+    last_position = max(node.applied_position for node in nodes)
+    shard_count = SHARDS_PER_NODE * len(nodes)
+    pages: dict[Future[list[FragmentReport]], tuple[Shard, int, float]] = {}
+    with ThreadPoolExecutor(shard_count) as executor:
+
+        def request_page(shard: Shard, after_upload_id: int, limit: int) -> None:
+            page = executor.submit(admin.verify_uploads, after_upload_id, limit, shard)
+            pages[page] = shard, limit, time.monotonic()
+
+        for index in range(shard_count):
+            request_page(Shard(index, shard_count), 0, 1)
+        while pages:
+            page = next(as_completed(pages))
+            (shard, limit, started_at), reports = pages.pop(page), page.result()
+            if len(reports) == limit and reports[-1].start_position <= last_position:
+                factor = min(_MAX_PAGE_GROWTH, PAGE_DURATION_S / (time.monotonic() - started_at + 1e-6))
+                request_page(shard, reports[-1].upload_id, max(1, min(PAGE_SIZE, int(factor * limit))))
+            yield from reports
+
+
+def _recompute_digest(
+    admin: AdminClient, federation: str, schema: Schema, model: ModelInfo
+) -> tuple[str, list[str]]:
+    problems = []
+    weights = [entry.weight for entry in model.lineage]
+    if not abs(sum(weights) - 1) <= WEIGHT_SUM_TOLERANCE or min(weights) <= 0:
+        problems.append(f"the weights {weights} are not all positive with sum 1")
+    if [entry.client_id for entry in model.lineage[:1]] != [model.client_id]:
+        return "", [*problems, f"the first input is not an upload of {model.client_id}"]
+
+    def fetch_payloads() -> Iterator[Bytes]:
+        for entry in model.lineage:
+            name = f"upload {entry.sequence} of {entry.client_id}"
+            try:
+                payload = schema.pack(admin.get_stored_upload(federation, entry.client_id, entry.sequence))
+            except NotFoundError as error:
+                raise NotFoundError(f"{name} does not exist") from error
+            except ExpiredError as error:
+                raise ExpiredError(
+                    f"version {model.version} cannot be recomputed: {name} is older than upload_retention_s"
+                ) from error
+            if (digest := compute_digest(payload)) != entry.digest:
+                problems.append(f"{name} has digest {digest}, expected {entry.digest}")
+            yield payload
+
+    try:
+        return compute_digest(blend_payloads(schema, fetch_payloads(), weights)), problems
+    except NotFoundError as error:
+        return "", [*problems, str(error)]

@@ -1,0 +1,128 @@
+"""Issues credentials files so that an interrupted run loses no token and can be repeated.
+
+The caller holds `lock_directory` on the output directory.
+"""
+
+import contextlib
+import os
+import shutil
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import msgspec
+
+from fedkin.client.admin.client import AdminClient
+from fedkin.client.credentials import Credentials, encode_credentials, load_credentials, save_credentials
+from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.file_lock import FileLock
+from fedkin.protocol.files import sync_directory
+from fedkin.protocol.names import hash_token
+
+
+@dataclass
+class EnrollmentReport:
+    """The client ids of one run, by outcome."""
+
+    enrolled: list[str] = field(default_factory=list)
+    unchanged: list[str] = field(default_factory=list)
+    without_file: list[str] = field(default_factory=list)
+    """Enrolled earlier. The output directory holds no file for them, or one with a replaced token."""
+    revoked: list[str] = field(default_factory=list)
+
+
+def enroll_into_directory(
+    admin: AdminClient,
+    federation: str,
+    client_ids: Sequence[str],
+    output_directory: Path,
+    generate_credentials: Callable[[str], Credentials],
+) -> EnrollmentReport:
+    """Enroll the clients that the federation lacks. No existing token is changed or readmitted.
+
+    Each file is on disk before its token becomes valid, and a later run registers the files it finds.
+    """
+    token_hashes = {client.client_id: client.token_hash for client in admin.list_clients(federation)}
+    report = EnrollmentReport()
+    unregistered: list[Credentials] = []
+    unsaved: list[Credentials] = []
+    for client_id in client_ids:
+        saved = _load_existing_file(output_directory, federation, client_id)
+        if client_id not in token_hashes:
+            credentials = generate_credentials(client_id)
+            if saved is None:
+                unsaved.append(credentials)
+            elif msgspec.structs.replace(credentials, token=saved.token) != saved:
+                raise ConfigurationError(
+                    f"{_get_path(output_directory, client_id)} names other endpoints or another CA: "
+                    "delete it or choose another output directory"
+                )
+            unregistered.append(saved or credentials)
+            report.enrolled.append(client_id)
+        elif token_hashes[client_id] is None:
+            report.revoked.append(client_id)
+        elif saved and hash_token(saved.token) == token_hashes[client_id]:
+            report.unchanged.append(client_id)
+        else:
+            report.without_file.append(client_id)
+    _save_in_bulk(unsaved, output_directory)
+    admin.register_credentials(federation, unregistered)
+    return report
+
+
+def rotate_into_directory(admin: AdminClient, credentials: Credentials, output_directory: Path) -> Path:
+    """Make `credentials` the client's only valid ones. The old file stays until they are."""
+    _load_existing_file(output_directory, credentials.federation, credentials.client_id)
+    path = _get_path(output_directory, credentials.client_id)
+    pending_path = path.with_name(f"{path.name}.new")
+    save_credentials(credentials, pending_path)
+    admin.register_credentials(credentials.federation, [credentials], replace=True)
+    os.replace(pending_path, path)
+    sync_directory(output_directory)
+    return path
+
+
+def lock_directory(output_directory: Path) -> contextlib.closing[FileLock]:
+    """Create the directory and exclude other runs, which could replace the file of a valid token."""
+    output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    return contextlib.closing(FileLock.acquire(output_directory))
+
+
+def _save_in_bulk(credentials: Sequence[Credentials], output_directory: Path) -> None:
+    """Write all files durably and each atomically, with one sync instead of two for each file."""
+    if not credentials:
+        return
+    if not hasattr(os, "sync"):  # Windows
+        for item in credentials:
+            save_credentials(item, _get_path(output_directory, item.client_id))
+        return
+    staging_directory = output_directory / ".staging"
+    shutil.rmtree(staging_directory, ignore_errors=True)
+    staging_directory.mkdir(mode=0o700)
+    for item in credentials:
+        path = _get_path(staging_directory, item.client_id)
+        with open(path, "xb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+            file.write(encode_credentials(item))
+    os.sync()
+    for path in staging_directory.iterdir():
+        path.rename(output_directory / path.name)
+    staging_directory.rmdir()
+    sync_directory(output_directory)
+
+
+def _get_path(output_directory: Path, client_id: str) -> Path:
+    return output_directory / f"{client_id}.toml"
+
+
+def _load_existing_file(output_directory: Path, federation: str, client_id: str) -> Credentials | None:
+    """Return the client's saved credentials. Any other file at their path is an error, so it is kept."""
+    path = _get_path(output_directory, client_id)
+    if not path.exists():
+        return None
+    credentials = load_credentials(path)
+    if (credentials.federation, credentials.client_id) != (federation, client_id):
+        raise ConfigurationError(
+            f"{path} belongs to client {credentials.client_id!r} of federation {credentials.federation!r}: "
+            "choose another output directory"
+        )
+    return credentials

@@ -1,0 +1,98 @@
+"""A request, its response, and what is known about the progress of one attempt to send it."""
+
+import asyncio
+import time
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+
+from fedkin.client.http.endpoints import Endpoint
+from fedkin.protocol.schema import Buffer
+
+MAX_RESPONSE_TIME_S = 2.0
+LATE_STEP_COUNT = 4
+"""About half of the event loop's iterations between a request's start and its first reply."""
+
+
+@dataclass(slots=True)
+class Request:
+    """A request that is safe to repeat."""
+
+    method: str
+    path: str
+    """Path and query, starting with '/'."""
+    body: Sequence[Buffer] = ()
+    """Buffers whose concatenation is the body."""
+    content_type: str = "application/octet-stream"
+    endpoint_offset: int = 0
+    """Rotates the order in which endpoints are preferred, to spread concurrent requests over the nodes."""
+    may_be_applied: bool = False
+    """Set by the transport once an attempt may have changed the cluster. Never cleared."""
+    digest: str | None = None
+    """The digest of an upload, by which a node recognizes a retry without its body. With it,
+    `ModelPendingError` ends the request, and the caller reads the model."""
+    etag: str | None = None
+    """The entity tag of the response that the caller has. If that is current, the status is 304."""
+
+    @property
+    def size_bytes(self) -> int:
+        return sum(len(buffer) for buffer in self.body)
+
+
+@dataclass(slots=True)
+class Response:
+    endpoint: str
+    headers: Mapping[str, str]
+    body: bytearray
+    status: int = 200
+
+    def list_healthy_endpoints(self) -> list[str]:
+        return self.headers.get("Fedkin-Endpoints", "").replace(",", " ").split()
+
+
+@dataclass(eq=False, slots=True)
+class Attempt:
+    endpoint: Endpoint
+    """Changes to one of `alternatives` if that answers first."""
+    request: Request
+    alternatives: Sequence[Endpoint] = ()
+    preference: str | None = None
+    """The value of the `Prefer` header."""
+    expects_continue: bool = True
+    """Whether the body waits until a node has admitted the request. A paused or overloaded node then costs
+    no upload traffic and leaves the outcome certain."""
+    started_at: float = field(default_factory=time.monotonic)
+    progressed_at: float = field(default_factory=time.monotonic)
+    is_dispatched: bool = False
+    """Whether the race of the endpoints has ended."""
+    is_accepted: bool = False
+    """Whether the endpoint has asked for the body or has begun its response."""
+    has_handshake: bool = False
+    """Whether an endpoint has shown, with a TLS handshake, that its process runs."""
+    progress: asyncio.Event = field(default_factory=asyncio.Event)
+    """Set whenever bytes move."""
+    may_be_applied: bool = False
+    retry_after_s: float = 0.0
+    redirect_url: str | None = None
+    queued_s: float = 0.0
+    """The part of the silence in which probes showed the endpoint ready."""
+    response_time_s: float = 0.0
+    """The longest that a node took to accept this request or to answer a probe. It rises with the load."""
+
+    def record_handshake(self) -> None:
+        self.has_handshake = True
+
+    def record_progress(self) -> None:
+        if not self.is_accepted:
+            self.record_response_time(self.started_at)
+        self.is_accepted = True
+        self.progress.set()
+        self.progressed_at = time.monotonic()
+
+    def record_response_time(self, started_at: float) -> None:
+        self.response_time_s = min(
+            MAX_RESPONSE_TIME_S, max(self.response_time_s, time.monotonic() - started_at)
+        )
+
+    def record_timer_lateness(self, due_time: float) -> None:
+        """A process that is short of CPU time sees replies late too. More connections would not help."""
+        self.record_response_time(time.monotonic() - LATE_STEP_COUNT * (time.monotonic() - due_time))

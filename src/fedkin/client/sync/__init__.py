@@ -1,0 +1,1 @@
+"""The parts of `AsyncClient`: its durable state, and what it checks and changes in a node's answers."""

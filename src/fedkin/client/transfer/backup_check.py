@@ -1,0 +1,151 @@
+"""Checks the frames of a backup as an import would, without a cluster. It needs the extra `server`."""
+
+import bisect
+from array import array
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedkin.client.admin.change_log import Entry
+from fedkin.client.transfer.backup_file import Frame, read_backup
+from fedkin.ledger.rules.export_checks import (
+    check_batch,
+    check_export_definition,
+    decode_rows,
+    describe_missing_uploads,
+    list_required_ids,
+)
+from fedkin.ledger.rules.validation import VALIDATION_ERRORS, check_client_indexes
+from fedkin.ledger.state import Client
+from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.messages import Receipt
+from fedkin.protocol.transfer import ExportDefinition, ExportSummary, PageRows, UploadBatch
+
+
+class BackupChecker:
+    """Keeps the clients, and 33 bytes for each upload. Its methods raise `ConfigurationError`."""
+
+    definition: ExportDefinition
+    summary: ExportSummary
+
+    def __init__(self, path: Path) -> None:
+        self.lost_receipts: list[Receipt] = []
+        """Of the uploads that the source could not read."""
+        self.missing_ids: set[int] = set()
+        """The other uploads that a restore requires, and that have no bytes."""
+        self._path = path
+        self._clients: dict[str, Client] = {}
+        self._page_count = 0
+        self._is_complete = self._page_lacks_payloads = False
+        self._client_numbers: dict[str, int] = {}
+        # One element for each upload.
+        self._upload_ids, self._owners, self._sequences = array("q"), array("q"), array("q")
+        self._receipt_hashes, self._has_payload = array("q"), bytearray()
+
+    @property
+    def file_position(self) -> tuple[int, int]:
+        return self._page_count, len(self._upload_ids)
+
+    def add_frame(self, frame: Frame) -> None:
+        with self._reject_invalid():
+            if self._is_complete:
+                raise ValueError("a frame follows its last page")
+            match frame:
+                case ExportDefinition():
+                    self.definition, self._schema = frame, check_export_definition(frame)
+                case UploadBatch():
+                    self._add_batch(frame)
+                case PageRows():
+                    self._add_rows(frame)
+
+    def check_complete(self, accept_missing: bool = False) -> None:
+        """Call it after the last frame."""
+        clients = list(self._clients.values())
+        with self._reject_invalid():
+            if len(clients) != self.summary.client_count:
+                raise ValueError(f"it has {len(clients)} clients, expected {self.summary.client_count}")
+            upload_ids, owners, sequences = map(np.asarray, (self._upload_ids, self._owners, self._sequences))
+            order = np.lexsort((sequences, owners))
+            if ((np.diff(owners[order]) == 0) & (np.diff(sequences[order]) == 0)).any():
+                raise ValueError("two uploads have the same client_id and sequence")
+            if unknown_ids := self._client_numbers.keys() - self._clients.keys():
+                raise ValueError(f"it has uploads of client {min(unknown_ids)!r}, but not that client")
+            erased = np.array(
+                [self._clients[each].erased_sequence for each in self._client_numbers], np.int64
+            )
+            required_ids, is_kept = list_required_ids(clients), sequences > erased[owners]
+            if absent_ids := _subtract_ids(required_ids, upload_ids[is_kept]):
+                raise ValueError(describe_missing_uploads(clients, absent_ids))
+            self.missing_ids = _subtract_ids(required_ids, upload_ids[np.frombuffer(self._has_payload, bool)])
+            if self.missing_ids and not accept_missing:
+                raise ValueError(
+                    f"{describe_missing_uploads(clients, self.missing_ids)}. "
+                    "'fedkin federation restore --accept-missing' restores the rest"
+                )
+
+    def create_log_entry(self) -> Entry:
+        """Return the backup's credentials, which have every change up to its time."""
+        states = {each.client_id: each.get_credential() for each in self._clients.values()}
+        return Entry(self.summary.time_s, self.definition.name, self.definition.origin_id, "restore", states)
+
+    def _add_batch(self, batch: UploadBatch) -> None:
+        if batch.after_upload_id != (self._upload_ids[-1] if self._upload_ids else 0):
+            raise ValueError(f"a frame before upload {batch.uploads[0].upload_id} is missing or repeated")
+        check_batch(self._schema, batch)
+        for upload in batch.uploads:
+            receipt, has_payload = upload.receipt, upload.upload_id in batch.payloads
+            self._upload_ids.append(upload.upload_id)
+            self._owners.append(self._client_numbers.setdefault(receipt.client_id, len(self._client_numbers)))
+            self._sequences.append(receipt.sequence)
+            self._receipt_hashes.append(hash(receipt))
+            self._has_payload.append(has_payload)
+            self._page_lacks_payloads |= upload.is_retained and not has_payload
+        self.lost_receipts += batch.list_lost_receipts()
+
+    def _add_rows(self, rows: PageRows) -> None:
+        if rows.file_position not in (None, self.file_position):
+            raise ValueError(f"a frame before page {self._page_count + 1} is missing or repeated")
+        if self._page_count and rows.summary.round_id < self.summary.round_id:
+            raise ValueError(f"page {self._page_count + 1} is older than its predecessor")
+        if rows.is_complete and self._page_lacks_payloads:
+            raise ValueError("its last page lacks the bytes of a retained upload")
+        _, clients = decode_rows(self.definition.name, self.definition.settings, rows)
+        known = filter(None, (self._clients.get(client.client_id) for client in clients))
+        check_client_indexes({each.client_id: each.index for each in known}, len(self._clients), clients)
+        for client in clients:
+            self._check_latest_upload(client)
+            previous = self._clients.get(client.client_id)
+            if not previous or client.changed_round_id > previous.changed_round_id:
+                self._clients[client.client_id] = client
+        self.summary, self._is_complete, self._page_lacks_payloads = rows.summary, rows.is_complete, False
+        self._page_count += 1
+
+    def _check_latest_upload(self, client: Client) -> None:
+        if upload := client.upload:
+            index = bisect.bisect_left(self._upload_ids, upload.upload_id)
+            is_present = index < len(self._upload_ids) and self._upload_ids[index] == upload.upload_id
+            if is_present and self._receipt_hashes[index] != hash(upload.get_receipt()):
+                raise ValueError(f"the latest upload of client {client.client_id!r} differs from its receipt")
+
+    @contextmanager
+    def _reject_invalid(self) -> Iterator[None]:
+        try:
+            yield
+        except VALIDATION_ERRORS as error:
+            raise ConfigurationError(f"the backup {self._path} is invalid: {error}") from error
+
+
+def check_backup(path: Path, accept_missing: bool = False) -> BackupChecker:
+    """Read the whole file. Raises `ConfigurationError` unless a restore of it would work."""
+    checker = BackupChecker(path)
+    for frame in read_backup(path):
+        checker.add_frame(frame)
+    checker.check_complete(accept_missing)
+    return checker
+
+
+def _subtract_ids(upload_ids: NDArray[np.int64], present_ids: NDArray[np.int64]) -> set[int]:
+    return set(np.setdiff1d(upload_ids, present_ids, assume_unique=True).tolist())

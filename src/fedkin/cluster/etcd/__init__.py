@@ -1,0 +1,1 @@
+"""The node's etcd member: its process, its files, its leadership and its maintenance."""

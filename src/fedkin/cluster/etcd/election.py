@@ -1,0 +1,95 @@
+"""Starts the election of a new etcd leader as soon as a majority answers and the leader does not.
+
+Raft's own timeout must be long, because a leader sends no heartbeat while it syncs its disk. Its status
+needs no disk, so silence there shows a failure much sooner. An election is safe at any time, and if this one
+fails, Raft's own follows. See journal/ledger-log.md.
+"""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import structlog
+
+from fedkin.cluster.config import NodeConfig
+from fedkin.cluster.network.tls import create_client_context
+from fedkin.ledger.etcd.connection import EtcdConnection, EtcdError
+from fedkin.ledger.etcd.messages import RaftMessage
+from fedkin.ledger.placement.durability import get_quorum_size
+
+_TIMEOUT_NOW = 14
+"""The type of the message with which a leader hands over. Its receiver stands for election at once."""
+
+_logger = structlog.get_logger()
+
+
+def choose_successor(statuses: Mapping[int, Any], node_count: int) -> int | None:
+    """Return the most current voter if a majority follows a leader that has not answered.
+
+    All nodes choose the same one from the same `statuses`, which are by node index.
+    """
+    voters = {index: status for index, status in statuses.items() if not status.is_learner}
+    leaderships = {(status.raft_term, status.leader) for status in voters.values()}
+    if len(voters) < get_quorum_size(node_count) or len(leaderships) > 1:
+        return None
+    ((_, leader_id),) = leaderships
+    if not leader_id or any(status.header.member_id == leader_id for status in voters.values()):
+        return None
+    return max(sorted(voters), key=lambda index: voters[index].raft_index)
+
+
+class EarlyElection:
+    def __init__(self, config: NodeConfig, connections: Sequence[EtcdConnection]) -> None:
+        self._config = config
+        self._connections = connections
+        self._timeout_s = connections[0].timeouts.election_s
+        self._ssl_context = create_client_context(config, alpn_protocols=["http/1.1"])
+
+    async def replace_silent_leader(self, min_silence_s: float) -> None:
+        """The caller cancels this when any member commits, since the leader then works for the others."""
+        statuses: dict[int, Any] = {}
+        has_quorum, started_at = asyncio.Event(), time.monotonic()
+
+        async def read_status(index: int) -> None:
+            with contextlib.suppress(EtcdError):
+                statuses[index] = await self._connections[index].call("Maintenance/Status", self._timeout_s)
+                if len(statuses) >= get_quorum_size(self._config.node_count):
+                    has_quorum.set()
+
+        with contextlib.suppress(OSError):
+            async with asyncio.timeout(self._timeout_s):
+                calls = asyncio.gather(*map(read_status, range(self._config.node_count)))
+                try:
+                    await has_quorum.wait()
+                    # The leader gets twice the time of the majority, so a stall of this node blames nobody.
+                    elapsed_s = time.monotonic() - started_at
+                    await asyncio.sleep(max(elapsed_s, min_silence_s - elapsed_s))
+                finally:
+                    calls.cancel()
+                    calls.add_done_callback(lambda _: calls.cancelled() or calls.exception())
+                if (index := choose_successor(statuses, self._config.node_count)) is not None:
+                    _logger.info("etcd_election_requested", successor_index=index)
+                    await self.request_election(index, statuses[index])
+
+    async def request_election(self, index: int, status: Any) -> None:
+        """etcd's API can move leadership only through the leader, so this uses its members' own protocol.
+
+        The message names the term, so the member ignores those of other nodes once an election has begun.
+        """
+        member, member_id = self._config.members[index], status.header.member_id
+        message = RaftMessage(type=_TIMEOUT_NOW, receiver=member_id, sender=member_id, term=status.raft_term)
+        body = message.SerializeToString()
+        head = (
+            f"POST /raft HTTP/1.1\r\nHost: {member.get_address(member.etcd_peer_port)}\r\n"
+            f"X-Etcd-Cluster-ID: {status.header.cluster_id:x}\r\nX-Server-Version: {status.version}\r\n"
+            f"Content-Length: {len(body)}\r\nConnection: close\r\n\r\n"
+        )
+        reader, writer = await asyncio.open_connection(
+            member.host, member.etcd_peer_port, ssl=self._ssl_context
+        )
+        with contextlib.closing(writer):
+            writer.write(head.encode() + body)
+            if b" 204 " not in (status_line := await reader.readline()):
+                _logger.warning("etcd_election_refused", response=status_line.decode(errors="replace"))

@@ -1,0 +1,153 @@
+"""What a node's disk says about its etcd member, and about the disks of its peers."""
+
+import asyncio
+import os
+import zlib
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+import structlog
+
+from fedkin.cluster.config import NodeConfig
+from fedkin.cluster.etcd.version import EtcdVersion
+from fedkin.cluster.network.frames import PROTOCOL_VERSION
+from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.file_lock import FileLock
+from fedkin.protocol.files import create_directory, remove_temporary_files, write_atomically
+
+DiskVersion = tuple[int, int]
+"""(generation, counter). The generation is the Raft index at which the member was added. The counter
+rises at every start and every second. A disk whose version is below what a peer saw was rolled back."""
+
+_logger = structlog.get_logger()
+
+
+class MembershipState(msgspec.Struct, kw_only=True):
+    format_version: Literal[1] = 1
+    cluster_id: str
+    node_index: int
+    phase: Literal["bootstrap", "member", "replace"]
+    """`bootstrap`: may found the cluster.
+
+    `member`: etcd's data is in use. `replace`: it must never be used.
+    """
+    incarnation: int = 0
+    """The generation that followed the last empty or old disk, or 0 until there is one."""
+    etcd_peer_url: str = ""
+    disk_versions: list[DiskVersion]
+    """The highest version seen of each node's disk, including this one."""
+    etcd_versions: dict[int, EtcdVersion] = {}
+    """By node index, the release that was last started on that version of the node's disk, if it is known."""
+    protocol_version: int = 0
+    """That of the node that wrote this file. Releases before 0.3.0 write none, and remove it."""
+
+
+def get_etcd_directory(config: NodeConfig) -> Path:
+    """The state file is stored beside etcd's data, so that losing or restoring one affects the other."""
+    return config.data_path / "etcd"
+
+
+def lock_data_directory(config: NodeConfig) -> None:
+    """Create the data directory if it is missing, and keep other processes out of it until this one exits."""
+    try:
+        create_directory(config.data_path, 0o700)
+        if not FileLock.try_acquire(config.data_path):
+            raise ConfigurationError(f"data_directory {config.data_path} is in use by another node")
+    except OSError as error:
+        raise ConfigurationError(f"cannot open data_directory {config.data_path}: {error}") from error
+    if not os.access(config.data_path, os.W_OK, effective_ids=True):
+        raise ConfigurationError(f"data_directory {config.data_path} is not writable by user {os.geteuid()}")
+
+
+def write_bootstrap_marker(config: NodeConfig) -> None:
+    """Permit the node to found the cluster, once. Nothing else ever writes the phase `bootstrap`."""
+    try:
+        create_directory(config.data_path, 0o700)
+        if names := sorted(path.name for path in config.data_path.iterdir() if path.name != "lost+found"):
+            raise ConfigurationError(
+                f"data_directory {config.data_path} is not empty (it holds {names[0]!r}): "
+                "only a node of a new cluster is bootstrapped. If the cluster has never had a quorum, "
+                "stop the node, empty that directory and repeat this command"
+            )
+        state = _create_empty_state(config)
+        state.phase, state.incarnation = "bootstrap", 1
+        state.etcd_peer_url = config.get_etcd_peer_url(config.node_index)
+        state.disk_versions[config.node_index] = (1, 0)
+        _write_state(_get_state_path(config), _encode_state(state))
+    except OSError as error:
+        raise ConfigurationError(f"cannot prepare data_directory {config.data_path}: {error}") from error
+
+
+def read_protocol_version(config: NodeConfig) -> int:
+    """Return the protocol version of the release that last ran on the data directory, or 0 if unknown."""
+    state = _read_state(_get_state_path(config))
+    return state.protocol_version if state else 0
+
+
+class StateFile:
+    """The node's `MembershipState`. A missing or corrupt file gives the state of an empty disk."""
+
+    def __init__(self, config: NodeConfig) -> None:
+        self._path = _get_state_path(config)
+        self._lock = asyncio.Lock()
+        # One thread, so that the write of a cancelled `save` cannot overtake a later one.
+        self._writer = ThreadPoolExecutor(max_workers=1, thread_name_prefix="membership-state")
+        self._saved_content = b""
+        remove_temporary_files(self._path.parent)
+        self.state = _read_state(self._path) or _create_empty_state(config)
+        found = (self.state.cluster_id, self.state.node_index, len(self.state.disk_versions))
+        expected = (config.cluster_id, config.node_index, config.node_count)
+        if found != expected:
+            raise ConfigurationError(
+                f"data_directory {config.data_path} belongs to another node: its "
+                f"(cluster_id, node_index, node count) is {found}, expected {expected}"
+            )
+
+    async def save(self) -> None:
+        """Sync the current state to disk. Raises `OSError`."""
+        async with self._lock:
+            content = _encode_state(self.state)
+            if content != self._saved_content:
+                self._saved_content = b""
+                await asyncio.get_running_loop().run_in_executor(
+                    self._writer, _write_state, self._path, content
+                )
+                self._saved_content = content
+
+
+def _get_state_path(config: NodeConfig) -> Path:
+    return get_etcd_directory(config) / "membership"
+
+
+def _create_empty_state(config: NodeConfig) -> MembershipState:
+    return MembershipState(
+        cluster_id=config.cluster_id,
+        node_index=config.node_index,
+        phase="replace",
+        disk_versions=[(0, 0)] * config.node_count,
+    )
+
+
+def _encode_state(state: MembershipState) -> bytes:
+    body = msgspec.json.encode(msgspec.structs.replace(state, protocol_version=PROTOCOL_VERSION))
+    return b"%08x %s" % (zlib.crc32(body), body)
+
+
+def _write_state(path: Path, content: bytes) -> None:
+    create_directory(path.parent, 0o700)
+    write_atomically(path, content)
+
+
+def _read_state(path: Path) -> MembershipState | None:
+    try:
+        checksum, _, body = path.read_bytes().partition(b" ")
+        if checksum == b"%08x" % zlib.crc32(body):
+            return msgspec.json.decode(body, type=MembershipState)
+        _logger.error("membership_state_corrupt", path=str(path))
+    except FileNotFoundError:
+        pass
+    except (OSError, msgspec.DecodeError) as error:
+        raise ConfigurationError(f"cannot read {path}: {error}") from error
+    return None

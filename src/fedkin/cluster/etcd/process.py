@@ -1,0 +1,144 @@
+"""The node's etcd child process and the connections to all members."""
+
+import asyncio
+import os
+import socket
+import subprocess
+import threading
+from collections.abc import Mapping
+from pathlib import Path
+
+import structlog
+
+from fedkin.cluster.config import NodeConfig, format_address
+from fedkin.cluster.etcd.member_state import get_etcd_directory
+from fedkin.cluster.etcd.version import EtcdProgram
+from fedkin.cluster.network.tls import create_client_context
+from fedkin.ledger.etcd.connection import EtcdConnection
+from fedkin.ledger.etcd.timeouts import EtcdTimeouts
+
+# Go's monitor thread polls every 20 microseconds after each wake-up. Timer slack merges those polls.
+_SET_TIMER_SLACK = 'echo 4000000 > /proc/self/timerslack_ns; exec "$@"'
+
+_logger = structlog.get_logger()
+
+
+def bind_to_parent(command: list[str]) -> list[str]:
+    """Wrap `command` so that the kernel kills it when the thread that starts it ends, even by SIGKILL."""
+    return ["setpriv", "--pdeathsig", "KILL", "--", *command]
+
+
+def get_member_name(node_index: int) -> str:
+    return f"node-{node_index}"
+
+
+def get_member_directory(config: NodeConfig) -> Path:
+    return get_etcd_directory(config) / "member"
+
+
+def connect_to_members(config: NodeConfig) -> list[EtcdConnection]:
+    context = create_client_context(config, alpn_protocols=["h2"])
+    timeouts = EtcdTimeouts(config.election_timeout_ms / 1000)
+    return [EtcdConnection(each.host, each.etcd_client_port, context, timeouts) for each in config.members]
+
+
+class EtcdProcess:
+    """One run of etcd. Its output goes to the node's log."""
+
+    def __init__(self, command: list[str], directory: Path) -> None:
+        # One scheduler thread saves the wake-ups of idle ones. No ETCD_* variable may override a flag.
+        environment = {name: value for name, value in os.environ.items() if name in ("PATH", "GOMAXPROCS")}
+        self._process = subprocess.Popen(
+            bind_to_parent(["sh", "-c", _SET_TIMER_SLACK, "sh", *command]),
+            cwd=directory,
+            env={"GOMAXPROCS": "1", **environment},
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            text=True,
+            errors="replace",
+        )
+        self._has_exited = asyncio.Event()
+        loop = asyncio.get_running_loop()
+        threading.Thread(target=self._read_output, args=(loop,), name="etcd-output", daemon=True).start()
+
+    @property
+    def is_running(self) -> bool:
+        return not self._has_exited.is_set()
+
+    async def wait(self) -> int:
+        """Return the exit code, or the negated number of the signal that ended the process."""
+        await self._has_exited.wait()
+        return self._process.returncode
+
+    async def kill(self) -> None:
+        """etcd syncs everything that it acknowledges.
+
+        Its graceful shutdown would only wait for open watches.
+        """
+        self._process.kill()
+        await self.wait()
+
+    def _read_output(self, loop: asyncio.AbstractEventLoop) -> None:
+        with self._process:
+            assert self._process.stdout is not None
+            for line in self._process.stdout:
+                if line.startswith(("{", "panic", "fatal", "flag", "setpriv")):
+                    _logger.warning("etcd_output", line=line.rstrip()[:1000])
+        _logger.info("etcd_exited", return_code=self._process.returncode)
+        loop.call_soon_threadsafe(self._has_exited.set)
+
+
+async def resolve_bind_address(config: NodeConfig) -> str:
+    """etcd binds only to IP addresses."""
+    addresses = await asyncio.get_running_loop().getaddrinfo(config.bind_host, None, type=socket.SOCK_STREAM)
+    return str(min(addresses)[4][0])
+
+
+async def start_etcd(
+    config: NodeConfig, program: EtcdProgram, peer_urls: Mapping[str, str], *, is_new_cluster: bool
+) -> EtcdProcess:
+    """Start the local member. etcd reads `peer_urls` (by member name) only if it has no data yet."""
+    member, scheme = config.member, config.etcd_url_scheme
+    bind_address = await resolve_bind_address(config)
+    flags: dict[str, object] = {
+        "name": get_member_name(config.node_index),
+        "data-dir": get_etcd_directory(config),
+        "listen-client-urls": f"{scheme}://{format_address(bind_address, member.etcd_client_port)}",
+        "listen-peer-urls": f"{scheme}://{format_address(bind_address, member.etcd_peer_port)}",
+        "advertise-client-urls": f"{scheme}://{member.get_address(member.etcd_client_port)}",
+        "initial-advertise-peer-urls": config.get_etcd_peer_url(config.node_index),
+        "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
+        "initial-cluster-state": "new" if is_new_cluster else "existing",
+        "initial-cluster-token": config.cluster_id,
+        "heartbeat-interval": config.election_timeout_ms // 5,
+        "election-timeout": config.election_timeout_ms,
+        "pre-vote": "true",
+        # The check refuses to add a learner while any voter is down. membership_replacement keeps the quorum.
+        "strict-reconfig-check": "false",
+        "quota-backend-bytes": config.etcd_quota_bytes,
+        # The write-ahead log makes appends durable, so the database can be committed rarely.
+        "backend-batch-interval": "1s",
+        # Raft keeps this many entries, plus 5,000, in memory.
+        "snapshot-count": 2000,
+        "max-wals": 2,
+        "max-snapshots": 2,
+        "enable-grpc-gateway": "false",
+        "logger": "zap",
+        "log-outputs": "stderr",
+        "log-level": "error",
+    }
+    if files := config.certificate_files:
+        for prefix in ("", "peer-"):
+            flags[f"{prefix}cert-file"] = files.certificate_file
+            flags[f"{prefix}key-file"] = files.key_file
+            flags[f"{prefix}trusted-ca-file"] = files.ca_file
+            flags[f"{prefix}client-cert-auth"] = "true"
+        # The CA signs only this cluster's nodes, and a node's source address may differ from its host.
+        # etcd 3.6 renamed this flag, and 3.7 removed the old name.
+        prefix = "experimental-" if program.version < (3, 6) else ""
+        flags[f"{prefix}peer-skip-client-san-verification"] = "true"
+    else:
+        _logger.warning("etcd_unprotected", hint="every local user can reach etcd: see docs/recovery.md")
+    command = [program.path, *(f"--{name}={value}" for name, value in flags.items())]
+    return EtcdProcess(command, get_etcd_directory(config))

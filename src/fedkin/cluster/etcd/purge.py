@@ -1,0 +1,56 @@
+"""Removes trimmed log entries from the local etcd member's files.
+
+etcd leaves them in free pages of its database, and in its write-ahead log until two later files exist. An
+idle cluster needs days to write those, so the node fills them with requests that change nothing.
+"""
+
+import asyncio
+from contextlib import closing, suppress
+from pathlib import Path
+
+from fedkin.cluster.config import NodeConfig
+from fedkin.cluster.etcd.maintenance import DEFRAGMENT_TIMEOUT_S
+from fedkin.cluster.etcd.process import connect_to_members, get_member_directory
+from fedkin.ledger.etcd.connection import EtcdConnection, EtcdError
+from fedkin.ledger.etcd.log import is_trimmed
+
+_KEPT_WAL_COUNT = 2
+# Raft keeps its last 7,000 entries in memory, so larger requests would need more than 224 MiB.
+_FILLER_KEY = b"filler/" + bytes(32 * 2**10)
+_FILLERS_PER_STEP = 32
+_STEP_INTERVAL_S = 0.25
+"""For a node alone, so that the log gets 4 MiB a second. Up to four nodes share this rate."""
+_POLL_INTERVAL_S = 1.0
+# etcd deletes compacted revisions in the background, and the members must not pause together.
+_DEFRAGMENT_DELAY_S = 2.0
+
+
+async def purge_etcd_files(config: NodeConfig, position: int) -> None:
+    """Return once no file of the local member holds an entry up to `position`."""
+    with closing(connect_to_members(config)[config.node_index]) as connection:
+        while True:
+            with suppress(EtcdError):
+                if await is_trimmed(connection, position, connection.timeouts.silence_s):
+                    await _replace_wal_files(config, connection)
+                    await asyncio.sleep(_DEFRAGMENT_DELAY_S * (1 + config.node_index))
+                    await connection.call("Maintenance/Defragment", DEFRAGMENT_TIMEOUT_S)
+                    return
+            await asyncio.sleep(_POLL_INTERVAL_S)
+
+
+async def _replace_wal_files(config: NodeConfig, connection: EtcdConnection) -> None:
+    """etcd deletes a file that is older than its last snapshot, which it takes after a number of entries."""
+    directory = get_member_directory(config) / "wal"
+    old_paths = _list_wal_files(directory)
+    while (paths := _list_wal_files(directory)) & old_paths:
+        key = _FILLER_KEY if len(paths - old_paths) < _KEPT_WAL_COUNT else _FILLER_KEY[:8]
+        calls = (
+            connection.call("KV/DeleteRange", connection.timeouts.silence_s, key=key)
+            for _ in range(_FILLERS_PER_STEP)
+        )
+        await asyncio.gather(*calls, return_exceptions=True)
+        await asyncio.sleep(_STEP_INTERVAL_S * min(config.node_count, 4))
+
+
+def _list_wal_files(directory: Path) -> set[Path]:
+    return set(directory.glob("*.wal"))

@@ -1,0 +1,1 @@
+"""The nodes of one cluster as child processes on loopback."""

@@ -1,0 +1,79 @@
+"""Decides when a node may vote and answer, and keeps its etcd member running. See docs/recovery.md."""
+
+import asyncio
+import contextlib
+
+from fedkin.cluster import upgrade_check
+from fedkin.cluster.config import NodeConfig
+from fedkin.cluster.etcd.election import EarlyElection
+from fedkin.cluster.etcd.member_state import StateFile, get_etcd_directory, lock_data_directory
+from fedkin.cluster.etcd.version import find_etcd
+from fedkin.cluster.membership.supervisor import EtcdSupervisor
+from fedkin.cluster.membership.witness import DiskWitness
+from fedkin.cluster.network.peers import Peers
+from fedkin.ledger.etcd.log import EtcdLog
+from fedkin.ledger.log.embedded import EmbeddedLog
+from fedkin.ledger.log.interface import Log
+from fedkin.protocol.errors import ConfigurationError
+
+
+class Membership:
+    """Construct it before `peers.start()` and any use of the disk, then call `join`, `run` and `close`."""
+
+    def __init__(self, config: NodeConfig, peers: Peers) -> None:
+        self._config = config
+        # Before any file is written, since bootstrap needs an empty data directory.
+        etcd_version = find_etcd().version if config.node_count > 1 else None
+        lock_data_directory(config)
+        self._state_file = StateFile(config)
+        self._witness = DiskWitness(config, peers, self._state_file, etcd_version)
+        self._peers = peers
+        peers.register_channel(upgrade_check.CHANNEL_NAME, lambda channel: None)
+        self._supervisor: EtcdSupervisor | None = None
+        self._resources = contextlib.AsyncExitStack()
+
+    @property
+    def incarnation(self) -> int:
+        """Positive after `join`. It rises whenever the disk was empty or old."""
+        return self._state_file.state.incarnation
+
+    @property
+    def is_voting(self) -> bool:
+        """Whether the local member is a voter and its process answers."""
+        return self._supervisor.is_voting if self._supervisor else self._config.node_count == 1
+
+    async def join(self) -> Log:
+        """Return the log once the node may vote and answer."""
+        log: Log
+        if self._config.node_count == 1:
+            log = await self._open_embedded_log()
+        else:
+            self._supervisor = EtcdSupervisor(self._config, self._peers, self._state_file, self._witness)
+            self._resources.push_async_callback(self._supervisor.close)
+            await self._supervisor.wait_until_joined()
+            connections = self._supervisor.connections
+            election = EarlyElection(self._config, connections)
+            log = EtcdLog(connections, self._config.node_index, election.replace_silent_leader)
+        self._resources.push_async_callback(log.close)
+        return log
+
+    async def run(self) -> None:
+        """Wait until cancelled. Raises if supervision fails."""
+        await (asyncio.shield(self._supervisor.task) if self._supervisor else asyncio.Future())
+
+    async def close(self) -> None:
+        """Close the log, hand over etcd's leadership and stop etcd."""
+        await self._resources.aclose()
+
+    async def _open_embedded_log(self) -> EmbeddedLog:
+        state, path = self._state_file.state, get_etcd_directory(self._config) / "log.sqlite"
+        if state.phase != "bootstrap" and not (state.phase == "member" and path.exists()):
+            raise ConfigurationError(
+                f"data_directory {self._config.data_path} holds no log, and one node has no peer to "
+                "recover from: restore a backup, or for a new cluster empty the directory and run "
+                "'fedkin cluster bootstrap'"
+            )
+        log = await asyncio.to_thread(EmbeddedLog, path)
+        state.phase = "member"
+        await self._state_file.save()
+        return log

@@ -1,0 +1,220 @@
+"""Starts the local etcd member once its data is known to be current, restarts it, and replaces it."""
+
+import asyncio
+import contextlib
+import shutil
+import signal
+import time
+from typing import Any
+
+import structlog
+
+from fedkin.cluster.config import NodeConfig
+from fedkin.cluster.etcd.leadership import Leadership
+from fedkin.cluster.etcd.maintenance import EtcdMaintenance
+from fedkin.cluster.etcd.member_state import StateFile
+from fedkin.cluster.etcd.process import (
+    connect_to_members,
+    get_member_directory,
+    get_member_name,
+    start_etcd,
+)
+from fedkin.cluster.etcd.version import EtcdProgram, find_etcd
+from fedkin.cluster.membership.diagnosis import find_environment_fault
+from fedkin.cluster.membership.replacement import MemberReplacement
+from fedkin.cluster.membership.witness import DiskWitness
+from fedkin.cluster.network.peers import Peers
+from fedkin.ledger.etcd.connection import EtcdError
+from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.files import sync_directory
+
+_MIN_BACKOFF_S = 0.1
+_MAX_BACKOFF_S = 5.0
+_STABLE_RUN_S = 30.0
+_MAX_CRASH_COUNT = 3
+"""Consecutive short runs on a working machine after which etcd's data counts as corrupt."""
+
+_logger = structlog.get_logger()
+
+
+class EtcdSupervisor:
+    def __init__(self, config: NodeConfig, peers: Peers, state_file: StateFile, witness: DiskWitness) -> None:
+        self.connections = connect_to_members(config)
+        self._is_voter = False
+        self._config = config
+        self._state_file = state_file
+        self._state = state_file.state
+        self._witness = witness
+        self._peer_url = config.get_etcd_peer_url(config.node_index)
+        self._replacement = MemberReplacement(config, peers, self.connections)
+        self._leadership = Leadership(self.connections, peers, witness.commit_delays)
+        self._maintenance = EtcdMaintenance(config, self.connections[config.node_index], self._leadership)
+        self._is_verified = False
+        self._has_joined = asyncio.Event()
+        self.task = asyncio.create_task(self._supervise())
+
+    @property
+    def is_voting(self) -> bool:
+        return self._is_voter and self._maintenance.is_responsive
+
+    async def wait_until_joined(self) -> None:
+        await _wait_for_first(self._has_joined.wait(), asyncio.shield(self.task))
+
+    async def close(self) -> None:
+        if self._is_voter:
+            await self._leadership.transfer()
+        self.task.cancel()
+        await asyncio.wait([self.task])
+        for connection in self.connections:
+            connection.close()
+
+    async def _supervise(self) -> None:
+        backoff_s, crash_count = _MIN_BACKOFF_S, 0
+        while True:
+            start_time = time.monotonic()
+            try:
+                await self._verify_disk()
+                program = await _wait_for_program()
+                return_code = await self._run_member(program)
+                if time.monotonic() - start_time > _STABLE_RUN_S:
+                    backoff_s, crash_count = _MIN_BACKOFF_S, 0
+                if return_code is None:
+                    await self._abandon_member("the cluster has removed the member")
+                crash_count = crash_count + 1 if await self._is_data_suspect(program, return_code) else 0
+                # Without a quorum of the other members, only this data can restore the cluster.
+                if crash_count >= _MAX_CRASH_COUNT and await self._replacement.has_remote_quorum():
+                    crash_count = 0
+                    # Data that was written by a newer etcd looks corrupt too.
+                    await self._witness.check_etcd_version(program.version, uses_data=False)
+                    await self._abandon_member("etcd cannot run on its data")
+            except OSError as error:
+                _logger.error("etcd_supervision_failed", error=str(error))
+            await asyncio.sleep(backoff_s)
+            backoff_s = min(2 * backoff_s, _MAX_BACKOFF_S)
+
+    async def _is_data_suspect(self, program: EtcdProgram, return_code: int | None) -> bool:
+        if return_code in (None, -signal.SIGKILL, -signal.SIGTERM):
+            return False
+        if fault := await find_environment_fault(self._config, program):
+            _logger.error("etcd_cannot_run", cause=fault)
+        return fault is None
+
+    async def _admit_version(self, program: EtcdProgram) -> None:
+        """Raises `ConfigurationError`, which stops the node, before `program` touches data or a peer."""
+        index, uses_data = self._config.node_index, self._state.phase != "replace"
+        started = self._state.etcd_versions.get(index)
+        if not uses_data or not started or started.series != program.version.series:
+            await self._witness.check_etcd_version(program.version, uses_data=uses_data)
+            self._state.etcd_versions[index] = program.version.series
+            await self._state_file.save()
+
+    async def _verify_disk(self) -> None:
+        """Runs once per process: a disk is not rolled back below a running node."""
+        if self._is_verified:
+            return
+        if self._state.phase == "replace":
+            # Such a disk is not checked, so it counts as old.
+            self._state.incarnation = 0
+        elif not await self._witness.verify_disk():
+            self._state.incarnation = 0
+            await self._abandon_member("the disk is older than the peers remember")
+        elif self._state.etcd_peer_url != self._peer_url:
+            await self._abandon_member("the node's address has changed")
+        else:
+            await self._witness.record_start()
+        self._is_verified = True
+
+    async def _abandon_member(self, reason: str) -> None:
+        _logger.warning("etcd_member_abandoned", reason=reason)
+        self._state.phase = "replace"
+        await self._state_file.save()
+
+    async def _run_member(self, program: EtcdProgram) -> int | None:
+        """Run etcd until it exits, and return its exit code. Return None if the cluster has removed it."""
+        config, generation = self._config, 0
+        if self._state.phase == "replace":
+            _logger.warning(
+                "rejoining_cluster",
+                hint="needs a quorum of the other nodes; for a new cluster run 'fedkin cluster bootstrap'",
+            )
+            await self._state_file.save()
+        await self._admit_version(program)
+        if self._state.phase == "replace":
+            peer_urls, generation = await self._replacement.add_learner()
+            await asyncio.to_thread(self._delete_member_directory)
+        elif self._state.phase == "bootstrap":
+            peer_urls = {get_member_name(i): config.get_etcd_peer_url(i) for i in range(config.node_count)}
+        else:
+            # With no peer to ask, an etcd whose data has disappeared exits instead of voting with an
+            # empty log.
+            peer_urls = {get_member_name(config.node_index): self._peer_url}
+        process = await start_etcd(
+            config, program, peer_urls, is_new_cluster=self._state.phase == "bootstrap"
+        )
+        try:
+            return_code: int | None = await _wait_for_first(
+                process.wait(), self._operate_member(program, generation)
+            )
+            return return_code
+        finally:
+            self._is_voter = False
+            await process.kill()
+
+    async def _operate_member(self, program: EtcdProgram, generation: int) -> None:
+        """Make a running etcd a voter and maintain it. Returns only if the cluster has removed it."""
+        if self._state.phase == "replace":
+            await self._replacement.wait_until_caught_up()
+            # Saved before the promotion, because a voter's data must survive a restart of the node.
+            self._state.phase, self._state.etcd_peer_url = "member", self._peer_url
+            self._state.incarnation = self._state.incarnation or generation
+            await self._witness.record_start(generation)
+        status = await self._wait_for_status()
+        if status.is_learner and not await self._replacement.promote_learner(status.header.member_id):
+            return
+        if self._state.phase == "bootstrap":
+            self._state.phase = "member"
+            await self._state_file.save()
+        # The patch release counts only now, since it repairs the data at its start.
+        if self._state.etcd_versions[self._config.node_index] != program.version:
+            self._state.etcd_versions[self._config.node_index] = program.version
+            await self._witness.record_start()
+        self._is_voter = True
+        self._has_joined.set()
+        _logger.info("etcd_member_voting", member_id=f"{status.header.member_id:x}")
+        await _wait_for_first(self._maintenance.run(), self._witness.announce_versions())
+        raise AssertionError("maintenance and announcements run until cancelled")
+
+    async def _wait_for_status(self) -> Any:
+        """etcd opens its client port once it has applied an entry of its own, which needs a quorum."""
+        while True:
+            with contextlib.suppress(EtcdError):
+                return await self._maintenance.get_status()
+            await asyncio.sleep(_MIN_BACKOFF_S)
+
+    def _delete_member_directory(self) -> None:
+        directory = get_member_directory(self._config)
+        if directory.exists():
+            shutil.rmtree(directory)
+            sync_directory(directory.parent)
+
+
+async def _wait_for_program() -> EtcdProgram:
+    """The package may have been upgraded since the last start. The node serves on while it is missing."""
+    while True:
+        try:
+            return await asyncio.to_thread(find_etcd)
+        except ConfigurationError as error:
+            _logger.error("etcd_cannot_run", cause=str(error))
+            await asyncio.sleep(_MAX_BACKOFF_S)
+
+
+async def _wait_for_first(*awaitables: Any) -> Any:
+    """Return the result of the first awaitable to finish, and cancel the others."""
+    tasks = [asyncio.ensure_future(awaitable) for awaitable in awaitables]
+    try:
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        return done.pop().result()
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)

@@ -1,0 +1,1 @@
+"""Connections between nodes: sockets, TLS, channels for bulk data, and calls."""

@@ -1,0 +1,272 @@
+"""A node's calls and channels to the other nodes, its handlers for theirs, and their status."""
+
+import asyncio
+import secrets
+from collections.abc import Callable, Coroutine, Sequence
+from contextlib import closing, suppress
+from typing import Any, TypeAlias, TypeVar
+
+import msgspec
+import structlog
+
+from fedkin.cluster.config import NodeConfig
+from fedkin.cluster.network.channel import Channel
+from fedkin.cluster.network.endpoint import Endpoint
+from fedkin.cluster.network.frames import FrameKind, encode_frame, receive_frame, send_buffers
+from fedkin.cluster.network.transport import (
+    Handler,
+    Handlers,
+    InboundConnection,
+    OutboundConnection,
+    PeerError,
+    run_handler,
+)
+from fedkin.protocol.schema import Buffer, Bytes, view_bytes
+
+__all__ = ["Call", "PeerError", "PeerStatus", "Peers"]
+
+HEARTBEAT_INTERVAL_S = 0.1
+# Missed heartbeats are counted in local ticks, not in time, so a stall of this node marks no peer dead.
+DEAD_TICK_COUNT = 5
+# After a partition TCP may wait long before it retransmits, so a silent link is replaced.
+RECONNECT_TICK_COUNT = 20
+
+ReplyT = TypeVar("ReplyT")
+Call: TypeAlias = asyncio.Future[tuple[ReplyT, list[Bytes]]]
+
+_logger = structlog.get_logger()
+
+
+class PeerStatus(msgspec.Struct, frozen=True, array_like=True):
+    is_serving: bool = False
+    has_quorum: bool = False
+    """Whether the node reaches a quorum and follows the ledger, and so can complete a sync."""
+    is_voting: bool = False
+    is_disk_full: bool = False
+    is_in_sync: bool = False
+    """Whether the node has its fragments of the latest uploads."""
+    applied_position: int = 0
+    synced_position: int = 0
+    repair_backlog: int = 0
+    fragment_bytes: int = 0
+    cache_bytes: int = 0
+    is_restoring: bool = False
+    """Whether the node is copying a snapshot, after which it needs the log from that position."""
+    has_history_gap: bool = False
+    queue_delay_s: float = 0.0
+    is_repaired: bool = False
+    lost_upload_count: int = 0
+    store_latencies_s: tuple[float, ...] = ()
+    """By node, how long this one waits for it to store a round."""
+
+
+class _Link(OutboundConnection):
+    """All channels that this node has opened to one peer, until the peer is silent or a call's channel fails.
+
+    The peer writes its status to `heartbeats` at each of its ticks, as a 4-byte size and MessagePack. This
+    node reads it at its own ticks, so that no heartbeat wakes a thread or waits behind a large call.
+    """
+
+    heartbeats: Channel | None = None
+    status: PeerStatus | None = None
+    silent_tick_count = 0
+    _unread = b""
+
+    def read_heartbeats(self) -> None:
+        self.silent_tick_count += 1
+        if self.heartbeats:
+            self._unread += self.heartbeats.receive_now()
+        while len(self._unread) >= (end := 4 + int.from_bytes(self._unread[:4])):
+            self.status = msgspec.msgpack.decode(self._unread[4:end], type=PeerStatus)
+            self._unread, self.silent_tick_count = self._unread[end:], 0
+        if self.silent_tick_count >= DEAD_TICK_COUNT:
+            self.status = None
+        if self.silent_tick_count >= RECONNECT_TICK_COUNT:
+            self.close()
+
+
+class Peers:
+    def __init__(self, config: NodeConfig) -> None:
+        self.node_index = config.node_index
+        self.node_count = config.node_count
+        self.local_status = PeerStatus()
+        self._endpoint = Endpoint(config)
+        self._handlers: Handlers = {}
+        self._links: dict[int, _Link] = {}
+        self._inbound: dict[int, InboundConnection] = {}
+        self._subscribers: set[Channel] = set()
+        self._reachable: set[int] = set()
+        self._tasks: set[asyncio.Task[Any]] = set()
+        self.register_channel("requests", self._serve_requests)
+        self.register_channel("replies", self._serve_replies)
+        self.register_channel("heartbeats", self._serve_heartbeats)
+
+    def register(self, request_type: type[msgspec.Struct], handler: Handler) -> None:
+        """Serve `request_type`, whose class name identifies it on the wire.
+
+        The handlers of one node's requests start in the order of the requests.
+        """
+        self._handlers[request_type.__name__] = (request_type, handler)
+
+    def register_channel(self, name: str, serve: Callable[[Channel], None]) -> None:
+        """`serve` runs on a thread of its own for each authenticated channel, which is closed afterwards."""
+        self._endpoint.servers[name] = serve
+
+    def open_channel(self, node_index: int, name: str) -> Channel:
+        """Connect to `name` on another node, or raise `ConnectionError`. It blocks, so use a worker thread.
+
+        The channel is closed when the node is silent for `RECONNECT_TICK_COUNT` ticks, or by `close`.
+        """
+        if node_index not in self._links:
+            raise ConnectionError(f"node {node_index} is not connected")
+        return self._endpoint.open_channel(node_index, name, self._links[node_index])
+
+    async def start(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        listener = self._endpoint.create_listener()
+        accepting = self._start_task(self._endpoint.accept_channels(listener))
+        accepting.add_done_callback(lambda _: listener.close())
+        self._start_task(self._exchange_heartbeats())
+
+    async def close(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+        for link in self._links.values():
+            link.close()
+
+    def is_alive(self, node_index: int) -> bool:
+        return self.get_status(node_index) is not None
+
+    def get_status(self, node_index: int) -> PeerStatus | None:
+        """Return the status in the node's last heartbeat, or None if the node is unreachable."""
+        if node_index == self.node_index:
+            return self.local_status
+        link = self._links.get(node_index)
+        return link.status if link and link.is_open else None
+
+    def get_serving_nodes(self) -> dict[int, PeerStatus]:
+        statuses = ((index, self.get_status(index)) for index in range(self.node_count))
+        return {index: status for index, status in statuses if status and status.is_serving}
+
+    def start_call(
+        self,
+        node_index: int,
+        request: msgspec.Struct,
+        reply_type: type[ReplyT],
+        buffers: Sequence[Buffer] = (),
+    ) -> Call[ReplyT]:
+        """Send `request` now. The future fails with `PeerError`, and need not be awaited."""
+        link = self._links.get(node_index)
+        call: Call[ReplyT]
+        if node_index == self.node_index:
+            call = self._start_task(self._call_locally(request, buffers))
+        elif link and link.is_open and link.heartbeats:
+            call = link.start_call(request, reply_type, buffers)
+        else:
+            call = asyncio.get_running_loop().create_future()
+            call.set_exception(PeerError(f"node {node_index} is not connected"))
+        call.add_done_callback(retrieve_exception)
+        return call
+
+    async def call(
+        self,
+        node_index: int,
+        request: msgspec.Struct,
+        reply_type: type[ReplyT],
+        buffers: Sequence[Buffer] = (),
+        *,
+        timeout_s: float,
+    ) -> tuple[ReplyT, list[Bytes]]:
+        try:
+            async with asyncio.timeout(timeout_s):
+                return await self.start_call(node_index, request, reply_type, buffers)
+        except TimeoutError:
+            raise PeerError(f"node {node_index} did not answer within {timeout_s} s") from None
+
+    async def _call_locally(
+        self, request: msgspec.Struct, buffers: Sequence[Buffer]
+    ) -> tuple[Any, list[Bytes]]:
+        _, handler = self._handlers[type(request).__name__]
+        reply, attachments = await run_handler(handler, request, list(map(view_bytes, buffers)))
+        return reply, list(map(view_bytes, attachments))
+
+    async def _exchange_heartbeats(self) -> None:
+        """No exception may end this loop, which also replaces every closed link."""
+        while True:
+            try:
+                self._send_heartbeats()
+            except Exception as error:
+                self._endpoint.log_failure(self.node_index, error)
+            for node_index in range(self.node_count):
+                if node_index != self.node_index:
+                    self._maintain_link(node_index)
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+
+    def _send_heartbeats(self) -> None:
+        message = msgspec.msgpack.encode(self.local_status)
+        for channel in list(self._subscribers):
+            with suppress(ConnectionError):
+                channel.send_now(len(message).to_bytes(4) + message)
+
+    def _maintain_link(self, node_index: int) -> None:
+        link = self._links.get(node_index)
+        try:
+            if link and link.is_open:
+                link.read_heartbeats()
+            else:
+                link = self._links[node_index] = _Link(self._loop)
+                self._endpoint.start_thread(node_index, self._run_link, node_index, link)
+        except Exception as error:
+            self._endpoint.log_failure(node_index, error)
+            if link:
+                link.close()
+        if (is_alive := self.is_alive(node_index)) != (node_index in self._reachable):
+            self._reachable ^= {node_index}
+            _logger.info("peer_reachable" if is_alive else "peer_unreachable", peer_index=node_index)
+
+    def _run_link(self, node_index: int, link: _Link) -> None:
+        def open_channel(name: str) -> Channel:
+            channel = self._endpoint.open_channel(node_index, name, link)
+            link.silent_tick_count = 0
+            return channel
+
+        with closing(link):
+            requests, replies, heartbeats = map(open_channel, ["requests", "replies", "heartbeats"])
+            # The peer pairs the two channels of the calls by the id in this frame.
+            send_buffers(replies, encode_frame(*receive_frame(requests)))
+            self._endpoint.start_thread(node_index, link.send_frames, requests)
+            heartbeats.disable_blocking()
+            link.heartbeats = heartbeats
+            link.receive_frames(replies)
+
+    def _serve_requests(self, channel: Channel) -> None:
+        connection_id = secrets.randbits(64)
+        connection = self._inbound[connection_id] = InboundConnection(self._loop, self._handlers)
+        try:
+            send_buffers(channel, encode_frame(FrameKind.REPLY, connection_id, b""))
+            connection.receive_frames(channel)
+        finally:
+            self._inbound.pop(connection_id, None)
+
+    def _serve_replies(self, channel: Channel) -> None:
+        if connection := self._inbound.pop(receive_frame(channel).call_id, None):
+            connection.send_frames(channel)
+
+    def _serve_heartbeats(self, channel: Channel) -> None:
+        channel.disable_blocking()
+        self._subscribers.add(channel)
+        channel.closed.wait()
+        self._subscribers.discard(channel)
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, Any]) -> asyncio.Task[Any]:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        return task
+
+
+def retrieve_exception(future: asyncio.Future[Any]) -> None:
+    """Prevent asyncio's warning about a failed call that is never awaited."""
+    if not future.cancelled():
+        future.exception()

@@ -1,0 +1,1 @@
+"""The log on etcd, with the gRPC client that it needs."""

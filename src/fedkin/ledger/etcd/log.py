@@ -1,0 +1,133 @@
+"""The replicated log: the revision history of one etcd key. Nothing else in etcd is ever written."""
+
+import zlib
+from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
+from typing import Any
+
+import structlog
+
+from fedkin.ledger.etcd.connection import EtcdConnection, EtcdError, EtcdWatch
+from fedkin.ledger.etcd.selector import MemberSelector
+from fedkin.ledger.log.interface import LogTimeoutError, LogTrimmedError, LogUnavailableError
+
+_LOG_KEY = b"log/1"
+"""The 1 is the format version.
+
+A value is the entry's CRC-32 and the entry: etcd's database has no checksums.
+"""
+_EMPTY_REVISION = 1
+"""The revision of an empty etcd. An entry's position is its revision less this, so positions have no gaps."""
+_COMPACTED_MESSAGE = "has been compacted"
+
+_logger = structlog.get_logger()
+
+
+class _CorruptEntryError(Exception):
+    """A member delivered an entry with a wrong checksum, or skipped one."""
+
+
+class EtcdLog:
+    """Implements `Log` over `connections`, one per member, which the caller closes after the log."""
+
+    def __init__(
+        self,
+        connections: Sequence[EtcdConnection],
+        local_index: int,
+        replace_leader: Callable[[float], Awaitable[None]],
+    ) -> None:
+        self._timeouts = connections[local_index].timeouts
+        self._watches: set[EtcdWatch] = set()
+        self._selector = MemberSelector(connections, local_index, self._cancel_watches, replace_leader)
+
+    async def append(self, entry: bytes, timeout_s: float) -> None:
+        try:
+            await self._call("KV/Put", timeout_s, key=_LOG_KEY, value=_compute_checksum(entry) + entry)
+        except EtcdError as error:
+            raise (LogUnavailableError if error.is_rejected else LogTimeoutError)(str(error)) from error
+
+    async def subscribe(self, after_position: int) -> AsyncGenerator[tuple[int, bytes], None]:
+        while True:
+            connection = await self._selector.get_connection(None)
+            if not (watch := connection.open_watch(_LOG_KEY, after_position + 1 + _EMPTY_REVISION)):
+                self._selector.report_failure(connection)
+                continue
+            self._watches.add(watch)
+            try:
+                while (entries := await _read_entries(watch, after_position)) is not None:
+                    self._selector.report_activity()
+                    for entry in entries:
+                        after_position += 1
+                        yield after_position, entry
+                if not watch.is_cancelled:
+                    self._selector.report_failure(connection)
+            except _CorruptEntryError as error:
+                _logger.error("etcd_member_corrupt", target=connection.target, error=str(error))
+                self._selector.exclude_member(connection)
+            finally:
+                self._watches.discard(watch)
+                watch.cancel()
+
+    async def get_committed_position(self, timeout_s: float) -> int:
+        try:
+            revision = await self._selector.send_request(EtcdConnection.get_committed_revision, timeout_s)
+        except EtcdError as error:
+            raise LogUnavailableError(str(error)) from error
+        return revision - _EMPTY_REVISION
+
+    async def trim(self, position: int) -> None:
+        try:
+            await self._call("KV/Compact", self._timeouts.silence_s, revision=position + _EMPTY_REVISION)
+        except EtcdError as error:
+            if _COMPACTED_MESSAGE not in error.details:
+                raise LogUnavailableError(str(error)) from error
+
+    async def close(self) -> None:
+        await self._selector.close()
+        self._cancel_watches()
+
+    async def _call(self, method: str, timeout_s: float, **fields: Any) -> None:
+        await self._selector.send_request(
+            lambda connection, remaining_s: connection.call(method, remaining_s, **fields), timeout_s
+        )
+
+    def _cancel_watches(self) -> None:
+        for watch in self._watches:
+            watch.cancel()
+
+
+async def is_trimmed(connection: EtcdConnection, position: int, timeout_s: float) -> bool:
+    """Return whether this member has discarded the entries up to `position`. Raises `EtcdError`."""
+    revision = position + _EMPTY_REVISION
+    try:
+        await connection.call("KV/Range", timeout_s, key=_LOG_KEY, revision=revision, serializable=True)
+    except EtcdError as error:
+        if _COMPACTED_MESSAGE not in error.details:
+            raise
+        return True
+    return False
+
+
+async def _read_entries(watch: EtcdWatch, after_position: int) -> list[bytes] | None:
+    """Return the entries of the next response, or None if the watch has to be opened again."""
+    response = await watch.read_response()
+    if response is None:
+        return None
+    if response.compact_revision:
+        raise LogTrimmedError(
+            f"position {after_position + 1} was trimmed: "
+            f"the log starts at {response.compact_revision - _EMPTY_REVISION}"
+        )
+    if response.canceled:
+        return None
+    entries = []
+    for position, event in enumerate(response.events, after_position + 1):
+        value = event.kv.value
+        entry = value[4:]
+        if event.kv.mod_revision != position + _EMPTY_REVISION or value[:4] != _compute_checksum(entry):
+            raise _CorruptEntryError(f"the entry at position {position} is missing or has a wrong checksum")
+        entries.append(entry)
+    return entries
+
+
+def _compute_checksum(entry: bytes) -> bytes:
+    return zlib.crc32(entry).to_bytes(4)

@@ -1,0 +1,1 @@
+"""Which nodes store an upload, and how many must confirm it. No module here performs I/O."""

@@ -1,0 +1,1 @@
+"""What clients and administrators can ask of a node, independent of HTTP."""

@@ -1,0 +1,171 @@
+"""Reads of cloud models: which version to return, and building one for an upload that has none."""
+
+import asyncio
+import time
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import structlog
+
+from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S
+from fedkin.ledger.records import ModelRecord
+from fedkin.ledger.state import Client, Model, Upload
+from fedkin.protocol.errors import (
+    ConflictError,
+    ExpiredError,
+    NotFoundError,
+    OutcomeUnknownError,
+    UnavailableError,
+)
+from fedkin.protocol.messages import LineageEntry, ModelEnvelope, ModelInfo
+from fedkin.protocol.schema import Bytes
+from fedkin.server.holder.reader import UploadLostError
+from fedkin.server.state.authentication import Caller, get_client
+from fedkin.server.state.context import NodeContext
+from fedkin.server.state.federations import FederationRuntime
+from fedkin.server.sync.coordinator import Coordinator
+from fedkin.server.sync.plan import plan_blend, plan_repeat
+from fedkin.server.timeouts import FAILURE_TIMEOUT_S, ISOLATED_READ_TIMEOUT_S, UPLOAD_TIMEOUT_S
+
+_logger = structlog.get_logger()
+
+
+class CloudModel(NamedTuple):
+    info: ModelInfo
+    payload: Bytes
+
+
+@dataclass(frozen=True)
+class ModelReply:
+    envelope: ModelEnvelope
+    payload: Bytes
+
+
+def describe_model(model: Model, inputs: list[Upload]) -> ModelInfo:
+    lineage = [
+        LineageEntry(upload.client_id, upload.sequence, upload.round_id, upload.digest, weight)
+        for upload, weight in zip(inputs, model.get_weights(), strict=True)
+    ]
+    return ModelInfo(model.client_id, model.version, model.blend.digest, lineage, model.blend.omitted_weight)
+
+
+class ModelReader:
+    def __init__(self, context: NodeContext, coordinator: Coordinator) -> None:
+        self._context = context
+        self._coordinator = coordinator
+
+    async def get_model(self, caller: Caller, min_version: int | None) -> ModelReply:
+        """Read linearizably. Without a quorum, if `min_version` is stated, read this node's version."""
+        context = self._context
+        try:
+            if min_version is None or context.has_peer_quorum:
+                await context.ledger.wait_until_current()
+            else:
+                await context.ledger.wait_until_current(ISOLATED_READ_TIMEOUT_S)
+        except UnavailableError:
+            runtime, client = get_client(context, caller)
+            is_recent = time.monotonic() - context.ledger.confirmed_at < context.config.max_stale_read_s
+            if (
+                not is_recent
+                or min_version is None
+                or client.version < min_version
+                or client.has_erased_input
+            ):
+                raise
+            info, payload = await self._recompute_model(runtime, client)
+            return ModelReply(ModelEnvelope(info, is_stale=True), payload)
+        info, payload = await self.read_current_model(caller)
+        if min_version is not None and info.version < min_version:
+            raise ConflictError(
+                f"min_version {min_version} is above version {info.version}, "
+                f"the newest of client {caller.client_id!r}"
+            )
+        return ModelReply(ModelEnvelope(info), payload)
+
+    async def read_current_model(self, caller: Caller) -> CloudModel:
+        """Return the model of the client's latest upload. Only if it has none is a version built."""
+        deadline, delay_s = time.monotonic() + UPLOAD_TIMEOUT_S, HEARTBEAT_INTERVAL_S / 2
+        while True:
+            runtime, client = get_client(self._context, caller)
+            version = client.version
+            read_model = self._build_model if client.needs_model else self._recompute_model
+            cause = UnavailableError(f"the model of client {caller.client_id!r} changed during each read")
+            try:
+                if result := await read_model(runtime, client):
+                    return result
+            except ExpiredError:
+                if client.version == version:
+                    raise
+            except UnavailableError as error:
+                cause, delay_s = error, min(2 * delay_s, FAILURE_TIMEOUT_S)
+                await asyncio.sleep(delay_s)
+            if time.monotonic() > deadline:
+                raise cause
+
+    def get_lineage(self, caller: Caller, version: int) -> ModelInfo:
+        runtime, client = get_client(self._context, caller)
+        if not 0 <= version <= client.version:
+            raise NotFoundError(
+                f"version {version} does not exist: "
+                f"client {client.client_id!r} has versions 0 to {client.version}"
+            )
+        if version in (0, client.base_version):
+            return _describe_initial_model(runtime, client, version)
+        models = self._context.replica.list_models(caller.federation, client, version, limit=1)
+        if not models or models[0].version != version:
+            raise ExpiredError(f"the lineage of version {version} is older than history_retention_s")
+        return describe_model(models[0], self._find_inputs(models[0]))
+
+    async def _recompute_model(self, runtime: FederationRuntime, client: Client) -> CloudModel:
+        if not (model := client.model):
+            info = _describe_initial_model(runtime, client, client.version)
+            return CloudModel(info, runtime.initial_payload)
+        inputs = self._find_inputs(model)
+        plan = plan_repeat(runtime.federation, inputs, model.get_weights())
+        payload, digest = await self._coordinator.blend_model(runtime, plan)
+        if digest != model.blend.digest:
+            _logger.error("model_digest_mismatch", client_id=model.client_id, version=model.version)
+            raise UnavailableError(f"version {model.version} was recomputed with another digest")
+        return CloudModel(describe_model(model, inputs), payload)
+
+    async def _build_model(self, runtime: FederationRuntime, client: Client) -> CloudModel | None:
+        """Return None if the client or a neighbor has changed meanwhile, or a neighbor's upload is lost."""
+        upload, version = client.upload, client.version
+        assert upload
+        selection = runtime.attention.select_neighbors(client.index, None)
+        if not (
+            plan := plan_blend(
+                runtime.federation, (upload.attempt_id, upload.upload_id, client.index), selection
+            )
+        ):
+            return None
+        try:
+            payload, digest = await self._coordinator.blend_model(runtime, plan)
+        except UploadLostError as error:
+            if upload.upload_id in error.upload_ids:
+                raise
+            return None
+        record = ModelRecord(
+            upload.federation,
+            client.client_id,
+            version,
+            upload.upload_id,
+            selection.profile,
+            plan.create_blend(digest),
+        )
+        try:
+            model = (await self._context.ledger.commit(record)).model
+        except OutcomeUnknownError as error:
+            raise UnavailableError(str(error)) from error
+        return CloudModel(describe_model(model, [upload, *plan.neighbors]), payload) if model else None
+
+    def _find_inputs(self, model: Model) -> list[Upload]:
+        upload_ids = model.get_upload_ids()
+        inputs = self._context.replica.find_uploads(upload_ids)
+        if len(inputs) != len(upload_ids):
+            raise ExpiredError(f"the lineage of version {model.version} is older than history_retention_s")
+        return inputs
+
+
+def _describe_initial_model(runtime: FederationRuntime, client: Client, version: int) -> ModelInfo:
+    return ModelInfo(client.client_id, version, runtime.federation.definition.initial_digest, [])

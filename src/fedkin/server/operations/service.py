@@ -1,0 +1,143 @@
+"""The operations of a client. An upload continues in `fedkin.server.sync.round`."""
+
+import asyncio
+import time
+
+import msgspec
+
+from fedkin.ledger.ledger import READ_TIMEOUT_S
+from fedkin.ledger.outcomes import Verdict
+from fedkin.ledger.sequences import contains_sequence
+from fedkin.ledger.state import Upload
+from fedkin.protocol.errors import (
+    AuthenticationError,
+    ExpiredError,
+    ModelPendingError,
+    NotFoundError,
+    OutcomeUnknownError,
+    SequenceConflictError,
+    UnavailableError,
+    UploadRefusedError,
+)
+from fedkin.protocol.messages import ClientStatus, ModelEnvelope, ModelInfo, Receipt
+from fedkin.protocol.names import validate_sequence
+from fedkin.protocol.schema import Buffer, Bytes, compute_digest
+from fedkin.server.holder.reader import UploadReader
+from fedkin.server.operations.models import CloudModel, ModelReader, ModelReply, describe_model
+from fedkin.server.runtime.offload import run_kernel
+from fedkin.server.state.authentication import Caller, get_client
+from fedkin.server.state.context import NodeContext
+from fedkin.server.sync.assembly import ModelBytes
+from fedkin.server.sync.coordinator import Coordinator
+from fedkin.server.sync.round import PendingUpload
+from fedkin.server.timeouts import MIN_HEDGE_DELAY_S, UPLOAD_TIMEOUT_S
+
+
+class SyncService:
+    def __init__(
+        self, context: NodeContext, coordinator: Coordinator, models: ModelReader, reader: UploadReader
+    ) -> None:
+        self._context = context
+        self._coordinator = coordinator
+        self._models = models
+        self._reader = reader
+
+    async def upload(self, caller: Caller, sequence: int, body: Buffer) -> Receipt:
+        receipt, _ = await self._ingest(caller, sequence, body, should_blend=False)
+        return receipt
+
+    async def sync(self, caller: Caller, sequence: int, body: Buffer) -> ModelReply:
+        """Raises `ModelPendingError` if the upload is saved but its complete model is not ready in time."""
+        deadline = time.monotonic() + UPLOAD_TIMEOUT_S - caller.waited_s
+        receipt, model = await self._ingest(caller, sequence, body, should_blend=True)
+        if model is None:
+            return await self.read_synced_model(caller, receipt, deadline)
+        return ModelReply(ModelEnvelope(model.info, receipt=receipt), model.payload)
+
+    async def read_synced_model(self, caller: Caller, receipt: Receipt, deadline: float) -> ModelReply:
+        """Return the current model for a saved upload, or raise `ModelPendingError`."""
+        try:
+            model = await asyncio.wait_for(
+                self._models.read_current_model(caller), deadline - time.monotonic()
+            )
+        except (TimeoutError, UnavailableError, AuthenticationError) as error:
+            cause = str(error) or "it is still being blended"
+            message = (
+                f"the upload is saved in round {receipt.round_id}, but its model is unavailable: {cause}"
+            )
+            raise ModelPendingError(message, receipt) from error
+        return ModelReply(ModelEnvelope(model.info, receipt=receipt), model.payload)
+
+    async def get_model(self, caller: Caller, min_version: int | None) -> ModelReply:
+        return await self._models.get_model(caller, min_version)
+
+    async def get_lineage(self, caller: Caller, version: int) -> ModelInfo:
+        await self._context.ledger.wait_until_current()
+        return self._models.get_lineage(caller, version)
+
+    async def get_client_status(self, caller: Caller) -> ClientStatus:
+        await self._context.ledger.wait_until_current()
+        runtime, client = get_client(self._context, caller)
+        fingerprints = runtime.federation.settings.catalog_fingerprints or ()
+        return msgspec.structs.replace(client.get_status(), catalog_fingerprints=fingerprints)
+
+    async def get_upload(self, caller: Caller, sequence: int) -> Bytes:
+        await self._context.ledger.wait_until_current()
+        if not (upload := self._find_upload(caller, sequence)):
+            raise NotFoundError(f"client {caller.client_id!r} has no upload with sequence {sequence}")
+        if not self._context.is_retained(upload):
+            raise ExpiredError(f"the parameters of sequence {sequence} are older than upload_retention_s")
+        return await self._reader.read_payload(upload)
+
+    async def _ingest(
+        self, caller: Caller, sequence: int, body: Buffer, *, should_blend: bool
+    ) -> tuple[Receipt, CloudModel | None]:
+        """Commit an upload exactly once. Return its receipt, and its model if this call built one."""
+        validate_sequence(sequence)
+        arrived_at = time.monotonic() - caller.waited_s
+        payload = await run_kernel(len(body), caller.schema.parse_body, body)
+        verdict = Verdict.DUPLICATE
+        runtime, client = get_client(self._context, caller)
+        if not contains_sequence(client.used_sequences, sequence):
+            pending = PendingUpload(caller, sequence, payload, should_blend)
+            outcome = await self._coordinator.commit_upload(runtime, pending, arrived_at)
+            if (upload := outcome.upload) and outcome.model and pending.plan:
+                assert isinstance(pending.model, ModelBytes)
+                info = describe_model(outcome.model, [upload, *pending.plan.neighbors])
+                return upload.get_receipt(), CloudModel(info, pending.model.payload)
+            if upload:
+                return upload.get_receipt(), None
+            verdict = outcome.verdict
+
+        # This attempt has committed nothing, so only a read barrier shows a revocation that this node missed.
+        digest = await run_kernel(len(payload), compute_digest, payload)
+        try:
+            await self._context.ledger.wait_until_current(
+                min(READ_TIMEOUT_S, max(arrived_at + UPLOAD_TIMEOUT_S - time.monotonic(), MIN_HEDGE_DELAY_S))
+            )
+        except UnavailableError as error:
+            raise OutcomeUnknownError(f"the retry could not be confirmed: {error}") from error
+        if receipt := self._find_receipt(caller, sequence, digest):
+            return receipt, None
+        raise UploadRefusedError(f"the ledger rejected the upload: {verdict.value}")
+
+    def _find_receipt(self, caller: Caller, sequence: int, digest: str) -> Receipt | None:
+        upload = self._find_upload(caller, sequence)
+        if upload and upload.digest != digest:
+            raise SequenceConflictError(
+                f"sequence {sequence} of client {caller.client_id!r} was already used for other parameters: "
+                f"digest {upload.digest}, not {digest}"
+            )
+        return upload.get_receipt() if upload else None
+
+    def _find_upload(self, caller: Caller, sequence: int) -> Upload | None:
+        """Return None if the sequence is unused according to this node's state."""
+        _, client = get_client(self._context, caller)
+        if not contains_sequence(client.used_sequences, sequence):
+            return None
+        if not (upload := self._context.replica.find_upload(caller.federation, client, sequence)):
+            raise ExpiredError(
+                f"sequence {sequence} of client {caller.client_id!r} is older than the retained receipts "
+                "and is never applied again"
+            )
+        return upload

@@ -1,0 +1,73 @@
+"""The parts of a node that its services share."""
+
+from dataclasses import dataclass, field
+
+from fedkin.cluster.config import NodeConfig
+from fedkin.cluster.network.peers import Peers
+from fedkin.ledger.ledger import Ledger
+from fedkin.ledger.placement.durability import get_quorum_size
+from fedkin.ledger.placement.grid import Grid, get_grid
+from fedkin.ledger.replica import Replica
+from fedkin.ledger.state import LedgerState, Upload
+from fedkin.protocol.errors import OverloadedError, UploadRefusedError
+from fedkin.server.state.federations import FederationRegistry
+from fedkin.storage.fragments import FragmentStore
+
+
+@dataclass
+class NodeContext:
+    config: NodeConfig
+    peers: Peers
+    replica: Replica
+    registry: FederationRegistry
+    fragments: FragmentStore
+    incarnation: int = 0
+    """Identifies this node's disk. It is 0 until the node has joined and caught up."""
+    ledger: Ledger = field(init=False)
+    """Set when the node has joined."""
+
+    @property
+    def grid(self) -> Grid:
+        return get_grid(self.config.node_count)
+
+    @property
+    def state(self) -> LedgerState:
+        return self.replica.state
+
+    @property
+    def is_serving(self) -> bool:
+        return self.incarnation != 0 and not self.ledger.is_restoring
+
+    @property
+    def is_restoring(self) -> bool:
+        return hasattr(self, "ledger") and self.ledger.is_restoring
+
+    @property
+    def has_peer_quorum(self) -> bool:
+        return len(self.peers.get_serving_nodes()) >= get_quorum_size(self.config.node_count)
+
+    def check_serving(self) -> None:
+        if not self.is_serving:
+            raise UploadRefusedError(
+                f"node {self.config.node_index} has not joined the cluster and caught up yet"
+            )
+
+    def create_refusal(self, cause: str) -> UploadRefusedError:
+        """If heartbeats and the ledger still work, clients should back off instead of failing over."""
+        if self.peers.local_status.has_quorum:
+            return OverloadedError(f"overloaded: {cause}")
+        return UploadRefusedError(f"no quorum: {cause}")
+
+    def get_parity_count(self, upload: Upload, node: int) -> int:
+        """Return the symbols that `node` must have beyond its slice. An older release's upload is on all."""
+        if upload.data_fragment_count:
+            return self.grid.choose_parity_count(range(self.config.node_count))
+        return upload.parity_count if upload.holder_mask >> node & 1 else 0
+
+    def get_held_slices(self) -> set[int]:
+        """Return the slices that need no stand-in, because one of their holders stores new uploads."""
+        statuses = self.peers.get_serving_nodes()
+        return {self.grid.get_slice_index(node) for node in statuses if not statuses[node].is_disk_full}
+
+    def is_retained(self, upload: Upload) -> bool:
+        return self.state.is_retained(upload)
