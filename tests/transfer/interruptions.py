@@ -5,8 +5,8 @@ from collections.abc import Iterator
 
 import pytest
 
+from fedkin.client import transfer
 from fedkin.client.admin import AdminClient
-from fedkin.client.transfer import operations as transfer
 
 
 class Interruption(BaseException):

@@ -7,9 +7,10 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from msgspec.structs import replace
 
+from fedkin.client import transfer
 from fedkin.client.admin.audit import audit_model, audit_uploads
-from fedkin.client.transfer import operations as transfer
 from fedkin.client.transfer.backup_file import read_backup
+from fedkin.client.transfer.page_streams import ImportStream
 from fedkin.protocol.errors import ExpiredError, FedkinError, InvalidRequestError
 from fedkin.protocol.transfer import ExportDefinition, PageRows, PhaseChange, UploadBatch
 from fedkin.testing import LocalCluster
@@ -100,7 +101,7 @@ def backup_path(first, tmp_path_factory):
 def import_unverified(admin, path):
     """Send the frames as a program would that skips the check of the file."""
     definition = next(read_backup(path))
-    transfer.ImportStream(admin, definition).write_frames(read_backup(path))
+    ImportStream(admin, definition).write_frames(read_backup(path))
     admin.change_phase(definition.name, PhaseChange(0, "active"))
 
 

@@ -7,8 +7,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedkin import Client
+from fedkin.client import transfer
 from fedkin.client.admin import AdminClient
-from fedkin.client.transfer import operations as transfer
+from fedkin.client.transfer.page_streams import ImportStream
 from fedkin.protocol.errors import AuthenticationError, ConflictError, UploadRefusedError
 from fedkin.protocol.names import hash_token
 from fedkin.testing import LocalCluster
@@ -258,7 +259,7 @@ def test_clients_get_retryable_errors_throughout_a_restore(first, name, tmp_path
     with LocalCluster(1, node_settings={"replaces_cluster": True}) as cluster:
         client = RawClient(cluster, token, f"/v1/federations/{name}/clients/a")
         client.send("GET", "/model").assert_error(503, UploadRefusedError.code, "restored")
-        transfer.ImportStream(cluster.admin, transfer.verify_backup(path)[0])
+        ImportStream(cluster.admin, transfer.verify_backup(path)[0])
         client.send("GET", "/model").assert_error(503, "overloaded", "imported")
         assert "neighbor_count was changed to 7" in run_command(cluster, "federation", "restore", path)
         client.send("GET", "/model").assert_error(503, UploadRefusedError.code, "suspended")

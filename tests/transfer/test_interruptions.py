@@ -3,8 +3,8 @@
 import itertools
 from contextlib import suppress
 
+from fedkin.client import transfer
 from fedkin.client.admin.audit import audit_model
-from fedkin.client.transfer import operations as transfer
 from tests.transfer.backups import create_history, sync_client
 from tests.transfer.commands import get_status, run_command
 from tests.transfer.interruptions import InterruptingAdmin, Interruption, interrupt_after

@@ -31,6 +31,7 @@ from fedkin.server.maintenance.ledger_tasks import report_progress, trim_log, wr
 from fedkin.server.maintenance.scrubbing import scrub_repeatedly
 from fedkin.server.maintenance.verification import verify_uploads
 from fedkin.server.operations.admin import AdminService
+from fedkin.server.operations.credentials import CredentialService
 from fedkin.server.operations.models import ModelReader
 from fedkin.server.operations.service import SyncService
 from fedkin.server.state.context import NodeContext
@@ -77,6 +78,7 @@ class Node:
             context, self.coordinator, ModelReader(context, self.coordinator), self.reader
         )
         self.admin = AdminService(self.context)
+        self.credentials = CredentialService(self.context, self.admin)
         self._ready_tick_count = 0
         self._slow_nodes: list[int] = []
         self.queue_delay_s = 0.0

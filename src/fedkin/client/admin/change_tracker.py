@@ -6,8 +6,8 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Protocol
 
+from fedkin.client.admin.api import AdminApi
 from fedkin.client.admin.change_log import (
     SUFFIX,
     AnyEntry,
@@ -23,7 +23,7 @@ from fedkin.client.admin.missing_changes import (
     find_rollback,
     list_required_logs,
 )
-from fedkin.protocol.admin import ClientSummary, RestoreReport
+from fedkin.protocol.admin import ClientSummary
 from fedkin.protocol.errors import ConfigurationError, ConflictError, FedkinError, NotFoundError
 from fedkin.protocol.transfer import ChangeLogInfo, PhaseStatus
 
@@ -33,20 +33,6 @@ _IDLE_ENTRY_INTERVAL_S = 3600.0
 _logger = logging.getLogger("fedkin.client")
 
 
-class _Cluster(Protocol):
-    """The calls of `AdminClient` that the tracker makes."""
-
-    def get_phase(self, name: str) -> PhaseStatus: ...
-
-    def find_phase(self, name: str) -> PhaseStatus | None: ...
-
-    def list_clients(self, federation: str, *, min_time_ms: int = 0) -> list[ClientSummary]: ...
-
-    def get_restore_report(self, name: str) -> RestoreReport: ...
-
-    def register_change_log(self, name: str, change_log: ChangeLogInfo) -> None: ...
-
-
 class RolledBackError(ConflictError):
     """A serving federation is older than the change log."""
 
@@ -54,7 +40,7 @@ class RolledBackError(ConflictError):
 class ChangeTracker:
     """Without a path it logs nothing. Entries are read from the cluster, so they have others' changes too."""
 
-    def __init__(self, admin: _Cluster, path: Path | None) -> None:
+    def __init__(self, admin: AdminApi, path: Path | None) -> None:
         self.path = path
         self._admin = admin
         self._added: dict[str, LogContent] = {}

@@ -1,11 +1,6 @@
 """Backs up, restores and moves a federation."""
 
-from fedkin.client.transfer.operations import (
-    back_up_federation,
-    cancel_move,
-    move_federation,
-    restore_federation,
-    verify_backup,
-)
+from fedkin.client.transfer.backup import back_up_federation, restore_federation, verify_backup
+from fedkin.client.transfer.move import cancel_move, move_federation
 
 __all__ = ["back_up_federation", "cancel_move", "move_federation", "restore_federation", "verify_backup"]

@@ -99,7 +99,7 @@ class AdminRoutes:
         )
         for client_id in update.token_hashes:
             validate_name("client_id", client_id)
-        await self._node.admin.set_credentials(name, update.token_hashes, update.replace)
+        await self._node.credentials.set_credentials(name, update.token_hashes, update.replace)
         client_ids = list(update.token_hashes)
         _logger.info(
             "credentials_set",
@@ -141,7 +141,7 @@ class AdminRoutes:
         """
         name = request.get_name("federation")
         changes = decode_json("body", await request.receive_body(None, MAX_CREDENTIALS_BYTES), LoggedChanges)
-        dependent_ids = await self._node.admin.repeat_changes(name, changes.states)
+        dependent_ids = await self._node.credentials.repeat_changes(name, changes.states)
         _logger.info("changes_repeated", federation=name, client_count=len(changes.states))
         return create_json_response(dependent_ids)
 
@@ -149,7 +149,7 @@ class AdminRoutes:
     async def revoke_client(self, request: Request) -> Response:
         """Revoke a client's token and stop blending its upload into new models."""
         federation, client_id = request.get_name("federation"), request.get_name("client_id")
-        await self._node.admin.revoke_client(federation, client_id)
+        await self._node.credentials.revoke_client(federation, client_id)
         _logger.info("client_revoked", federation=federation, client_id=client_id)
         return Response(b"", status=204)
 
@@ -162,7 +162,7 @@ class AdminRoutes:
         federation, client_id = request.get_name("federation"), request.get_name("client_id")
         if request.parameters.get("confirm") != client_id:
             raise InvalidRequestError(f"confirm must be the client_id, {client_id!r}")
-        dependent_ids = await self._node.admin.erase_client(federation, client_id)
+        dependent_ids = await self._node.credentials.erase_client(federation, client_id)
         _logger.info("client_erased", federation=federation, client_id=client_id)
         return create_json_response(dependent_ids)
 

@@ -1,0 +1,226 @@
+"""The admin routes of the HTTP API whose changes need no entry in the change log."""
+
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
+from typing import Self, TypeVar
+from urllib.parse import urlencode
+
+import msgspec
+from numpy.typing import ArrayLike
+
+from fedkin.client.http.event_loop import run_blocking
+from fedkin.client.http.transport import Request, Response, Transport, decode_json
+from fedkin.client.model import parse_model
+from fedkin.protocol.admin import (
+    ALL_UPLOADS,
+    MAX_CLIENT_PAGE_SIZE,
+    ClientSummary,
+    RestoreReport,
+    Shard,
+)
+from fedkin.protocol.errors import (
+    NotFoundError,
+    UnavailableError,
+)
+from fedkin.protocol.int8 import BLOCKS_PREFIX
+from fedkin.protocol.messages import (
+    ClientStatus,
+    ClusterStatus,
+    FederationInfo,
+    FederationSettings,
+    FragmentReport,
+    ModelInfo,
+)
+from fedkin.protocol.names import validate_name
+from fedkin.protocol.schema import Parameters, Schema, load_parameters
+from fedkin.protocol.transfer import MSGPACK_TYPE, BackupNotice, ChangeLogInfo, PhaseChange, PhaseStatus
+
+T = TypeVar("T")
+
+DEFAULT_TIMEOUT_S = 30.0
+
+
+class AdminApi:
+    """Blocking calls that retry and fail over until `timeout_s`. Every call is safe to repeat.
+
+    `on_outage` gets a description when a call finds that no endpoint serves it, and goes on retrying.
+    """
+
+    def __init__(
+        self,
+        endpoints: Sequence[str],
+        admin_token: str,
+        ca_certificate: str | None = None,
+        *,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+        on_outage: Callable[[str], None] | None = None,
+    ) -> None:
+        self.endpoints = list(endpoints)
+        self.ca_certificate = ca_certificate
+        self._schemas: dict[str, Schema] = {}
+        self._transport = Transport(
+            endpoints, admin_token, ca_certificate, timeout_s=timeout_s, on_outage=on_outage
+        )
+
+    def create_federation(
+        self, name: str, parameters: Mapping[str, ArrayLike], settings: FederationSettings | None = None
+    ) -> FederationInfo:
+        """Create a federation whose schema and initial parameters are those of `parameters`."""
+        schema = Schema.from_parameters(parameters)
+        query = urlencode({"settings": msgspec.json.encode(settings or FederationSettings())})
+        request = Request("PUT", f"{get_path(name)}?{query}", [schema.header, schema.pack(parameters)])
+        return self._fetch_message(request, FederationInfo)
+
+    def get_federation(self, name: str) -> FederationInfo:
+        return self._fetch_message(Request("GET", get_path(name)), FederationInfo)
+
+    def get_initial_parameters(self, name: str) -> Parameters:
+        return load_parameters(
+            bytes(self._fetch_response(Request("GET", f"{get_path(name)}/parameters")).body)
+        )
+
+    def list_federations(self) -> list[FederationInfo]:
+        return self._fetch_message(Request("GET", "/v1/federations"), list[FederationInfo])
+
+    def get_restore_report(self, name: str) -> RestoreReport:
+        body = self._fetch_response(Request("GET", f"{get_path(name)}/restore-report")).body
+        if body == b"null":
+            raise NotFoundError(f"federation {name!r} was not restored in this cluster")
+        return decode_json(body, RestoreReport)
+
+    def get_phase(self, name: str) -> PhaseStatus:
+        return self._fetch_message(Request("GET", f"{get_path(name)}/phase"), PhaseStatus)
+
+    def find_phase(self, name: str) -> PhaseStatus | None:
+        with suppress(NotFoundError):
+            return self.get_phase(name)
+        return None
+
+    def get_cluster_id(self) -> str:
+        """Any token is accepted. The result is empty if the server is no node of release 0.3.0 or later."""
+        return self._fetch_response(Request("GET", "/servingz")).headers.get("Fedkin-Cluster-Id", "")
+
+    def register_change_log(self, name: str, change_log: ChangeLogInfo) -> None:
+        self._fetch_response(create_json_request("POST", f"{get_path(name)}/change-logs", change_log))
+
+    def record_backup(self, name: str, time_s: float) -> None:
+        self._fetch_response(create_json_request("POST", f"{get_path(name)}/backups", BackupNotice(time_s)))
+
+    def abandon_import(self, name: str, source_id: str) -> bool:
+        """Delete the import from `source_id` unless it has ended. Return whether it never served."""
+        path = f"{get_path(name)}/import?{urlencode({'source_id': source_id})}"
+        return self._fetch_message(Request("DELETE", path), bool)
+
+    def change_phase(self, name: str, change: PhaseChange) -> PhaseStatus:
+        return self._fetch_message(create_json_request("PUT", f"{get_path(name)}/phase", change), PhaseStatus)
+
+    def send_transfer_message(
+        self,
+        method: str,
+        name: str,
+        route: str,
+        message: object,
+        reply_type: type[T],
+        endpoint_offset: int = 0,
+    ) -> T:
+        """Make one request of `fedkin.client.transfer`."""
+        body = [] if message is None else [msgspec.msgpack.encode(message)]
+        response = self._fetch_response(
+            Request(method, f"{get_path(name)}/{route}", body, MSGPACK_TYPE, endpoint_offset)
+        )
+        try:
+            return msgspec.msgpack.decode(response.body or msgspec.msgpack.encode(None), type=reply_type)
+        except msgspec.DecodeError as error:
+            raise UnavailableError(f"the response of {response.endpoint} is malformed: {error}") from error
+
+    def list_clients(self, federation: str, *, min_time_ms: int = 0) -> list[ClientSummary]:
+        """Return all clients, including revoked ones, in the order of their enrollment.
+
+        With `min_time_ms`, return only those whose `credential_time_ms` is at least that.
+        """
+        query = f"&min_time_ms={min_time_ms:d}" if min_time_ms else ""
+        clients: list[ClientSummary] = []
+        while True:
+            path = f"{get_path(federation)}/clients?offset={len(clients)}&limit={MAX_CLIENT_PAGE_SIZE}{query}"
+            page = self._fetch_message(Request("GET", path), list[ClientSummary])
+            clients += page
+            if len(page) < MAX_CLIENT_PAGE_SIZE:
+                return clients
+
+    def get_cluster_status(self) -> ClusterStatus:
+        return self._fetch_message(Request("GET", "/v1/cluster"), ClusterStatus)
+
+    def get_client_status(self, federation: str, client_id: str) -> ClientStatus:
+        return self._fetch_message(Request("GET", get_path(federation, client_id)), ClientStatus)
+
+    def get_lineage(self, federation: str, client_id: str, version: int) -> ModelInfo:
+        return self._fetch_message(
+            Request("GET", f"{get_path(federation, client_id)}/models/{version:d}/lineage"), ModelInfo
+        )
+
+    def get_upload(self, federation: str, client_id: str, sequence: int) -> Parameters:
+        """Return the declared tensors of a retained upload."""
+        tensors = self.get_stored_upload(federation, client_id, sequence)
+        if not any(name.startswith(BLOCKS_PREFIX) for name in tensors):
+            return tensors
+        schema = self.get_schema(federation, client_id)
+        return schema.decode(schema.pack(tensors))
+
+    def get_stored_upload(self, federation: str, client_id: str, sequence: int) -> Parameters:
+        """Return the tensors of a retained upload in the federation's encoding."""
+        response = self._fetch_response(
+            Request("GET", f"{get_path(federation, client_id)}/uploads/{sequence:d}")
+        )
+        return load_parameters(bytes(response.body))
+
+    def get_schema(self, federation: str, client_id: str) -> Schema:
+        """Return the schema of the federation's payloads. `client_id` is any of its clients."""
+        if federation not in self._schemas:
+            request = Request("GET", f"{get_path(federation, client_id)}/initial-model")
+            _, self._schemas[federation] = self._send_request(
+                request, lambda response: parse_model(response.body, client_id, None)
+            )
+        return self._schemas[federation]
+
+    def verify_uploads(
+        self, after_upload_id: int = 0, limit: int = 100, shard: Shard = ALL_UPLOADS
+    ) -> list[FragmentReport]:
+        """Report on the fragments of the next `limit` retained uploads. An empty list marks the end.
+
+        Consecutive shards are sent to different nodes.
+        """
+        path = (
+            f"/v1/cluster/uploads?after_upload_id={after_upload_id:d}&limit={limit:d}"
+            f"&shard_index={shard.index:d}&shard_count={shard.count:d}"
+        )
+        return self._fetch_message(Request("GET", path, endpoint_offset=shard.index), list[FragmentReport])
+
+    def close(self) -> None:
+        run_blocking(self._transport.close())
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def _fetch_message(self, request: Request, message_type: type[T]) -> T:
+        return self._send_request(request, lambda response: decode_json(response.body, message_type))
+
+    def _fetch_response(self, request: Request) -> Response:
+        return self._send_request(request, lambda response: response)
+
+    def _send_request(self, request: Request, parse: Callable[[Response], T]) -> T:
+        return run_blocking(self._transport.send(request, parse))
+
+
+def get_path(federation: str, client_id: str | None = None) -> str:
+    validate_name("federation", federation)
+    if client_id is None:
+        return f"/v1/federations/{federation}"
+    validate_name("client_id", client_id)
+    return f"/v1/federations/{federation}/clients/{client_id}"
+
+
+def create_json_request(method: str, path: str, message: object) -> Request:
+    return Request(method, path, [msgspec.json.encode(message)], "application/json")

@@ -1,0 +1,115 @@
+"""Backs up a federation to a file, and restores it. After an interruption, the same call continues."""
+
+import secrets
+from collections.abc import Iterator
+from contextlib import nullcontext, suppress
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from fedkin.client.admin import AdminClient
+from fedkin.client.transfer.backup_check import BackupChecker, check_backup
+from fedkin.client.transfer.backup_file import (
+    Frame,
+    check_replaceable,
+    keep_if_needed,
+    read_backup,
+    write_backup,
+)
+from fedkin.client.transfer.page_streams import (
+    ExportStream,
+    ImportStream,
+    ProgressCallback,
+    describe_lost_upload,
+)
+from fedkin.protocol.errors import FederationMovedError, NotFoundError
+from fedkin.protocol.transfer import (
+    ExportDefinition,
+    ExportSummary,
+    PageRows,
+    PhaseChange,
+    UploadBatch,
+)
+
+
+def back_up_federation(
+    admin: AdminClient, name: str, path: Path, on_progress: ProgressCallback = lambda text: None
+) -> ExportSummary:
+    """Write the federation as it was at one round, while it serves. The file passes `verify_backup`."""
+    _check_not_moved(admin, name)
+    export, checker = ExportStream(admin, name, on_progress), BackupChecker(path)
+    check_replaceable(path, export.definition)
+    admin.changes.check_federation(name, registers=True)
+
+    def generate_frames() -> Iterator[Frame]:
+        # Only the same file may continue an interrupted restore.
+        frame: Frame = replace(
+            export.definition, source_id=f"{export.definition.source_id}-{secrets.token_hex(8)}"
+        )
+        checker.add_frame(frame)
+        yield frame
+        while not (isinstance(frame, PageRows) and frame.is_complete):
+            for frame in export.read_page():
+                if isinstance(frame, PageRows):
+                    frame = replace(frame, file_position=checker.file_position)
+                checker.add_frame(frame)
+                yield frame
+        checker.check_complete()
+        _check_not_moved(admin, name)
+        if kept_path := keep_if_needed(path, checker.lost_receipts):
+            on_progress(f"The previous backup has lost uploads, so it is kept as {kept_path}")
+
+    write_backup(path, generate_frames())
+    with suppress(NotFoundError):  # Release 0.2.0 has no such route.
+        admin.record_backup(name, checker.summary.time_s)
+    return checker.summary
+
+
+def verify_backup(path: Path) -> tuple[ExportDefinition, ExportSummary]:
+    """Read the whole file. Raises `ConfigurationError` unless a restore of it would work."""
+    checker = check_backup(path)
+    return checker.definition, checker.summary
+
+
+def restore_federation(
+    admin: AdminClient,
+    path: Path,
+    *,
+    replaces: bool = False,
+    accept_missing: bool = False,
+    on_progress: ProgressCallback = lambda text: None,
+) -> str:
+    """Import a backup, and return the federation's name. It is suspended until `resume_federation`.
+
+    `replaces` deletes a federation of that name. `accept_missing` treats uploads without bytes as lost.
+    """
+    checker = check_backup(path, accept_missing)
+    definition, name = checker.definition, checker.definition.name
+    for receipt in checker.lost_receipts:
+        on_progress(describe_lost_upload(receipt))
+    status, replaced_id = admin.find_phase(name), ""
+    is_same = status is not None and status.source_id == definition.source_id
+    if status and replaces and not (is_same and status.phase in ("importing", "suspended")):
+        replaced_id = status.history_id
+    elif status and is_same and status.phase != "importing":
+        return name
+    with admin.changes.track_end(name, "replace") if replaced_id else nullcontext():
+        importer = ImportStream(admin, definition, replaced_id)
+
+    def mark_missing_as_lost(frame: Frame) -> Frame:
+        if isinstance(frame, UploadBatch):
+            for upload in (each for each in frame.uploads if each.upload_id in checker.missing_ids):
+                on_progress(describe_lost_upload(upload.receipt))
+                frame.payloads[upload.upload_id] = None
+        return frame
+
+    importer.write_frames(map(mark_missing_as_lost, read_backup(path)))
+    admin.change_phase(name, PhaseChange(0, "suspended"))
+    return name
+
+
+def _check_not_moved(admin: AdminClient, name: str) -> None:
+    if (status := admin.get_phase(name)).phase == "moved" and status.location:
+        raise FederationMovedError(
+            f"federation {name!r} has moved to {', '.join(status.location.endpoints)}: back it up there"
+        )
