@@ -3,13 +3,14 @@
 import queue
 import threading
 import time
+import weakref
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from fedkin.cluster.network.slow_nodes import find_slow_nodes
-from fedkin.server.sync.links import Call, Links
+from fedkin.server.sync.links import Call, Link, Links
 from fedkin.testing.node_process import wait_until
 
 
@@ -53,3 +54,23 @@ def test_single_pause_makes_a_node_overdue_until_it_answers_but_not_suspected():
     may_answer.set()
     assert replies.get(timeout=60)
     assert links.estimate_blend_delay_s(0) < links.estimate_blend_delay_s(1) + 0.1
+
+
+def test_link_to_a_node_that_hangs_keeps_no_obsolete_call():
+    link, replies = Link(SimpleNamespace(node_index=0), None, 0, "store"), queue.Queue()
+    has_started, may_answer, references = threading.Event(), threading.Event(), []
+
+    class Request:
+        def call_locally(self, holder):
+            has_started.set()
+            return may_answer.wait(60) and self
+
+    link.submit_call(Call(Request(), replies.put, lambda: False, time.monotonic()))
+    assert has_started.wait(60)
+    for index in range(100):
+        request = Request()
+        references.append(weakref.ref(request))
+        link.submit_call(Call(request, replies.put, lambda index=index: index + 1 < len(references), 0.0))
+    assert [reference() for reference in references] == [None] * 99 + [request]
+    may_answer.set()
+    assert replies.get(timeout=60) and replies.get(timeout=60) is request

@@ -1,0 +1,120 @@
+"""A holder and its caches on a real disk, behind a ledger in this process."""
+
+import asyncio
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import numpy as np
+import pytest
+
+from fedkin.cluster.network.channel import get_extents
+from fedkin.ledger.placement.grid import get_grid
+from fedkin.server.holder.caches import SliceCaches
+from fedkin.server.holder.codec import EncodedFragments
+from fedkin.server.holder.frames import UPLOAD_DTYPE, BlendRows, InputState
+from fedkin.server.holder.holder import Holder
+from fedkin.server.state.federations import FederationRegistry
+from tests.ledger.records import LedgerDriver
+from tests.storage.stores import open_store
+
+
+class HolderNode:
+    def __init__(self, fragments):
+        self.fragments, self.driver = fragments, LedgerDriver(3)
+        self.registry = FederationRegistry(self.driver.machine)
+        self.registry.rebuild_runtimes()
+        self.context = SimpleNamespace(
+            config=SimpleNamespace(cache_bytes=2**24, node_index=0),
+            grid=get_grid(3),
+            registry=self.registry,
+            state=self.driver.machine.state,
+            fragments=fragments,
+            peers=Mock(),
+            is_serving=True,
+            incarnation=1,
+            get_held_slices=set,
+        )
+        self.caches = SliceCaches(self.context)
+        self.holder = Holder(self.context, self.caches, Mock(is_copying=False, lost_ids=set()))
+
+    @property
+    def runtime(self):
+        return self.registry.get_runtime("f")
+
+    def commit_upload(self, client_id):
+        """Return the upload as an array of one row. Its bytes are not stored."""
+        attention, index = self.runtime.attention, self.driver.federation.clients[client_id].index
+        sketch = attention.sketcher.compute_sketch(self.runtime.initial_payload)
+        profile = attention.select_neighbors(index, sketch).profile
+        record = self.driver.create_upload(client_id, 1, profile=profile)
+        upload_id = self.driver.apply(record).upload.upload_id
+        self.registry.handle_applied(record)
+        self.registry.index_changed_clients()
+        return np.array([(record.attempt_id, upload_id, index)], UPLOAD_DTYPE)
+
+    def store_upload(self, upload, value):
+        values = np.full(self.runtime.codec.slice_size // 4, value, np.float32)
+        fragments = EncodedFragments(get_extents(values), values.nbytes, (values,))
+        assert self.holder.store_locally(self.runtime.federation_id, upload, fragments) == 1
+
+    def blend_uploads(self, *uploads):
+        weights = np.full(len(uploads), 1 / len(uploads))
+        rows = BlendRows(np.array([len(uploads)]), np.concatenate(uploads), weights)
+        return self.holder.blend_slice(self.runtime.federation_id, 0, rows)
+
+    def list_cached(self, caches, uploads):
+        return caches.get_cache(self.runtime, 0).contains_keys(np.concatenate(uploads)["key"]).tolist()
+
+
+@pytest.fixture
+def node(tmp_path):
+    with closing(open_store(tmp_path)) as fragments:
+        yield HolderNode(fragments)
+
+
+def test_blend_finds_a_slice_that_arrives_while_it_waits(node, monkeypatch):
+    own, neighbor = map(node.commit_upload, "ab")
+    node.store_upload(own, 1)
+    assert node.blend_uploads(own, neighbor).states.tolist() == [InputState.PRESENT, InputState.MISSING]
+
+    has_searched, get_sizes = threading.Event(), node.fragments.get_sizes
+
+    def record_search(keys):
+        sizes = get_sizes(keys)
+        has_searched.set()
+        return sizes
+
+    monkeypatch.setattr(node.fragments, "get_sizes", record_search)
+    monkeypatch.setattr("fedkin.server.holder.holder.IN_FLIGHT_TIMEOUT_S", 60)
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(node.blend_uploads, own, neighbor)
+        assert has_searched.wait(30)
+        node.store_upload(neighbor, 3)
+        reply = future.result(30)
+    assert reply.states.tolist() == [InputState.PRESENT] * 2
+    assert reply.slices[0].view(np.float32)[0] == 2
+
+
+def test_cached_slices_stay_warm_after_a_reset(node):
+    """A snapshot replaces the ledger's state, and with it every federation's runtime."""
+    uploads = list(map(node.commit_upload, "abc"))
+    for upload in uploads:
+        node.store_upload(upload, 1)
+    node.registry.rebuild_runtimes()
+    assert node.list_cached(node.caches, uploads) == [True] * 3
+
+
+async def test_slices_that_cannot_be_loaded_do_not_block_the_others(node, monkeypatch):
+    monkeypatch.setattr("fedkin.server.holder.caches._WARM_BATCH_BYTES", 2 * node.runtime.codec.slice_size)
+    uploads = list(map(node.commit_upload, "abcd"))
+    for upload in uploads[1::2]:
+        node.store_upload(upload, 1)
+    empty_caches = SliceCaches(node.context)
+    task = asyncio.create_task(empty_caches.run())
+    async with asyncio.timeout(30):
+        while node.list_cached(empty_caches, uploads) != [False, True, False, True]:
+            await asyncio.sleep(0.01)
+    task.cancel()
