@@ -3,8 +3,10 @@
 import contextlib
 import errno
 import os
+import resource
 import socket
 import sys
+import time
 
 import psutil
 import pytest
@@ -75,3 +77,17 @@ def test_burst_that_takes_the_last_descriptor_neither_stops_nor_blocks_the_node(
             node.resume_node(0)
             assert RawClient(node).send("GET", "/healthz").status == 200
             assert client.sync(create_parameters(sequence)).version == sequence
+
+
+def test_connection_waits_for_a_descriptor_and_the_node_does_not_spin():
+    with LocalCluster(1) as node:
+        process = psutil.Process(node.get_node_pid(0))
+        limits = process.rlimit(resource.RLIMIT_NOFILE)
+        process.rlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
+        with RawClient(node).connect() as connection:
+            connection.sendall(b"GET /healthz HTTP/1.1\r\n\r\n")
+            start_cpu_s = process.cpu_times().system
+            time.sleep(1)
+            assert process.cpu_times().system - start_cpu_s < 0.4
+            process.rlimit(resource.RLIMIT_NOFILE, limits)
+            assert read_response(connection).status == 200

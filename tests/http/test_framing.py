@@ -46,8 +46,9 @@ def test_pipelined_requests_are_answered_in_order(cluster, client):
         b"GET https://node:7400/health%7A HTTP/1.1\r\nHost: node\r\nconnection: close\r\n\r\n",
         b"GET /healthz HTTP/1.1\r\nConnection: Upgrade, close\r\nUpgrade: h2c\r\nX: \xff\r\n\r\n",
         b"GET /healthz HTTP/1.1\r\nContent-Length: 27\r\n\r\nGET /unread HTTP/1.1\r\n\r\n\r\n ",
+        b"GET /healthz HTTP/1.1\r\nConnection: close\r\nConnection: keep-alive\r\n\r\n",
     ],
-    ids=["version_1_0", "absolute_target", "upgrade", "unread_body"],
+    ids=["version_1_0", "absolute_target", "upgrade", "unread_body", "repeated_header"],
 )
 def test_unusual_request_gets_one_answer_and_ends_its_connection(cluster, request_bytes):
     head, body = exchange_bytes(cluster, request_bytes).split(b"\r\n\r\n")
@@ -57,6 +58,11 @@ def test_unusual_request_gets_one_answer_and_ends_its_connection(cluster, reques
     assert email.utils.parsedate_to_datetime(headers["date"]).timestamp() == pytest.approx(
         time.time(), abs=60
     )
+
+
+def test_http_1_0_gets_no_interim_response(cluster, client):
+    head = client.create_head("PUT", "/uploads/1", {"Content-Length": len(BODY), "Expect": "100-continue"})
+    assert exchange_bytes(cluster, head.replace(b"HTTP/1.1", b"HTTP/1.0") + BODY).startswith(b"HTTP/1.1 200")
 
 
 @pytest.mark.parametrize(
@@ -69,8 +75,15 @@ def test_unusual_request_gets_one_answer_and_ends_its_connection(cluster, reques
         (b"PUT / HTTP/1.1\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\n", 400),
         (b"PUT / HTTP/1.1\r\nContent-Length: " + b"9" * 5000 + b"\r\n\r\n", 400),
         (b"GET / HTTP/1.1\r\nX: " + b"x" * 300_000 + b"\r\n\r\n", 431),
+        (b"GET / HTTP/1.1\r\n" + b"X: x\r\n" * 300 + b"\r\n", 431),
+        (b"PUT / HTTP/1.1\r\nContent-Length: 5\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n", 400),
+        (b"PUT / HTTP/1.1\r\nContent-Length : 1\r\n\r\n", 400),
+        (b"PUT / HTTP/1.1\r\nX: a\nContent-Length: 1\r\n\r\n", 400),
+        (b"PUT / HTTP/1.1\r\nTransfer-Encoding: gzip, chunked\r\n\r\n", 400),
+        (b"PUT / HTTP/1.1\r\nTransfer-Encoding: gzip\r\nTransfer-Encoding: chunked\r\n\r\n", 400),
+        (b"PUT / HTTP/1.1\r\nConnection: upgrade\r\nUpgrade: h2c\r\nTransfer-Encoding: gzip\r\n\r\n", 400),
     ],
-    ids=range(7),
+    ids=range(14),
 )
 def test_malformed_head_is_refused(cluster, request_bytes, status):
     assert exchange_bytes(cluster, request_bytes).startswith(b"HTTP/1.1 %d" % status)
@@ -115,7 +128,7 @@ def test_tls_1_2_has_only_authenticated_encryption(cluster, ciphers):
 @contextlib.asynccontextmanager
 async def run_thread(connection_count, context=None):
     requests = asyncio.Queue()
-    thread = IoThread(connection_count, lambda connection, head: requests.put_nowait(connection))
+    thread = IoThread(connection_count, lambda *request: requests.put_nowait(request))
     with create_listener("127.0.0.1", 0) as listener:
         listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 1)
         task = asyncio.create_task(thread.run(listener, context, 600))
@@ -150,7 +163,7 @@ async def test_new_connection_displaces_the_longest_idle_one_but_never_a_request
             return reader
 
         readers = [await send_request(), await send_request(), await send_request()]
-        connections = [await requests.get() for _ in readers]
+        connections = [(await requests.get())[0] for _ in readers]
         assert await (await send_request()).read() == b""
         for index in (2, 1):
             await connections[index].send_response(b"answer", b"", b"", False, True)

@@ -88,6 +88,8 @@ class Application:
             await request.send_response(await self._dispatch(request, head), self._is_stopping)
         finally:
             request.release()
+            if not connection.is_answered:  # Otherwise it would wait for a command forever.
+                connection.send_response(b"", b"", b"", is_last=True, is_protected=False)
 
     async def _dispatch(self, request: Request, head: bytes) -> Response:
         operation = "unrouted"

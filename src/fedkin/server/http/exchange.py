@@ -28,6 +28,7 @@ from fedkin.server.http.io_kernel import BUFFER_BYTES
 from fedkin.server.http.io_thread import Connection
 from fedkin.server.state.authentication import Caller
 
+MAX_HEAD_LINES = 200
 MIN_UPLOAD_BYTES_PER_S = 16_000
 JSON_TYPE = "application/json"
 SAFETENSORS_TYPE = "application/octet-stream"
@@ -79,12 +80,14 @@ class Request:
         self._unread_bytes = 0
 
     def parse_head(self, head: bytes) -> None:
-        if len(head) >= BUFFER_BYTES - 1:
-            raise HeadTooLargeError(f"request line and headers exceed {BUFFER_BYTES - 2} bytes")
+        if len(head) >= BUFFER_BYTES - 1 or head.count(b"\n") > MAX_HEAD_LINES:
+            raise HeadTooLargeError(
+                f"request head exceeds {BUFFER_BYTES - 2} bytes or {MAX_HEAD_LINES} lines"
+            )
         targets: list[bytes] = []
-        fields: dict[bytes, bytes] = {}
-        callbacks = SimpleNamespace(on_url=targets.append, on_header=fields.__setitem__)
-        parser = httptools.HttpRequestParser(callbacks)
+        parser = httptools.HttpRequestParser(
+            SimpleNamespace(on_url=targets.append, on_header=self._add_header)
+        )
         try:
             with contextlib.suppress(httptools.HttpParserUpgrade):  # A server may ignore `Upgrade`.
                 parser.feed_data(head)
@@ -93,16 +96,22 @@ class Request:
             raise InvalidRequestError(f"request is not valid HTTP/1.1: {str(error)[:200]}") from error
         self.method, self.path = parser.get_method().decode(), (url.path or b"/").decode("latin-1")
         self.query_string = (url.query or b"").decode("latin-1")
-        self.headers = {
-            name.decode().lower(): value.decode("latin-1").strip() for name, value in fields.items()
-        }
+        if self.headers.get("transfer-encoding", "chunked").lower() != "chunked":
+            raise InvalidRequestError("Transfer-Encoding is not supported, except for 'chunked' alone")
+        if not (is_http_1_1 := parser.get_http_version() == "1.1"):
+            self.headers.pop("expect", None)  # HTTP/1.0 has no interim responses.
         # The parser has validated Content-Length, but int() refuses over 4,300 digits.
         self._unread_bytes = int(self.headers.get("content-length", "").lstrip("0") or 0)
         self._is_reusable = (
-            parser.get_http_version() == "1.1"
+            is_http_1_1
             and "close" not in self.headers.get("connection", "").lower()
             and "transfer-encoding" not in self.headers  # `_receive_chunks` may read past the body's end.
         )
+
+    def _add_header(self, raw_name: bytes, raw_value: bytes) -> None:
+        """Repeated fields form one list (RFC 9110, 5.3), so that none hides another."""
+        name, value = raw_name.decode().lower(), raw_value.strip().decode("latin-1")
+        self.headers[name] = f"{self.headers[name]}, {value}" if name in self.headers else value
 
     @property
     def token(self) -> str:
@@ -157,7 +166,7 @@ class Request:
         )
         start_time = time.monotonic()
         connection.deadline = start_time + self._client_timeout_s + size_bytes / MIN_UPLOAD_BYTES_PER_S
-        expects_continue = self.headers.get("expect", "").lower() == "100-continue"
+        expects_continue = "100-continue" in self.headers.get("expect", "").lower()
         interim = b"HTTP/1.1 100 Continue\r\n\r\n" if expects_continue else b""
         if is_chunked:
             body = await _receive_chunks(connection, max_body_bytes, interim)

@@ -5,6 +5,7 @@ to the event loop, whose commands receive the body and send the response. It rea
 needs, so a client that has closed its end still gets its complete request handled.
 """
 
+import errno
 import select
 import socket
 import time
@@ -62,9 +63,11 @@ _clock_gettime = import_function("clock_gettime", _int(_int, _word))
 _close = import_function("close", _int(_int))
 _epoll_ctl = import_function("epoll_ctl", _int(_int, _int, _int, _word))
 _epoll_wait = import_function("epoll_wait", _int(_int, _word, _int, _int))
+_get_errno_address = import_function("__errno_location", types.CPointer(_int)())
 _recv = import_function("recv", _word(_int, _word, _word, _int))
 _send = import_function("send", _word(_int, _word, _word, _int))
 _shutdown = import_function("shutdown", _int(_int, _int))
+_bio_clear_flags = import_function("BIO_clear_flags", types.void(_word, _int))
 _bio_ctrl = import_function("BIO_ctrl", _word(_word, _int, _word, _word))
 _bio_f_buffer = import_function("BIO_f_buffer", _word())
 _bio_free_all = import_function("BIO_free_all", types.void(_word))
@@ -131,10 +134,7 @@ def _select_index(commands: Any) -> int:
 
 
 @numba.njit()
-def _accept_connection(thread: Any, connections: Any, commands: Any) -> None:
-    descriptor = _accept(thread.listener, 0, 0, _ACCEPT_FLAGS)
-    if descriptor < 0:
-        return
+def _accept_connection(thread: Any, connections: Any, commands: Any, descriptor: int) -> None:
     index = -1 if thread.is_declining else _select_index(commands)
     if index < 0:
         _recv(descriptor, 0, BUFFER_BYTES, _MSG_TRUNC)  # Closing with unread data would reset the connection.
@@ -211,6 +211,7 @@ def _advance_connection(thread: Any, connection: Any, command: Any, head: Any, e
             command.state = HANDLING
             _report_size(thread, command, connection.received_bytes)
     elif command.state in (RESPONDING, RESPONDING_LAST):
+        _bio_clear_flags(connection.socket_bio, BIO_FLAGS_WRITE)  # A failed TLS session never resets it.
         if not _send_buffers(connection, command) and _bio_test_flags(connection.socket_bio, BIO_FLAGS_WRITE):
             return  # TCP_USER_TIMEOUT ends this wait.
         _report_size(thread, command, 0)
@@ -235,12 +236,16 @@ def _advance_connection(thread: Any, connection: Any, command: Any, head: Any, e
 
 
 @numba.njit()
-def _store_command(connections: Any, commands: Any, command: Any) -> None:
-    """A command with the state HANDLING ends the wait for a body, unless that has just ended."""
-    if command.state != HANDLING:
-        commands[command.index], connections[command.index].received_bytes = command, 0
-    elif commands[command.index].state == READING_BODY:
-        commands[command.index].deadline = 0
+def _receive_commands(thread: Any, incoming: Any) -> int:
+    """Return their number, or 0 after a shutdown. One command for each event would lag behind `accept`."""
+    size = max(0, _recv(thread.channel, incoming.ctypes.data, incoming.nbytes, 0))
+    count, partial_bytes = divmod(size, incoming.itemsize)
+    if partial_bytes:
+        missing_bytes = incoming.itemsize - partial_bytes
+        count += (
+            _recv(thread.channel, incoming.ctypes.data + size, missing_bytes, _MSG_WAITALL) == missing_bytes
+        )
+    return int(count)
 
 
 @numba.njit((numba.from_dtype(THREAD_DTYPE)[::1], types.uint8[:, ::1]), nogil=True, cache=IS_CACHE_WRITABLE)
@@ -248,33 +253,42 @@ def serve_connections(threads: Any, heads: Any) -> None:
     """Run until the channel is shut down. `threads` has one row, and `heads` one for each connection."""
     connections = np.zeros(len(heads), CONNECTION_DTYPE)
     commands: Any = np.zeros(len(heads), COMMAND_DTYPE)
-    thread, event, incoming, scan_time = threads[0], np.zeros(4, np.int32), np.zeros(1, COMMAND_DTYPE), 0.0
+    thread, event, incoming, scan_time = threads[0], np.zeros(4, np.int32), commands.copy(), 0.0
     _watch_descriptor(thread, thread.channel, select.EPOLLIN, _CHANNEL_KEY)
-    _watch_descriptor(thread, thread.listener, select.EPOLLIN | select.EPOLLEXCLUSIVE, _LISTENER_KEY)
     while True:
         now = _get_time()
         if now > scan_time:
             scan_time = now + HEARTBEAT_INTERVAL_S
+            _watch_descriptor(thread, thread.listener, select.EPOLLIN | select.EPOLLEXCLUSIVE, _LISTENER_KEY)
             for index, command in enumerate(commands):
                 if command.state != CLOSED and command.deadline < now:
                     _advance_connection(thread, connections[index], command, heads[index], 0)
         # One event at a time, so that none refers to a connection that an earlier one has replaced.
-        if _epoll_wait(thread.epoll, event.ctypes.data, 1, 1000) <= 0:
+        if _epoll_wait(thread.epoll, event.ctypes.data, 1, int(1000 * HEARTBEAT_INTERVAL_S)) <= 0:
             continue
         events, index = event[0], event[2]
         if index == _LISTENER_KEY:
             # The kernel wakes the thread that registered first, so registering again makes them take turns.
             _epoll_ctl(thread.epoll, _EPOLL_CTL_DEL, thread.listener, 0)
-            if not events & select.EPOLLHUP:
-                _accept_connection(thread, connections, commands)
-                _watch_descriptor(thread, thread.listener, select.EPOLLIN | select.EPOLLEXCLUSIVE, index)
-            continue
-        if index == _CHANNEL_KEY:
-            if _recv(thread.channel, incoming.ctypes.data, incoming.nbytes, _MSG_WAITALL) < incoming.nbytes:
+            descriptor = _accept(thread.listener, 0, 0, _ACCEPT_FLAGS)
+            if descriptor >= 0:
+                _accept_connection(thread, connections, commands, descriptor)
+            elif _get_errno_address()[0] not in (errno.EAGAIN, errno.ECONNABORTED):
+                continue  # An error such as EMFILE would repeat at once, so the next scan registers it.
+            _watch_descriptor(thread, thread.listener, select.EPOLLIN | select.EPOLLEXCLUSIVE, index)
+        elif index != _CHANNEL_KEY:
+            _advance_connection(thread, connections[index], commands[index], heads[index], events)
+        else:
+            count = _receive_commands(thread, incoming)
+            if not count:
                 break
-            _store_command(connections, commands, incoming[0])
-            events, index = 0, incoming[0].index
-        _advance_connection(thread, connections[index], commands[index], heads[index], events)
+            for command in incoming[:count]:
+                index = command.index
+                if command.state != HANDLING:
+                    commands[index], connections[index].received_bytes = command, 0
+                elif commands[index].state == READING_BODY:  # HANDLING ends the wait for a body, if any.
+                    commands[index].deadline = 0
+                _advance_connection(thread, connections[index], commands[index], heads[index], 0)
     for index, command in enumerate(commands):
         if command.state != CLOSED:
             _close_connection(thread, connections[index], command)

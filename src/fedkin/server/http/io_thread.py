@@ -1,7 +1,9 @@
 """The event loop's side of an I/O thread. They exchange commands and reports through a socket pair."""
 
 import asyncio
+import contextlib
 import math
+import mmap
 import select
 import signal
 import socket
@@ -25,7 +27,10 @@ class IoThread(asyncio.Protocol):
 
     def __init__(self, connection_count: int, on_request: Callable[["Connection", bytes], None]) -> None:
         self.status = np.zeros(1, kernel.THREAD_DTYPE)
-        self._heads = np.empty((connection_count, kernel.BUFFER_BYTES), np.uint8)
+        memory = mmap.mmap(-1, connection_count * kernel.BUFFER_BYTES, mmap.MAP_PRIVATE)
+        with contextlib.suppress(OSError):  # In a huge page, a head of one byte would occupy its whole row.
+            memory.madvise(mmap.MADV_NOHUGEPAGE)
+        self._heads = np.frombuffer(memory, np.uint8).reshape(connection_count, -1)
         self._on_request = on_request
         self._waiters: dict[int, tuple[asyncio.Future[int], object]] = {}
         """By connection index, the result of the running command, and the buffers that it uses."""
@@ -61,8 +66,8 @@ class IoThread(asyncio.Protocol):
             self._transport.write(struct.pack("qqdqq", *fields) + get_extents(*buffers).tobytes())
 
     def run_command(self, fields: tuple[int, int, float, bool, int], *buffers: Buffer) -> asyncio.Future[int]:
-        self._waiters[fields[0]] = (result := self._loop.create_future()), buffers
         self.send_command(fields, *buffers)
+        self._waiters[fields[0]] = (result := self._loop.create_future()), buffers
         return result
 
 
@@ -74,6 +79,7 @@ class Connection:
     index: int
     deadline: float = math.inf
     """The time at which `receive_into` stops waiting."""
+    is_answered: bool = False
 
     def receive_into(self, buffer: Buffer, min_size_bytes: int, interim: bytes) -> asyncio.Future[int]:
         """Send `interim`, and return the size received. It is less at the deadline or the stream's end."""
@@ -89,6 +95,8 @@ class Connection:
     ) -> asyncio.Future[int]:
         """The result is set once the bytes have reached the kernel, or the connection has failed."""
         state = kernel.RESPONDING_LAST if is_last else kernel.RESPONDING
-        return self.thread.run_command(
+        result = self.thread.run_command(
             (self.index, state, math.inf, is_protected, 0), head, body, payload, b""
         )
+        self.is_answered = True
+        return result
