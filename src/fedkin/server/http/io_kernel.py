@@ -58,12 +58,13 @@ _TLS_HANDSHAKE_TYPE, _CR, _LF = 22, 13, 10
 
 _int: Any = types.intc
 _word: Any = types.intp
+_pointer: Any = types.CPointer
 _accept = import_function("accept4", _int(_int, _word, _word, _int))
 _clock_gettime = import_function("clock_gettime", _int(_int, _word))
 _close = import_function("close", _int(_int))
 _epoll_ctl = import_function("epoll_ctl", _int(_int, _int, _int, _word))
 _epoll_wait = import_function("epoll_wait", _int(_int, _word, _int, _int))
-_get_errno_address = import_function("__errno_location", types.CPointer(_int)())
+_get_errno_address = import_function("__errno_location", _pointer(_int)())
 _recv = import_function("recv", _word(_int, _word, _word, _int))
 _send = import_function("send", _word(_int, _word, _word, _int))
 _shutdown = import_function("shutdown", _int(_int, _int))
