@@ -70,7 +70,7 @@ class RecordingFleet:
                 return await client.transport.send(Request(method, path + suffix, body), lambda r: r.body)
 
             start_s = time.time()
-            self._record(
+            self._record_operation(
                 "get_status", index, start_s, status=decode_json(await fetch("GET", ""), ClientStatus)
             )
             self._record_model("get_model", index, start_s, await client.get_model())
@@ -79,11 +79,13 @@ class RecordingFleet:
                 sequence, version = sync.sequence, sync.model.version
                 body = self._workload.create_body(credentials.client_id, nonce)
                 receipt = decode_json(await fetch("PUT", f"/uploads/{sequence}", body), Receipt)
-                self._record("upload", index, start_s, sequence=sequence, sent=sync.sent, receipt=receipt)
+                self._record_operation(
+                    "upload", index, start_s, sequence=sequence, sent=sync.sent, receipt=receipt
+                )
                 received = self._workload.compute_fingerprint(await fetch("GET", f"/uploads/{sequence}"))
-                self._record("get_upload", index, start_s, sequence=sequence, received=received)
+                self._record_operation("get_upload", index, start_s, sequence=sequence, received=received)
                 info = decode_json(await fetch("GET", f"/models/{version}/lineage"), ModelInfo)
-                self._record("get_lineage", index, start_s, version=version, model=info)
+                self._record_operation("get_lineage", index, start_s, version=version, model=info)
 
     def _create_client(self, index: int, **options: Any) -> AsyncClient:
         credentials = self._credentials[index]
@@ -99,7 +101,7 @@ class RecordingFleet:
         self, kind: OperationKind, index: int, start_s: float, model: Model, **fields: Any
     ) -> Operation:
         client_id = self._credentials[index].client_id
-        return self._record(
+        return self._record_operation(
             kind,
             index,
             start_s,
@@ -110,7 +112,7 @@ class RecordingFleet:
             **fields,
         )
 
-    def _record(self, kind: OperationKind, index: int, start_s: float, **fields: Any) -> Operation:
+    def _record_operation(self, kind: OperationKind, index: int, start_s: float, **fields: Any) -> Operation:
         client_id = self._credentials[index].client_id
         operation = Operation(
             kind=kind, client_id=client_id, node_index=0, start_s=start_s, end_s=time.time(), **fields

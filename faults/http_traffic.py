@@ -46,7 +46,7 @@ class HttpClient:
 
     async def probe_once(self) -> None:
         """Send a new upload without any retry, so that a refusal stays the only answer to it."""
-        await self._send(self._create_upload(self._random.choice(["upload", "sync"])))
+        await self._send_request(self._create_upload(self._random.choice(["upload", "sync"])))
 
     async def read_once(self) -> None:
         """Send one randomly chosen read."""
@@ -62,7 +62,7 @@ class HttpClient:
         request = self._random.choice(requests)
         if request.kind == "get_model" and self._etags and self._variation_random.random() < 0.5:
             request = replace(request, headers={"if-none-match": self._variation_random.choice(self._etags)})
-        await self._send(request)
+        await self._send_request(request)
 
     async def sync(self) -> None:
         start_s = time.time()
@@ -92,7 +92,7 @@ class HttpClient:
         try:
             while True:
                 node_index = node_indexes[attempt_count % self._node_count]
-                attempts.add(asyncio.create_task(self._send(request, node_index)))
+                attempts.add(asyncio.create_task(self._send_request(request, node_index)))
                 attempt_count += 1
                 finished, attempts = await asyncio.wait(
                     attempts, timeout=HEDGE_DELAY_S, return_when=asyncio.FIRST_COMPLETED
@@ -112,7 +112,7 @@ class HttpClient:
         body = self._recorder.workload.create_body(self.client_id, 2 * sequence + variant)
         return Request(kind, self.client_id, self._token, sequence, body=body)
 
-    async def _send(
+    async def _send_request(
         self, request: Request, node_index: int | None = None, timeout_s: float = REQUEST_TIMEOUT_S
     ) -> Operation:
         if node_index is None:
@@ -130,7 +130,7 @@ class HttpClient:
     async def _send_to_all_nodes(self) -> None:
         request = self._create_upload("sync")
         await asyncio.gather(
-            *(self._send(request, index, HEDGE_DELAY_S) for index in range(self._node_count))
+            *(self._send_request(request, index, HEDGE_DELAY_S) for index in range(self._node_count))
         )
 
     async def _send_conflicting_uploads(self) -> None:
@@ -141,7 +141,7 @@ class HttpClient:
     async def _lose_acknowledgement(self) -> None:
         """Disconnect during an attempt. Then retry it, or go on to the next sequence."""
         request = self._create_upload("sync")
-        await self._send(request, timeout_s=self._random.uniform(0.001, 0.03))
+        await self._send_request(request, timeout_s=self._random.uniform(0.001, 0.03))
         await (self.send_with_retries(request) if self._random.random() < 0.7 else self.sync())
 
     async def _retry_old_upload(self) -> None:
@@ -152,4 +152,4 @@ class HttpClient:
                 request = replace(
                     request, headers={"fedkin-digest": compute_digest(get_payload(request.body))}
                 )
-            await self._send(request)
+            await self._send_request(request)

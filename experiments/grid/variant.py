@@ -83,6 +83,8 @@ def held_inputs():
 
 
 if __name__ == "__main__":
+    if len(sys.argv) < 2 or sys.argv[1] not in globals():
+        sys.exit(__doc__)
     compile_kernels()
     globals()[sys.argv.pop(1)]()
     main()

@@ -16,7 +16,8 @@ from llvmlite import ir
 from numba.core import cgutils
 from numba.extending import intrinsic
 
-from fedkin.attention.blend import _cast_to_pointer, blend_range
+from fedkin.attention.blend import blend_range
+from fedkin.compiled.vectors import convert_to_pointer
 from fedkin.protocol.schema import Schema
 
 INPUT_COUNT = 33
@@ -48,7 +49,7 @@ def compile_kernel(stream_count: int, block_elements: int, accumulator: str):
         "        for i in range(count):",
         "            block[i] = sums[i]",
     ]
-    namespace = {"np": np, "numba": numba, "cast": _cast_to_pointer}
+    namespace = {"np": np, "numba": numba, "cast": convert_to_pointer}
     exec("\n".join(lines), namespace)
     return numba.njit(namespace["kernel"])
 

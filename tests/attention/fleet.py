@@ -46,6 +46,11 @@ class AttentionDriver:
         return self.schema.pack({"values": np.float32(values)})
 
 
+def compute_upload_profile(attention, client_index, sketch):
+    """Return the profile after an upload that requests no model."""
+    return attention.select_neighbors_batch([client_index], [sketch], [False])[0].profile
+
+
 def draw_groups(generator, groups, dimension, noise=0.05):
     """Return a function that draws one upload per element of `groups`: its group's center plus noise."""
     centers = generator.standard_normal((max(groups) + 1, dimension))[groups]

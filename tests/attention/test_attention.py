@@ -10,7 +10,7 @@ from fedkin.attention.profiles import PROFILE_DTYPE
 from fedkin.attention.signals import compute_signals
 from fedkin.protocol.errors import InvalidRequestError
 from fedkin.protocol.messages import FederationSettings, LineageEntry
-from tests.attention.fleet import AttentionDriver, draw_groups
+from tests.attention.fleet import AttentionDriver, compute_upload_profile, draw_groups
 
 RULES = ["adaptive", "fedamp", "fedaghn"]
 
@@ -33,7 +33,9 @@ def test_restart_from_profiles_in_any_order_gives_the_same_selections(rule, clie
             assert driver.attention.select_neighbors(client, sketch) == restarted.select_neighbors(
                 client, sketch
             )
-            assert driver.attention.update_profile(client, sketch) == restarted.update_profile(client, sketch)
+            assert compute_upload_profile(driver.attention, client, sketch) == compute_upload_profile(
+                restarted, client, sketch
+            )
 
 
 def test_profiles_of_any_rule_serve_any_other_rule_and_neighbor_count():
@@ -58,7 +60,9 @@ def test_model_for_a_stored_upload_uses_the_uploads_that_came_later():
     groups = np.arange(12) % 3
     driver = AttentionDriver(np.zeros(64))
     for client, values in enumerate(draw_groups(np.random.default_rng(0), groups, 64)()):
-        driver.commit(client, values, driver.attention.update_profile(client, driver.compute_sketch(values)))
+        driver.commit(
+            client, values, compute_upload_profile(driver.attention, client, driver.compute_sketch(values))
+        )
     for client in range(12):
         neighbors, weights, _ = driver.attention.select_neighbors(client, None)
         assert np.array(weights[1:]) @ (groups[neighbors] == groups[client]) > 0.5

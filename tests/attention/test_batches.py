@@ -8,7 +8,7 @@ import pytest
 
 from fedkin.attention import SKETCH_SIZE, Attention
 from fedkin.attention.sketch import MAX_SKETCH_MAGNITUDE
-from tests.attention.fleet import AttentionDriver, draw_groups
+from tests.attention.fleet import AttentionDriver, compute_upload_profile, draw_groups
 
 
 def create_driver(client_count, **settings):
@@ -30,7 +30,7 @@ def test_batch_equals_single_calls(rule, client_count):
     selections = attention.select_neighbors_batch(clients, sketches, [True] * 5 + [False])
     assert selections[:5] == list(map(attention.select_neighbors, clients[:5], sketches))
     assert all(selection.neighbors for selection in selections[:5])
-    assert selections[5] == ([], [1.0], attention.update_profile(0, sketches[5]))
+    assert selections[5] == ([], [1.0], compute_upload_profile(attention, 0, sketches[5]))
     assert attention.select_neighbors_batch([], []) == []
 
 
@@ -74,7 +74,7 @@ def test_selections_of_two_threads_stay_valid_while_a_third_writes():
     driver, sketches = create_driver(200)
     attention, generator, is_done = driver.attention, np.random.default_rng(0), threading.Event()
     profiles = [profile for profile, _ in driver.profiles.values()]
-    profiles[0] = attention.update_profile(0, np.full(SKETCH_SIZE, MAX_SKETCH_MAGNITUDE, np.float32))
+    profiles[0] = compute_upload_profile(attention, 0, np.full(SKETCH_SIZE, MAX_SKETCH_MAGNITUDE, np.float32))
 
     def select_repeatedly(clients):
         for _ in range(40):

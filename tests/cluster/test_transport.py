@@ -153,7 +153,7 @@ async def test_node_with_other_credentials_is_not_connected_and_the_cause_is_log
             await wait_until(lambda: any(cause in entry.kwargs.get("cause", "") for entry in logs), 15)
             await asyncio.sleep(1.5)
             assert not nodes[1].is_alive(0)
-    # There were ten attempts a second, on up to four links, and both ends of a link log.
+    # Each of up to four links tries ten times a second, but each of its ends logs only once.
     assert 1 <= sum(entry.method_name == "warning" and cause in entry.kwargs["cause"] for entry in logs) <= 8
 
 

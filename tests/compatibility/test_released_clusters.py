@@ -15,6 +15,7 @@ from fedkin.protocol.schema import Schema
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.compatibility.fixed_ports import lock_fixed_ports
+from tests.compatibility.minority_faults import start_with_fault
 from tests.compatibility.write_cluster_fixture import (
     CLIENT_IDS,
     FEDERATION,
@@ -107,13 +108,7 @@ def sync_client(cluster, syncs, client_id):
 def test_released_cluster_opens_whole(cluster, node_count, fault):
     syncs = msgspec.json.decode((cluster.directory / "expected.json").read_bytes(), type=list[RecordedSync])
     # These nodes were up in every stage. Without them, only node 0 has fragments of the last stage.
-    minority = range(node_count // 2 + 1, node_count)
-    for index in range(node_count):
-        if fault == "wiped" and index in minority:
-            cluster.wipe_node(index)
-        if fault != "down" or index not in minority:
-            cluster.start_node(index, wait=False)
-    cluster.wait_until_ready(range(node_count // 2 + 1))
+    minority = start_with_fault(cluster, fault)
     check_syncs(cluster, syncs)
     sync_client(cluster, syncs, CLIENT_IDS[0])
     assert fault != "down" or list_unconverted_nodes(cluster) == list(range(node_count))

@@ -13,6 +13,7 @@ from fedkin.protocol.errors import ExpiredError
 from fedkin.protocol.messages import Receipt
 from fedkin.protocol.schema import compute_digest
 from fedkin.testing.node_process import wait_until
+from tests.compatibility.minority_faults import start_with_fault
 from tests.compatibility.write_cluster_fixture import (
     CLIENT_IDS,
     create_parameters,
@@ -137,13 +138,7 @@ def check_cluster(cluster, histories, syncing_id):
 def test_released_history_opens_whole(cluster, histories, node_count, fault):
     assert node_count <= 3 or all(histories[encoding].second_trip_receipts for encoding in TOLERANCES)
     # These nodes were up until the end. Without them, only node 0 has the last uploads.
-    minority = range(node_count // 2 + 1, node_count)
-    for index in range(node_count):
-        if fault == "wiped" and index in minority:
-            cluster.wipe_node(index)
-        if fault != "down" or index not in minority:
-            cluster.start_node(index, wait=False)
-    cluster.wait_until_ready(range(node_count // 2 + 1))
+    minority = start_with_fault(cluster, fault)
     check_cluster(cluster, histories, "g")
     assert fault != "down" or list_unconverted_nodes(cluster) == list(range(node_count))
 

@@ -6,6 +6,7 @@ import pytest
 from fedkin.attention import Attention, Sketcher
 from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.schema import Schema
+from tests.attention.fleet import compute_upload_profile
 
 SCALES = [0, 1e-45, 1e-38, 1e-30, 1e-23, 1e-20, 1e-10, 1, 1, 1e10, 2e14, 9e14, 1e30]
 RULES = ["adaptive", "adaptive", "fedamp", "fedaghn"]
@@ -33,7 +34,7 @@ def test_weights_stay_valid(seed):
         sketch = attention.sketcher.compute_sketch(schema.pack({"w": values.astype(np.float32)}))
         action = generator.random()
         if action < 0.1:
-            profile = attention.update_profile(client, sketch)
+            profile = compute_upload_profile(attention, client, sketch)
         else:
             neighbors, weights, profile = attention.select_neighbors(
                 client, None if action < 0.2 and client in uploaded_clients else sketch

@@ -62,9 +62,9 @@ async def test_flipped_bit_is_detected_or_changes_no_state_and_no_row(tmp_path):
 
 @pytest.mark.parametrize("table", ["cluster", "definitions", "federations", "clients", "uploads"])
 async def test_snapshot_with_a_damaged_row_is_refused(tmp_path, table):
-    donor, receiver = await create_replica(tmp_path / "donor", 3), open_replica(tmp_path / "receiver")
-    flip_last_bit(tmp_path / "donor", table)
-    donor.database.export_snapshot(tmp_path / "snapshot", 0)
+    sender, receiver = await create_replica(tmp_path / "sender", 3), open_replica(tmp_path / "receiver")
+    flip_last_bit(tmp_path / "sender", table)
+    sender.database.export_snapshot(tmp_path / "snapshot", 0)
     with pytest.raises(sqlite3.DatabaseError, match=f"table {table}"):
         await receiver.install_snapshot(tmp_path / "snapshot")
     assert await receiver.write_checkpoint()
@@ -73,31 +73,31 @@ async def test_snapshot_with_a_damaged_row_is_refused(tmp_path, table):
 
 @pytest.mark.parametrize("table", ["uploads", "models"])
 async def test_history_page_with_a_damaged_row_is_refused(tmp_path, table):
-    donor, receiver = open_replica(tmp_path / "donor"), open_replica(tmp_path / "receiver")
-    driver = LedgerDriver(3, donor.machine, upload_retention_s=2)
+    sender, receiver = open_replica(tmp_path / "sender"), open_replica(tmp_path / "receiver")
+    driver = LedgerDriver(3, sender.machine, upload_retention_s=2)
     add_syncs(driver, [1, 2])
     driver.advance_time(10)
-    await donor.write_checkpoint()
-    flip_last_bit(tmp_path / "donor", table)
-    donor.database.export_snapshot(tmp_path / "snapshot", 0)
+    await sender.write_checkpoint()
+    flip_last_bit(tmp_path / "sender", table)
+    sender.database.export_snapshot(tmp_path / "snapshot", 0)
     await receiver.install_snapshot(tmp_path / "snapshot")
     if table == "models":
-        await copy_history_page(donor, receiver, tmp_path / "page")
+        await copy_history_page(sender, receiver, tmp_path / "page")
     expected_gap = receiver.history_gap
     with pytest.raises(sqlite3.DatabaseError, match=f"table {table}"):
-        await copy_history_page(donor, receiver, tmp_path / "page")
+        await copy_history_page(sender, receiver, tmp_path / "page")
     assert open_replica(tmp_path / "receiver").history_gap == receiver.history_gap == expected_gap
 
 
-@pytest.mark.parametrize("is_donor_empty", [False, True])
-async def test_snapshot_that_is_not_ahead_is_refused(tmp_path, is_donor_empty):
-    """A donor can lose its disk between its heartbeat and the request for its snapshot."""
-    donor = (
-        open_replica(tmp_path / "donor") if is_donor_empty else await create_replica(tmp_path / "donor", 1)
+@pytest.mark.parametrize("is_sender_empty", [False, True])
+async def test_snapshot_that_is_not_ahead_is_refused(tmp_path, is_sender_empty):
+    """A sender can lose its disk between its heartbeat and the request for its snapshot."""
+    sender = (
+        open_replica(tmp_path / "sender") if is_sender_empty else await create_replica(tmp_path / "sender", 1)
     )
     receiver = await create_replica(tmp_path / "receiver", 3)
     expected = receiver.state
-    donor.database.export_snapshot(tmp_path / "snapshot", 6)
+    sender.database.export_snapshot(tmp_path / "snapshot", 6)
     with pytest.raises(sqlite3.DatabaseError, match="not ahead"):
         await receiver.install_snapshot(tmp_path / "snapshot")
     assert open_replica(tmp_path / "receiver").state == expected
@@ -163,9 +163,9 @@ def test_single_node_keeps_a_damaged_database_and_names_a_missing_one():
 
 
 async def test_export_that_is_never_read_is_deleted(tmp_path, monkeypatch):
-    """Its requester died or chose another donor, and it can be as large as the database."""
+    """Its requester died or chose another sender, and it can be as large as the database."""
     monkeypatch.setattr("fedkin.cluster.snapshots.EXPORT_IDLE_TIMEOUT_S", 0)
-    exchange = SnapshotExchange(Mock(), await create_replica(tmp_path / "donor", 1), tmp_path / "snapshots")
+    exchange = SnapshotExchange(Mock(), await create_replica(tmp_path / "sender", 1), tmp_path / "snapshots")
     await exchange._create_snapshot(CreateSnapshot(1, 0), [])
     assert any((tmp_path / "snapshots").iterdir())
     await asyncio.to_thread(

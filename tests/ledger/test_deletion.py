@@ -34,25 +34,25 @@ async def test_no_replay_restores_a_federation_that_was_deleted_before_its_first
 
 
 async def test_rows_are_removed_in_steps_also_on_a_node_that_missed_the_deletion(tmp_path):
-    donor, receiver = open_replica(tmp_path / "donor"), open_replica(tmp_path / "receiver")
-    driver = LedgerDriver(3, donor.machine, upload_retention_s=2)
+    sender, receiver = open_replica(tmp_path / "sender"), open_replica(tmp_path / "receiver")
+    driver = LedgerDriver(3, sender.machine, upload_retention_s=2)
     add_syncs(driver, [1, 2])
     for position, record in enumerate(driver.log, 1):
         receiver.machine.apply(position, record)
     await receiver.write_checkpoint()
     add_syncs(driver, [3, 4])
     driver.advance_time(10)
-    await donor.write_checkpoint()
+    await sender.write_checkpoint()
     driver.apply(DeletionRecord("f"))
-    await donor.write_checkpoint()
-    assert (await list_retained_ids(donor), count_rows(donor)) == ([], 14)
+    await sender.write_checkpoint()
+    assert (await list_retained_ids(sender), count_rows(sender)) == ([], 14)
 
-    await install_snapshot(donor, receiver, tmp_path / "export")
-    assert receiver.state == donor.state
+    await install_snapshot(sender, receiver, tmp_path / "export")
+    assert receiver.state == sender.state
     for _ in range(10):
         driver.report_clock(0, driver.clock_s)
         receiver.machine.apply(len(driver.log), driver.log[-1])
         await receiver.write_checkpoint()
         if receiver.history_gap and not count_rows(receiver):
-            await copy_history_page(donor, receiver, tmp_path / "export")
+            await copy_history_page(sender, receiver, tmp_path / "export")
     assert (receiver.history_gap, count_rows(receiver)) == (None, 0)

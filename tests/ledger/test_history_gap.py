@@ -34,38 +34,38 @@ def read_lineage(replica, client, version):
     ]
 
 
-def check_receipt(donor, receiver, client, sequence):
-    """A replica that noticed an expiry later than the donor keeps the receipt for longer."""
-    upload, expected = receiver.find_upload("f", client, sequence), donor.find_upload("f", client, sequence)
+def check_receipt(sender, receiver, client, sequence):
+    """A replica that noticed an expiry later than the sender keeps the receipt for longer."""
+    upload, expected = receiver.find_upload("f", client, sequence), sender.find_upload("f", client, sequence)
     assert upload == expected or (expected is None and upload.digest == f"{client.client_id}/{sequence}")
 
 
-def check_lineage(donor, receiver, client, version):
-    assert read_lineage(receiver, client, version) == read_lineage(donor, client, version)
+def check_lineage(sender, receiver, client, version):
+    assert read_lineage(receiver, client, version) == read_lineage(sender, client, version)
 
 
-def compare_answers(donor, receiver):
+def compare_answers(sender, receiver):
     """Return the number of lookups that the receiver refused. The others must be right."""
     refused_count = 0
-    for client in donor.state.federations["f"].clients_by_index:
+    for client in sender.state.federations["f"].clients_by_index:
         for number, check in itertools.product(range(1, client.version + 1), (check_receipt, check_lineage)):
             try:
-                check(donor, receiver, client, number)
+                check(sender, receiver, client, number)
             except HistoryIncompleteError:
                 assert number < client.version
                 refused_count += 1
     return refused_count
 
 
-async def install_snapshot(donor, receiver, path):
+async def install_snapshot(sender, receiver, path):
     path.unlink(missing_ok=True)
-    donor.database.export_snapshot(path, receiver.state.cluster.last_upload_id)
+    sender.database.export_snapshot(path, receiver.state.cluster.last_upload_id)
     await receiver.install_snapshot(path)
 
 
 async def check_operations(directory, operations):
-    donor, receiver = open_replica(directory / "donor"), open_replica(directory / "receiver")
-    driver = LedgerDriver(3, donor.machine, upload_retention_s=2, history_retention_s=1000)
+    sender, receiver = open_replica(directory / "sender"), open_replica(directory / "receiver")
+    driver = LedgerDriver(3, sender.machine, upload_retention_s=2, history_retention_s=1000)
     for index, name in enumerate([*operations, "follow_log"]):
         position = receiver.state.cluster.position
         if name == "sync":
@@ -76,23 +76,23 @@ async def check_operations(directory, operations):
             for offset, record in enumerate(driver.log[position:], 1):
                 receiver.machine.apply(position + offset, record)
             await receiver.write_checkpoint()
-        elif name == "snapshot" and donor.synced_position > position:
-            await install_snapshot(donor, receiver, directory / "export")
+        elif name == "snapshot" and sender.synced_position > position:
+            await install_snapshot(sender, receiver, directory / "export")
             assert receiver.synced_position <= position
         elif name == "page" and receiver.history_gap:
-            await copy_history_page(donor, receiver, directory / "export")
+            await copy_history_page(sender, receiver, directory / "export")
         elif name == "restart":
             receiver.database.close()
             receiver = open_replica(directory / "receiver")
-        await donor.write_checkpoint()
-        if receiver.state == donor.state:
-            assert await list_retained_ids(receiver) == await list_retained_ids(donor)
-            compare_answers(donor, receiver)
+        await sender.write_checkpoint()
+        if receiver.state == sender.state:
+            assert await list_retained_ids(receiver) == await list_retained_ids(sender)
+            compare_answers(sender, receiver)
     while receiver.history_gap:
-        await copy_history_page(donor, receiver, directory / "export")
-    assert compare_answers(donor, receiver) == 0
-    assert receiver.synced_position == donor.synced_position
-    donor.database.close()
+        await copy_history_page(sender, receiver, directory / "export")
+    assert compare_answers(sender, receiver) == 0
+    assert receiver.synced_position == sender.synced_position
+    sender.database.close()
     receiver.database.close()
 
 
@@ -106,16 +106,16 @@ def test_answers_are_right_across_snapshots_pages_and_restarts(operations, rows_
         asyncio.run(check_operations(Path(directory), operations))
 
 
-async def test_donor_that_is_behind_or_has_a_gap_exports_no_history(tmp_path):
-    donor, lagging = (
-        await create_replica(tmp_path / "donor", 3),
+async def test_sender_that_is_behind_or_has_a_gap_exports_no_history(tmp_path):
+    sender, lagging = (
+        await create_replica(tmp_path / "sender", 3),
         await create_replica(tmp_path / "lagging", 1),
     )
     receiver = open_replica(tmp_path / "receiver")
-    await install_snapshot(donor, receiver, tmp_path / "export")
+    await install_snapshot(sender, receiver, tmp_path / "export")
     with pytest.raises(sqlite3.DatabaseError, match="lacks history"):
         await copy_history_page(lagging, receiver, tmp_path / "export")
-    await install_snapshot(donor, lagging, tmp_path / "export")
+    await install_snapshot(sender, lagging, tmp_path / "export")
     with pytest.raises(sqlite3.DatabaseError, match="lacks history"):
         await copy_history_page(lagging, receiver, tmp_path / "export")
 
@@ -152,10 +152,10 @@ def test_wiped_node_serves_first_and_counts_as_failed_until_it_has_the_history()
         for sequence in (1, 2):
             wait_until(lambda sequence=sequence: send_sync(sequence).status == 200, "the client syncs")
         expected = wait_until(lambda: send_sync(1).headers["fedkin-round-id"], "the retry gets its receipt")
-        # A damaged row on both donors makes the receiver reject their first page, until it is restored.
+        # A damaged row on both senders makes the receiver reject their first page, until it is restored.
         paths = [cluster.get_data_directory(index) / "ledger.sqlite" for index in (1, 2)]
         for path in paths:
-            wait_until(lambda path=path: count_models(path) == 2, "the donor has a checkpoint")
+            wait_until(lambda path=path: count_models(path) == 2, "the sender has a checkpoint")
             wait_until(lambda path=path: is_first_upload_expired(path), "the first upload expires")
             flip_last_bit(path, "uploads", "upload_id = 1")
         wait_until(wipe_until_snapshot, "the log is trimmed", 180)
@@ -197,16 +197,16 @@ def test_cluster_becomes_ready_with_the_history_that_is_left_after_every_node_wa
 
         for sequence in (1, 2):
             wait_until(lambda sequence=sequence: send_sync(sequence).status == 200, "the client syncs")
-        # A damaged row on both donors keeps the history from being copied before they are wiped.
+        # A damaged row on both senders keeps the history from being copied before they are wiped.
         for path in paths[1:]:
-            wait_until(lambda path=path: count_models(path) == 2, "the donor has a checkpoint")
+            wait_until(lambda path=path: count_models(path) == 2, "the sender has a checkpoint")
             wait_until(lambda path=path: is_first_upload_expired(path), "the first upload expires")
             flip_last_bit(path, "uploads", "upload_id = 1")
         wait_until(lambda: wipe_until_snapshot(0), "the log is trimmed", 180)
         for sequence in (3, 4):
             wait_until(lambda sequence=sequence: send_sync(sequence).status == 200, "the client syncs")
         expected_lineage = client.send("GET", "/models/3/lineage").json
-        wait_until(lambda: count_models(paths[2]) == 4, "the last donor's snapshot is newer than version 3")
+        wait_until(lambda: count_models(paths[2]) == 4, "the last sender's snapshot is newer than version 3")
         assert wipe_until_snapshot(1) and wipe_until_snapshot(2)
 
         cluster.wait_until_ready()

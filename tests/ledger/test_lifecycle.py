@@ -116,14 +116,14 @@ def test_import_assigns_each_upload_one_rising_id_in_any_order_of_delivery(sourc
 
 @pytest.mark.parametrize("change", ["erasure", "import"])
 def test_node_that_missed_a_change_drops_the_old_rows_with_a_snapshot(change, tmp_path):
-    driver, (donor, lagging) = (
+    driver, (sender, lagging) = (
         LedgerDriver(3),
-        (Database(tmp_path / name, 3) for name in ("donor", "lagging")),
+        (Database(tmp_path / name, 3) for name in ("sender", "lagging")),
     )
     for client_id in "ab":
         driver.apply(driver.create_upload(client_id, 1, []))
     lagging.write_checkpoint(create_checkpoint(driver.machine.state, driver.machine.changes))
-    write_checkpoint(driver, donor)
+    write_checkpoint(driver, sender)
     position, last_upload_id = driver.cluster.position, driver.cluster.last_upload_id
     if change == "erasure":
         driver.apply(ErasureRecord("f", "a", 1, [1]))
@@ -133,10 +133,10 @@ def test_node_that_missed_a_change_drops_the_old_rows_with_a_snapshot(change, tm
         driver.apply(create_federation_record(driver, "f", source_id="source"))
         assert driver.apply(DeletionRecord("f")).verdict is Verdict.UNKNOWN_TARGET
         driver.apply(ImportUploadsRecord("f", 0, [ImportedUpload(1, 1, 1, driver.create_upload("b", 1))]))
-    write_checkpoint(driver, donor)
-    donor.export_snapshot(tmp_path / "snapshot", last_upload_id)
+    write_checkpoint(driver, sender)
+    sender.export_snapshot(tmp_path / "snapshot", last_upload_id)
     lagging.import_snapshot(tmp_path / "snapshot", position, last_upload_id)
-    for database in (donor, lagging):
+    for database in (sender, lagging):
         assert database.load_state() == driver.machine.state
         retained_ids = [each.upload_id for each in database.list_retained_uploads(0, 10, ALL_UPLOADS)]
         assert retained_ids == ([2] if change == "erasure" else [4])

@@ -30,9 +30,9 @@ async def list_retained_ids(replica):
     return [upload.upload_id async for page in replica.iterate_retained_uploads() for upload in page]
 
 
-async def copy_history_page(donor, receiver, path):
+async def copy_history_page(sender, receiver, path):
     path.unlink(missing_ok=True)
-    donor.database.export_history(path, receiver.history_gap)
+    sender.database.export_history(path, receiver.history_gap)
     await receiver.install_history(path)
 
 
@@ -54,25 +54,25 @@ async def test_history_is_the_same_before_and_after_a_checkpoint_and_a_restart(t
 
 @pytest.mark.parametrize("shared_sync_count", [0, 2])
 async def test_snapshot_brings_an_empty_or_lagging_replica_up_to_date(tmp_path, shared_sync_count):
-    donor, receiver = open_replica(tmp_path / "donor"), open_replica(tmp_path / "receiver")
-    driver = LedgerDriver(3, donor.machine, upload_retention_s=4)
+    sender, receiver = open_replica(tmp_path / "sender"), open_replica(tmp_path / "receiver")
+    driver = LedgerDriver(3, sender.machine, upload_retention_s=4)
     add_syncs(driver, range(1, shared_sync_count + 1))
     for position, record in enumerate(driver.log if shared_sync_count else [], 1):
         receiver.machine.apply(position, record)
     await receiver.write_checkpoint()
     add_syncs(driver, [5, 6])
     driver.advance_time(20)
-    await donor.write_checkpoint()
+    await sender.write_checkpoint()
 
     cluster = receiver.state.cluster
-    donor.database.export_snapshot(tmp_path / "snapshot", cluster.last_upload_id)
+    sender.database.export_snapshot(tmp_path / "snapshot", cluster.last_upload_id)
     await receiver.install_snapshot(tmp_path / "snapshot")
-    assert receiver.state == donor.state
+    assert receiver.state == sender.state
     while receiver.history_gap:
-        await copy_history_page(donor, receiver, tmp_path / "page")
-    assert read_history(receiver) == read_history(donor)
-    last_id = donor.state.cluster.last_upload_id
-    assert await list_retained_ids(receiver) == await list_retained_ids(donor) == [last_id - 1, last_id]
+        await copy_history_page(sender, receiver, tmp_path / "page")
+    assert read_history(receiver) == read_history(sender)
+    last_id = sender.state.cluster.last_upload_id
+    assert await list_retained_ids(receiver) == await list_retained_ids(sender) == [last_id - 1, last_id]
 
 
 async def test_history_expires_but_every_remaining_lineage_is_complete(tmp_path):

@@ -26,9 +26,11 @@ def test_only_a_node_that_is_persistently_much_slower_is_suspected(latency_s, fa
 
 
 def test_slow_nodes_need_more_than_half_of_the_coordinators_and_are_a_minority():
-    def find_suspected(suspicions):
-        nodes = range(len(suspicions))
-        return find_slow_nodes({i: [1.0 if j in suspicions[i] else 0.01 for j in nodes] for i in nodes})
+    def find_suspected(suspected_by_node):
+        nodes = range(len(suspected_by_node))
+        return find_slow_nodes(
+            {i: [1.0 if j in suspected_by_node[i] else 0.01 for j in nodes] for i in nodes}
+        )
 
     assert find_suspected([(1,), (), (), (), (1,)]) == []
     assert find_suspected([(1, 2), (), (1,), (1, 2), (1,)]) == [1]

@@ -50,7 +50,7 @@ def read_all(store):
     keys = store.index.copy_keys()
     fragments = store.read_fragments(keys)
     return {
-        int.from_bytes(key): fragments.get_fragment(index).tobytes()
+        int.from_bytes(key): fragments.buffer[fragments.offsets[index] :][: fragments.sizes[index]].tobytes()
         for index, key in enumerate(keys.tolist())
         if fragments.sizes[index]
     }

@@ -30,12 +30,12 @@ class InterruptingAdmin(AdminClient):
         self.is_interrupted = False
 
     def _fetch_response(self, request):
-        return self._call(request, lambda: AdminClient._fetch_response(self, request))
+        return self._send_or_fail(request, lambda: AdminClient._fetch_response(self, request))
 
     def _fetch_message(self, request, message_type):
-        return self._call(request, lambda: AdminClient._fetch_message(self, request, message_type))
+        return self._send_or_fail(request, lambda: AdminClient._fetch_message(self, request, message_type))
 
-    def _call(self, request, send):
+    def _send_or_fail(self, request, send):
         if not self.is_interrupted:
             result = send()
             text = request.path.encode() + b"".join(request.body)[:100]

@@ -159,10 +159,10 @@ def test_removal_of_any_frame_is_detected(tmp_path):
     frames = list(read_backup(path))
     assert len(frames) > 8
     for removed in frames:
-        bad_path = rewrite_backup(
+        invalid_path = rewrite_backup(
             path, tmp_path / "bad", lambda frame, removed=removed: None if frame == removed else frame
         )
-        run_command(None, "federation", "verify-backup", bad_path, exit_code=1)
+        run_command(None, "federation", "verify-backup", invalid_path, exit_code=1)
 
 
 def test_input_that_expires_while_its_page_is_read_is_not_needed(name, tmp_path):

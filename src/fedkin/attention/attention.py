@@ -109,11 +109,6 @@ class Attention:
         """Choose the inputs of a model for a new upload, or for the stored one if `sketch` is None."""
         return self.select_neighbors_batch([client_index], [sketch])[0]
 
-    def update_profile(self, client_index: int, sketch: Sketch) -> bytes:
-        """Return the profile for an upload that requests no model, so that the cloud model stays."""
-        # The rule runs nevertheless, since other clients' weights need this upload's noise.
-        return self.select_neighbors_batch([client_index], [sketch], [False])[0].profile
-
     def set_profiles(
         self, client_indexes: Sequence[int], profiles: Sequence[bytes], upload_ordinals: Sequence[int]
     ) -> None:

@@ -38,9 +38,9 @@ def blend_rows(
     """Blend bytes `start` to `start + size_bytes` of the payloads of each row, without the GIL.
 
     `input_addresses[row, :input_counts[row]]` point to byte `start` of the row's inputs, the client's own
-    first, and may be unaligned. `start` and `size_bytes` are multiples of `schema.slice_alignment_bytes`,
-    unless the range ends with the payload. Integer and boolean tensors and padding are copied from the
-    first input. The caller keeps all buffers alive, and no output overlaps an input.
+    first, and may be unaligned. `start` and `size_bytes` are multiples of 64, unless the range ends with the
+    payload. Integer and boolean tensors and padding are copied from the first input. The caller keeps all
+    buffers alive, and no output overlaps an input.
     """
     row_count, max_input_count = input_addresses.shape
     if weights.shape != input_addresses.shape or not len(input_counts) == len(output_addresses) == row_count:

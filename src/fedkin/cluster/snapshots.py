@@ -39,7 +39,7 @@ class CreateHistoryPage(msgspec.Struct):
     node_index: int
     gap: HistoryGap
     is_partial: bool = False
-    """Whether a donor that has a gap itself should send the rows that it has."""
+    """Whether a sender that has a gap itself should send the rows that it has."""
 
 
 class SnapshotInfo(msgspec.Struct):
@@ -54,19 +54,19 @@ class ReadSnapshot(msgspec.Struct):
     offset: Annotated[int, msgspec.Meta(ge=0)]
 
 
-def choose_synced_donors(statuses: dict[int, PeerStatus], min_position: int) -> list[int]:
+def choose_synced_senders(statuses: dict[int, PeerStatus], min_position: int) -> list[int]:
     """Return the nodes that have synced the state and all history up to `min_position`, newest first."""
     positions = sorted(((status.synced_position, index) for index, status in statuses.items()), reverse=True)
     return [index for position, index in positions if position >= min_position]
 
 
-def choose_snapshot_donors(statuses: dict[int, PeerStatus], min_position: int) -> list[int]:
+def choose_snapshot_senders(statuses: dict[int, PeerStatus], min_position: int) -> list[int]:
     """A history gap holds back a node's `synced_position`, but its state is complete."""
-    donors = choose_synced_donors(statuses, min_position)
-    return donors + [
+    senders = choose_synced_senders(statuses, min_position)
+    return senders + [
         index
         for index, status in statuses.items()
-        if index not in donors and status.has_history_gap and status.applied_position >= min_position
+        if index not in senders and status.has_history_gap and status.applied_position >= min_position
     ]
 
 
@@ -77,7 +77,7 @@ class SnapshotExchange:
         self._directory = directory
         self._exports: dict[int, Path] = {}
         self._deletion_timers: dict[int, asyncio.TimerHandle] = {}
-        # A snapshot widens the history gap, and a donor keeps only one export for each node.
+        # A snapshot widens the history gap, and a sender keeps only one export for each node.
         self._transfer_lock = asyncio.Lock()
         shutil.rmtree(directory, ignore_errors=True)
         peers.register(CreateSnapshot, self._create_snapshot)
@@ -95,9 +95,9 @@ class SnapshotExchange:
             while True:
                 cluster = replica.state.cluster
                 request = CreateSnapshot(self._peers.node_index, cluster.last_upload_id)
-                donors = choose_snapshot_donors(self._get_peer_statuses(), cluster.position + 1)
+                senders = choose_snapshot_senders(self._get_peer_statuses(), cluster.position + 1)
                 if await replica.write_checkpoint() and await self._transfer_export(
-                    request, donors, replica.install_snapshot
+                    request, senders, replica.install_snapshot
                 ):
                     _logger.info("snapshot_installed", position=replica.state.cluster.position)
                     return
@@ -120,12 +120,12 @@ class SnapshotExchange:
             await self._merge_histories(gap, list(statuses))
             return
         request = CreateHistoryPage(self._peers.node_index, gap)
-        donors = choose_synced_donors(statuses, gap.last_position)
-        await self._transfer_export(request, donors, self._replica.install_history)
+        senders = choose_synced_senders(statuses, gap.last_position)
+        await self._transfer_export(request, senders, self._replica.install_history)
         if not self._replica.history_gap:
             _logger.info("history_copied", position=gap.last_position)
 
-    async def _merge_histories(self, gap: HistoryGap, donors: list[int]) -> None:
+    async def _merge_histories(self, gap: HistoryGap, senders: list[int]) -> None:
         """Every node has a gap. Take what each one has of `gap`, and then close it: no node has the rest."""
         remaining_gap: HistoryGap | None
 
@@ -134,11 +134,11 @@ class SnapshotExchange:
             import_page = self._replica.database.import_history
             remaining_gap = await asyncio.to_thread(import_page, path, is_partial=True)
 
-        for donor in donors:
+        for sender in senders:
             remaining_gap = gap
             while remaining_gap:
                 request = CreateHistoryPage(self._peers.node_index, remaining_gap, is_partial=True)
-                if not await self._transfer_export(request, [donor], install_page):
+                if not await self._transfer_export(request, [sender], install_page):
                     return
         await self._replica.close_history_gap()
         _logger.error("history_may_be_lost", position=gap.last_position, cause="every node had a gap")
@@ -151,12 +151,12 @@ class SnapshotExchange:
     async def _transfer_export(
         self,
         request: CreateSnapshot | CreateHistoryPage,
-        donors: list[int],
+        senders: list[int],
         install: Callable[[Path], Awaitable[None]],
     ) -> bool:
-        """Try each of `donors`. Return whether an export was installed."""
+        """Try each of `senders`. Return whether an export was installed."""
         path = self._directory / "received.sqlite"
-        for node_index in donors:
+        for node_index in senders:
             try:
                 await self._download_export(node_index, request, path)
                 await install(path)
@@ -169,16 +169,16 @@ class SnapshotExchange:
         return False
 
     async def _download_export(
-        self, donor_index: int, request: CreateSnapshot | CreateHistoryPage, path: Path
+        self, sender_index: int, request: CreateSnapshot | CreateHistoryPage, path: Path
     ) -> None:
         peers = self._peers
         timeout_s = EXPORT_TIMEOUT_S if isinstance(request, CreateSnapshot) else _CHUNK_TIMEOUT_S
-        info, _ = await peers.call(donor_index, request, SnapshotInfo, timeout_s=timeout_s)
+        info, _ = await peers.call(sender_index, request, SnapshotInfo, timeout_s=timeout_s)
         self._directory.mkdir(exist_ok=True)
         with path.open("wb") as file:
             for offset in range(0, info.size_bytes, CHUNK_BYTES):
                 read = ReadSnapshot(peers.node_index, info.snapshot_id, offset)
-                _, (chunk,) = await peers.call(donor_index, read, bool, timeout_s=_CHUNK_TIMEOUT_S)
+                _, (chunk,) = await peers.call(sender_index, read, bool, timeout_s=_CHUNK_TIMEOUT_S)
                 await asyncio.to_thread(file.write, chunk.data)
         if await asyncio.to_thread(_hash_file, path) != info.digest:
             raise PeerError("the snapshot differs from its digest")

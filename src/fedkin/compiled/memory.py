@@ -66,13 +66,13 @@ def copy_ranges(targets: Integers, sources: Integers, sizes: Integers) -> None:
 
 
 @numba.njit(inline="always")
-def _rotate(value: Any, count: int) -> Any:
+def _rotate_bits(value: Any, count: int) -> Any:
     return value << np.uint64(count) | value >> np.uint64(64 - count)
 
 
 @numba.njit(inline="always")
 def _mix_word(state: Any, word: Any) -> Any:
-    return _rotate(state + word * _XXH64_PRIMES[1], 31) * _XXH64_PRIMES[0]
+    return _rotate_bits(state + word * _XXH64_PRIMES[1], 31) * _XXH64_PRIMES[0]
 
 
 @numba.njit(types.uint64(types.intp, types.intp, types.uint64), nogil=True, cache=IS_CACHE_WRITABLE)
@@ -85,12 +85,14 @@ def compute_checksum(address: int, size_bytes: int, seed: Any) -> Any:
         second = _mix_word(second, load_scalar(start + 8, np.uint64))
         third = _mix_word(third, load_scalar(start + 16, np.uint64))
         fourth = _mix_word(fourth, load_scalar(start + 24, np.uint64))
-    state = _rotate(first, 1) + _rotate(second, 7) + _rotate(third, 12) + _rotate(fourth, 18)
+    state = (
+        _rotate_bits(first, 1) + _rotate_bits(second, 7) + _rotate_bits(third, 12) + _rotate_bits(fourth, 18)
+    )
     for lane in (first, second, third, fourth):
         state = (state ^ _mix_word(np.uint64(0), lane)) * primes[0] + primes[3]
     state += np.uint64(size_bytes)
     for start in range(end - size_bytes % 32, end, 8):
-        state = _rotate(state ^ _mix_word(np.uint64(0), load_scalar(start, np.uint64)), 27)
+        state = _rotate_bits(state ^ _mix_word(np.uint64(0), load_scalar(start, np.uint64)), 27)
         state = state * primes[0] + primes[3]
     state = (state ^ state >> np.uint64(33)) * primes[1]
     state = (state ^ state >> np.uint64(29)) * primes[2]

@@ -36,7 +36,7 @@ class _VectorModel(models.PrimitiveModel):
         super().__init__(manager, vector, ir.VectorType(element, LANE_COUNT))  # type: ignore[no-untyped-call]
 
 
-def _broadcast(context: Any, builder: Any, value: Any, value_type: Any, vector: _Vector) -> Any:
+def _broadcast_scalar(context: Any, builder: Any, value: Any, value_type: Any, vector: _Vector) -> Any:
     if isinstance(value_type, _Vector):
         return value
     undefined = ir.Constant(context.get_value_type(vector), ir.Undefined)
@@ -50,7 +50,7 @@ def fill_vector(typing_context: Any, value: Any, dtype: Any) -> Any:
     vector = _Vector(dtype.dtype)
 
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        return _broadcast(context, builder, arguments[0], value, vector)
+        return _broadcast_scalar(context, builder, arguments[0], value, vector)
 
     return vector(value, dtype), generate_code
 
@@ -107,7 +107,7 @@ def clip_vector(typing_context: Any, vector: Any, minimum: Any, maximum: Any) ->
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         result = arguments[0]
         for comparison, index in (("<", 1), (">", 2)):
-            bound = _broadcast(context, builder, arguments[index], signature.args[index], vector)
+            bound = _broadcast_scalar(context, builder, arguments[index], signature.args[index], vector)
             result = builder.select(builder.icmp_signed(comparison, result, bound), bound, result)
         return result
 
@@ -137,7 +137,7 @@ def add_product(typing_context: Any, total: Any, vector: Any, factor: Any) -> An
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         vector_type, name = arguments[0].type, f"llvm.fmuladd.v{LANE_COUNT}f{vector.element.bitwidth}"
         function = _declare_function(builder.module, ir.FunctionType(vector_type, [vector_type] * 3), name)
-        factors = _broadcast(context, builder, arguments[2], factor, vector)
+        factors = _broadcast_scalar(context, builder, arguments[2], factor, vector)
         return builder.call(function, [arguments[1], factors, arguments[0]])
 
     return total(total, vector, factor), generate_code
@@ -214,7 +214,7 @@ def _define_operator(function: Callable[[Any, Any], Any], **instructions: str) -
         kind = "floating" if is_floating else "signed" if left.element.signed else "unsigned"
 
         def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-            operand = _broadcast(context, builder, arguments[1], right, left)
+            operand = _broadcast_scalar(context, builder, arguments[1], right, left)
             return getattr(builder, instructions[kind])(arguments[0], operand)
 
         return left(left, right), generate_code

@@ -38,7 +38,7 @@ class Replica:
         self.database = database
         self._checkpoint_lock = asyncio.Lock()
         try:
-            self._reset(database.load_state(), database.load_history_gap())
+            self._reset_state(database.load_state(), database.load_history_gap())
         except BaseException:
             database.close()
             raise
@@ -86,7 +86,7 @@ class Replica:
         async with self._checkpoint_lock:
             database, cluster = self.database, self.state.cluster
             await asyncio.to_thread(database.import_snapshot, path, cluster.position, cluster.last_upload_id)
-            self._reset(await asyncio.to_thread(database.load_state), database.load_history_gap())
+            self._reset_state(await asyncio.to_thread(database.load_state), database.load_history_gap())
 
     async def install_history(self, path: Path) -> None:
         """Add the first page of `history_gap`. No snapshot may be installed after its export."""
@@ -159,7 +159,7 @@ class Replica:
                 "this node is still copying old receipts and lineages from its peers"
             )
 
-    def _reset(self, state: LedgerState, history_gap: HistoryGap | None) -> None:
+    def _reset_state(self, state: LedgerState, history_gap: HistoryGap | None) -> None:
         self.history_gap = history_gap
         self.machine = StateMachine(state)
         self._unsynced = Changes()

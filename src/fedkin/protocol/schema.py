@@ -100,8 +100,6 @@ class Schema:
     encoding: Encoding = "float32"
     upload_hint = ""
     """Appended to the error for an upload with another size or other tensors."""
-    slice_alignment_bytes = 64
-    """A range of the payload that starts and ends at multiples of this can be blended alone."""
 
     def __init__(self, tensors: Iterable[TensorSpec]) -> None:
         self.tensors = self._order_tensors(tensors)

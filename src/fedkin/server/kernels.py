@@ -20,7 +20,7 @@ def _probe_cache() -> None:
 
 
 def compile_kernels() -> None:
-    """Compile every kernel, which takes about 30 s once for each installation, or load it from the cache.
+    """Compile every kernel, which takes about a minute once for each installation, or load the cache.
 
     Nodes that start together on one machine wait for the first one, so that only it compiles. A kernel
     with a signature is compiled on import, so call this before importing any other module of the server.

@@ -31,7 +31,7 @@ def run_node(config: NodeConfig) -> None:
     if not IS_CACHE_WRITABLE:
         _logger.warning("kernel_cache_unwritable", hint="set NUMBA_CACHE_DIR, or every start compiles")
     try:
-        uvloop.run(_serve(config))
+        uvloop.run(_serve_node(config))
     except* FedkinError as errors:
         error: BaseException = errors
         while isinstance(error, BaseExceptionGroup):
@@ -39,7 +39,7 @@ def run_node(config: NodeConfig) -> None:
         raise error from None
 
 
-async def _serve(config: NodeConfig) -> None:
+async def _serve_node(config: NodeConfig) -> None:
     await wait_for_upgraded_peers(config)
     stop_event = asyncio.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):

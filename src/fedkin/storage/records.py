@@ -53,9 +53,6 @@ class Fragments(NamedTuple):
         addresses: Integers = get_address(self.buffer) + self.offsets
         return addresses
 
-    def get_fragment(self, index: int) -> Bytes:
-        return self.buffer[self.offsets[index] :][: self.sizes[index]]
-
 
 class RecordBatch:
     """Whole blocks of a segment. The caller fills the fragments at `addresses` before the write."""

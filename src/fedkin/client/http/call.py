@@ -158,7 +158,7 @@ class Call(Generic[T]):
             expects_continue=endpoint.supports_expect and self._reconnect_count < MAX_RECONNECT_COUNT,
             response_time_s=self._response_time_s,
         )
-        self._attempts[attempt] = asyncio.create_task(self._send(attempt))
+        self._attempts[attempt] = asyncio.create_task(self._send_attempt(attempt))
         self.attempt_count += 1
         return attempt
 
@@ -168,7 +168,7 @@ class Call(Generic[T]):
         may_redirect = len(self._endpoints) > 1 and not self._is_redirected
         return ", ".join(["failover"] * may_fail_over + ["redirect"] * may_redirect) or None
 
-    async def _send(self, attempt: Attempt) -> T:
+    async def _send_attempt(self, attempt: Attempt) -> T:
         result = self._parse(await send_attempt(attempt, self._pool, self._token))
         attempt.endpoint.avoid_until = 0.0
         return result

@@ -37,7 +37,7 @@ class ConnectionPool:
             if connection.is_open:
                 return connection
         try:
-            connection = await _connect(endpoint)
+            connection = await _connect_to_endpoint(endpoint)
         except OSError as error:
             if _is_overload_alert(error):
                 raise OverloadedError("node is overloaded and declined the TLS handshake") from None
@@ -116,7 +116,7 @@ def _is_overload_alert(error: OSError) -> bool:
     return isinstance(error, ssl.SSLError) and error.reason == _OVERLOAD_ALERT
 
 
-async def _connect(endpoint: Endpoint) -> Connection:
+async def _connect_to_endpoint(endpoint: Endpoint) -> Connection:
     address, tls, fallback_tls = parse_url(endpoint.url), endpoint.tls, endpoint.fallback_tls
     connection = await _open_route(endpoint)
     try:

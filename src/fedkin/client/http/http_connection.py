@@ -57,7 +57,7 @@ class Connection(asyncio.BufferedProtocol):
 
     async def start_tls(self, context: ssl.SSLContext, host: str) -> None:
         self._sessions.append(session := _TlsSession(context, host))
-        self._decrypt(len(self._sessions) - 1)
+        self._decrypt_records(len(self._sessions) - 1)
         while not session.is_established:
             await self._wait_for_event()
 
@@ -109,7 +109,7 @@ class Connection(asyncio.BufferedProtocol):
             if self._sessions:
                 self._sessions[0].incoming.write(_buffers.ciphertext[:size_bytes])
                 for index in range(len(self._sessions)):
-                    self._decrypt(index)
+                    self._decrypt_records(index)
             else:
                 self._consume_plaintext(size_bytes)
         except OSError as error:
@@ -130,7 +130,7 @@ class Connection(asyncio.BufferedProtocol):
             data = session.outgoing.read()
         self.transport.write(data)
 
-    def _decrypt(self, session_index: int) -> None:
+    def _decrypt_records(self, session_index: int) -> None:
         """Pass what the session has received to the next session, or from the last one to the response."""
         session, *inner_sessions = self._sessions[session_index:]
         with suppress(ssl.SSLWantReadError):

@@ -48,7 +48,7 @@ class IncomingResponse:
     def advance_body(self, size_bytes: int) -> None:
         self._body_bytes += size_bytes
         if self._body_bytes == len(self.body):
-            self._finish()
+            self._finish_response()
 
     def parse(self, data: memoryview) -> None:
         if self._parser is None:
@@ -63,7 +63,7 @@ class IncomingResponse:
 
     def handle_end_of_stream(self) -> None:
         if self.status and not self.headers.keys() & {"content-length", "transfer-encoding"}:
-            self._finish()
+            self._finish_response()
 
     def on_header(self, name: bytes, value: bytes) -> None:
         self.headers[name.decode("latin-1").lower()] = value.decode("latin-1")
@@ -87,9 +87,9 @@ class IncomingResponse:
 
     def on_message_complete(self) -> None:
         if self.status:
-            self._finish()
+            self._finish_response()
 
-    def _finish(self) -> None:
+    def _finish_response(self) -> None:
         # Dropping the parser breaks a reference cycle, which would keep the body until a collection.
         self.is_complete, self._parser = True, None
 

@@ -54,7 +54,7 @@ class Leadership:
 
     async def transfer(self) -> None:
         """If the local member leads, transfer leadership to the first voter that is current."""
-        await self._transfer([other for other in self._connections if other is not self._local])
+        await self._transfer_leadership([other for other in self._connections if other is not self._local])
 
     async def transfer_if_slow(self) -> None:
         indexes, slow_nodes = self._delays.find_faster_peers(), list_slow_nodes(self._peers)
@@ -62,9 +62,9 @@ class Leadership:
         if self._peers.node_index in slow_nodes:
             indexes = [index for index in self._peers.get_serving_nodes() if index not in slow_nodes]
         if indexes:
-            await self._transfer([self._connections[index] for index in indexes])
+            await self._transfer_leadership([self._connections[index] for index in indexes])
 
-    async def _transfer(self, candidates: Iterable[EtcdConnection]) -> None:
+    async def _transfer_leadership(self, candidates: Iterable[EtcdConnection]) -> None:
         timeouts = self._local.timeouts
         with contextlib.suppress(EtcdError):
             status = await self._local.call("Maintenance/Status", timeouts.response_s)

@@ -70,13 +70,13 @@ class EtcdMaintenance:
         if has_alarm and status.db_size > self._config.etcd_quota_bytes * 0.75:
             # db_size_in_use falls only with later writes, which the alarm refuses, or with a rewrite.
             _logger.error("etcd_quota_exceeded", size_bytes=status.db_size, setting="etcd_quota_bytes")
-            await self._defragment()
+            await self._defragment_database()
         elif has_alarm:
             await self._clear_alarms()
         elif should_defragment(status.db_size, status.db_size_in_use, self._config.node_index):
-            await self._defragment()
+            await self._defragment_database()
 
-    async def _defragment(self) -> None:
+    async def _defragment_database(self) -> None:
         await self._leadership.transfer()
         start_time = time.monotonic()
         await self._local.call("Maintenance/Defragment", DEFRAGMENT_TIMEOUT_S)

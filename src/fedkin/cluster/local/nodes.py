@@ -65,7 +65,7 @@ class LocalNodes:
             )
             self._files = ClusterDirectory(Path(directory))
             self.directory, self.admin_path = self._files.path, self._files.admin_path
-            self.configs = self._provision(tls, node_settings or {}, first_port)
+            self.configs = self._provision_nodes(tls, node_settings or {}, first_port)
             self._resources = self._resources.pop_all()
         admin_fields = self._files.load_admin_file()
         self.endpoints = [config.get_endpoint(config.node_index) for config in self.configs]
@@ -170,7 +170,7 @@ class LocalNodes:
         )
         raise NodeStartError(f"node {index} {cause}. Its log ends with:\n{self.get_log_tail(index)}")
 
-    def _provision(
+    def _provision_nodes(
         self, tls: bool, node_settings: Mapping[str, Any], first_port: int | None
     ) -> list[NodeConfig]:
         if self.admin_path.exists():

@@ -103,7 +103,7 @@ class MemberReplacement:
                 members = await self._list_members()
                 step = plan_addition(members, name, peer_url)
                 if step.action == "add":
-                    added = await self._change("MemberAdd", peer_urls=[peer_url], is_learner=True)
+                    added = await self._change_membership("MemberAdd", peer_urls=[peer_url], is_learner=True)
                     status = await self._remote.call("Maintenance/Status", self._timeouts.response_s)
                     peer_urls = {
                         name if member.id == added.member.id else f"{member.id:x}": member.peer_urls[0]
@@ -114,14 +114,14 @@ class MemberReplacement:
                     if step.member_id != learner_id:
                         learner_id, wait_start_time = step.member_id, time.monotonic()
                     if time.monotonic() - wait_start_time > self._get_learner_timeout(members):
-                        await self._change("MemberRemove", id=learner_id)
+                        await self._change_membership("MemberRemove", id=learner_id)
                     await asyncio.sleep(_RETRY_INTERVAL_S)
                 elif step.action == "retire":
-                    await self._change(
+                    await self._change_membership(
                         "MemberUpdate", id=step.member_id, peer_urls=[get_retired_url(step.member_id)]
                     )
                 else:
-                    await self._change("MemberRemove", id=step.member_id)
+                    await self._change_membership("MemberRemove", id=step.member_id)
             except EtcdError as error:
                 await self._handle_error(error)
 
@@ -145,7 +145,7 @@ class MemberReplacement:
                 step = plan_promotion(await self._list_members(), member_id, self._config.node_count)
                 if step.action in ("done", "restart"):
                     return step.action == "done"
-                await self._change(
+                await self._change_membership(
                     "MemberPromote" if step.action == "promote" else "MemberRemove", id=step.member_id
                 )
             except EtcdError as error:
@@ -162,7 +162,7 @@ class MemberReplacement:
             EtcdMember(item.id, item.name, item.peer_urls[0], item.is_learner) for item in response.members
         ]
 
-    async def _change(self, method: str, **fields: Any) -> Any:
+    async def _change_membership(self, method: str, **fields: Any) -> Any:
         _logger.info("etcd_membership_change", method=method, **fields)
         return await self._remote.call(f"Cluster/{method}", self._timeouts.commit_s, **fields)
 

@@ -51,7 +51,7 @@ class EtcdSupervisor:
         self._maintenance = EtcdMaintenance(config, self.connections[config.node_index], self._leadership)
         self._is_verified = False
         self._has_joined = asyncio.Event()
-        self.task = asyncio.create_task(self._supervise())
+        self.task = asyncio.create_task(self._supervise_member())
 
     @property
     def is_voting(self) -> bool:
@@ -68,7 +68,7 @@ class EtcdSupervisor:
         for connection in self.connections:
             connection.close()
 
-    async def _supervise(self) -> None:
+    async def _supervise_member(self) -> None:
         backoff_s, crash_count = _MIN_BACKOFF_S, 0
         while True:
             start_time = time.monotonic()

@@ -46,7 +46,7 @@ class Database:
         with self._detect_damage():
             if get_marker_path(path).exists():
                 raise InvalidRowError("the node found this before its last stop")
-            self._writer = self._connect()
+            self._writer = self._open_connection()
             self._writer.execute("PRAGMA cache_size = -65536")
             self._writer.execute("PRAGMA secure_delete = ON")
             (version,) = self._writer.execute("PRAGMA user_version").fetchone()
@@ -57,7 +57,7 @@ class Database:
             self._writer.close()
 
     def load_state(self) -> LedgerState:
-        with self._detect_damage(), closing(self._connect()) as reader:
+        with self._detect_damage(), closing(self._open_connection()) as reader:
             reader.execute("BEGIN")
             return checkpoints.read_state(reader, self._path, self._node_count)
 
@@ -71,7 +71,7 @@ class Database:
             self._purged_federations |= purged_names
 
     def load_history_gap(self) -> HistoryGap | None:
-        with self._detect_damage(), closing(self._connect()) as reader:
+        with self._detect_damage(), closing(self._open_connection()) as reader:
             return read_gap(reader, "main")
 
     def export_snapshot(self, path: Path, after_upload_id: int) -> None:
@@ -208,7 +208,7 @@ class Database:
     @contextmanager
     def _open_export(self, path: Path) -> Iterator[sqlite3.Connection]:
         """Yield a connection in a transaction, with the new file `path` attached as `snapshot`."""
-        with self._detect_damage(), closing(self._connect()) as connection:
+        with self._detect_damage(), closing(self._open_connection()) as connection:
             connection.execute("ATTACH ? AS snapshot", (str(path),))
             connection.executescript("PRAGMA snapshot.journal_mode = OFF; PRAGMA snapshot.synchronous = OFF;")
             connection.execute(f"PRAGMA snapshot.user_version = {FORMAT_VERSION}")
@@ -220,7 +220,7 @@ class Database:
     def _open_import(self, path: Path, tables: Sequence[str]) -> Iterator[sqlite3.Connection]:
         """Yield the writer in a transaction, with `path` attached as `snapshot` and its `tables` verified."""
         with self._write_lock:
-            self._purged_federations.clear()  # The donor may still have rows of them.
+            self._purged_federations.clear()  # The sender may still have rows of them.
             self._writer.execute("ATTACH ? AS snapshot", (str(path),))
             try:
                 snapshots.verify_snapshot(self._writer, tables)
@@ -246,7 +246,7 @@ class Database:
                 get_marker_path(self._path).touch()
             raise self.damage from error
 
-    def _connect(self) -> sqlite3.Connection:
+    def _open_connection(self) -> sqlite3.Connection:
         connection = sqlite3.connect(self._path, timeout=30, isolation_level=None, check_same_thread=False)
         try:
             connection.executescript(
@@ -259,6 +259,6 @@ class Database:
 
     def _get_reader(self) -> sqlite3.Connection:
         if not hasattr(self._thread_state, "reader"):
-            self._thread_state.reader = self._connect()
+            self._thread_state.reader = self._open_connection()
         reader: sqlite3.Connection = self._thread_state.reader
         return reader

@@ -41,7 +41,7 @@ class EtcdLog:
 
     async def append(self, entry: bytes, timeout_s: float) -> None:
         try:
-            await self._call("KV/Put", timeout_s, key=_LOG_KEY, value=_compute_checksum(entry) + entry)
+            await self._call_member("KV/Put", timeout_s, key=_LOG_KEY, value=_compute_checksum(entry) + entry)
         except EtcdError as error:
             raise (LogUnavailableError if error.is_rejected else LogTimeoutError)(str(error)) from error
 
@@ -76,7 +76,9 @@ class EtcdLog:
 
     async def trim(self, position: int) -> None:
         try:
-            await self._call("KV/Compact", self._timeouts.silence_s, revision=position + _EMPTY_REVISION)
+            await self._call_member(
+                "KV/Compact", self._timeouts.silence_s, revision=position + _EMPTY_REVISION
+            )
         except EtcdError as error:
             if _COMPACTED_MESSAGE not in error.details:
                 raise LogUnavailableError(str(error)) from error
@@ -85,7 +87,7 @@ class EtcdLog:
         await self._selector.close()
         self._cancel_watches()
 
-    async def _call(self, method: str, timeout_s: float, **fields: Any) -> None:
+    async def _call_member(self, method: str, timeout_s: float, **fields: Any) -> None:
         await self._selector.send_request(
             lambda connection, remaining_s: connection.call(method, remaining_s, **fields), timeout_s
         )

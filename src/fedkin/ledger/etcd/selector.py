@@ -50,7 +50,7 @@ class MemberSelector:
         self._latency_s = 0.0
         self._request_times: dict[asyncio.Timeout, float] = {}
         self._exclusion_end_times: dict[EtcdConnection, float] = {}
-        self._task = asyncio.create_task(self._run())
+        self._task = asyncio.create_task(self._select_members())
 
     async def get_connection(self, timeout_s: float | None) -> EtcdConnection:
         """Return the selected member's connection. Raises `TimeoutError` if none is selected in time."""
@@ -108,7 +108,7 @@ class MemberSelector:
     def _get_late_time_s(self) -> float:
         return max(self._timeouts.late_s, 2 * self._latency_s)
 
-    async def _run(self) -> None:
+    async def _select_members(self) -> None:
         loop = asyncio.get_running_loop()
         while True:
             self._needs_check.clear()
@@ -119,7 +119,7 @@ class MemberSelector:
                 if started_at < probed_at or connection is not self._current:
                     del self._request_times[abort]
                     abort.reschedule(loop.time())
-            self._select(connection)
+            self._select_member(connection)
             async with asyncio.TaskGroup() as group:
                 monitors = self._probe_while_idle(), self._return_to_local_member(), self._keep_connected()
                 tasks = list(map(group.create_task, monitors))
@@ -127,7 +127,7 @@ class MemberSelector:
                 for task in tasks:
                     task.cancel()
 
-    def _select(self, connection: EtcdConnection) -> None:
+    def _select_member(self, connection: EtcdConnection) -> None:
         if connection is not self._current:
             _logger.info("etcd_member_selected", target=connection.target)
             self._current = connection
@@ -148,7 +148,7 @@ class MemberSelector:
         async def probe_member(connection: EtcdConnection) -> None:
             nonlocal deadline
             probed_at = time.monotonic()
-            if await self._probe(connection, self._timeouts.commit_s):
+            if await self._probe_member(connection, self._timeouts.commit_s):
                 probe_times[connection] = probed_at
                 # A change of member delays the watch, so the current one may be somewhat slower.
                 deadline = min(deadline, time.monotonic() + self._get_comparable_time_s(probed_at))
@@ -189,10 +189,10 @@ class MemberSelector:
         while self._current is not self._local:
             await asyncio.sleep(self._timeouts.response_s)
             probed_at = time.monotonic()
-            await self._probe(self._current, self._timeouts.commit_s)
-            is_working = await self._probe(self._local, self._get_comparable_time_s(probed_at))
+            await self._probe_member(self._current, self._timeouts.commit_s)
+            is_working = await self._probe_member(self._local, self._get_comparable_time_s(probed_at))
             if is_working and self._is_selected.is_set():
-                self._select(self._local)
+                self._select_member(self._local)
 
     async def _keep_connected(self) -> None:
         """Otherwise a failover would begin with a TLS handshake between every node and every member."""
@@ -205,7 +205,7 @@ class MemberSelector:
         """Return a timeout relative to a probe that has just ended, since load delays every member's."""
         return self._timeouts.late_s + 2 * (time.monotonic() - probed_at)
 
-    async def _probe(self, connection: EtcdConnection, timeout_s: float) -> bool:
+    async def _probe_member(self, connection: EtcdConnection, timeout_s: float) -> bool:
         if time.monotonic() >= self._exclusion_end_times.get(connection, 0.0):
             with contextlib.suppress(EtcdError):
                 await connection.get_committed_revision(timeout_s)

@@ -29,9 +29,11 @@ class ReadBarrier:
             while await self._has_readers.wait():
                 self._has_readers.clear()
                 position, self._next_position = self._next_position, asyncio.Future()
-                await asyncio.wait([tasks.create_task(self._request(position))], timeout=_MAX_QUEUE_DELAY_S)
+                await asyncio.wait(
+                    [tasks.create_task(self._request_position(position))], timeout=_MAX_QUEUE_DELAY_S
+                )
 
-    async def _request(self, position: asyncio.Future[int | None]) -> None:
+    async def _request_position(self, position: asyncio.Future[int | None]) -> None:
         loop = asyncio.get_running_loop()
         retry_at = loop.time() + RETRY_DELAY_S
         try:

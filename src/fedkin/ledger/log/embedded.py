@@ -49,7 +49,7 @@ class EmbeddedLog:
                 await self._append_lock.acquire()
         except TimeoutError:
             raise LogUnavailableError(f"an earlier append did not finish within {timeout_s} s") from None
-        commit = self._submit(lambda: self._insert_entry(entry))
+        commit = self._run_on_thread(lambda: self._insert_entry(entry))
         commit.add_done_callback(lambda _: self._finish_append(commit, entry))
         try:
             async with asyncio.timeout_at(deadline):
@@ -77,7 +77,7 @@ class EmbeddedLog:
         # The last row always stays, because SQLite derives the next position from it.
         bound = min(position, self._last_position - 1)
         try:
-            await self._submit(
+            await self._run_on_thread(
                 lambda: self._database.execute("DELETE FROM entries WHERE position <= ?", (bound,)).close()
             )
         except sqlite3.Error as error:
@@ -92,13 +92,13 @@ class EmbeddedLog:
             self._database.executescript("VACUUM; PRAGMA wal_checkpoint(TRUNCATE);")
             return True
 
-        return await self._submit(rewrite_files)
+        return await self._run_on_thread(rewrite_files)
 
     async def close(self) -> None:
-        await self._submit(self._database.close)
+        await self._run_on_thread(self._database.close)
         self._executor.shutdown()
 
-    def _submit(self, function: Callable[[], T]) -> asyncio.Future[T]:
+    def _run_on_thread(self, function: Callable[[], T]) -> asyncio.Future[T]:
         return asyncio.get_running_loop().run_in_executor(self._executor, function)
 
     def _insert_entry(self, entry: bytes) -> int:
@@ -118,4 +118,4 @@ class EmbeddedLog:
             return [(self._last_position, self._last_entry)]
         query = "SELECT position, entry FROM entries WHERE position > ? AND position <= ? ORDER BY 1 LIMIT ?"
         parameters = (after_position, self._last_position, _READ_BATCH_SIZE)
-        return await self._submit(lambda: self._database.execute(query, parameters).fetchall())
+        return await self._run_on_thread(lambda: self._database.execute(query, parameters).fetchall())

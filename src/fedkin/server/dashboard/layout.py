@@ -26,7 +26,7 @@ def compute_layout(sketches: Matrix) -> Matrix:
     """Return one position in the unit square for each row. The result is deterministic."""
     if len(sketches) < 2:
         return np.full((len(sketches), 2), 0.5, np.float32)
-    features = _project_on_components(_normalize(sketches))
+    features = _project_on_components(_normalize_sketches(sketches))
     if len(features) <= LANDMARK_COUNT:
         positions = _embed_landmarks(features)
     else:
@@ -62,7 +62,7 @@ def center_sketches(sketches: Matrix) -> tuple[NDArray[np.float64], NDArray[np.f
     return centered, norms, float(np.median(norms[norms > 0])) if norms.any() else 1.0
 
 
-def _normalize(sketches: Matrix) -> Matrix:
+def _normalize_sketches(sketches: Matrix) -> Matrix:
     """Center and scale the rows, and clip them, so that a few huge uploads do not flatten the rest."""
     centered, norms, median_norm = center_sketches(sketches)
     centered /= np.maximum(norms, 4 * median_norm)[:, None]

@@ -43,13 +43,13 @@ class SyncService:
         self._reader = reader
 
     async def upload(self, caller: Caller, sequence: int, body: Buffer) -> Receipt:
-        receipt, _ = await self._ingest(caller, sequence, body, should_blend=False)
+        receipt, _ = await self._commit_upload(caller, sequence, body, should_blend=False)
         return receipt
 
     async def sync(self, caller: Caller, sequence: int, body: Buffer) -> ModelReply:
         """Raises `ModelPendingError` if the upload is saved but its complete model is not ready in time."""
         deadline = time.monotonic() + UPLOAD_TIMEOUT_S - caller.waited_s
-        receipt, model = await self._ingest(caller, sequence, body, should_blend=True)
+        receipt, model = await self._commit_upload(caller, sequence, body, should_blend=True)
         if model is None:
             return await self.read_synced_model(caller, receipt, deadline)
         return ModelReply(ModelEnvelope(model.info, receipt=receipt), model.payload)
@@ -89,7 +89,7 @@ class SyncService:
             raise ExpiredError(f"the parameters of sequence {sequence} are older than upload_retention_s")
         return await self._reader.read_payload(upload)
 
-    async def _ingest(
+    async def _commit_upload(
         self, caller: Caller, sequence: int, body: Buffer, *, should_blend: bool
     ) -> tuple[Receipt, CloudModel | None]:
         """Commit an upload exactly once. Return its receipt, and its model if this call built one."""

@@ -38,7 +38,7 @@ class _Slice:
     index: int
     addresses: Integers
     """By row, the address of the blended slice, or 0."""
-    asked_nodes: set[int] = field(default_factory=set)
+    requested_nodes: set[int] = field(default_factory=set)
     pending_nodes: set[int] = field(default_factory=set)
     late_at: float = 0.0
 
@@ -67,7 +67,7 @@ class Assembly:
         self._open_indexes = set(range(len(self._slices)))
         self._replies: list[BlendReply] = []
         self._lost_ids: set[int] = set()
-        self._has_news = threading.Event()
+        self._has_reply = threading.Event()
         self._lock = threading.Lock()
         self.is_finished = False
         self._request_open_slices()
@@ -77,8 +77,8 @@ class Assembly:
         size_bytes = len(self._rows.inputs) * self._runtime.codec.slice_size // len(self._plans)
         deadline = self._started_at + extend_timeout_s(BLEND_TIMEOUT_S, size_bytes)
         while (timeout_s := self._request_open_slices()) is not None and time.monotonic() < deadline:
-            self._has_news.wait(timeout_s)
-            self._has_news.clear()
+            self._has_reply.wait(timeout_s)
+            self._has_reply.clear()
         with self._lock:
             self.is_finished = True
         self._links.record_blend(self._blended_at - self._started_at)
@@ -98,13 +98,13 @@ class Assembly:
                 each.pending_nodes.intersection_update(statuses)
                 if not each.pending_nodes or now >= each.late_at:
                     holders = self._context.grid.list_blenders(each.index, self._nodes)
-                    if each.asked_nodes.issuperset(holders):
+                    if each.requested_nodes.issuperset(holders):
                         # If the disks of all holders are full or hang, only a stand-in has the later uploads.
                         storing_nodes = [node for node in statuses if not statuses[node].is_disk_full]
                         timely_nodes = self._links.list_timely_nodes(storing_nodes)
                         holders = self._context.grid.list_blenders(each.index, timely_nodes)
                     if nodes := [
-                        node for node in holders if node in statuses and node not in each.asked_nodes
+                        node for node in holders if node in statuses and node not in each.requested_nodes
                     ]:
                         node = min(
                             nodes, key=lambda node: (not statuses[node].is_in_sync, self._rank_node(node))
@@ -124,11 +124,11 @@ class Assembly:
         )
 
     def _send_request(self, each: _Slice, node: int, now: float) -> None:
-        if each.asked_nodes:
+        if each.requested_nodes:
             _BLEND_RETRIES.labels("late" if each.pending_nodes else "declined").inc()
         for late_node in each.pending_nodes:
             self._links.record_late_blend(late_node)
-        each.asked_nodes.add(node)
+        each.requested_nodes.add(node)
         each.pending_nodes.add(node)
         each.late_at = now + get_hedge_delay_s(self._links.typical_blend_latency_s)
         request = BlendRequest(
@@ -157,7 +157,7 @@ class Assembly:
                         self._rows.inputs["upload_id"][reply.states == InputState.LOST].tolist()
                     )
             if not self._open_indexes or each.index in self._open_indexes:
-                self._has_news.set()
+                self._has_reply.set()
 
     def _join_slices(self) -> list[ModelBytes | FedkinError]:
         codec = self._runtime.codec

@@ -50,7 +50,7 @@ class Distribution:
         self._quorum_size = get_quorum_size(context.config.node_count)
         self._started_at = time.monotonic()
         self._is_finished = False
-        self._has_news = threading.Event()
+        self._has_reply = threading.Event()
         self._lock = threading.Lock()
         self._result: Durability | None = None
         self._failed_nodes: set[int] = set()
@@ -66,8 +66,8 @@ class Distribution:
         try:
             while True:
                 now, late_at = time.monotonic(), self._late_at
-                self._has_news.wait(min(late_at - now if now < late_at else math.inf, HEARTBEAT_INTERVAL_S))
-                self._has_news.clear()
+                self._has_reply.wait(min(late_at - now if now < late_at else math.inf, HEARTBEAT_INTERVAL_S))
+                self._has_reply.clear()
                 if self._result:
                     return self._result
                 now, serving_nodes = time.monotonic(), self._context.peers.get_serving_nodes()
@@ -125,14 +125,14 @@ class Distribution:
                 return
             if not incarnation:
                 self._failed_nodes.add(node)
-                self._has_news.set()
+                self._has_reply.set()
                 return
             for count, holders in self._holders.items():
                 if count <= parity_count:
                     holders[node] = incarnation
                     if self._context.grid.is_durable(create_node_mask(holders), count):
                         self._result = Durability(count, holders)
-                        self._has_news.set()
+                        self._has_reply.set()
                         return
 
 

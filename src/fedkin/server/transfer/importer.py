@@ -72,7 +72,7 @@ class Importer:
             ImportedUpload(key, each.receipt.round_id, each.ordinal, record, batch.is_lost(each))
             for each, (key, record) in zip(uploads, records.items(), strict=True)
         ]
-        await self._commit(ImportUploadsRecord(name, batch.after_upload_id, imported))
+        await self._commit_record(ImportUploadsRecord(name, batch.after_upload_id, imported))
 
     async def import_rows(self, name: str, rows: PageRows) -> None:
         """A page counts as complete, which permits the import's end, only if every model can be served."""
@@ -86,12 +86,12 @@ class Importer:
             )
             check_rows(federation, [], clients)
         for group in _encode_rows(models):
-            await self._commit(ImportRowsRecord(name, group, []))
+            await self._commit_record(ImportRowsRecord(name, group, []))
         for group in _encode_rows(clients):
-            await self._commit(ImportRowsRecord(name, [], group))
+            await self._commit_record(ImportRowsRecord(name, [], group))
         if rows.is_complete:
             await self._check_complete(name, rows.summary.client_count)
-        await self._commit(ImportPageRecord(name, rows.summary, rows.next_cursor, rows.is_complete))
+        await self._commit_record(ImportPageRecord(name, rows.summary, rows.next_cursor, rows.is_complete))
 
     async def _check_complete(self, name: str, client_count: int) -> None:
         replica = self._context.replica
@@ -120,7 +120,7 @@ class Importer:
                 f"upload {source_upload_id} was not imported within {_PREDECESSOR_TIMEOUT_S} s"
             ) from None
 
-    async def _commit(self, record: Record) -> None:
+    async def _commit_record(self, record: Record) -> None:
         verdict = (await self._context.ledger.commit(record)).verdict
         if verdict is Verdict.INVALID:
             raise InvalidRequestError(f"the import is invalid: {verdict.value}")

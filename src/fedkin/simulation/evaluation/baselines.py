@@ -66,7 +66,7 @@ class FedAmp(SequentialAggregator):
         weights = np.nan_to_num(self._peak_weight * np.exp(-distances / self._sigma)) * self.has_upload
         weights[client] = 0
         weights[client] = max(0, 1 - weights.sum())
-        return _blend(weights / weights.sum(), self.uploads)
+        return _blend_uploads(weights / weights.sum(), self.uploads)
 
 
 class HeurFedAmp(SequentialAggregator):
@@ -79,11 +79,11 @@ class HeurFedAmp(SequentialAggregator):
         self._directions = np.zeros_like(self.models)
 
     def build_model(self, client: int, round_index: int) -> Matrix:
-        self._directions[client] = _normalize(self.uploads[client] - self.initial)
+        self._directions[client] = _normalize_vector(self.uploads[client] - self.initial)
         cosines = self._directions @ self._directions[client]
         weights = (1 - self._self_weight) * _softmax_over_others(self._sigma * cosines, self, client)
         weights[client] = 1 - weights.sum()
-        return _blend(weights, self.uploads)
+        return _blend_uploads(weights, self.uploads)
 
 
 class FedAghn(SequentialAggregator):
@@ -108,12 +108,12 @@ class FedAghn(SequentialAggregator):
             scalars += self._learning_rate * np.nan_to_num(jacobian @ update[columns], posinf=0, neginf=0)
             scalars[0] = max(scalars[0], 0)
             p, q = scalars
-            self._directions[client, columns] = _normalize(update[columns])
+            self._directions[client, columns] = _normalize_vector(update[columns])
             cosines = self._directions[:, columns] @ self._directions[client, columns]
             shares = _softmax_over_others(q * cosines, self, client)
             shares[client] = 1 - shares.sum()
             share_derivatives = shares * (cosines - shares @ cosines)
-            mean, derivative = _blend(np.array([shares, share_derivatives]), self.uploads[:, columns])
+            mean, derivative = _blend_uploads(np.array([shares, share_derivatives]), self.uploads[:, columns])
             own = self.uploads[client, columns]
             model[columns] = (p * own + mean) / (1 + p)
             jacobian[:] = (own - mean) / (1 + p) ** 2, derivative / (1 + p)
@@ -144,7 +144,7 @@ class Oracle(SequentialAggregator):
     def build_model(self, client: int, round_index: int) -> Matrix:
         inputs, kernel = self._kernels[client]
         weights = kernel * self.has_upload[inputs]
-        return _blend(weights / weights.sum(), self.uploads[inputs])
+        return _blend_uploads(weights / weights.sum(), self.uploads[inputs])
 
     def _compute_kernels(self, positions: Matrix) -> list[tuple[Indexes, Matrix]]:
         squared_norms = np.square(positions).sum(axis=1)
@@ -163,7 +163,7 @@ class Oracle(SequentialAggregator):
         return kernels
 
 
-def _normalize(vector: Matrix) -> Matrix:
+def _normalize_vector(vector: Matrix) -> Matrix:
     direction: Matrix = vector / max(float(np.linalg.norm(vector.astype(np.float64))), 1e-30)
     return direction
 
@@ -181,6 +181,6 @@ def _softmax_over_others(
     return weights
 
 
-def _blend(weights: NDArray[np.floating], uploads: Matrix) -> Matrix:
+def _blend_uploads(weights: NDArray[np.floating], uploads: Matrix) -> Matrix:
     # Weights below 1e-12 are dropped, since denormal products are about 100 times slower.
     return np.where(np.abs(weights) > 1e-12, weights, 0).astype(np.float32) @ uploads

@@ -41,7 +41,7 @@ def evaluate_fleets(
     """Return results by fleet and method. A factory maps a seed to a fleet and must be picklable."""
     with start_workers(len(fleet_factories) * len(methods)) as executor:
         futures = {
-            (fleet, method): executor.submit(_evaluate, factory, method, seeds)
+            (fleet, method): executor.submit(_evaluate_method, factory, method, seeds)
             for fleet, factory in fleet_factories.items()
             for method in methods
         }
@@ -57,5 +57,5 @@ def _pin_process(cpu_sets: "SimpleQueue[list[int]]") -> None:
     os.sched_setaffinity(0, cpu_sets.get())
 
 
-def _evaluate(create_fleet: Callable[[int], Fleet], method: str, seeds: Sequence[int]) -> MethodResult:
+def _evaluate_method(create_fleet: Callable[[int], Fleet], method: str, seeds: Sequence[int]) -> MethodResult:
     return evaluate_method(method, [create_fleet(seed) for seed in seeds])
