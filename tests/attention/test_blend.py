@@ -49,13 +49,14 @@ def test_every_slicing_equals_the_reference_bit_for_bit(sizes, float_size, input
     )
 
     codec = FragmentCodec(get_grid(node_count), schema.size_bytes)
-    slice_size = codec.slice_size
-    padded = [np.pad(payload, (0, codec.padded_size - len(payload))) for payload in payloads]
-    output = np.full(codec.padded_size, 0xFF, np.uint8)
-    for start in range(0, len(output), slice_size):
-        span = slice(start, start + slice_size)
-        blend_range(schema, start, [payload[span] for payload in padded], weights, output[span])
-    assert output.tobytes() == expected.ljust(len(output), b"\0")
+    finest_size = 64 * -(-schema.size_bytes // (64 * node_count))
+    for slice_size, slice_count in ((codec.slice_size, codec.grid.slice_count), (finest_size, node_count)):
+        padded = [np.pad(payload, (0, slice_count * slice_size - len(payload))) for payload in payloads]
+        output = np.full(len(padded[0]), 0xFF, np.uint8)
+        for start in range(0, len(output), slice_size):
+            span = slice(start, start + slice_size)
+            blend_range(schema, start, [payload[span] for payload in padded], weights, output[span])
+        assert output.tobytes() == expected.ljust(len(output), b"\0")
 
 
 @pytest.mark.parametrize("dtype_name", sorted(FLOAT_DTYPES))
