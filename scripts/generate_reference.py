@@ -4,6 +4,8 @@ import ast
 import inspect
 import itertools
 import json
+import re
+from collections import defaultdict
 from pathlib import Path
 
 import click
@@ -22,11 +24,11 @@ INTRODUCTION = """\
 reports an error on standard error with a nonzero exit status.
 
 [Files and environment](#files-and-environment) · [Federation settings](#federation-settings) ·
-[Node settings](#node-settings) · [Commands](#commands)
+[Node settings](#node-settings) · [Shared options](#shared-options) · [Commands](#commands)
 
 ## Files and environment
 
-Each file has a `format_version`, which is 1 except in `node.toml`.
+Each file also has a [`format_version`](architecture.md#formats).
 `ca_certificate` is PEM text; without it, the system's CAs are trusted.
 
 | File | Written by | Keys |
@@ -41,6 +43,15 @@ Each file has a `format_version`, which is 1 except in `node.toml`.
 | `FEDKIN_ETCD` | The etcd program that a node runs. The default is `etcd` on `PATH` |
 | `HTTPS_PROXY`, `NO_PROXY` | The proxy through which clients reach the cluster |
 """
+COMMON_TITLE = "Common options"
+MIN_COMMON_COMMAND_COUNT = 3
+# Each section is identified by one of its options.
+OPTION_GROUP_TITLES = {
+    "--endpoint URL": "Endpoint options",
+    "--neighbor-count INTEGER": "Settings options",
+    "--catalog-column HEADER": "Catalog options",
+    "--sales-options FILE": "Sales options",
+}
 # For fields without a docstring.
 FIELD_DESCRIPTIONS = {
     "weighting_rule": "`adaptive`, `fedamp` or `fedaghn`; see [quality.md](quality.md).",
@@ -81,24 +92,67 @@ def format_settings(struct_type):
     return format_table(["Setting", "Default", "Meaning"], rows)
 
 
-def list_commands(command, context):
-    if not isinstance(command, click.Group):
-        return [(command, context)]
-    entries = []
-    for name in command.list_commands(context):
-        child = command.get_command(context, name)
-        entries += list_commands(child, click.Context(child, context, name, **child.context_settings))
-    return entries
-
-
-def format_command(command, context):
-    usage = " ".join([context.command_path, *command.collect_usage_pieces(context)])
-    records = [
-        option.get_help_record(context) for option in command.params if isinstance(option, click.Option)
+def list_commands(context):
+    """Return the context of each command below `context`."""
+    group = context.command
+    if not isinstance(group, click.Group):
+        return [context]
+    commands = {name: group.get_command(context, name) for name in group.list_commands(context)}
+    children = [
+        click.Context(command, context, name, **command.context_settings)
+        for name, command in commands.items()
     ]
-    table = format_table(["Option", "Meaning"], [[f"`{name}`", text] for name, text in filter(None, records)])
-    description = inspect.cleandoc(command.help or "").replace("\b\n", "")
-    return f"### {context.command_path}\n\n`{usage}`\n\n{description}\n\n{table}"
+    return [leaf for child in children for leaf in list_commands(child)]
+
+
+def list_options(context):
+    """Return the synopsis and the description of each option, as `--help` prints them."""
+    options = [option for option in context.command.params if isinstance(option, click.Option)]
+    records = filter(None, (option.get_help_record(context) for option in options))
+    return [(re.sub(r"(INTEGER|FLOAT) RANGE", r"\1", synopsis), text) for synopsis, text in records]
+
+
+def group_shared_options(contexts):
+    """Return the options of several commands by section title. The same commands take all of a section."""
+    commands_by_option = defaultdict(list)
+    for context in contexts:
+        for option in list_options(context):
+            commands_by_option[option].append(context.command_path)
+    titles = {
+        tuple(commands): OPTION_GROUP_TITLES[synopsis]
+        for (synopsis, _), commands in commands_by_option.items()
+        if synopsis in OPTION_GROUP_TITLES
+    }
+    groups = {title: [] for title in (COMMON_TITLE, *OPTION_GROUP_TITLES.values())}
+    for option, commands in commands_by_option.items():
+        if tuple(commands) in titles:
+            groups[titles[tuple(commands)]].append(option)
+        elif len(commands) >= MIN_COMMON_COMMAND_COUNT:
+            groups[COMMON_TITLE].append(option)
+    return groups
+
+
+def format_options(options):
+    return "\n".join(f"- `{synopsis}` {' '.join(text.split())}" for synopsis, text in options)
+
+
+def format_command(context, groups):
+    options = list_options(context)
+    shared_names = [f"`{option[0].split()[0]}`" for option in options if option in groups[COMMON_TITLE]]
+    shared_names += [
+        f"[{title.lower()}](#{title.lower().replace(' ', '-')})"
+        for title in OPTION_GROUP_TITLES.values()
+        if groups[title][0] in options
+    ]
+    shared_options = set(itertools.chain(*groups.values()))
+    arguments = [piece for piece in context.command.collect_usage_pieces(context) if piece != "[OPTIONS]"]
+    paragraphs = [
+        f"### `{' '.join([context.command_path, *arguments])}`",
+        inspect.cleandoc(context.command.help or "").replace("\b\n", ""),
+        format_options(option for option in options if option not in shared_options),
+        shared_names and f"Shared: {', '.join(shared_names)}.",
+    ]
+    return "\n\n".join(filter(None, paragraphs))
 
 
 def create_reference():
@@ -112,6 +166,8 @@ def create_reference():
         for rule, parameters in RULE_PARAMETERS.items()
         for name, parameter in parameters.items()
     ]
+    contexts = list_commands(click.Context(main, info_name="fedkin"))
+    groups = group_shared_options(contexts)
     sections = [
         INTRODUCTION.rstrip(),
         "## Federation settings",
@@ -121,8 +177,10 @@ def create_reference():
         "## Node settings",
         "They are read from `node.toml` at start. Put a new key above the file's first table.",
         format_settings(NodeConfig),
+        "## Shared options",
+        *(f"### {title}\n\n{format_options(options)}" for title, options in groups.items()),
         "## Commands",
-        *itertools.starmap(format_command, list_commands(main, click.Context(main, info_name="fedkin"))),
+        *(format_command(context, groups) for context in contexts),
     ]
     return "\n\n".join(sections) + "\n"
 
