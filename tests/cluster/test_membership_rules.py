@@ -1,7 +1,9 @@
 """The pure decisions of membership, and the state file."""
 
 import itertools
+import json
 import random
+import zlib
 from dataclasses import replace
 
 import pytest
@@ -121,6 +123,18 @@ def test_a_missing_or_corrupt_state_file_means_an_empty_disk(configs):
     path = configs[0].data_path / "etcd" / "membership"
     path.write_bytes(path.read_bytes().replace(b"[1,0]", b"[9,0]"))
     assert StateFile(configs[0]).state.phase == "replace"
+
+
+async def test_a_state_file_of_format_version_1_is_saved_as_version_2(configs):
+    write_bootstrap_marker(configs[0])
+    path = configs[0].data_path / "etcd" / "membership"
+    fields = json.loads(path.read_bytes().partition(b" ")[2])
+    del fields["protocol_version"]
+    body = json.dumps(fields | {"format_version": 1, "etcd_versions": {"0": [3, 4]}}).encode()
+    path.write_bytes(b"%08x %s" % (zlib.crc32(body), body))
+    await StateFile(configs[0]).save()
+    fields = json.loads(path.read_bytes().partition(b" ")[2])
+    assert (fields["format_version"], fields["etcd_versions"]) == (2, {"0": [3, 4, 0]})
 
 
 def test_the_disk_of_another_node_is_refused(configs):

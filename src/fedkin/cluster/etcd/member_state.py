@@ -25,7 +25,8 @@ _logger = structlog.get_logger()
 
 
 class MembershipState(msgspec.Struct, kw_only=True):
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
+    """Version 1 has no `protocol_version`, and no patch numbers in `etcd_versions`."""
     cluster_id: str
     node_index: int
     phase: Literal["bootstrap", "member", "replace"]
@@ -41,7 +42,7 @@ class MembershipState(msgspec.Struct, kw_only=True):
     etcd_versions: dict[int, EtcdVersion] = {}
     """By node index, the release that was last started on that version of the node's disk, if it is known."""
     protocol_version: int = 0
-    """That of the node that wrote this file. Releases before 0.3.0 write none, and remove it."""
+    """That of the node that wrote this file, or 0 for a release before 0.3.0."""
 
 
 def get_etcd_directory(config: NodeConfig) -> Path:
@@ -131,7 +132,9 @@ def _create_empty_state(config: NodeConfig) -> MembershipState:
 
 
 def _encode_state(state: MembershipState) -> bytes:
-    body = msgspec.json.encode(msgspec.structs.replace(state, protocol_version=PROTOCOL_VERSION))
+    body = msgspec.json.encode(
+        msgspec.structs.replace(state, format_version=2, protocol_version=PROTOCOL_VERSION)
+    )
     return b"%08x %s" % (zlib.crc32(body), body)
 
 
