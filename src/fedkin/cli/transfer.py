@@ -75,11 +75,12 @@ def restore_backup(admin: AdminClient, file: Path, replaces: bool, accept_missin
 @pass_admin_client
 def suspend_federation(admin: AdminClient, name: str, confirm: str | None) -> None:
     """Treat this cluster's copy as restored: after a rollback, or if a move's other cluster is lost."""
-    click.echo(f"Federation {name} is {admin.get_phase(name).phase}. No other cluster may serve it any more.")
+    phase = admin.get_phase(name).phase
+    click.echo(f"Federation {name} is {phase} here. Suspend it only if no other cluster serves it any more.")
     if (confirm or click.prompt("Type the federation's name to suspend it")) != name:
         raise InvalidRequestError(f"confirm must be the federation's name, {name!r}")
     admin.suspend_federation(name)
-    click.echo(f"It refuses all clients until you run: fedkin federation resume {name}")
+    click.echo(f"Suspended {name}. It refuses all clients until you run: fedkin federation resume {name}")
 
 
 @click.command("resume")
@@ -246,8 +247,8 @@ def _print_missing_data(admin: AdminClient, name: str) -> MissingChanges:
     last = admin.changes.read_log(name, admin.get_phase(name)).find_last_event()
     known_time_s = max(report.time_s, last.time_s if last else 0)
     click.echo(
-        f"Repeat the changes that were made by HTTP after {format_time(known_time_s)}. "
-        f"{sum(gap.has_credential for gap in report.clients):,} tokens are valid."
+        f"Changes after {format_time(known_time_s)} by HTTP or with another admin file are unknown: "
+        f"repeat them. {sum(gap.has_credential for gap in report.clients):,} tokens are valid."
     )
     return missing
 
