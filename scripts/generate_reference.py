@@ -4,7 +4,6 @@ import ast
 import inspect
 import itertools
 import json
-import re
 from collections import defaultdict
 from pathlib import Path
 
@@ -109,7 +108,7 @@ def list_options(context):
     """Return the synopsis and the description of each option, as `--help` prints them."""
     options = [option for option in context.command.params if isinstance(option, click.Option)]
     records = filter(None, (option.get_help_record(context) for option in options))
-    return [(re.sub(r"(INTEGER|FLOAT) RANGE", r"\1", synopsis), text) for synopsis, text in records]
+    return [(synopsis.replace(" RANGE", ""), text) for synopsis, text in records]
 
 
 def group_shared_options(contexts):

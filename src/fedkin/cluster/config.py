@@ -61,7 +61,7 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     replaces_cluster: bool = False
     """Set by `cluster init --replaces`. Clients of a federation that is not restored yet retry."""
     cache_bytes: PositiveBytes | None = None
-    """Limit of the cached slices and models. The default is half of the machine's memory."""
+    """Limit of the slices that the node keeps in memory. The default is half of the machine's memory."""
     max_stale_read_s: Annotated[float, msgspec.Meta(ge=0)] = 60.0
     """Time without a quorum after which the node serves no stale model. It may have missed a revocation."""
     disk_reserve_bytes: Annotated[int, msgspec.Meta(ge=0, le=_MAX_BYTES)] = 2**30
