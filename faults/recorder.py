@@ -1,5 +1,6 @@
 """Sends single HTTP requests and records them. It has no retries and no checks that could hide a fault."""
 
+import copy
 import ssl
 import time
 from collections import OrderedDict, defaultdict
@@ -67,10 +68,13 @@ class Recorder:
         self.synced_uploads: set[tuple[str, int]] = set()
         self._sent_payloads: OrderedDict[str, Bytes] = OrderedDict()
         self._models_by_etag: dict[str, dict[str, ModelInfo]] = defaultdict(dict)
-        connector = aiohttp.TCPConnector(
-            limit=0, keepalive_timeout=2, ssl=ssl.create_default_context(cadata=ca_certificate)
-        )
-        self._session = aiohttp.ClientSession(connector=connector, middlewares=(_forbid_retry,))
+        self._session = _create_session(ssl.create_default_context(cadata=ca_certificate))
+
+    def copy_with_connections(self, tls: ssl.SSLContext | None) -> Self:
+        """Return a recorder for the running event loop, which shares all but the connections."""
+        recorder = copy.copy(self)
+        recorder._session = _create_session(tls)
+        return recorder
 
     async def __aenter__(self) -> Self:
         return self
@@ -182,6 +186,11 @@ class Recorder:
             operation.reference_digest = self._compute_reference_digest(envelope.model)
             if envelope.receipt:
                 self.synced_uploads.add((envelope.receipt.client_id, envelope.receipt.sequence))
+
+
+def _create_session(tls: ssl.SSLContext | None) -> aiohttp.ClientSession:
+    connector = aiohttp.TCPConnector(limit=0, keepalive_timeout=2, ssl=tls or True)
+    return aiohttp.ClientSession(connector=connector, middlewares=(_forbid_retry,))
 
 
 async def _forbid_retry(

@@ -2,13 +2,17 @@
 
 import asyncio
 import contextlib
+import itertools
 import random
 import tempfile
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
+from concurrent.futures import Future
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from faults.history import DurabilityEvent, Header, HistoryWriter, Operation, load_history
 from faults.http_traffic import HttpClient
@@ -19,6 +23,7 @@ from faults.workload import Workload
 from fedkin.client.admin import AdminClient
 from fedkin.client.admin.audit import iterate_fragment_reports
 from fedkin.client.credentials import Credentials
+from fedkin.client.http.endpoints import create_endpoint
 from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.schema import Encoding
 
@@ -40,6 +45,14 @@ class TrafficSettings(msgspec.Struct, frozen=True, kw_only=True):
     seed: int = 1
 
 
+class _Action(NamedTuple):
+    run: Callable[[], Awaitable[None]]
+    gap_s: float
+    """The mean time between two runs."""
+    number: int
+    """Seeds those times."""
+
+
 class Traffic:
     """Of each 8 clients, 5 sync over raw HTTP, 2 use the library, and 1 never retries."""
 
@@ -50,6 +63,9 @@ class Traffic:
         self.credentials = credentials
         self._settings = settings
         self._history_path = path
+        self._interval_s = settings.client_count / settings.syncs_per_s
+        action_counts = (1 if _uses_library(index) else 2 for index in range(len(credentials)))
+        self._action_numbers = list(itertools.accumulate(action_counts, initial=0))
         self._http_clients = {
             item.client_id: HttpClient(recorder, item.client_id, item.token, settings.seed)
             for item in credentials
@@ -57,41 +73,19 @@ class Traffic:
 
     @contextlib.asynccontextmanager
     async def run_clients(self) -> AsyncIterator[None]:
-        """Generate load while the context is open. On exit, each client finishes its current action."""
-        settings = self._settings
-        interval_s = settings.client_count / settings.syncs_per_s
-        stop_event = asyncio.Event()
+        """Generate load while the context is open. On exit, each client finishes its current action.
 
-        async def repeat_action(action: Callable[[], Awaitable[None]], mean_gap_s: float, seed: str) -> None:
-            generator = random.Random(f"{settings.seed}/{seed}")
-            while True:
-                with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(stop_event.wait(), generator.expovariate(1 / mean_gap_s))
-                    return
-                await action()
-
-        async with contextlib.AsyncExitStack() as stack:
-            directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=self._history_path.parent)))
-            endpoints = await stack.enter_async_context(run_proxy(self.recorder, settings.seed))
-            actions: list[tuple[Callable[[], Awaitable[None]], float]] = []
-            for index, credentials in enumerate(self.credentials):
-                proxied = msgspec.structs.replace(credentials, endpoints=endpoints, ca_certificate=None)
-                http_client = self._http_clients[credentials.client_id]
-                if index == 0:
-                    faulty_client = FaultyClient(self.recorder, proxied, directory, settings.seed)
-                    actions.append((faulty_client.inject_fault, FAULTY_CLIENT_INTERVAL_S))
-                elif index % 8 in (1, 2):
-                    library_client = LibraryClient(self.recorder, proxied, directory)
-                    stack.push_async_callback(library_client.client.close)
-                    actions.append((library_client.sync, interval_s))
-                else:
-                    write_once = http_client.probe_once if index % 8 == 3 else http_client.write_once
-                    actions += [(write_once, interval_s), (http_client.read_once, 3 * interval_s)]
-            async with asyncio.TaskGroup() as tasks:
-                for index, (action, mean_gap_s) in enumerate(actions):
-                    tasks.create_task(repeat_action(action, mean_gap_s, str(index)))
+        The library's clients have their own event loop. After an outage the others' backlog occupies theirs
+        for seconds, which would be measured as the library's latency.
+        """
+        is_stopped: Future[None] = Future()
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._run_http_clients(is_stopped))
+            tasks.create_task(asyncio.to_thread(asyncio.run, self._run_library_clients(is_stopped)))
+            try:
                 yield
-                stop_event.set()
+            finally:
+                is_stopped.set_result(None)
 
     async def read_back(self) -> None:
         """Read each client's model, its inputs, and each upload that was sent within the retention."""
@@ -122,6 +116,51 @@ class Traffic:
             )
         )
         self.recorder.is_final = False
+
+    async def _run_http_clients(self, is_stopped: Future[None]) -> None:
+        actions = []
+        for index, client in enumerate(self._http_clients.values()):
+            if not _uses_library(index):
+                write_once = client.probe_once if index % 8 == 3 else client.write_once
+                actions += [
+                    _Action(write_once, self._interval_s, self._action_numbers[index]),
+                    _Action(client.read_once, 3 * self._interval_s, self._action_numbers[index] + 1),
+                ]
+        await self._repeat_actions(actions, is_stopped)
+
+    async def _run_library_clients(self, is_stopped: Future[None]) -> None:
+        seed, actions = self._settings.seed, []
+        async with contextlib.AsyncExitStack() as stack:
+            directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=self._history_path.parent)))
+            tls = create_endpoint(self.recorder.endpoints[0], self.credentials[0].ca_certificate).tls
+            recorder = await stack.enter_async_context(self.recorder.copy_with_connections(tls))
+            endpoints = await stack.enter_async_context(run_proxy(recorder, seed))
+            for index in filter(_uses_library, range(len(self.credentials))):
+                proxied = replace(self.credentials[index], endpoints=endpoints, ca_certificate=None)
+                if index == 0:
+                    faulty_client = FaultyClient(recorder, proxied, directory, seed)
+                    actions.append(_Action(faulty_client.inject_fault, FAULTY_CLIENT_INTERVAL_S, 0))
+                else:
+                    client = LibraryClient(recorder, proxied, directory)
+                    stack.push_async_callback(client.client.close)
+                    actions.append(_Action(client.sync, self._interval_s, self._action_numbers[index]))
+            await self._repeat_actions(actions, is_stopped)
+
+    async def _repeat_actions(self, actions: list[_Action], is_stopped: Future[None]) -> None:
+        stopping = asyncio.wrap_future(is_stopped)
+
+        async def repeat_action(action: _Action) -> None:
+            generator = random.Random(f"{self._settings.seed}/{action.number}")
+            while not (await asyncio.wait([stopping], timeout=generator.expovariate(1 / action.gap_s)))[0]:
+                await action.run()
+
+        async with asyncio.TaskGroup() as tasks:
+            for action in actions:
+                tasks.create_task(repeat_action(action))
+
+
+def _uses_library(client_index: int) -> bool:
+    return client_index == 0 or client_index % 8 in (1, 2)
 
 
 @contextlib.asynccontextmanager
