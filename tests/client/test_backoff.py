@@ -43,7 +43,8 @@ class SimulatedCall(call.Call):
         self.now = 1.0
         clock = SimpleNamespace(monotonic=lambda: self.now)
         monkeypatch.setattr(call, "time", clock)
-        monkeypatch.setattr(call, "asyncio", SimpleNamespace(sleep=self._sleep))
+        self.asyncio = SimpleNamespace(sleep=self._sleep)
+        monkeypatch.setattr(call, "asyncio", self.asyncio)
         monkeypatch.setattr(call, "_jitter", SimpleNamespace(random=lambda: 1.0, uniform=max))
         endpoints = [Endpoint(f"https://node-{index}") for index in range(5)]
         super().__init__(None, endpoints, "token", Request("PUT", "/", [b"body"]), None, timeout_s=120)
@@ -62,6 +63,15 @@ class SimulatedCall(call.Call):
         while self.now < duration_s:
             await self.fail_attempt()
         return self.now
+
+
+@pytest.mark.parametrize(("outage_s", "expected_s"), [(10, 1), (30, 2), (100, 4)])
+async def test_backoff_grows_with_the_outage(monkeypatch, outage_s, expected_s):
+    """After a short outage, a backoff, a lost response and another backoff still fit into the target."""
+    retries = SimulatedCall(monkeypatch)
+    start_time = await retries.wait_out_outage(outage_s)
+    await retries.fail_attempt(is_accepted=True)
+    assert retries.now - start_time == pytest.approx(expected_s, rel=0.1)
 
 
 @pytest.mark.parametrize("serving_index", range(5))

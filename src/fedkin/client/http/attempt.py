@@ -75,24 +75,25 @@ class Attempt:
     redirect_url: str | None = None
     queued_s: float = 0.0
     """The part of the silence in which probes showed the endpoint ready."""
-    response_time_s: float = 0.0
-    """The longest that a node took to accept this request or to answer a probe. It rises with the load."""
+    node_delay_s: float = 0.0
+    """The longest that this node took to accept the request or to answer a probe. It rises with the load.
+
+    Until the request is accepted, it is that of the previous attempt.
+    """
+    timer_lateness_s: float = 0.0
+    """That of the last timer only, so that one pause of this process delays no later hedge."""
+
+    @property
+    def response_time_s(self) -> float:
+        """A process that is short of CPU time sees replies late too. More connections would not help."""
+        return min(MAX_RESPONSE_TIME_S, max(self.node_delay_s, LATE_STEP_COUNT * self.timer_lateness_s))
 
     def record_handshake(self) -> None:
         self.has_handshake = True
 
     def record_progress(self) -> None:
+        self.progressed_at = time.monotonic()
         if not self.is_accepted:
-            self.record_response_time(self.started_at)
+            self.node_delay_s = self.progressed_at - self.started_at
         self.is_accepted = True
         self.progress.set()
-        self.progressed_at = time.monotonic()
-
-    def record_response_time(self, started_at: float) -> None:
-        self.response_time_s = min(
-            MAX_RESPONSE_TIME_S, max(self.response_time_s, time.monotonic() - started_at)
-        )
-
-    def record_timer_lateness(self, due_time: float) -> None:
-        """A process that is short of CPU time sees replies late too. More connections would not help."""
-        self.record_response_time(time.monotonic() - LATE_STEP_COUNT * (time.monotonic() - due_time))

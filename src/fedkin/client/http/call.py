@@ -31,9 +31,9 @@ T = TypeVar("T")
 
 FIRST_BACKOFF_S = 0.1
 MAX_BACKOFF_S = 4.0
-SHORT_OUTAGE_S = 30.0
-SHORT_OUTAGE_BACKOFF_S = 2.0
-"""The limit while an outage is short, so that few clients wait, and each syncs within 3 s of its end."""
+SHORT_OUTAGE_S = 15.0
+SHORT_OUTAGE_BACKOFF_S = 1.0
+"""It leaves time for a failover within 3 s of an outage's end. The limit grows with a longer outage."""
 DECLINED_BACKOFF_S = (2.0, 10.0)
 MAX_OVERLOAD_BACKOFF_S = 30.0
 BACKOFF_FACTOR = 1.5
@@ -89,7 +89,7 @@ class Call(Generic[T]):
         self._is_redirected = False
         """One redirect is followed between two backoffs, so that nodes cannot pass a request around."""
         self._reconnect_count = 0
-        self._response_time_s = 0.0
+        self._node_delay_s = 0.0
         self.attempt_count = 0
 
     async def run(self) -> T:
@@ -156,7 +156,7 @@ class Call(Generic[T]):
             alternatives=[endpoint] * len(RACE_DELAYS_S) if len(self._endpoints) == 1 else untried,
             preference=self._choose_preference(endpoint, bool(untried)),
             expects_continue=endpoint.supports_expect and self._reconnect_count < MAX_RECONNECT_COUNT,
-            response_time_s=self._response_time_s,
+            node_delay_s=self._node_delay_s,
         )
         self._attempts[attempt] = asyncio.create_task(self._send_attempt(attempt))
         self.attempt_count += 1
@@ -182,7 +182,7 @@ class Call(Generic[T]):
     def _record_failure(self, attempt: Attempt, error: FedkinError) -> None:
         now = time.monotonic()
         self._errors[attempt.endpoint] = error
-        self._response_time_s = attempt.response_time_s
+        self._node_delay_s = attempt.node_delay_s
         self._retry_times[attempt.endpoint] = now + attempt.retry_after_s
         if not isinstance(error, OverloadedError | RateLimitedError) and attempt.redirect_url is None:
             attempt.endpoint.avoid()
@@ -223,9 +223,10 @@ class Call(Generic[T]):
             delay_s = max(delay_s, self._retry_times.get(endpoint, 0.0) - time.monotonic())
             delay_s += _jitter.uniform(0 if is_overloaded else self._backoff_s / 2, self._backoff_s)
             self._backoff_end_time, self._is_redirected = time.monotonic() + delay_s, False
-            is_short_outage = not is_overloaded and time.monotonic() - self._started_at < SHORT_OUTAGE_S
-            max_backoff_s = SHORT_OUTAGE_BACKOFF_S if is_short_outage else MAX_BACKOFF_S
-            self._backoff_s = min(max_backoff_s, BACKOFF_FACTOR * self._backoff_s)
+            self._backoff_s = min(MAX_BACKOFF_S, BACKOFF_FACTOR * self._backoff_s)
+            if not is_overloaded:
+                outage_factor = max(1.0, (time.monotonic() - self._started_at) / SHORT_OUTAGE_S)
+                self._backoff_s = min(self._backoff_s, outage_factor * SHORT_OUTAGE_BACKOFF_S)
         remaining_s = self._deadline - time.monotonic()
         if attempt.is_accepted:
             # A failure after a long wait on a ready node indicates overload, which a resend would increase.
@@ -251,7 +252,7 @@ class Call(Generic[T]):
             if (now := time.monotonic()) < probe_time:
                 wake_time = min(probe_time, now + (MAX_PROBE_INTERVAL_S if attempt.is_accepted else delay_s))
                 await asyncio.sleep(wake_time - now)
-                attempt.record_timer_lateness(wake_time)
+                attempt.timer_lateness_s = time.monotonic() - wake_time
                 continue
             is_ready, alternative = await self._probe_endpoints(attempt)
             previous_probed_at, probed_at = probed_at, (now := time.monotonic())

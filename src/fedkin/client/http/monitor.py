@@ -24,8 +24,8 @@ MIN_PROBE_INTERVAL_S = 0.2
 MAX_PROBE_INTERVAL_S = 1.0
 PROBE_MARGIN_S = 0.1
 PROBE_BATCH_INTERVAL_S = 0.5
-FIRST_PROBE_BATCH_SIZES = (1, 1, 3)
-"""A node's first probe is a TLS handshake, so the batches start small. The fourth probes all the rest."""
+FIRST_PROBE_BATCH_SIZES = (1, 3)
+"""A node's first probe is a TLS handshake, so the batches start small. The third probes all the rest."""
 ACCEPT_TIMEOUT_S = 1.5
 PROBE_TIMEOUT_S = 5.0
 
@@ -85,7 +85,7 @@ async def _probe_own_endpoint(pool: ConnectionPool, attempt: Attempt) -> bool | 
     started_at = time.monotonic()
     is_ready = await probe_endpoint(pool, attempt.endpoint)
     if is_ready:
-        attempt.record_response_time(started_at)
+        attempt.node_delay_s = max(attempt.node_delay_s, time.monotonic() - started_at)
     return is_ready
 
 
@@ -123,8 +123,12 @@ async def _find_better_endpoint(
             for probe in done - {own_probe}:
                 endpoint, started_at = probes.pop(probe)
                 if probe.result():
-                    is_better = await _confirm_failure(attempt, own_probe, time.monotonic() - started_at)
-                    return endpoint if is_better else None
+                    if not await _confirm_failure(attempt, own_probe, time.monotonic() - started_at):
+                        return None
+                    # If the hedge fails too, its retry must not wait for these.
+                    for silent_endpoint, _ in (probes[each] for each in probes if not each.done()):
+                        silent_endpoint.avoid()
+                    return endpoint
                 queue.append(endpoint)
         return None
     finally:

@@ -48,7 +48,7 @@ async def race_endpoints(
                 endpoint.avoid()
                 joined_at = 0.0
             if alternatives and joined_at and (remaining_s := get_remaining_s()) < 0:
-                attempt.record_timer_lateness(time.monotonic() + remaining_s)
+                attempt.timer_lateness_s = -remaining_s
             if alternatives and get_remaining_s() <= 0:
                 endpoint, _ = alternatives.pop(0)
                 tasks[asyncio.create_task(open_connection(endpoint))] = endpoint
