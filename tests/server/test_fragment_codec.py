@@ -117,7 +117,7 @@ def distribute_payload(codec, payload, holders):
         grid=codec.grid,
         config=SimpleNamespace(node_count=node_count),
         peers=SimpleNamespace(get_serving_nodes=lambda: statuses),
-        create_refusal=UploadRefusedError,
+        create_refusal=TimeoutError,
     )
     links = Links(SimpleNamespace(node_index=ANY, node_count=node_count), None, 1)
     for node, holder in holders.items():
@@ -163,3 +163,9 @@ def test_round_is_refused_if_a_majority_fails_to_store_it(node_count):
     payload, is_finished = create_payload(100), threading.Event()
     holders = {node: ScriptedHolder((0 if node % 2 else None,), is_finished) for node in range(node_count)}
     assert distribute_payload(FragmentCodec(get_grid(node_count), len(payload)), payload, holders) is None
+
+
+def test_round_is_refused_before_its_timeout_if_the_second_trip_loses_the_quorum():
+    payload, scripts = create_payload(100), [(0, None), (None,), (0,), (0,), (0,)]
+    holders = {node: ScriptedHolder(script, threading.Event()) for node, script in enumerate(scripts)}
+    assert distribute_payload(FragmentCodec(get_grid(7), len(payload)), payload, holders) is None

@@ -72,14 +72,18 @@ class Distribution:
                     return self._result
                 now, serving_nodes = time.monotonic(), self._context.peers.get_serving_nodes()
                 with self._lock:
-                    holders = list(self._holders[min(self._holders)])
                     last_holders = list(self._holders[max(self._holders)])
                     nodes = [
                         each
                         for each in self.targets
                         if each in serving_nodes and each not in self._failed_nodes
                     ]
-                if len({*nodes, *holders}) < self._quorum_size:
+                    # Fewer nodes than a quorum get no further trip, but may complete an earlier one.
+                    can_succeed = len(nodes) >= self._quorum_size or any(
+                        self._context.grid.is_durable(create_node_mask({*nodes, *holders}), count)
+                        for count, holders in self._holders.items()
+                    )
+                if not can_succeed:
                     raise UploadRefusedError("no quorum: too few nodes could store the upload")
                 if now >= deadline:
                     raise self._context.create_refusal("too few nodes synced the upload in time")
