@@ -239,3 +239,42 @@ would add that work to an overloaded cluster.
 Afterwards, 34 faults around frozen disks on 9 nodes had no late sync with a quorum. None of those froze all holders of
 one slice with a quorum left, which `tests/server/test_grid.py` covers. 73 faults on 7 nodes had no violation and 18 late syncs with a
 quorum. 14 of those spanned an isolation of three nodes and a kill of three, 2 s apart.
+
+## Late syncs on the grid
+
+The goal was no late sync at all, with the limits, seeds and loads unchanged. The machine was shared, at a load of 45 to 70 on 32 cores. The first run,
+on five nodes in `int8`, had 84 late syncs and no violation. I listed each with its attempts, and compared the time at which a node logged its answer
+with the time at which the recorder saw it.
+
+**The generator measured itself** (77 of the 84). After a pause of 5 of 9 nodes, one logged a refusal 0.6 s after it resumed, and the recorder
+saw the first of its kind 2.2 s later. 150 raw clients had opened a connection every second of the pause, and the one event loop of the generator spent 4 s on
+their backlog, two thirds of it in 700 TLS handshakes. This machine's OpenSSL prefers P-384, at 2.3 ms for the client's second step against 0.9 ms for P-256.
+In a chain no store waits for another store's CPU.
+
+| Two pauses of 5 of 9 nodes, one run each | Late syncs | Syncs over 2 s | Longest stall of the library's loop |
+|---|---|---|---|
+| As it was | 83 | | 1.7 s |
+| With the client's fixes below | 78 | 93 | 3.1 s |
+| And P-256 for all clients, not kept | 0 | 48 | 1.0 s |
+| **Instead, the library's clients and their proxy on a thread of their own** | 0 | 0 | 0.5 s |
+
+P-256 for all would have lightened the nodes' work too. The raw clients send what they sent before, with the same seeds, and only the proxy now uses the
+TLS settings of the library for which it connects. A second process would have split the payloads from which the recorder recomputes `int8` models.
+
+**One pause of a client's process delayed its hedge by seconds** (6). Four times a timer's lateness counted as the node's response time, the largest
+value stayed for the whole call, and three waits in a row each added it twice. A stall of 0.35 s thus kept clients on an isolated node for 5 s. Only
+the last timer counts now, and a node's prompt acceptance replaces the response time of the node before it.
+
+**A backoff, a lost response and a paused node added up** (1). The backoff of 2 s left 1 s for anything else. It is 1 s now, and grows only from 15 s on, so
+it is as before at 30 s. Probes went to 1, 1 and 3 nodes, half a second apart. With 1 and 3 the second batch passes any minority of nine, and nodes that
+stayed silent are avoided by the next attempt.
+
+**A node that could not open connections led etcd.** On seven nodes, commits stalled for 3 s. Such a node answers `Status`, so nobody asked for an election.
+Raft made it step down after 1 s, and then elected another of its kind: the votes still arrive on its old connections, until the senders miss their
+acknowledgements. Heartbeats now say whether a node reaches a quorum, the election on request leaves out those that do not, and it is tried again until
+something commits. With the leader among three blocked nodes of seven, 8 faults had given 9 late syncs and a longest of 4.0 s. Then 10 gave none, and 2.5 s.
+In that one the successor was itself blocked, and had not noticed yet.
+
+**A round waited for its timeout although it could not succeed.** A node counted the holders of the first trip towards the quorum, though one of them, its
+own full disk, had failed the second. It answered `overloaded` after 2 s, and the client waited another second. It now refuses as soon as no trip can
+become durable.

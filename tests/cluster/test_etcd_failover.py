@@ -6,11 +6,16 @@ import os
 import shutil
 import subprocess
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from fedkin.cluster.etcd.election import EarlyElection, choose_successor
 from fedkin.cluster.etcd.process import connect_to_members
+from fedkin.cluster.network.peers import PeerStatus
+from fedkin.ledger.etcd.connection import EtcdError
+from fedkin.ledger.etcd.selector import MemberSelector
+from fedkin.ledger.etcd.timeouts import EtcdTimeouts
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.cluster.log_cluster import LogCluster
@@ -34,6 +39,35 @@ def create_status(member_id, leader=9, raft_term=2, raft_index=100, is_learner=F
 )
 def test_successor_needs_a_majority_that_follows_one_silent_leader(third_status, expected):
     assert choose_successor({2: third_status, 1: create_status(2), 0: create_status(1)}, 5) == expected
+
+
+async def test_partitioned_nodes_neither_stay_leader_nor_become_the_successor():
+    statuses = [create_status(9, raft_index=102), create_status(1, raft_index=102)]
+    statuses += [create_status(2), create_status(3, raft_index=101), create_status(4)]
+    connections = [Mock(call=AsyncMock(return_value=each), timeouts=EtcdTimeouts(60)) for each in statuses]
+    config, partitioned_nodes = SimpleNamespace(node_count=5, certificate_files=None), []
+    election = EarlyElection(
+        config, connections, lambda index: PeerStatus(is_partitioned=index in partitioned_nodes)
+    )
+    election.request_election = AsyncMock()
+    await election.replace_silent_leader(0)
+    election.request_election.assert_not_called()
+    partitioned_nodes += [0, 1]
+    await election.replace_silent_leader(0)
+    election.request_election.assert_called_once_with(3, statuses[3])
+
+
+async def test_leader_is_checked_again_until_a_member_commits():
+    replace_leader = AsyncMock()
+
+    async def get_committed_revision(timeout_s):
+        if replace_leader.await_count < 3:
+            raise EtcdError("member", "request", "no leader", was_sent=False)
+
+    connection = AsyncMock(timeouts=EtcdTimeouts(), get_committed_revision=get_committed_revision)
+    selector = MemberSelector([connection], 0, lambda: None, replace_leader)
+    assert await selector.get_connection(30) is connection
+    await selector.close()
 
 
 def test_silent_leader_is_replaced_on_request_and_a_silent_follower_causes_no_election():

@@ -216,6 +216,7 @@ class Node:
             is_repaired=self._catch_up.is_repaired,
             lost_upload_count=len(self._catch_up.lost_ids),
             store_latencies_s=self._links.get_store_latencies_s(),
+            is_partitioned=context.is_serving and not context.has_peer_quorum,
         )
 
     def _get_node_status(self, node_index: int) -> NodeStatus:

@@ -8,12 +8,13 @@ fails, Raft's own follows. See journal/ledger-log.md.
 import asyncio
 import contextlib
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 import structlog
 
 from fedkin.cluster.config import NodeConfig
+from fedkin.cluster.network.peers import PeerStatus
 from fedkin.cluster.network.tls import create_client_context
 from fedkin.ledger.etcd.connection import EtcdConnection, EtcdError
 from fedkin.ledger.etcd.messages import RaftMessage
@@ -41,7 +42,13 @@ def choose_successor(statuses: Mapping[int, Any], node_count: int) -> int | None
 
 
 class EarlyElection:
-    def __init__(self, config: NodeConfig, connections: Sequence[EtcdConnection]) -> None:
+    def __init__(
+        self,
+        config: NodeConfig,
+        connections: Sequence[EtcdConnection],
+        get_peer_status: Callable[[int], PeerStatus | None] = lambda node_index: None,
+    ) -> None:
+        self._get_peer_status = get_peer_status
         self._config = config
         self._connections = connections
         self._timeout_s = connections[0].timeouts.election_s
@@ -53,6 +60,9 @@ class EarlyElection:
         has_quorum, started_at = asyncio.Event(), time.monotonic()
 
         async def read_status(index: int) -> None:
+            # A node that accepts connections but opens none answers, and can win an election, but not lead.
+            if (peer_status := self._get_peer_status(index)) and peer_status.is_partitioned:
+                return
             with contextlib.suppress(EtcdError):
                 statuses[index] = await self._connections[index].call("Maintenance/Status", self._timeout_s)
                 if len(statuses) >= get_quorum_size(self._config.node_count):

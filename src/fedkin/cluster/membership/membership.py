@@ -52,7 +52,7 @@ class Membership:
             self._resources.push_async_callback(self._supervisor.close)
             await self._supervisor.wait_until_joined()
             connections = self._supervisor.connections
-            election = EarlyElection(self._config, connections)
+            election = EarlyElection(self._config, connections, self._peers.get_status)
             log = EtcdLog(connections, self._config.node_index, election.replace_silent_leader)
         self._resources.push_async_callback(log.close)
         return log

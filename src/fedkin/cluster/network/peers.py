@@ -58,6 +58,8 @@ class PeerStatus(msgspec.Struct, frozen=True, array_like=True):
     lost_upload_count: int = 0
     store_latencies_s: tuple[float, ...] = ()
     """By node, how long this one waits for it to store a round."""
+    is_partitioned: bool = False
+    """Whether the node has joined but reaches no quorum. Others may still reach it."""
 
 
 class _Link(OutboundConnection):

@@ -28,7 +28,7 @@ class MemberSelector:
 
     After a failure, or `commit_s` without a commit, none is selected until a probe succeeds.
     Requests then are not sent to a frozen member or into a cluster without a quorum, where their outcome
-    would be unknown. `replace_leader` is called with a least silence in seconds when no probe succeeds.
+    would be unknown. `replace_leader` is called with a least silence in seconds while no probe succeeds.
     """
 
     def __init__(
@@ -167,7 +167,7 @@ class MemberSelector:
                 tasks = {task for task in tasks if not task.done()}
                 targets = {current, next(self._rotation)} if election else self._connections
                 tasks.update(asyncio.create_task(probe_member(target)) for target in targets)
-                if not election:
+                if not election or (election.done() and not probe_times):
                     tasks.add(election := asyncio.ensure_future(self._replace_leader(late_s)))
             return current, probe_times[current]
         finally:
