@@ -6,12 +6,14 @@
 import asyncio
 import contextlib
 import socket
+import struct
 import tempfile
 from pathlib import Path
 
 import msgspec
 import numpy as np
 import safetensors.numpy
+from xxhash import xxh3_64_intdigest
 
 from fedkin.attention import SKETCH_SIZE, Attention, Sketcher
 from fedkin.attention.blend import blend_parameters
@@ -36,6 +38,7 @@ from fedkin.server.state.federations import FederationRuntime
 from fedkin.server.upgrade.chain_layout import ReadParts
 from fedkin.storage.segments import HEADER_BYTES, Segment
 from tests.cluster.test_frames import parse_stream
+from tests.fuzz.grpc_target import check_grpc_stream, create_server_bytes
 from tests.ledger.records import PROFILE, LedgerDriver, create_blend
 from tests.storage.stores import encode_segment
 
@@ -97,14 +100,28 @@ def check_peer_request(data):
     check_peer_stream(b"".join(encode_frame(FrameKind.REQUEST, 1, data)))
 
 
-def check_segment(data):
+def check_segment(data, segment=SEGMENT, content=SEGMENT_CONTENT):
     """A scan finds exactly the intact records, besides any whose checksums the fuzzer has forged."""
     with contextlib.suppress(ConfigurationError):
-        entries = SEGMENT.scan_records(data).tolist()
+        entries = segment.scan_records(data).tolist()
         assert all(offset + HEADER_BYTES + size <= len(data) for _, _, offset, size in entries)
-        for entry in SEGMENT.scan_records(SEGMENT_CONTENT).tolist():
+        for entry in segment.scan_records(content).tolist():
             span = slice(entry[2], entry[2] + HEADER_BYTES + entry[3])
-            assert (entry in entries) == (data[span] == SEGMENT_CONTENT[span])
+            assert (entry in entries) == (data[span] == content[span])
+
+
+def create_old_segment():
+    """Return a segment of format version 1, which an upgrade reads, and its content."""
+    segment, content = Segment(1, 2, Path("unused"), version=1), b""
+    for fragment in (b"a" * 5, b"b" * 64, b"c" * 130):
+        header = struct.pack("<4sII16sQ20x", b"FKSR", 1, len(fragment), fragment, xxh3_64_intdigest(fragment))
+        header += struct.pack("<Q", xxh3_64_intdigest(header, segment.salt + len(content)))
+        content += header + fragment + bytes(-len(fragment) % HEADER_BYTES)
+    assert len(segment.scan_records(content)) == 3
+    return segment, content
+
+
+OLD_SEGMENT, OLD_CONTENT = create_old_segment()
 
 
 def create_entries():
@@ -234,7 +251,9 @@ TARGETS = {
         [b"".join(encode_frame(FrameKind.REQUEST, 1, create_request_message(REQUESTS[0]), [b"ab", b""])) * 2],
     ),
     "peer_request": (check_peer_request, list(map(create_request_message, REQUESTS))),
+    "grpc_stream": (check_grpc_stream, [create_server_bytes()]),
     "segment": (check_segment, [SEGMENT_CONTENT]),
+    "old_segment": (lambda data: check_segment(data, OLD_SEGMENT, OLD_CONTENT), [OLD_CONTENT]),
     "ledger_entry": (check_ledger_entry, create_entries()),
     "initial_parameters": (check_initial_parameters, [SCHEMA.header + PAYLOAD]),
     "upload_body": (check_upload_body, [SCHEMA.header + PAYLOAD, create_model_body()]),

@@ -1,5 +1,6 @@
 """Seeded mutations of valid inputs, and the inputs that earlier fuzzing found."""
 
+import asyncio
 import random
 import tracemalloc
 
@@ -8,6 +9,7 @@ import pytest
 
 from fedkin.attention.profiles import LINK_COUNT, PROFILE_DTYPE
 from fedkin.protocol.errors import ConfigurationError
+from tests.fuzz.grpc_target import read_calls
 from tests.fuzz.targets import TARGETS, create_attention, load_client_state
 
 MUTATION_COUNT = 400
@@ -52,6 +54,11 @@ def test_client_state_with_an_unknown_dtype_is_a_configuration_error():
     _, (seed,) = TARGETS["client_state"]
     with pytest.raises(ConfigurationError, match="I01"):
         load_client_state(seed.replace(b'"I64"', b'"I01"'))
+
+
+def test_grpc_settings_frame_with_a_partial_setting_ends_the_calls():
+    errors = asyncio.run(read_calls(b"\0\0\x05\x04" + bytes(10), 100))
+    assert set(errors) == {"the server has sent a SETTINGS frame of 5 bytes"}
 
 
 def test_profile_with_more_links_than_its_row_holds_is_rejected():

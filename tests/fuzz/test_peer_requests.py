@@ -15,7 +15,7 @@ import pytest
 from fedkin.client.admin.audit import audit_model, audit_uploads
 from fedkin.cluster.network.channel import get_extents
 from fedkin.cluster.network.frames import FrameKind, encode_frame
-from fedkin.cluster.network.peers import PeerError, Peers
+from fedkin.cluster.network.peers import PeerError, Peers, PeerStatus
 from fedkin.ledger.placement.grid import get_grid
 from fedkin.ledger.records import create_attempt_id
 from fedkin.ledger.replica import open_replica
@@ -32,6 +32,7 @@ from tests.http.raw_client import RawClient
 SIZE = 600
 BATCH_COUNT = 20
 CONNECTION_COUNT = 100
+HEARTBEAT_COUNT = 8
 INTEGERS = [-(2**63), -4, -2, -1, 0, 1, 2, 3, 31, 32, 33, 254, 255, 256, 2**31, 2**63 - 1]
 
 
@@ -198,3 +199,22 @@ async def test_mutated_frames_end_only_their_own_connection(tls, seed=0):
             assert 0 < reply_count < CONNECTION_COUNT
             await wait_until(lambda: threading.active_count() <= thread_count)
             assert first.is_alive(1)
+
+
+async def test_mutated_heartbeats_end_only_their_own_link(seed=0):
+    generator, replaced_count = random.Random(seed), 0
+    with contextlib.closing(LocalCluster(3)) as cluster:
+        async with start_peers(cluster.configs[:2]) as (first, second):
+            for position in range(1, HEARTBEAT_COUNT + 1):
+                await wait_until(lambda: second.is_alive(0))
+                link, message = (
+                    second._links[0],
+                    mutate_input(generator, msgspec.msgpack.encode(PeerStatus())),
+                )
+                for channel in list(first._subscribers):
+                    with contextlib.suppress(ConnectionError):
+                        channel.send_now(len(message).to_bytes(4) + message)
+                first.local_status = PeerStatus(applied_position=position)
+                await wait_until(lambda: second.get_status(0) == first.local_status)
+                replaced_count += second._links[0] is not link
+            assert replaced_count

@@ -168,6 +168,8 @@ class GrpcProtocol(asyncio.Protocol):
             else:
                 self._send_window += int.from_bytes(payload)
             self._send_waiting_data()
+        elif kind == _SETTINGS and len(payload) % _SETTING.size:
+            self.close(f"the server has sent a SETTINGS frame of {len(payload)} bytes")
         elif kind == _SETTINGS and not flags & _ACK:
             window = dict(_SETTING.iter_unpack(payload)).get(_INITIAL_WINDOW_SIZE, self._initial_send_window)
             for each in self.streams.values():
