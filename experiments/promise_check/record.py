@@ -1,4 +1,4 @@
-"""Records raw HTTP exchanges with a cluster. It imports nothing from fedkin, only what docs/api.md describes.
+"""Records raw HTTP exchanges with a cluster. It imports nothing from fedkin.
 
 The federation is named after the history. All requests come from one process, so their times are comparable.
 """
@@ -8,25 +8,26 @@ import asyncio
 import hashlib
 import itertools
 import json
-import random
-import ssl
+import socket
 import time
-import tomllib
 from pathlib import Path
 from urllib.parse import quote, urlsplit
 
-import aiohttp
 import safetensors.numpy
-from uploads import UPLOAD_CLASSES, compute_digest
+
+from experiments.promise_check.connection import RETRYABLE_STATUSES, Connection
+from experiments.promise_check.history import load_events
+from experiments.promise_check.uploads import UPLOAD_CLASSES, compute_digest
 
 WRITER_COUNT = 120
-WRITES_PER_S = 12
-PROBES_PER_S = 4
 PROBER_COUNT = 100
+FRONT_INTERVAL_S = 30
+"""All writers upload together this often, as clients do that start by the clock."""
 REVOCATION_INTERVAL_S = 3
-FIRST_ERASURE_S = 90
-"""Release 0.1.0 has no erasure, so an upgrade must end before this time."""
-REQUEST_TIMEOUT_S = 20
+DELETION_INTERVAL_S = 15
+FULL_COMPARISON_SHARE = 0.25
+READ_BACK_CONCURRENCY = 24
+READ_BACK_RETRY_TIMEOUT_S = 60
 REQUESTS = [
     ("sync", 2),
     ("upload", 1),
@@ -36,85 +37,36 @@ REQUESTS = [
     ("lineage", 1),
     ("download", 1),
 ]
-FULL_COMPARISON_SHARE = 0.25
-RETRYABLE_STATUSES = (None, 421, 429, 503, 504)
 
 
-async def forbid_retry(request, handler):
-    try:
-        return await handler(request)
-    except (aiohttp.ClientOSError, aiohttp.ServerDisconnectedError) as error:
-        raise aiohttp.ClientError(repr(error)) from error
+def is_not_restored(event):
+    """Whether an admin request has reached the new cluster before its federation did."""
+    return event["cluster_index"] > 0 and event["status"] == 404 and "does not exist" in event["message"]
 
 
-class Recorder:
-    def __init__(self, admin_path, history_path, parameter_count, encoding="float32"):
-        admin = tomllib.loads(admin_path.read_text())
-        self.endpoints, self.admin_token = admin["endpoints"], admin["admin_token"]
-        self.nodes = range(len(self.endpoints))
-        self.encoding = encoding
-        self.prefix = f"/v1/federations/{history_path.stem}"
-        self.context = ssl.create_default_context(cadata=admin["ca_certificate"])
-        self.uploads = UPLOAD_CLASSES[encoding](parameter_count)
-        self.file = history_path.open("a", buffering=1)
-        self.random = random.Random(1)
-        connector = aiohttp.TCPConnector(limit=0, keepalive_timeout=2, ssl=self.context)
-        self.session = aiohttp.ClientSession(connector=connector, middlewares=(forbid_retry,))
+class Recorder(Connection):
+    def __init__(self, admin_paths, history_path, header):
+        super().__init__(admin_paths, history_path)
+        self.header, self.federation = header, history_path.stem
+        self.uploads = UPLOAD_CLASSES[header["encoding"]](header["parameter_count"])
 
-    def get_token(self, client_id, generation=0):
-        return hashlib.sha256(
-            f"{self.admin_token}/{self.prefix}/{client_id}/{generation}".encode()
-        ).hexdigest()
+    def get_token(self, client, generation=0):
+        secret = self.admin_files[0]["admin_token"]
+        return hashlib.sha256(f"{secret}/{self.federation}/{client}/{generation}".encode()).hexdigest()
 
-    def write_event(self, event):
-        self.file.write(json.dumps(event) + "\n")
-        return event
+    def get_path(self, client=""):
+        """A client named `deleted-N` is alone in a federation of its own."""
+        suffix = f"-{client}" if client.startswith("deleted") else ""
+        return f"/v1/federations/{self.federation}{suffix}"
 
-    async def send_request(self, node, method, path, token, body=None, headers=(), **event):
-        node %= len(self.endpoints)
-        event |= {"node": node, "node_count": len(self.nodes), "status": None, "start": time.time()}
-        try:
-            async with self.session.request(
-                method,
-                self.endpoints[node] + self.prefix + path,
-                data=body,
-                headers={"Authorization": f"Bearer {token}", **dict(headers)}
-                | ({"Content-Type": "application/json"} if method == "POST" else {}),
-                timeout=aiohttp.ClientTimeout(total=REQUEST_TIMEOUT_S),
-            ) as response:
-                content = await response.read()
-        except (aiohttp.ClientError, TimeoutError) as error:
-            return self.write_event(event | {"end": time.time(), "message": repr(error)[:80]})
-        event |= {"status": response.status, "end": time.time()}
-        event["headers"] = {
-            name: response.headers[name]
-            for name in ("Fedkin-Version", "Fedkin-Stale", "Fedkin-Round-Id", "Retry-After", "ETag")
-            if name in response.headers
-        }
-        if response.status >= 400:
-            event |= json.loads(content)
-            if location := event.pop("location", None):
-                self.endpoints, self.nodes = location["endpoints"], range(len(location["endpoints"]))
-        elif event["kind"] in ("sync", "model", "download") and response.status != 304:
-            (tensor,) = safetensors.numpy.load(content).values()
-            event["received"] = compute_digest(tensor)
-            if event["kind"] != "download":
-                header = json.loads(content[8 : 8 + int.from_bytes(content[:8], "little")])
-                event |= json.loads(header["__metadata__"]["fedkin"])
-                if event["model"]["lineage"] and self.random.random() < FULL_COMPARISON_SHARE:
-                    lineage = event["model"]["lineage"]
-                    event["reproduced"] = await asyncio.to_thread(self.uploads.compute_blend_digest, lineage)
-        elif name := {"upload": "receipt", "lineage": "model", "status": "state"}.get(event["kind"]):
-            event[name] = json.loads(content)
-        return self.write_event(event)
-
-    async def send(self, node, kind, client, number=None, variant=0, token=None, **event):
+    async def send_once(self, endpoint, kind, client, number=None, variant=0, token=None, **event):
         """`number` is the sequence, the version or the min_version, depending on `kind`."""
         path = {
             "sync": f"/uploads/{number}?return=model",
             "upload": f"/uploads/{number}",
             "download": f"/uploads/{number}",
             "model": "/model" if number is None else f"/model?min_version={number}",
+            "initial": "/initial-model",
             "lineage": f"/models/{number}/lineage",
             "status": "",
         }[kind]
@@ -124,75 +76,81 @@ class Recorder:
             event["variant"] = variant
             if self.random.random() < 0.5:
                 headers["Fedkin-Digest"] = event["sent"]
-        node = self.random.choice(self.nodes) if node is None else node
-        return await self.send_request(
-            node,
+        event, content = await self.send_request(
+            endpoint or self.random.choice(self.endpoints),
             "PUT" if body else "GET",
-            f"/clients/{client}{path}",
+            f"{self.get_path(client)}/clients/{client}{path}",
             token or self.get_token(client),
             body,
             headers,
-            kind=kind,
-            client=client,
-            number=number,
-            **event,
+            **{"kind": kind, "client": client, "number": number, **event},
         )
+        if event["status"] == 200:
+            event |= await self.parse_response(kind, content)
+        return self.write_event(event)
 
-    async def retry(self, send_once):
-        """Try one node after another, with a new attempt after each second without a response."""
-        deadline, attempts = time.time() + 120, set()
-        for node in itertools.count(self.random.randrange(2**16)):
-            attempts.add(start_task(send_once(node)))
-            done, attempts = await asyncio.wait(attempts, timeout=1, return_when=asyncio.FIRST_COMPLETED)
-            for event in (task.result() for task in done):
-                is_saved = event.get("code") == "model_pending"
-                if is_saved or event["status"] not in RETRYABLE_STATUSES or time.time() > deadline:
-                    return event
-            await asyncio.sleep(0.1)
+    async def parse_response(self, kind, content):
+        if name := {"upload": "receipt", "lineage": "model", "status": "state"}.get(kind):
+            return {name: json.loads(content)}
+        (tensor,) = safetensors.numpy.load(content).values()
+        fields = {"received": compute_digest(tensor)}
+        if kind in ("sync", "model"):
+            header = json.loads(content[8 : 8 + int.from_bytes(content[:8], "little")])
+            fields |= json.loads(header["__metadata__"]["fedkin"])
+            if (lineage := fields["model"]["lineage"]) and self.random.random() < FULL_COMPARISON_SHARE:
+                fields["reproduced"] = await asyncio.to_thread(self.uploads.compute_blend_digest, lineage)
+        return fields
+
+    def start_request(self, *arguments, **event):
+        self.start_task(self.send_once(*arguments, **event))
 
     def send_with_retries(self, *arguments, **event):
-        return self.retry(lambda node: self.send(node, *arguments, **event))
+        return self.retry_request(lambda endpoint: self.send_once(endpoint, *arguments, **event))
 
-    def send_admin_request(self, method, path, body=None, **event):
-        return self.retry(lambda node: self.send_request(node, method, path, self.admin_token, body, **event))
+    def create_federation(self, **event):
+        settings = {name: self.header[name] for name in ("encoding", "upload_retention_s", "weighting_rule")}
+        if settings["weighting_rule"] == "fedamp":
+            # Squared distances are 0.02 per parameter within a group, and 2 between groups.
+            sigma = self.header["parameter_count"] / 10
+            settings["rule_parameters"] = {"sigma": sigma, "alpha": sigma / 50}
+        path = f"{self.get_path(event.get('client', ''))}?settings={quote(json.dumps(settings))}"
+        body = safetensors.numpy.save({"w": self.uploads.initial})
+        return self.send_admin_request("PUT", path, body, kind="create", **event)
 
     def set_credentials(self, clients, generation=0, **event):
         hashes = {
             name: hashlib.sha256(self.get_token(name, generation).encode()).hexdigest() for name in clients
         }
         body = json.dumps({"token_hashes": hashes, "replace": generation > 0}).encode()
-        return self.send_admin_request("POST", "/credentials", body, **event)
+        return self.send_admin_request("POST", self.get_path(clients[0]) + "/credentials", body, **event)
 
     async def upload_and_disconnect(self, client, sequence):
         """Send an admitted upload, close the connection without reading, and look for the upload 5 s later.
 
         Without `Expect`, a refusal at admission could not be told from an upload that the node has dropped.
         """
-        node = self.random.choice(self.nodes)
-        address = urlsplit(self.endpoints[node])
+        address = urlsplit(endpoint := self.random.choice(self.endpoints))
         body, digest = self.uploads.create_body(client, sequence, 0)
-        event = {"kind": "upload", "client": client, "number": sequence, "node": node, "sent": digest}
+        event = {"kind": "upload", "client": client, "number": sequence, "endpoint": endpoint, "sent": digest}
         event |= {"status": None, "variant": 0, "start": time.time()}
+        lines = [
+            f"PUT {self.get_path()}/clients/{client}/uploads/{sequence}?return=model HTTP/1.1",
+            f"Host: {address.netloc}",
+            f"Authorization: Bearer {self.get_token(client)}",
+            f"Content-Length: {len(body)}",
+            "Expect: 100-continue",
+        ]
+
+        def send_and_close():
+            connected = socket.create_connection((address.hostname, address.port), timeout=5)
+            with self.tls_context.wrap_socket(connected, server_hostname=address.hostname) as connection:
+                connection.sendall("\r\n".join([*lines, "", ""]).encode())
+                if not (reply := connection.recv(2**16)).startswith(b"HTTP/1.1 100"):
+                    raise ConnectionError(reply)
+                connection.sendall(body)
+
         try:
-            async with asyncio.timeout(5):
-                reader, writer = await asyncio.open_connection(
-                    address.hostname, address.port, ssl=self.context
-                )
-                lines = [
-                    f"PUT {self.prefix}/clients/{client}/uploads/{sequence}?return=model HTTP/1.1",
-                    f"Host: {address.netloc}",
-                    f"Authorization: Bearer {self.get_token(client)}",
-                    f"Content-Length: {len(body)}",
-                    "Expect: 100-continue",
-                ]
-                writer.write("\r\n".join([*lines, "", ""]).encode())
-                if (reply := await reader.readline()).startswith(b"HTTP/1.1 100"):
-                    writer.write(body)
-                    await writer.drain()
-                else:
-                    event["message"] = repr(reply)
-                writer.close()
-                await writer.wait_closed()
+            await asyncio.to_thread(send_and_close)
         except OSError as error:
             event["message"] = repr(error)[:80]
         self.write_event(event | {"end": time.time(), "tag": "disconnect"})
@@ -201,7 +159,11 @@ class Recorder:
 
     async def run_writer(self, client, deadline):
         sequence, version, etags = 0, 0, [None]
-        while (delay_s := self.random.expovariate(WRITES_PER_S / WRITER_COUNT)) < deadline - time.time():
+        while True:
+            delay_s = self.random.expovariate(self.header["writes_per_s"] / WRITER_COUNT)
+            delay_s = min(delay_s, -time.time() % FRONT_INTERVAL_S)
+            if time.time() + delay_s > deadline:
+                return
             await asyncio.sleep(delay_s)
             sequence += 1
             choice, start = self.random.random(), time.time()
@@ -217,138 +179,147 @@ class Recorder:
             version = event["model"]["version"] if "model" in event else version
             etags = [etags[-1], event.get("headers", {}).get("ETag")]
             old_sequence = self.random.choice([sequence, self.random.randint(1, sequence)])
-            follow_up = self.random.choice(
-                [
-                    ("model",),
-                    ("model", version),
-                    ("model", 0),
-                    ("model", version + 1000),
-                    ("status",),
-                    ("lineage", version),
-                    ("upload", old_sequence),
-                    ("sync", old_sequence),
-                    ("upload", old_sequence, 1),
-                    None,
-                    None,
-                    None,
-                ]
-            )
-            if follow_up:
-                etag = self.random.choice([None, *etags]) if follow_up[0] == "model" else None
-                start_task(self.send(None, follow_up[0], client, *follow_up[1:], tag="follow_up", etag=etag))
+            follow_ups = [("model", each) for each in (None, 0, version, version + 1000)]
+            follow_ups += [("status",), ("initial",), ("lineage", version), ("download", old_sequence)]
+            follow_ups += [("upload", old_sequence), ("sync", old_sequence), ("upload", old_sequence, 1)]
+            kind, *numbers = self.random.choice(follow_ups)
+            etag = self.random.choice([None, *etags]) if kind == "model" else None
+            self.start_request(None, kind, client, *numbers, tag="follow_up", etag=etag)
 
     async def run_probes(self, deadline):
         """Send uploads that are never retried, and reads, at a fixed rate however the cluster responds."""
         for index in itertools.count():
             if time.time() > deadline:
                 return
-            client, node = f"probe-{index % PROBER_COUNT}", (index + index // PROBER_COUNT) % len(self.nodes)
-            start_task(self.send(node, "sync", client, 1 + index // PROBER_COUNT, tag="probe"))
+            endpoint = self.endpoints[(index + index // PROBER_COUNT) % len(self.endpoints)]
+            sequence, client_index = divmod(index, PROBER_COUNT)
+            self.start_request(endpoint, "sync", f"probe-{client_index}", 1 + sequence, tag="probe")
             writer = f"writer-{self.random.randrange(WRITER_COUNT)}"
-            if index % 2:
-                start_task(self.send(node, "model", writer, self.random.choice([None, 0, 1]), tag="probe"))
-            await asyncio.sleep(1 / PROBES_PER_S)
+            self.start_request(endpoint, "model", writer, self.random.choice([None, 0, 1]), tag="probe")
+            await asyncio.sleep(3 / self.header["writes_per_s"])
 
-    async def revoke_or_rotate(self, index):
+    async def revoke_client(self, index):
+        """Rotate, erase or revoke a new client, and then use its old token on every node."""
         client = f"revoked-{index}"
-        await self.set_credentials([client], kind="enroll", client=client)
+        if is_not_restored(await self.set_credentials([client], kind="enroll", client=client)):
+            return
         etag = (await self.send_with_retries("sync", client, 1)).get("headers", {}).get("ETag")
         neighbor = f"writer-{index % WRITER_COUNT}"
         kind, *numbers = REQUESTS[index % len(REQUESTS)]
-        start_task(self.send(None, kind, neighbor, *numbers, token=self.get_token(client), tag="foreign"))
-        start_task(self.send(None, "upload", client, 3, token=self.admin_token, tag="foreign"))
+        self.start_request(None, kind, neighbor, *numbers, token=self.get_token(client), tag="foreign")
+        self.start_request(None, "upload", client, 3, token=self.admin_token, tag="foreign")
         await asyncio.sleep(REVOCATION_INTERVAL_S)
+        path = f"{self.get_path()}/clients/{client}"
         if index % 2:
             event = await self.set_credentials([client], 1, kind="rotate", client=client)
-        elif index % 4 and index * REVOCATION_INTERVAL_S > FIRST_ERASURE_S:
-            path = f"/clients/{client}/data?confirm={client}"
+        elif index % 4:
+            path += f"/data?confirm={client}"
             event = await self.send_admin_request("DELETE", path, kind="erase", client=client)
         else:
             event = await self.send_admin_request(
-                "DELETE", f"/clients/{client}/credential", kind="revoke", client=client
+                "DELETE", path + "/credential", kind="revoke", client=client
             )
-        assert event["status"] < 300, event
-        for node in self.nodes:
-            kind, *numbers = REQUESTS[(index + node) % len(REQUESTS)]
-            start_task(self.send(node, kind, client, *numbers, tag="old_token", etag=etag))
+        if is_not_restored(event):
+            return
+        self.write_event(event | {"kind": "completion"})
+        for offset, endpoint in enumerate(self.endpoints):
+            kind, *numbers = REQUESTS[(index + offset) % len(REQUESTS)]
+            self.start_request(endpoint, kind, client, *numbers, tag="old_token", etag=etag)
             if index % 2:
-                start_task(
-                    self.send(node, "status", client, token=self.get_token(client, 1), tag="new_token")
+                self.start_request(
+                    endpoint, "status", client, token=self.get_token(client, 1), tag="new_token"
                 )
 
+    async def delete_federation(self, index):
+        """Create, use and delete a federation, and then use its token and its name again."""
+        client = f"deleted-{index}"
+        creation = await self.create_federation(client=client)
+        await self.set_credentials([client], kind="enroll", client=client)
+        await self.send_with_retries("sync", client, 1)
+        path = f"{self.get_path(client)}?confirm={self.federation}-{client}"
+        event = await self.send_admin_request("DELETE", path, kind="delete", client=client)
+        if event["status"] in (200, 204):
+            for offset, endpoint in enumerate(self.endpoints):
+                kind, *numbers = REQUESTS[(index + offset) % len(REQUESTS)]
+                self.start_request(endpoint, kind, client, *numbers, tag="old_token")
+            await self.create_federation(client=client, deleted_in=creation["cluster_index"])
+
+    async def repeat_action(self, run_action, interval_s, deadline):
+        for index in range(int((deadline - time.time()) / interval_s) - 1):
+            self.start_task(run_action(index))
+            await asyncio.sleep(interval_s)
+
     async def run_load(self, duration_s):
-        initial = self.uploads.initial
-        self.write_event(
-            {
-                "kind": "header",
-                "parameter_count": initial.size,
-                "node_count": len(self.nodes),
-                "encoding": self.encoding,
-                "end": 0,
-                "initial_digest": compute_digest(initial),
-            }
-        )
+        self.write_event(self.header | {"initial_digest": compute_digest(self.uploads.initial)})
         writers = [f"writer-{index}" for index in range(WRITER_COUNT)]
-        query = "?settings=" + quote('{"encoding": "int8"}') if self.encoding == "int8" else ""
-        created = await self.send_admin_request(
-            "PUT", query, safetensors.numpy.save({"w": initial}), kind="create"
-        )
-        enrolled = await self.set_credentials(
-            writers + [f"probe-{i}" for i in range(PROBER_COUNT)], kind="enroll"
-        )
-        assert created["status"] < 300 and enrolled["status"] < 300, (created, enrolled)
+        probers = [f"probe-{index}" for index in range(PROBER_COUNT)]
+        events = await self.create_federation(), await self.set_credentials(writers + probers, kind="enroll")
+        assert all(event["status"] < 300 for event in events), events
         deadline = time.time() + duration_s
-        for client in writers:
-            start_task(self.run_writer(client, deadline))
-        start_task(self.run_probes(deadline))
-        for index in range(int(duration_s / REVOCATION_INTERVAL_S) - 1):
-            start_task(self.revoke_or_rotate(index))
-            await asyncio.sleep(REVOCATION_INTERVAL_S)
+        await asyncio.gather(
+            *(self.run_writer(client, deadline) for client in writers),
+            self.run_probes(deadline),
+            self.repeat_action(self.revoke_client, REVOCATION_INTERVAL_S, deadline),
+            self.repeat_action(self.delete_federation, DELETION_INTERVAL_S, deadline),
+            self.poll_readiness(deadline),
+        )
 
     async def read_back(self, events):
-        """Download every upload that was ever sent, acknowledged or not, and every client's model."""
+        """Read every client's model and lineages, and every upload that was sent, acknowledged or not."""
+        self.select_cluster(len(self.admin_files) - 1)
         self.write_event({"kind": "read_back", "status": None, "start": time.time(), "end": time.time()})
-        attempts = [event for event in events if "sent" in event]
-        for key in {(event["client"], event["number"], event["variant"]) for event in attempts}:
+        events = [event for event in events if not event.get("client", "").startswith("deleted")]
+        keys = {(event["client"], event["number"], event["variant"]) for event in events if "sent" in event}
+        for key in keys:
             self.uploads.create_body(*key)
-        keys = sorted({(event["client"], event["number"]) for event in attempts})
-        clients = sorted({client for client, _ in keys if not client.startswith("revoked")})
-        requests = iter([("download", *key) for key in keys] + [("model", client) for client in clients])
+        seen_versions = {(event["client"], event["model"]["version"]) for event in events if "model" in event}
+        revoked = {event["client"] for event in events if event.get("tag") == "old_token"}
+        slots, self.retry_timeout_s = asyncio.Semaphore(READ_BACK_CONCURRENCY), READ_BACK_RETRY_TIMEOUT_S
 
-        async def read_all():
-            for request in requests:
-                await self.send_with_retries(*request, token=self.admin_token, tag="final")
+        async def read_resource(*request, token=self.admin_token, tag="final"):
+            async with slots:
+                event = await self.send_with_retries(*request, token=token, tag=tag)
+            if event["status"] in RETRYABLE_STATUSES:
+                self.retry_timeout_s = 0  # The check has failed, and thousands of uploads may be lost.
+            return event
 
-        await asyncio.gather(*(read_all() for _ in range(24)))
+        async def read_versions(client):
+            version = (await read_resource("model", client)).get("model", {}).get("version", 0)
+            while version > 0 and (await read_resource("lineage", client, version))["status"] == 200:
+                seen_versions.discard((client, version))
+                version -= 1
+
+        # A read can build a model and so release older inputs, so the uploads are read after all models.
+        await asyncio.gather(*map(read_versions, {key[0] for key in keys} - revoked))
+        await asyncio.gather(
+            *(read_resource("lineage", *key) for key in seen_versions if key[0] not in revoked),
+            *(read_resource("download", *key) for key in {key[:2] for key in keys}),
+            *(read_resource("status", client, token=None, tag="old_token") for client in revoked),
+            self.send_admin_request("GET", self.get_path() + "/restore-report", kind="restore_report"),
+        )
 
 
-TASKS = set()
-
-
-def start_task(coroutine):
-    task = asyncio.create_task(coroutine)
-    TASKS.add(task)
-    return task
-
-
-async def main(admin_file, history_file, command, duration_s, parameter_count, encoding):
-    events = []
-    if command == "read-back":
-        events = [json.loads(line) for line in Path(history_file).read_text().splitlines()]
-        parameter_count, encoding = events[0]["parameter_count"], events[0]["encoding"]
-    recorder = Recorder(Path(admin_file), Path(history_file), parameter_count, encoding)
-    async with recorder.session:
+async def record_history(command, history_path, admin_paths, duration_s, **settings):
+    events = load_events(history_path) if command == "read-back" else []
+    header = events[0] if events else {"kind": "header", "recorder": "http", **settings}
+    async with Recorder(admin_paths, history_path, header) as recorder:
         await (recorder.read_back(events) if events else recorder.run_load(duration_s))
-        while TASKS:
-            await TASKS.pop()
+
+
+def create_parser(description):
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("command", choices=["load", "read-back"])
+    parser.add_argument("history_path", type=Path)
+    parser.add_argument("admin_paths", type=Path, nargs="+", help="A second one is for a move or a restore.")
+    parser.add_argument("--duration-s", type=float, default=60)
+    parser.add_argument("--parameter-count", type=int, default=200_000)
+    parser.add_argument("--encoding", choices=UPLOAD_CLASSES, default="float32")
+    return parser
 
 
 if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("admin_file")
-    parser.add_argument("history_file")
-    parser.add_argument("command", choices=["load", "read-back"])
-    parser.add_argument("duration_s", type=float, nargs="?", default=60)
-    parser.add_argument("parameter_count", type=int, nargs="?", default=200_000)
-    parser.add_argument("encoding", choices=UPLOAD_CLASSES, nargs="?", default="float32")
-    asyncio.run(main(**vars(parser.parse_args())))
+    parser = create_parser(__doc__)
+    parser.add_argument("--writes-per-s", type=float, default=12)
+    parser.add_argument("--upload-retention-s", type=float, default=86_400)
+    parser.add_argument("--weighting-rule", choices=["adaptive", "fedamp"], default="adaptive")
+    asyncio.run(record_history(**vars(parser.parse_args())))

@@ -6,6 +6,7 @@ import blake3
 import numpy as np
 import safetensors.numpy
 
+GROUP_COUNT = 3
 NOISE_OFFSET_COUNT = 2**20
 LEVELS_PER_BLOCK = 62
 
@@ -14,18 +15,24 @@ def compute_digest(tensor):
     return blake3.blake3(tensor.tobytes()).hexdigest()
 
 
+def get_group(client_id):
+    """Clients of one group upload the same center plus noise of a tenth of its size."""
+    return zlib.crc32(client_id.encode()) % GROUP_COUNT
+
+
 class Float32Uploads:
     def __init__(self, parameter_count):
         generator = np.random.default_rng(7)
-        self.initial = np.zeros(parameter_count, np.float32)
+        self.initial = generator.standard_normal(parameter_count, np.float32) / 100
         self.tensor_name = "w"
-        self.centers = generator.standard_normal((3, parameter_count), np.float32)
+        self.centers = generator.standard_normal((GROUP_COUNT, parameter_count), np.float32)
         self.noise = generator.standard_normal(parameter_count + NOISE_OFFSET_COUNT, np.float32) / 10
         self.keys_by_digest = {}
 
     def create_tensor(self, client_id, sequence, variant):
-        offset = zlib.crc32(f"{client_id}/{sequence}/{variant}".encode()) % NOISE_OFFSET_COUNT
-        values = self.centers[zlib.crc32(client_id.encode()) % 3] + self.noise[offset:][: self.initial.size]
+        key_hash = blake3.blake3(f"{client_id}/{sequence}/{variant}".encode()).digest(8)
+        offset = int.from_bytes(key_hash) % NOISE_OFFSET_COUNT
+        values = self.centers[get_group(client_id)] + self.noise[offset:][: self.initial.size]
         values[0] = (2 * sequence + variant) % 2**16 / 2**16
         return values
 

@@ -1,0 +1,65 @@
+"""Checks a history of record.py that spans a restore, which may undo what followed the backup."""
+
+from collections import defaultdict
+
+from experiments.promise_check.check_http import CREDENTIAL_CHANGES, REFUSAL_CODES, HttpChecker, get_floor
+from experiments.promise_check.history import Checker
+
+REQUEST_FIELDS = ("kind", "client", "number", "endpoint", "sent", "start", "end")
+
+
+def remove_response(event):
+    """Leave the request with an unknown outcome."""
+    return {name: event[name] for name in REQUEST_FIELDS if name in event} | {"status": None}
+
+
+class RestoreChecker(Checker):
+    """The lost cluster's events must be a valid history, and so must those that the restore keeps."""
+
+    def run_checks(self):
+        lost_s = self.restore.injected_s
+        earlier_events = [event for event in self.events if event["start"] < lost_s]
+        earlier = HttpChecker([self.header, *earlier_events], self.faults).run_checks()
+        kept = HttpChecker([self.header, *self.list_kept_events()], self.faults).run_checks()
+        for checker in (earlier, kept):
+            self.case_counts += checker.case_counts
+            for name, cases in checker.failures.items():
+                self.failures[name] += cases
+        self.figures = kept.figures
+        for event in self.events:
+            if event["start"] > lost_s and "is_stale" in event:
+                is_higher = event["model"]["version"] > get_floor(earlier.versions, event)
+                self.expect("4 a restore raises every version", is_higher, event)
+        self.check_report(earlier.commits, kept)
+        return self
+
+    def list_kept_events(self):
+        unlogged_clients = {
+            event.get("client")
+            for event in self.events
+            if event["kind"] in CREDENTIAL_CHANGES
+            and event["end"] > self.restore.change_log_s
+            and event["start"] < self.restore.start_s + 1
+        }
+        for event in self.events:
+            if event["kind"] == "readiness" or (event.get("code") in REFUSAL_CODES and not event.get("tag")):
+                yield event
+            elif event.get("client", "") in unlogged_clients and event["end"] > self.restore.backup_start_s:
+                if event["kind"] != "completion":
+                    yield remove_response(event)
+            elif self.is_after_backup(event) and event["kind"] not in ("completion", *CREDENTIAL_CHANGES):
+                yield event if event.get("code") in REFUSAL_CODES else remove_response(event)
+            else:
+                yield event
+
+    def check_report(self, commits, kept):
+        *_, report = (event["result"] for event in self.events if "result" in event)
+        gaps = defaultdict(dict, {gap["client_id"]: gap for gap in report["clients"]})
+        for client, sequence in commits:
+            download = kept.final_reads.get(("download", client, sequence), {})
+            if download.get("status") == 404 and not client.startswith("revoked"):
+                gap = gaps[client]
+                is_listed = gap and gap["restored_sequence"] < sequence < (
+                    gap["next_sequence"] or sequence + 1
+                )
+                self.expect("the restore report lists each lost upload", is_listed, [client, sequence, gap])

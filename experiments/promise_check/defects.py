@@ -1,0 +1,127 @@
+"""Runs a node or a recorder with one deliberate defect in fedkin.
+
+Usage: python -m experiments.promise_check.defects DEFECT MODULE ARGUMENTS...
+"""
+
+import asyncio
+import runpy
+import sys
+
+import msgspec
+
+from fedkin.attention import Attention
+from fedkin.client.http import exchange
+from fedkin.ledger.ledger import Ledger
+from fedkin.ledger.rules import retention
+from fedkin.protocol.errors import UploadRefusedError
+from fedkin.server.holder.catch_up import CatchUp
+from fedkin.server.operations import models, service
+from fedkin.server.state.federations import FederationRuntime
+from fedkin.server.sync.coordinator import Coordinator
+from tests.faults import broken_node
+
+
+def store_on_a_minority():
+    """Only nodes 0 and 1 write their fragments."""
+    if not sys.argv[-1].endswith(("node-0/node.toml", "node-1/node.toml")):
+        broken_node.acknowledge_before_write()
+        CatchUp.is_repaired = True
+
+
+def expire_inputs_of_current_models():
+    retention._scan_clients = lambda scan, clients: setattr(scan, "next_client_index", len(clients))
+
+
+def repeat_version_numbers():
+    describe_model = models.describe_model
+
+    def describe_with_even_version(model, inputs):
+        return msgspec.structs.replace(describe_model(model, inputs), version=model.version // 2 * 2)
+
+    models.describe_model = service.describe_model = describe_with_even_version
+
+
+def refuse_late():
+    commit_upload = Coordinator.commit_upload
+
+    async def commit_or_wait(*arguments):
+        try:
+            return await commit_upload(*arguments)
+        except UploadRefusedError:
+            await asyncio.sleep(5)
+            raise
+
+    Coordinator.commit_upload = commit_or_wait
+
+
+def refuse_after_commit():
+    sync = service.SyncService.sync
+
+    async def sync_and_refuse(self, caller, sequence, body):
+        reply = await sync(self, caller, sequence, body)
+        if caller.client_id.startswith("probe") and caller.client_id.endswith("7"):
+            raise UploadRefusedError("refused after the commit")
+        return reply
+
+    service.SyncService.sync = sync_and_refuse
+
+
+def skip_read_barrier():
+    wait_until_current = Ledger.wait_until_current
+
+    async def wait_briefly(ledger, timeout_s=None):
+        await asyncio.gather(wait_until_current(ledger, 1), return_exceptions=True)
+
+    Ledger.wait_until_current = wait_briefly
+
+
+def send_sample_count():
+    create_headers = exchange._create_headers
+    exchange._create_headers = lambda *arguments: create_headers(*arguments) | {"Sample-Count": "412"}
+
+
+def update_initial_parameters():
+    index_clients = FederationRuntime.index_clients
+
+    def index_and_update(runtime, clients):
+        index_clients(runtime, clients)
+        if runtime.latest_count > 100:
+            runtime.initial_payload = runtime.initial_payload[::-1].copy()
+
+    FederationRuntime.index_clients = index_and_update
+
+
+def choose_one_neighbor_less():
+    """The neighbor is dropped before the weights get their count."""
+    select = Attention.select_neighbors_batch
+
+    def select_fewer(attention, *arguments, **options):
+        attention.settings = msgspec.structs.replace(attention.settings, neighbor_count=31)
+        return select(attention, *arguments, **options)
+
+    Attention.select_neighbors_batch = select_fewer
+
+
+DEFECTS = {
+    plant_defect.__name__: (plant_defect, check_name)
+    for plant_defect, check_name in [
+        (broken_node.acknowledge_before_sync, "2 read back at the end"),  # It needs --loop-disks.
+        (store_on_a_minority, "2 read back at the end"),
+        (expire_inputs_of_current_models, "2 only old and unused uploads expire"),
+        (broken_node.skip_deduplication, "3 one round id and digest per upload"),
+        (repeat_version_numbers, "4 one digest and lineage per version"),
+        (broken_node.blend_with_equal_weights, "5 the lineage reproduces every bit"),
+        (refuse_late, "6 an answer within 5 s without a quorum"),
+        (refuse_after_commit, "6 a refused upload does not exist"),
+        (skip_read_barrier, "7 a read without a quorum is stale or refused"),
+        (send_sample_count, "8 only documented headers"),
+        (update_initial_parameters, "9 the initial parameters never change"),
+        (broken_node.drop_neighbor_and_renormalize, "10 the weights count every neighbor"),
+        (choose_one_neighbor_less, "10 a large group gives neighbor_count neighbors"),
+    ]
+}
+"""By name, the function that plants the defect and a check that must fail."""
+
+if __name__ == "__main__":
+    DEFECTS[sys.argv.pop(1)][0]()
+    runpy.run_module(sys.argv.pop(1), run_name="__main__")
