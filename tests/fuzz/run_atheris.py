@@ -3,20 +3,26 @@
 Usage: pip install atheris; python -m tests.fuzz.run_atheris TARGET CORPUS_DIRECTORY DURATION_S
 """
 
+import importlib.util
+import re
 import sys
 from pathlib import Path
 
 import atheris
 import structlog
 
+KERNEL_PATTERN = re.compile(r"^(from numba|import numba|@\w*kernel)", re.MULTILINE)
+
+
+def list_kernel_modules():
+    """Return the modules with numba kernels. numba cannot compile instrumented bytecode."""
+    root = Path(importlib.util.find_spec("fedkin").origin).parents[1]
+    paths = [path for path in root.glob("fedkin/**/*.py") if KERNEL_PATTERN.search(path.read_text("utf-8"))]
+    return [".".join(path.relative_to(root).with_suffix("").parts) for path in paths]
+
 
 def main(target_name, corpus_directory, duration_s):
-    # Numba cannot compile instrumented bytecode, so the attention package is imported in between.
-    with atheris.instrument_imports(include=["fedkin"]):
-        import fedkin.protocol.schema
-    import fedkin.attention.blend  # noqa: F401
-
-    with atheris.instrument_imports(include=["fedkin"]):
+    with atheris.instrument_imports(include=["fedkin"], exclude=list_kernel_modules()):
         from tests.fuzz.targets import TARGETS
 
     structlog.configure(logger_factory=structlog.ReturnLoggerFactory())
