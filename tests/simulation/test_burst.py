@@ -124,6 +124,23 @@ def test_checker_reports_each_kind_of_wrong_answer(encoding):
     assert "wrong digest" in list_violations(lineage=old_lineage)
 
 
+@pytest.mark.parametrize(("sole_input_version", "violation_count"), [(1, 0), (3, 1)])
+def test_checker_requires_a_neighbor_only_after_a_version_that_had_one(sole_input_version, violation_count):
+    """A read of version 1 can be answered after the concurrent sync that built version 2."""
+    fleet = SyntheticFleet(Workload(client_count=3, parameter_count=100))
+    fleet.groups[:] = 0
+    checker = AnswerChecker(fleet)
+    for version, weights in [(2, add_neighbor_count([0.5, 0.5])), (sole_input_version, [1.0])]:
+        payloads = [fleet.generate_payload(1 + index, version) for index in range(len(weights))]
+        lineage = [
+            LineageEntry(get_client_id(1 + index), version, 9, compute_digest(payloads[index]), weight)
+            for index, weight in enumerate(weights)
+        ]
+        parameters = fleet.schema.decode(blend_parameters(fleet.schema, payloads, weights))
+        checker.check_model("store-1", Model(parameters, version, "a", False, lineage, 0.0, None), 1)
+    assert ["lacks a chosen neighbor" in each for each in checker.violations] == [True] * violation_count
+
+
 def test_burst_completes_over_tls_and_slow_links_with_a_node_killed(tmp_path):
     options = ["--nodes=3", "--tls", "--fault=kill", "--slow-link-share=0.3", "--json", tmp_path / "report"]
     process = run_bench("burst", *SMALL_LOAD, *options)

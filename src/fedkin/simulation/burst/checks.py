@@ -23,7 +23,7 @@ class AnswerChecker:
         self.violations: list[str] = []
         self._fleet = fleet
         self._versions: dict[str, int] = {}
-        self._ids_with_alike_client: set[str] = set()
+        self._first_versions_with_alike_neighbor: dict[str, float] = {}
         self._round_ids: dict[tuple[str, int], int] = {}
         self._digests: dict[tuple[str, int], str] = {}
 
@@ -40,10 +40,15 @@ class AnswerChecker:
             self.violations.append(f"{subject} has two digests")
         if model.version == 0:
             return
-        if not has_all_neighbors(model.lineage, has_alike_client=client_id in self._ids_with_alike_client):
-            self.violations.append(f"{subject} lacks a chosen neighbor, or is from a release before 0.3.0")
+        # The answers to concurrent requests arrive in any order, so an older version can follow a newer one.
+        first_version = self._first_versions_with_alike_neighbor.get(client_id, math.inf)
+        if not has_all_neighbors(model.lineage, has_alike_client=model.version >= first_version):
+            self.violations.append(
+                f"{subject} lacks a chosen neighbor, or is from a release before 0.3.0: "
+                f"it has {len(model.lineage)} inputs"
+            )
         if self._has_alike_neighbor(model):
-            self._ids_with_alike_client.add(client_id)
+            self._first_versions_with_alike_neighbor[client_id] = min(first_version, model.version)
         if not math.isclose(total := sum(entry.weight for entry in model.lineage), 1, abs_tol=1e-5):
             self.violations.append(f"{subject} has weights that sum to {total:.7g}")
         elif model.lineage[0].client_id != client_id:
