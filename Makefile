@@ -1,10 +1,10 @@
 # Every target sets up what it needs inside this directory: .venv, and .tools for programs that PATH lacks.
 
 PYTHON ?= python3
-# One more worker than cores, because cluster tests often wait.
-PYTEST_ARGS ?= -n $(shell expr $$(env -u OMP_NUM_THREADS nproc) + 1) --maxprocesses 12 --dist worksteal
+# One more worker than cores, because cluster tests often wait. Beyond 20, the longest tests set the time.
+PYTEST_ARGS ?= -n $(shell expr $$(env -u OMP_NUM_THREADS nproc) + 1) --maxprocesses 20 --dist worksteal
 INSTALLED := .venv/installed
-# uv is used if it is installed, since it takes a fifth of pip's time.
+# uv is used if it is installed, since it takes a tenth of pip's time.
 INSTALL := $(if $(shell command -v uv),uv pip install --python .venv,.venv/bin/pip install --no-compile)
 
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/etcd/usr/bin:$(PATH)
