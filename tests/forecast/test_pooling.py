@@ -11,10 +11,17 @@ from hypothesis import strategies as st
 
 from fedkin.forecast.accuracy import compute_wape
 from fedkin.forecast.catalog import Catalog
+from fedkin.forecast.distance_noise import write_distance_noise
 from fedkin.forecast.features import FeatureTable
 from fedkin.forecast.history import SalesHistory
 from fedkin.forecast.lead_time import forecast_lead_time_demand
-from fedkin.forecast.model import create_initial_parameters, forecast_demand
+from fedkin.forecast.model import (
+    CALENDAR_NAME,
+    INTERACTION_COLUMNS,
+    INTERACTION_NAME,
+    create_initial_parameters,
+    forecast_demand,
+)
 from fedkin.forecast.pooling.tables import (
     LAUNCH_COURSE_NAME,
     PRODUCT_SEASONS_NAME,
@@ -28,6 +35,7 @@ from fedkin.forecast.pooling.upload import write_evidence
 from fedkin.forecast.sales import read_sales
 from fedkin.forecast.sharing import MIN_DATE_AGE_DAYS
 from fedkin.forecast.training import train_model
+from fedkin.simulation.evaluation.aggregator import ServerAggregator
 from fedkin.simulation.evaluation.encoded_aggregator import EncodedAggregator
 from fedkin.simulation.evaluation.runner import run_rounds
 from fedkin.simulation.evaluation.task import Fleet
@@ -232,17 +240,22 @@ def test_gaps_launches_and_extreme_sales_give_finite_tables_and_forecasts(period
 
 
 @functools.cache
-def train_seasonal_chain():
-    """Return a run with the encoding int8, in which a third of the stores are new."""
+def create_seasonal_chain():
+    """Return store indexes and stores, of which a third are new."""
     indexes = [*(index for index in range(26) if not is_new_store(index)), *range(19, 260, 20)]
-    stores = [generate_seasonal_store(0, index, np.datetime64("2026-01-05")) for index in indexes]
+    return indexes, [generate_seasonal_store(0, index, np.datetime64("2026-01-05")) for index in indexes]
+
+
+def create_seasonal_fleet(prefixes="demand"):
+    stores = create_seasonal_chain()[1]
     initial = create_initial_parameters(PRODUCT_COUNT, product_capacity=PRODUCT_COUNT)
-    aggregator = EncodedAggregator(Fleet(StoreTask(len(stores), stores.__getitem__, initial, 0), 0, 10))
-    return indexes, stores, aggregator, run_rounds(aggregator).client_errors
+    initial = {name: tensor for name, tensor in initial.items() if name.startswith(prefixes)}
+    return Fleet(StoreTask(len(stores), stores.__getitem__, initial, 0), 0, 10)
 
 
 def test_new_stores_learn_from_mature_stores_of_their_type():
-    indexes, stores, aggregator, errors = train_seasonal_chain()
+    (indexes, stores), aggregator = create_seasonal_chain(), EncodedAggregator(create_seasonal_fleet())
+    errors = run_rounds(aggregator).client_errors
     is_new = np.array(list(map(is_new_store, indexes)))
     types = np.array([get_season_type(index).name for index in indexes])
     records = {record.inputs[0]: record for record in aggregator.history if is_new[record.inputs[0]]}
@@ -256,3 +269,28 @@ def test_new_stores_learn_from_mature_stores_of_their_type():
     assert weights[1] > 0.4 * weights[0] and weights[2] > 0.7 * weights[1]
     initial = aggregator.fleet.task.initial_parameters
     assert errors[is_new].mean() < 0.8 * np.mean([stores[index].compute_error(initial) for index in records])
+
+
+def test_new_stores_learn_from_mature_stores_in_a_0_2_0_federation():
+    aggregator = ServerAggregator(create_seasonal_fleet(("demand1", "demand2")))
+    for round_index in range(aggregator.fleet.round_count):
+        aggregator.run_round(round_index)
+    is_new = np.array(list(map(is_new_store, create_seasonal_chain()[0])))
+    records = {record.inputs[0]: record for record in aggregator.history if is_new[record.inputs[0]]}
+    assert np.mean([record.weights @ ~is_new[record.inputs] for record in records.values()]) > 0.1
+    dates = aggregator.models[:, aggregator.columns[CALENDAR_NAME]]
+    mature_dates = dates[~is_new].mean(axis=0)
+    assert (dates[is_new] @ mature_dates > 0.7 * mature_dates @ mature_dates).all()
+
+
+def test_upload_to_a_0_2_0_federation_has_noise_that_holds_no_sales_and_changes_no_forecast():
+    initial = {name: tensor for name, tensor in INITIAL_PARAMETERS.items() if "demand3" not in name}
+    tables = [FeatureTable(create_history(np.full((28, 8), 50), seed)) for seed in (0, 1)]
+    uploads = [train_model(initial, table, seed=0, secret=SECRET) for table in tables]
+    unused = [np.delete(upload[INTERACTION_NAME], INTERACTION_COLUMNS, axis=1) for upload in uploads]
+    np.testing.assert_array_equal(*unused)
+    other_noise = write_distance_noise(uploads[0], bytes([1]) * 32)
+    assert np.linalg.norm(other_noise[INTERACTION_NAME] - uploads[0][INTERACTION_NAME]) > 0.3
+    np.testing.assert_array_equal(
+        *(forecast_demand(each, tables[0], 7) for each in (uploads[0], other_noise))
+    )

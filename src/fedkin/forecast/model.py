@@ -50,7 +50,7 @@ _CORRECTION_EXAMPLE_COUNT = 4096
 _MAX_LOG_RATIO = 6.0
 # An embedding modifies the effects of price, promotion and weekday, as far as the product's own sales leave
 # them undetermined. These are their columns in the interaction, and the scales of their inputs.
-_INTERACTION_COLUMNS = np.r_[
+INTERACTION_COLUMNS = np.r_[
     INPUT_SLICES["undetermined_price"],
     INPUT_SLICES["undetermined_promotion"],
     INPUT_SLICES["undetermined_weekday"],
@@ -174,7 +174,7 @@ def compute_log_ratios(
     hidden = jax.nn.relu(hidden_inputs @ jnp.vstack([tensors[name] for name in FIRST_HIDDEN_NAMES]))
     log_ratios = jax.nn.relu(hidden @ tensors[SECOND_HIDDEN_NAME]) @ tensors[OUTPUT_NAME]
     log_ratios += features @ jnp.concatenate([tensors[name] for name in LINEAR_NAMES])
-    product_effects = embeddings @ tensors[INTERACTION_NAME][:, _INTERACTION_COLUMNS] * _INTERACTION_SCALES
+    product_effects = embeddings @ tensors[INTERACTION_NAME][:, INTERACTION_COLUMNS] * _INTERACTION_SCALES
     log_ratios += (product_effects * features[:, INPUT_SLICES["product_remainders"]]).sum(axis=1)
     events = jnp.asarray(tensors[EVENTS_NAME])[examples.event_indexes]
     dates = (events * (examples.event_indexes > 0)).sum(axis=1)

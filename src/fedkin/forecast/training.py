@@ -13,6 +13,7 @@ import numpy as np
 import optax
 from numpy.typing import NDArray
 
+from fedkin.forecast.distance_noise import write_distance_noise
 from fedkin.forecast.features import Examples, FeatureTable
 from fedkin.forecast.history import Floats, Indexes
 from fedkin.forecast.inputs import BASE_INPUT_COUNT
@@ -142,6 +143,8 @@ def train_model(
     share = 1 if is_untrained(parameters) else min(1, table.history.trading_day_count / _FULL_STEP_DAYS)
     changes = {name: share * (np.asarray(tensor) - start[name]) for name, tensor in trained.items()}
     result = parameters | {name: start[name] + change for name, change in changes.items()}
+    if not has_all_tables:
+        result = write_distance_noise(result, secret)
     return write_evidence(result, table, full_table, secret, shared_columns)
 
 
