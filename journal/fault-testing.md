@@ -263,7 +263,8 @@ TLS settings of the library for which it connects. A second process would have s
 
 **One pause of a client's process delayed its hedge by seconds** (6). Four times a timer's lateness counted as the node's response time, the largest
 value stayed for the whole call, and three waits in a row each added it twice. A stall of 0.35 s thus kept clients on an isolated node for 5 s. Only
-the last timer counts now, and a node's prompt acceptance replaces the response time of the node before it.
+the last timer counts now, and a node's prompt acceptance replaces the response time of the node before it. A stall before the acceptance still looks like a
+slow node, and gave syncs of 2.2 to 2.4 s. So the two waits of the search now add the response time once, which is already the longest seen.
 
 **A backoff, a lost response and a paused node added up** (1). The backoff of 2 s left 1 s for anything else. It is 1 s now, and grows only from 15 s on, so
 it is as before at 30 s. Probes went to 1, 1 and 3 nodes, half a second apart. With 1 and 3 the second batch passes any minority of nine, and nodes that

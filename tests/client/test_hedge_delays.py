@@ -2,8 +2,10 @@
 
 import asyncio
 import time
+from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
+from faults.checker import SYNC_TARGET_S
 from fedkin.client.http import monitor
 from fedkin.client.http.attempt import Attempt, Request
 from fedkin.client.http.endpoints import Endpoint
@@ -44,3 +46,26 @@ async def test_second_batch_of_probes_passes_a_minority_of_nine_and_the_silent_n
     result = await monitor.compare_endpoints(None, Attempt(endpoints[0], Request("PUT", "/")), endpoints[1:])
     assert (result, probed_endpoints) == ((None, endpoints[4]), endpoints[:5])
     assert [endpoint for endpoint in endpoints if endpoint.avoid_until] == endpoints[1:4]
+
+
+async def test_pause_before_the_acceptance_leaves_time_for_two_batches_within_the_sync_target(monkeypatch):
+    attempt = Attempt(Endpoint("http://node"), Request("PUT", "/"), is_accepted=True, node_delay_s=0.3)
+    attempt.started_at = attempt.progressed_at - attempt.node_delay_s
+    clock = SimpleNamespace(now=attempt.node_delay_s + monitor.get_probe_delay_s(attempt, 0))
+    alternatives = [Endpoint("http://silent"), Endpoint("http://ready")]
+
+    async def probe_endpoint(pool, endpoint):
+        return endpoint is alternatives[1] or await asyncio.Future()
+
+    async def wait_for_tasks(tasks, timeout, return_when=None):
+        await asyncio.sleep(0)
+        done = {task for task in tasks if task.done()}
+        clock.now += 0 if done else timeout + 1e-9
+        return done, None
+
+    fields = {"create_task": asyncio.create_task, "FIRST_COMPLETED": None}
+    monkeypatch.setattr(monitor, "asyncio", SimpleNamespace(wait=wait_for_tasks, **fields))
+    monkeypatch.setattr(monitor, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    monkeypatch.setattr(monitor, "probe_endpoint", probe_endpoint)
+    result = await monitor._find_better_endpoint(None, attempt, alternatives, asyncio.Future())
+    assert result is alternatives[1] and clock.now < SYNC_TARGET_S

@@ -99,7 +99,7 @@ async def _find_better_endpoint(
 
     While any probe is unanswered, unready endpoints join a later batch again.
     """
-    load_delay_s = 2 * attempt.response_time_s
+    load_delay_s = attempt.response_time_s
     await asyncio.wait([own_probe], timeout=PROBE_MARGIN_S + load_delay_s)
     queue = collections.deque(alternatives)
     probes: dict[asyncio.Task[bool | None], tuple[Endpoint, float]] = {}
