@@ -82,15 +82,19 @@ def measure_flower(
 def measure_fedkin(
     node_count: int, encoding: str, client_count: int, parameter_count: int, repeat_count: int
 ) -> list[tuple]:
-    """The same figures for passes in which every client syncs once, after as many warm-up passes."""
+    """The same figures for passes in which every client syncs four times, after as many warm-up passes.
+
+    Flower has all clients in one round. The generator needs this concurrency to fill fedkin's rounds too.
+    """
     with tempfile.NamedTemporaryFile() as file:
         options = {
             "--nodes": node_count,
             "--encoding": encoding,
             "--clients": client_count,
             "--parameters": parameter_count,
-            "--syncs": client_count,
-            "--concurrency": 32 * node_count,
+            "--syncs": 4 * client_count,
+            "--concurrency": min(128 * node_count, client_count),
+            "--processes": 8,
             "--repeats": WARM_UP_ROUND_COUNT - 1 + repeat_count,
             "--json": file.name,
         }
