@@ -1,8 +1,8 @@
 """Offers a multiple of a cluster's capacity for a minute, with a TLS handshake for each attempt.
 
-All nodes share the first core, and the generators get the others. After the overload a light load goes on
-until the backlog has ended. Goodput is also given per second of the nodes' CPU time, which is steadier on a
-shared machine.
+All nodes share the first core, and the generators get the others. The peak is the best of three closed loops.
+After the overload a light load goes on until the backlog has ended, and then the best loop runs again,
+which shows a drift of the machine. Goodput is also given per second of the nodes' CPU time.
 
     python benchmarks/overload.py --factor 5
 """
@@ -27,8 +27,9 @@ from fedkin.protocol.schema import Schema
 from fedkin.testing import LocalCluster
 
 CLIENT_COUNT = 2000
-PEAK_CONCURRENCY = 120
-PEAK_DURATION_S = 15.0
+SETTLING_TIME_S = 3.0
+PEAK_CONCURRENCIES = (36, 120, 300)
+PEAK_DURATION_S = 10.0
 LIGHT_LOAD_FACTOR = 0.1
 RECOVERY_WINDOW_S = 8.0
 RECOVERED_LATENCY_S = 1.0
@@ -118,7 +119,7 @@ def main(factor: float, node_count: int, parameter_count: int, duration_s: float
             end_time = time.time() + phase_s
             jobs = [(clients[index::count], parameter_count, *arguments, end_time) for index in range(count)]
             results = pool.starmap_async(run_generator, jobs, chunksize=1)
-            time.sleep(2)  # The queues fill.
+            time.sleep(SETTLING_TIME_S)  # The queues fill.
             start_time, start_cpu_s = time.time(), get_cpu_s(cluster)
             time.sleep(end_time - start_time)
             cpu_s = get_cpu_s(cluster) - start_cpu_s
@@ -128,12 +129,15 @@ def main(factor: float, node_count: int, parameter_count: int, duration_s: float
             print(f"{name}: {rate_per_s:.0f} syncs/s, {done / cpu_s:.0f} per CPU second", flush=True)
             return samples, end_time, rate_per_s, done / cpu_s
 
-        run_phase("warm-up", PEAK_DURATION_S, "run_closed_loop", PEAK_CONCURRENCY // count)
-        _, _, peak, peak_per_cpu_s = run_phase(
-            "peak", PEAK_DURATION_S, "run_closed_loop", PEAK_CONCURRENCY // count
-        )
+        def measure_peak(name: str, concurrency: int) -> tuple[float, float, int]:
+            arguments = PEAK_DURATION_S, "run_closed_loop", concurrency // count
+            return *run_phase(f"{name}, {concurrency} clients", *arguments)[2:], concurrency
+
+        measure_peak("warm-up", PEAK_CONCURRENCIES[1])
+        peak, peak_per_cpu_s, concurrency = max(measure_peak("before", each) for each in PEAK_CONCURRENCIES)
         rates = factor * peak / count, LIGHT_LOAD_FACTOR * peak / count
         samples, end_time, goodput, per_cpu_s = run_phase("overload", duration_s, "run_open_loop", *rates)
+        measure_peak("after", concurrency)
     backlog = [sample for sample in samples if sample.start_time < end_time]
     backlog_end = max(sample.end_time for sample in backlog)
     slow_starts = [

@@ -24,6 +24,7 @@ from fedkin.cluster.network.libssl import (
 )
 from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S
 from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
+from fedkin.server.timeouts import FAILURE_TIMEOUT_S, MAX_QUEUE_DELAY_S
 
 BUFFER_BYTES = 2**16
 """Limits a request's head, and the bytes of one system call under TLS."""
@@ -46,7 +47,7 @@ CONNECTION_DTYPE = np.dtype(
 )
 THREAD_DTYPE = np.dtype(
     [(name, "i8") for name in ("epoll", "listener", "channel", "context", "is_declining", "declined_count")]
-    + [("timeout_s", "f8")]
+    + [(name, "f8") for name in ("timeout_s", "resumed_at", "overloaded_until")]
 )
 
 # Linux's and OpenSSL's constants, as plain integers.
@@ -54,7 +55,7 @@ _EPOLL_CTL_ADD, _EPOLL_CTL_DEL, _LISTENER_KEY, _CHANNEL_KEY = 1, 2, -1, -2
 _ACCEPT_FLAGS = int(socket.SOCK_NONBLOCK | socket.SOCK_CLOEXEC)
 _MSG_TRUNC, _MSG_WAITALL, _SHUT_WR = int(socket.MSG_TRUNC), int(socket.MSG_WAITALL), int(socket.SHUT_WR)
 _USER_CANCELED_ALERT = np.array([21, 3, 3, 0, 2, 2, 90], np.uint8)  # RFC 8446: a record with a fatal alert.
-_TLS_HANDSHAKE_TYPE, _CR, _LF = 22, 13, 10
+_TLS_HANDSHAKE_TYPE, _CR, _LF, _TCP_ESTABLISHED, _MSG_MORE = 22, 13, 10, 1, int(socket.MSG_MORE)
 
 _int: Any = types.intc
 _word: Any = types.intp
@@ -65,6 +66,7 @@ _close = import_function("close", _int(_int))
 _epoll_ctl = import_function("epoll_ctl", _int(_int, _int, _int, _word))
 _epoll_wait = import_function("epoll_wait", _int(_int, _word, _int, _int))
 _get_errno_address = import_function("__errno_location", _pointer(_int)())
+_getsockopt = import_function("getsockopt", _int(_int, _int, _int, _word, _word))
 _recv = import_function("recv", _word(_int, _word, _word, _int))
 _send = import_function("send", _word(_int, _word, _word, _int))
 _shutdown = import_function("shutdown", _int(_int, _int))
@@ -135,16 +137,39 @@ def _select_index(commands: Any) -> int:
 
 
 @numba.njit()
-def _accept_connection(thread: Any, connections: Any, commands: Any, descriptor: int) -> None:
-    index = -1 if thread.is_declining else _select_index(commands)
+def _should_decline(thread: Any, waited_s: float) -> bool:
+    """A burst may wait in the accept queue, but once that wait is too long it is kept short.
+
+    Clients that wait there try other nodes too, which multiplies the handshakes. A pause does not count.
+    """
+    now = _get_time()
+    max_wait_s = HEARTBEAT_INTERVAL_S if now < thread.overloaded_until else MAX_QUEUE_DELAY_S
+    if min(waited_s, now - thread.resumed_at) > max_wait_s:
+        thread.overloaded_until = now + MAX_QUEUE_DELAY_S
+        return True
+    return bool(thread.is_declining)
+
+
+@numba.njit()
+def _accept_connection(thread: Any, connections: Any, commands: Any, descriptor: int) -> bool:
+    """Return False if it is closed at once."""
+    info, size = np.zeros(14, np.uint32), np.full(1, 56, np.uint32)  # `tcp_info` up to `tcpi_last_data_recv`.
+    _getsockopt(descriptor, socket.IPPROTO_TCP, socket.TCP_INFO, info.ctypes.data, size.ctypes.data)
+    if thread.context and info.view(np.uint8)[0] != _TCP_ESTABLISHED:  # The client has left.
+        _close(descriptor)
+        return False
+    index = -1 if thread.context and _should_decline(thread, info[-1] / 1000) else _select_index(commands)
     if index < 0:
         _recv(descriptor, 0, BUFFER_BYTES, _MSG_TRUNC)  # Closing with unread data would reset the connection.
         _send(
-            descriptor, _USER_CANCELED_ALERT.ctypes.data, len(_USER_CANCELED_ALERT) * (thread.context != 0), 0
+            descriptor,
+            _USER_CANCELED_ALERT.ctypes.data,
+            len(_USER_CANCELED_ALERT) * (thread.context != 0),
+            _MSG_MORE,
         )
         _close(descriptor)
         thread.declined_count += 1
-        return
+        return False
     connection, command = connections[index], commands[index]
     if command.state != CLOSED:
         _close_connection(thread, connection, command)
@@ -157,6 +182,7 @@ def _accept_connection(thread: Any, connections: Any, commands: Any, descriptor:
     connection.descriptor, connection.sent_bytes, command.index = descriptor, 0, index
     _start_waiting(thread, connection, command, READING_HEAD)
     _watch_descriptor(thread, descriptor, select.EPOLLIN | select.EPOLLOUT | select.EPOLLET, index)
+    return True
 
 
 @numba.njit()
@@ -257,24 +283,28 @@ def serve_connections(threads: Any, heads: Any) -> None:
     thread, event, incoming, scan_time = threads[0], np.zeros(4, np.int32), commands.copy(), 0.0
     _watch_descriptor(thread, thread.channel, select.EPOLLIN, _CHANNEL_KEY)
     while True:
+        # One event at a time, so that none refers to a connection that an earlier one has replaced.
+        event_count = _epoll_wait(thread.epoll, event.ctypes.data, 1, int(1000 * HEARTBEAT_INTERVAL_S))
         now = _get_time()
+        if now > scan_time + FAILURE_TIMEOUT_S:
+            thread.resumed_at = now
         if now > scan_time:
             scan_time = now + HEARTBEAT_INTERVAL_S
             _watch_descriptor(thread, thread.listener, select.EPOLLIN | select.EPOLLEXCLUSIVE, _LISTENER_KEY)
             for index, command in enumerate(commands):
                 if command.state != CLOSED and command.deadline < now:
                     _advance_connection(thread, connections[index], command, heads[index], 0)
-        # One event at a time, so that none refers to a connection that an earlier one has replaced.
-        if _epoll_wait(thread.epoll, event.ctypes.data, 1, int(1000 * HEARTBEAT_INTERVAL_S)) <= 0:
+        if event_count <= 0:
             continue
         events, index = event[0], event[2]
         if index == _LISTENER_KEY:
             # The kernel wakes the thread that registered first, so registering again makes them take turns.
             _epoll_ctl(thread.epoll, _EPOLL_CTL_DEL, thread.listener, 0)
-            descriptor = _accept(thread.listener, 0, 0, _ACCEPT_FLAGS)
-            if descriptor >= 0:
-                _accept_connection(thread, connections, commands, descriptor)
-            elif _get_errno_address()[0] not in (errno.EAGAIN, errno.ECONNABORTED):
+            for _ in range(64):  # Declining is so cheap that an event for each would double its cost.
+                descriptor = _accept(thread.listener, 0, 0, _ACCEPT_FLAGS)
+                if descriptor < 0 or _accept_connection(thread, connections, commands, descriptor):
+                    break
+            if descriptor < 0 and _get_errno_address()[0] not in (errno.EAGAIN, errno.ECONNABORTED):
                 continue  # An error such as EMFILE would repeat at once, so the next scan registers it.
             _watch_descriptor(thread, thread.listener, select.EPOLLIN | select.EPOLLEXCLUSIVE, index)
         elif index != _CHANNEL_KEY:
