@@ -78,13 +78,16 @@ def test_reads_leave_room_for_uploads(size_bytes, max_request_count, are_respons
         admission.admit(index, "upload", size_bytes)
 
 
-@pytest.mark.parametrize(("rate_per_s", "expected_count"), [(2, 32), (30, 90), (500, 256)])
-def test_upload_queue_holds_what_the_node_completes_in_time(clock, rate_per_s, expected_count):
+@pytest.mark.parametrize(
+    ("kind", "rate_per_s", "expected_count"),
+    [("upload", 2, 32), ("upload", 30, 90), ("upload", 500, 256), ("read", 60, 60), ("read", 500, 256)],
+)
+def test_queue_holds_what_the_node_completes_in_time(clock, kind, rate_per_s, expected_count):
     admission, reservations = Admission(1024 * MIB, 1000.0, MAX_REQUEST_COUNT), []
     for _ in range(1000):
         with contextlib.suppress(OverloadedError):
             while True:
-                reservations.append(admission.admit(None, "upload", 0))
+                reservations.append(admission.admit(None, kind, 0))
         clock.now += 1 / rate_per_s
         admission.release(reservations.pop(0))
     assert len(reservations) + 1 == pytest.approx(expected_count, abs=1)

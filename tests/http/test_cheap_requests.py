@@ -2,17 +2,29 @@
 
 import random
 import socket
+import sys
+import time
 
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedkin.server.http.steering import choose_redirect_target
+from fedkin.server.timeouts import MAX_RETRY_QUEUE_DELAY_S
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
-from tests.http.raw_client import RawClient, create_body, create_parameters, read_response
+from tests.http.raw_client import RawClient, create_body, create_parameters, read_metrics, read_response
 
 BODY = create_body(1.0)
+NODE_WITH_ENDLESS_READS = """
+import asyncio
+from fedkin.cli import main
+from fedkin.server.kernels import compile_kernels
+compile_kernels()
+from fedkin.server.sync.coordinator import Coordinator
+Coordinator.blend_model = lambda *arguments: asyncio.sleep(3600)
+main()
+"""
 
 
 def test_model_is_not_sent_while_its_entity_tag_is_current(client):
@@ -47,6 +59,23 @@ def test_retry_that_names_its_digest_is_answered_before_its_body(cluster, client
     cluster.admin.revoke_client("chain", client.client_id)
     for path in ("/uploads/1", "/uploads/1?return=model"):
         send_head(path, receipt["digest"]).assert_error(401, "authentication_failed")
+
+
+def test_retry_that_names_its_digest_does_not_join_a_long_queue_of_reads():
+    with LocalCluster(1, node_command=[sys.executable, "-c", NODE_WITH_ENDLESS_READS]) as node:
+        node.create_federation("chain", create_parameters())
+        client = RawClient.enroll(node, "chain")
+        receipt = client.send("PUT", "/uploads/1", BODY).json
+        with client.connect() as connection:
+            connection.sendall(client.create_head("GET", "/model", {}))
+            wait_until(lambda: read_metrics(node)["fedkin_admitted_requests"] == 1, "the read is admitted")
+            time.sleep(MAX_RETRY_QUEUE_DELAY_S)
+            response = client.send(
+                "PUT", "/uploads/1?return=model", BODY, {"Fedkin-Digest": receipt["digest"]}
+            )
+        node.kill_node(0)
+    response.assert_error(504, "model_pending", "read its model")
+    assert response.json["receipt"] == receipt
 
 
 def test_daily_quota_counts_only_stored_uploads():

@@ -5,6 +5,8 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from fedkin.client.http.call import STALL_TIMEOUT_S
+from fedkin.client.http.monitor import ACCEPT_TIMEOUT_S
+from fedkin.client.http.race import HANDSHAKE_ALLOWANCE_S, RACE_DELAYS_S
 from fedkin.client.http.transport import DEFAULT_TIMEOUT_S
 from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S, RECONNECT_TICK_COUNT
 from fedkin.ledger.ledger import READ_TIMEOUT_S
@@ -21,6 +23,8 @@ VALUES = {name: value for name, value in vars(timeouts).items() if name.endswith
     "MAX_ATTEMPT_AGE_S": MAX_ATTEMPT_AGE_S,
     "MAX_TRANSFER_TIME_S": max(MAX_PAYLOAD_BYTES, MAX_ROUND_BYTES) / timeouts.SLOWEST_BYTES_PER_S,
     "CLIENT_STALL_TIMEOUT_S": STALL_TIMEOUT_S,
+    "CLIENT_RACE_DELAY_S": RACE_DELAYS_S[0] + HANDSHAKE_ALLOWANCE_S,
+    "CLIENT_ACCEPT_TIMEOUT_S": ACCEPT_TIMEOUT_S,
     "CLIENT_TIMEOUT_S": DEFAULT_TIMEOUT_S,
 }
 # By reason, waits in sequence and the timeout that must be longer than their sum.
@@ -57,6 +61,8 @@ ORDERS = {
         ["TRANSFER_TIMEOUT_S", "MAX_TRANSFER_TIME_S", "COMMIT_TIMEOUT_S"],
         "MAX_ATTEMPT_AGE_S",
     ),
+    "a client does not repeat a queued read": (["MAX_READ_QUEUE_DELAY_S"], "CLIENT_ACCEPT_TIMEOUT_S"),
+    "a client does not race a queued retry": (["MAX_RETRY_QUEUE_DELAY_S"], "CLIENT_RACE_DELAY_S"),
     "a client waits for a refusal": (["REFUSAL_TIMEOUT_S"], "CLIENT_STALL_TIMEOUT_S"),
     "a client waits for a slow blend": (["BLEND_TIMEOUT_S"], "CLIENT_STALL_TIMEOUT_S"),
     "a stalled body gives way before its client gives up": (["SLOW_BODY_DELAY_S"], "CLIENT_STALL_TIMEOUT_S"),

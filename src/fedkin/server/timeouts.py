@@ -28,6 +28,10 @@ BLEND_TIMEOUT_S = UPLOAD_TIMEOUT_S * 2
 """For the holders to blend a round, whose inputs may all be on a slow disk."""
 MAX_QUEUE_DELAY_S = UPLOAD_TIMEOUT_S - 2 * FAILURE_TIMEOUT_S
 """A slow node takes fewer requests, since an upload that waits until its deadline has wasted its body."""
+MAX_READ_QUEUE_DELAY_S = FAILURE_TIMEOUT_S * 2
+"""Nothing shows a client that its read is admitted, so behind a load balancer it would soon repeat it."""
+MAX_RETRY_QUEUE_DELAY_S = HEARTBEAT_INTERVAL_S * 3
+"""Nor does a confirmed retry get `100 Continue`, so its client would soon have all nodes blend its model."""
 SLOW_BODY_DELAY_S = FAILURE_TIMEOUT_S * 2
 """A body that is unfinished after this time comes over a slow link, and may be evicted for a faster one."""
 DRAIN_BODY_TIMEOUT_S = REFUSAL_TIMEOUT_S * 3

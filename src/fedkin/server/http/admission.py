@@ -13,7 +13,7 @@ from typing import Literal
 
 from fedkin.protocol.errors import OverloadedError, RateLimitedError
 from fedkin.server.http.retry_schedule import RetrySchedule
-from fedkin.server.timeouts import MAX_QUEUE_DELAY_S, SLOW_BODY_DELAY_S
+from fedkin.server.timeouts import MAX_QUEUE_DELAY_S, MAX_READ_QUEUE_DELAY_S, SLOW_BODY_DELAY_S
 
 RequestKind = Literal["upload", "read", "query"]
 """An upload has a body, a read returns parameters, and a query does neither."""
@@ -109,9 +109,9 @@ class Admission:
         }
         self._retry_schedules = {kind: RetrySchedule() for kind in MAX_PROCESSING_COUNTS}
 
-    def get_queue_delay_s(self) -> float:
-        """Estimate the time that an upload spends in processing, from the median age of those that are."""
-        start_times = self._processing["upload"].values()
+    def get_queue_delay_s(self, kind: RequestKind) -> float:
+        """Estimate the time that a request spends in processing, from the median age of those that are."""
+        start_times = self._processing[kind].values()
         for start_time in itertools.islice(start_times, len(start_times) // 2, None):
             return 2 * (time.monotonic() - start_time)
         return 0.0
@@ -185,7 +185,8 @@ class Admission:
             raise RateLimitedError(f"client exceeds client_rate_per_s, {self._client_rate_per_s:g}")
 
     def _get_processing_limit(self, kind: RequestKind) -> int:
-        timely_count = MAX_QUEUE_DELAY_S / max(self._retry_schedules[kind].service_interval_s, 1e-6)
+        max_delay_s = MAX_READ_QUEUE_DELAY_S if kind == "read" else MAX_QUEUE_DELAY_S
+        timely_count = max_delay_s / max(self._retry_schedules[kind].service_interval_s, 1e-6)
         return int(min(MAX_PROCESSING_COUNTS[kind], max(2 * MIN_QUEUED_COUNT, timely_count)))
 
     def _free_capacity(self, kind: RequestKind, size_bytes: int) -> str | None:

@@ -54,7 +54,7 @@ class Application:
         self._dashboard = DashboardRoutes(node)
         self._router = Router(
             [
-                ClientRoutes(node),
+                ClientRoutes(node, self.admission),
                 AdminRoutes(node),
                 TransferRoutes(node),
                 MonitoringRoutes(node, self.admission, lambda: self._router),
@@ -146,7 +146,7 @@ class Application:
             wake_time = time.monotonic() + HEARTBEAT_INTERVAL_S
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
             metrics.LOOP_DELAY.observe(loop_delay_s := max(0.0, time.monotonic() - wake_time))
-            delay_s = self.admission.get_queue_delay_s() + loop_delay_s
+            delay_s = self.admission.get_queue_delay_s("upload") + loop_delay_s
             self._node.queue_delay_s += (delay_s - self._node.queue_delay_s) / QUEUE_DELAY_SMOOTHING_COUNT
             declined_count = sum(thread.status["declined_count"].item() for thread in self.threads)
             if count := declined_count - recorded_count:

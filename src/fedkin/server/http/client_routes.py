@@ -9,27 +9,29 @@ import msgspec
 from fedkin.ledger.sequences import contains_sequence
 from fedkin.protocol.errors import (
     InvalidRequestError,
+    ModelPendingError,
     OutcomeUnknownError,
     UnavailableError,
     UploadTooLargeError,
 )
 from fedkin.protocol.messages import ClientStatus, ModelEnvelope, ModelInfo, Receipt, format_etag
 from fedkin.protocol.schema import Buffer, view_bytes
-from fedkin.server.http.admission import UploadQuota
+from fedkin.server.http.admission import Admission, UploadQuota
 from fedkin.server.http.exchange import SAFETENSORS_TYPE, Request, Response, create_json_response
 from fedkin.server.http.routing import route
 from fedkin.server.monitoring import metrics
 from fedkin.server.node import Node
 from fedkin.server.operations.models import ModelReply
 from fedkin.server.state.authentication import Caller, get_client
-from fedkin.server.timeouts import UPLOAD_TIMEOUT_S
+from fedkin.server.timeouts import MAX_RETRY_QUEUE_DELAY_S, UPLOAD_TIMEOUT_S
 
 CLIENT_PATH = "/v1/federations/{federation}/clients/{client_id}"
 
 
 class ClientRoutes:
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: Node, admission: Admission) -> None:
         self._node = node
+        self._admission = admission
         self._quota = UploadQuota(node.config.client_upload_bytes_per_day)
 
     @route("PUT", CLIENT_PATH + "/uploads/{sequence}", "client", Receipt | bytes, bytes, query=("return",))
@@ -49,10 +51,16 @@ class ClientRoutes:
         caller, service = request.caller, self._node.service
         if receipt := self._find_named_receipt(request, sequence):
             deadline = time.monotonic() + UPLOAD_TIMEOUT_S - caller.waited_s
+            is_queue_long = self._admission.get_queue_delay_s("read") > MAX_RETRY_QUEUE_DELAY_S
+            returns_payload = return_value == "model" and not is_queue_long
             # Only a linearizable read shows a revocation that this node has missed.
-            await service.get_client_status(_admit_read(request, returns_payload=return_value == "model"))
+            await service.get_client_status(_admit_read(request, returns_payload=returns_payload))
             if return_value == "receipt":
                 return self._create_receipt_response(receipt)
+            if is_queue_long:
+                raise ModelPendingError(
+                    f"the upload is saved in round {receipt.round_id}; read its model", receipt
+                )
             return self._create_model_response(
                 caller, await service.read_synced_model(caller, receipt, deadline)
             )
