@@ -4,6 +4,7 @@ Usage: python -m experiments.promise_check.defects DEFECT MODULE ARGUMENTS...
 """
 
 import asyncio
+import os
 import runpy
 import sys
 
@@ -19,6 +20,16 @@ from fedkin.server.operations import models, service
 from fedkin.server.state.federations import FederationRuntime
 from fedkin.server.sync.coordinator import Coordinator
 from tests.faults import broken_node
+
+
+def use_buffered_io():
+    """This is no defect. Unlike direct writes, buffered ones need their sync to survive a power loss here."""
+    os.O_DIRECT = 0
+
+
+def skip_segment_syncs():
+    use_buffered_io()
+    broken_node.acknowledge_before_sync()
 
 
 def store_on_a_minority():
@@ -105,7 +116,8 @@ def choose_one_neighbor_less():
 DEFECTS = {
     plant_defect.__name__: (plant_defect, check_name)
     for plant_defect, check_name in [
-        (broken_node.acknowledge_before_sync, "2 read back at the end"),  # It needs --loop-disks.
+        (use_buffered_io, None),
+        (skip_segment_syncs, "2 read back at the end"),  # These two are for --loop-disks.
         (store_on_a_minority, "2 read back at the end"),
         (expire_inputs_of_current_models, "2 only old and unused uploads expire"),
         (broken_node.skip_deduplication, "3 one round id and digest per upload"),

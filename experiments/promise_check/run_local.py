@@ -13,6 +13,7 @@ import time
 from pathlib import Path
 
 from experiments.promise_check.check import check_directory
+from experiments.promise_check.check_http import MAX_STALE_READ_S
 from experiments.promise_check.cluster import Cluster, run_fedkin
 from experiments.promise_check.defects import DEFECTS
 
@@ -110,7 +111,7 @@ def run_faults(run, options):
     pause_nodes(cluster, "pause f", list_nodes(cluster, count))
     restart_nodes(cluster, "kill f", list_nodes(cluster, -count))
     pause_nodes(cluster, "pause a majority", list_nodes(cluster, -count - 1))
-    restart_nodes(cluster, "kill a majority", list_nodes(cluster, count + 1))
+    restart_nodes(cluster, "kill a majority", list_nodes(cluster, count + 1), duration_s=MAX_STALE_READ_S + 6)
     restart_nodes(cluster, "kill all", cluster.nodes, duration_s=0)
     restart_nodes(cluster, "wipe f", list_nodes(cluster, -count), cluster.wipe_nodes, 0)
 
@@ -205,7 +206,7 @@ def main():
     parser.add_argument("--node-count", type=int, default=5)
     parser.add_argument("--new-node-count", type=int, default=5, help="For a move or a restore.")
     parser.add_argument("--first-port", type=int, default=7400)
-    parser.add_argument("--duration-s", type=float, default=180)
+    parser.add_argument("--duration-s", type=float, default=270)
     parser.add_argument("--parameter-count", type=int, default=20_000)
     parser.add_argument("--writes-per-s", type=float, default=12, help="For each HTTP recorder.")
     parser.add_argument("--recorders", nargs="+", choices=RECORDERS, default=list(RECORDERS))
@@ -218,7 +219,8 @@ def main():
         SCENARIOS[options.scenario](run, options)
         run.wipe_and_read_back()
     failed_checks = check_directory(options.directory)
-    sys.exit(DEFECTS[options.defect][1] not in failed_checks if options.defect else bool(failed_checks))
+    expected_check = DEFECTS[options.defect][1] if options.defect else None
+    sys.exit(expected_check not in failed_checks if expected_check else bool(failed_checks))
 
 
 if __name__ == "__main__":
