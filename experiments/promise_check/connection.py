@@ -92,7 +92,10 @@ class Connection:
             done, attempts = await asyncio.wait(attempts, timeout=1, return_when=asyncio.FIRST_COMPLETED)
             for event in (task.result() for task in done):
                 is_saved = event.get("code") == "model_pending"
-                if is_saved or event["status"] not in RETRYABLE_STATUSES or time.time() > deadline:
+                # The destination of a move refuses admin changes until it is active.
+                is_importing = event["status"] == 409 and "until its import is complete" in event["message"]
+                is_retryable = is_importing or event["status"] in RETRYABLE_STATUSES
+                if is_saved or not is_retryable or time.time() > deadline:
                     return event
             await asyncio.sleep(0.2)
 
