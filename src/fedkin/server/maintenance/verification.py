@@ -1,8 +1,9 @@
 """Checks retained uploads against the durability rule by reading every fragment."""
 
 import asyncio
-from contextlib import suppress
-from itertools import islice
+import functools
+from collections.abc import Iterator
+from itertools import compress, islice
 
 import numpy as np
 
@@ -13,11 +14,10 @@ from fedkin.ledger.state import Upload
 from fedkin.protocol.admin import Shard
 from fedkin.protocol.errors import FedkinError, UnavailableError
 from fedkin.protocol.messages import FragmentReport
+from fedkin.protocol.schema import Bytes
+from fedkin.server.holder.catch_up import BATCH_BYTES, get_keys
 from fedkin.server.holder.reader import ReadFragments, UploadReader
-from fedkin.server.runtime.offload import run_kernel
 from fedkin.server.state.context import NodeContext
-
-_CONCURRENT_UPLOAD_COUNT = 8
 
 
 async def verify_uploads(
@@ -31,8 +31,11 @@ async def verify_uploads(
     reports: list[FragmentReport] = []
     async for page in context.replica.iterate_retained_uploads(after_upload_id, shard):
         remaining = filter(context.is_retained, page)
-        while uploads := list(islice(remaining, min(_CONCURRENT_UPLOAD_COUNT, limit - len(reports)))):
-            results = await asyncio.gather(*(_verify_upload(context, reader, upload) for upload in uploads))
+        while uploads := list(islice(remaining, limit - len(reports))):
+            holders: dict[Upload, list[int]] = {}
+            for batch in _split_uploads(context, uploads):
+                holders |= await _find_holders(context, reader, batch)
+            results = [_create_report(context, upload, holders.get(upload)) for upload in uploads]
             if not all(report.is_durable for report in results):
                 # Another node may have expired the upload before this one.
                 await context.ledger.wait_until_current()
@@ -44,8 +47,18 @@ async def verify_uploads(
     return reports
 
 
-async def _verify_upload(context: NodeContext, reader: UploadReader, upload: Upload) -> FragmentReport:
-    grid, holders = context.grid, await _find_holders(context, reader, upload)
+def _split_uploads(context: NodeContext, uploads: list[Upload]) -> Iterator[list[Upload]]:
+    """Yield batches of one federation each. A federation that was deleted meanwhile has none."""
+    for name in {upload.federation for upload in uploads}:
+        if runtime := context.registry.runtimes.get(name):
+            members = [upload for upload in uploads if upload.federation == name]
+            count = max(1, BATCH_BYTES // runtime.codec.payload_size)
+            yield from (members[start : start + count] for start in range(0, len(members), count))
+
+
+def _create_report(context: NodeContext, upload: Upload, holders: list[int] | None) -> FragmentReport:
+    """`holders` is None for an unreadable upload."""
+    grid = context.grid
     # The rule counts only the nodes that must have parity.
     parity_counts = {node: context.get_parity_count(upload, node) for node in range(grid.node_count)}
     parity_count = max(parity_counts.values())
@@ -62,26 +75,35 @@ async def _verify_upload(context: NodeContext, reader: UploadReader, upload: Upl
     )
 
 
-async def _find_holders(context: NodeContext, reader: UploadReader, upload: Upload) -> list[int] | None:
-    """Return the nodes whose disks have their fragments correct, or None if the upload is unreadable."""
+async def _find_holders(
+    context: NodeContext, reader: UploadReader, uploads: list[Upload]
+) -> dict[Upload, list[int]]:
+    """Return, for each readable upload, the nodes whose disks have their fragments correct."""
     try:
-        payload = await reader.read_payload(upload)
-        codec = context.registry.get_runtime(upload.federation).codec
+        codec = context.registry.get_runtime(uploads[0].federation).codec
+        results = zip(uploads, await reader.read_payloads(uploads), strict=True)
     except FedkinError:
-        return None
+        return {}
+    payloads = {upload: result for upload, result in results if not isinstance(result, FedkinError)}
+    request = ReadFragments(get_keys(list(payloads)).tobytes(), None)
 
-    async def check_node(node: int) -> bool:
-        with suppress(PeerError):
-            (data,) = await reader.request_fragments(
-                node, ReadFragments(upload.attempt_id, None), len(payload)
-            )
-            if data is not None and len(data) >= codec.get_fragment_size(
-                context.get_parity_count(upload, node)
-            ):
-                arguments = payload, node, codec.get_parity_count(len(data))
-                return np.array_equal(data, await run_kernel(len(payload), codec.encode_fragment, *arguments))
-        return False
+    def is_correct(node: int, upload: Upload, data: Bytes | None) -> bool:
+        if data is None or len(data) < codec.get_fragment_size(context.get_parity_count(upload, node)):
+            return False
+        return np.array_equal(
+            data, codec.encode_fragment(payloads[upload], node, codec.get_parity_count(len(data)))
+        )
 
-    nodes = list(filter(context.peers.is_alive, range(context.config.node_count)))
-    results = await asyncio.gather(*map(check_node, nodes))
-    return [node for node, is_holder in zip(nodes, results, strict=True) if is_holder]
+    async def check_node(node: int) -> list[bool]:
+        try:
+            fragments = await reader.request_fragments(node, request, len(payloads) * codec.payload_size)
+        except PeerError:
+            return [False] * len(payloads)
+        return await asyncio.to_thread(list, map(functools.partial(is_correct, node), payloads, fragments))
+
+    nodes = list(filter(context.peers.is_alive, range(context.config.node_count))) if payloads else []
+    columns = await asyncio.gather(*map(check_node, nodes))
+    return {
+        upload: list(compress(nodes, row))
+        for upload, row in zip(payloads, zip(*columns, strict=True), strict=True)
+    }
