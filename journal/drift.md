@@ -15,7 +15,7 @@ No development fleet had shown the first fault: all were regressions that level 
 | `alike`, `skewed`, `conflicting` | 6 to 24 classifiers with one distribution, with other class frequencies in each group, or with swapped labels |
 | `uniform`, `few`, `many`, `large` | Synthetic sales: one type, a few small ones, many small ones, or large ones with few rows |
 
-## What no weights can do
+## Oracles for alike clients
 
 I assumed that perfect pooling would equal FedAvg. It does not while the error still falls. A FedAvg client starts each round from the current model.
 A fedkin client starts from the model of its last sync, and the uploads that it blends are older still. With 70% online, the plain mean of the latest
@@ -31,7 +31,7 @@ held-out fleets each, with the number of fleets within 3% in parentheses:
 | That, and the client starts from its blend plus half of the blend's last step | 1.5 (27) | 1.1 (36) |
 
 So the rule now equals an oracle that prefers fresh uploads, and **the goal of 3% is missed for classifiers**. On the digits it went from 9.5% to 8.2 to 8.8%
-over three sync orders. The best oracle there was 13% above FedAvg.
+over three sync orders. These oracles were 13% or more above FedAvg there, but [a fresher one](#the-digits-again) is not.
 
 Two changes of design go further. Negative weights on stale uploads gained 9.0 of the 14.1 points by which FedAvg led on the development fleets, where positive ones
 gained 6.9. Twice that strength cost `uniform` 4.5, and three times diverged; they can also make a variance negative. Momentum, the last row, closes the gap. But
@@ -94,6 +94,27 @@ It must be off where it only fits noise. Each factor on it answers one failure:
 I found the last one only because a held-out fleet, `two-types`, was 0.9 worse. I then built `large` to reproduce that, chose the factor there, and judged again on new seeds and new
 random fleets. A second look showed the held-out `large` at +0.4, and I lowered `spread_gain` from 3 to 2, again on the development fleets. So the results below are a third look.
 
+## The digits again
+
+A second attempt took the twelve digit classifiers alone: 30 rows each, 100 rounds, six sync orders. FedAvg ends at 6.7% and the rule at 8.7%. The aim was within a tenth of FedAvg.
+
+I had taken the oracle above for a bound, which was wrong. `FreshPool` with a freshness of 0, 1, 2, 3 and 5 ends at 8.6, 7.9, 7.5, 7.3 and 7.4%. FedAvg itself is still at 8.1% in round 60, so the
+result depends on who reaches the last drop first. A freshness of 3 suits only this fleet: on the 24 `alike` development fleets it is 3.3% worse than the rule, and on `uniform` 2.9%.
+
+The rule also has a fault of its own, since it ends at 8.4% with every client online. One client with hard examples leaves from round 30, and reaches a self weight of 0.86 and 15 times the others' noise. By then
+the drift is 0.04, close to chance. I tried to keep that client, and to prefer fresh uploads sooner. `g` is exp(20 x drift). The last three columns are the mean change against the rule in percent, with the worst fleet in parentheses.
+
+| Change alone | Digits, % | `alike` | `skewed` | `conflicting` |
+|---|---|---|---|---|
+| The bias is measured in the client's own noise, up to `g N` | 8.5 | -0.4 | -0.4 | +2.1 (+22) |
+| That noise squared, up to `g² N` | 8.5 | -0.9 | -1.8 | +7.2 (+66) |
+| The bias is divided by `sqrt(g)` | 8.5 | -0.7 | -0.5 | +28.5 (+315) |
+| The self penalty times `sqrt(g)` | 8.5 | +0.1 | -1.7 | +2.8 (+20) |
+| An age penalty of 8 or 20 | 8.7, 8.8 | | | |
+| A drift gain of 60, the bias divided by `g`, and an age penalty of 15 | 7.9 | +13.4 (+81) | +10.5 (+57) | +60.9 (+309) |
+
+The last row meets the aim on one sync order (7.4% against 6.9%), and it is the worst rule of all elsewhere. Nothing was kept. What closes the gap on all alike fleets is still momentum, which the lineage cannot express.
+
 ## What each change gains alone
 
 `python -m experiments.weighting.ablations --fleets alike-tuning ... --variants "no drift" ...`: the mean change against the final rule, on 24 fleets each.
@@ -133,3 +154,28 @@ rate gives the one case in which FedAvg leads.
 | 0.4, 0.005 | 52.7 | 66.1 | 69.2 | 69.1 |
 | 0.75, 0.005 | 64.7 | 67.0 | 71.0 | 70.7 |
 | 0.4, 0.001 | 53.0 | 69.2 | 67.6 | 68.3 |
+
+## The baselines of the manual's table
+
+RMSE over seeds 1 to 3. docs/quality.md shows the best of these four.
+
+| Fleet | Fine-tuned FedAvg | FedAMP | HeurFedAMP | FedAGHN |
+|---|---|---|---|---|
+| `many-small-types` | 0.572 | 0.534 | 0.575 | 0.580 |
+| `two-types` | 0.508 | 0.459 | 0.475 | 0.451 |
+| `hierarchy` | 0.567 | 0.460 | 0.476 | 0.517 |
+| `ring-slow` | 0.562 | 0.509 | 0.507 | 0.519 |
+| `plane-deep` | 0.577 | 0.595 | 0.577 | 0.600 |
+| `changes-linear` | 0.574 | 0.473 | 0.462 | 0.508 |
+| `short-newcomers-deep` | 0.580 | 0.544 | 0.534 | 0.559 |
+| `histories-sgd` | 0.551 | 0.576 | 0.516 | 0.543 |
+| `outages-factorized` | 0.592 | 0.479 | 0.576 | 0.568 |
+| `small-fleet-linear` | 0.515 | 0.494 | 0.480 | 0.491 |
+| `small-subtle-deep` | 0.537 | 0.487 | 0.490 | 0.487 |
+
+| Subgroup | Local | Fine-tuned | fedkin | Oracle | Mostly on their type at the fifth sync |
+|---|---|---|---|---|---|
+| Changed type | 0.899 | 0.573 | 0.420 | 0.420 | 48 of 48 |
+| New, with 15 rows | 0.962 | 0.666 | 0.538 | 0.470 | 37 of 69 |
+| Short history | 1.006 | 0.592 | 0.488 | 0.467 | |
+| One of a kind | 0.599 | 0.554 | 0.586 | 0.595 | |

@@ -96,10 +96,85 @@ The profile includes the agent's held-out days. Those differ with a store's age,
 
 The agent took a blend's tables only if they forecast its held-out days at most 25% worse. On a real cluster that kept Christmas from one of three young Favorita stores, so the limit is now double.
 
-**Federations of 0.2.0 keep the fault,** since they have no tensor for a profile. Damping young stores' updates left 90% of their weight on each other. Noise in unused columns
-lowered that to 27%, and helped Favorita (+18.5 to +2.5 against FedAvg) but not Rossmann (+134 to +135).
-
 Rejected without a run: the product mix as a profile, which shows the range, and a mask of unseen entries in the server, which would enlarge its profiles.
+
+## Federations without a profile
+
+Those of 0.1.0 and 0.2.0 have no tensor for it, and may not share more than before. Damping young stores' updates left 90% of their weight on each other. A first try with noise in unused
+values helped Favorita but not Rossmann, and the fault was declared permanent.
+
+That was wrong. Much of the profile's effect is not its content: it raises the rule's noise level above the difference that a history's length makes. Noise does that too, if *every* store adds it, mature ones included. The interaction has 39 columns that only agents of 0.1.0 read, and the noise is a sixth of their initial size.
+Total WAPE of mature and young stores in a federation of 0.2.0, one seed and 25 rounds:
+
+| In those columns | Rossmann | Rossmann, weekly | Synthetic seasons | The demo's fleet, mean |
+|---|---|---|---|---|
+| FedAvg, for comparison | 5.29, 6.53 | 3.61, 3.79 | 11.77, 19.04 | 8.94 |
+| Nothing | 4.98, 12.52 | 3.50, 7.17 | 12.10, 21.23 | 8.66 |
+| Fixed secret noise of norm 0.3 | 5.11, 7.30 | 3.69, 3.93 | 11.78, 20.50 | 8.61 |
+| Of norm 0.6 | 5.21, 6.74 | 3.70, 3.91 | 11.81, 20.31 | 8.90 |
+| Of norm 3 | 5.21, 6.75 | 3.71, 3.93 | 11.77, 19.19 | 9.00 |
+| New noise of norm 1 in each upload | 5.20, 6.64 | 3.70, 3.90 | 11.83, 20.22 | 8.98 |
+| The profile's weekday and offer effects | 4.91, 7.21 | 3.58, 5.09 | 12.07, 20.65 | 8.46 |
+| Those with noise of norm 1 | 4.92, 7.13 | 3.70, 3.85 | 11.83, 20.25 | 8.47 |
+| The whole profile | 4.98, 6.76 | 3.64, 4.19 | 11.78, 18.60 | 8.54 |
+
+The last three rows are better for mature stores, but they upload new statistics of recent days. Noise uploads none, so it was chosen. At a norm of 0.35, young stores of a strongly seasonal chain had only 60% of the mature
+stores' date effects after 10 rounds, at 0.5 they had 84%, and without noise 7%. **The norm is 0.5.** The chains below played no part in the design, but I had seen them at 0.35 (young: 11.76, 9.16 and 34.39).
+
+| Mature, young | Favorita | Another 100 Rossmann stores | M5 |
+|---|---|---|---|
+| FedAvg | 11.22, 11.21 | 4.89, 7.96 | 33.37, 34.43 |
+| 0.2.0's tensors without noise | 11.32, 13.42 | 4.63, 14.09 | 33.35, 34.38 |
+| **With it** | 11.11, 11.62 | 4.78, 8.25 | 33.34, 34.39 |
+| 0.1.0's tensors without noise | 11.15, 13.14 | 4.36, 14.15 | 33.33, 34.80 |
+| **With it** | 10.97, 11.82 | 4.61, 8.47 | 33.32, 34.72 |
+
+The price is personalization: mature Rossmann stores lose 3 to 6%, and the demo's fleet 2%.
+
+With 500 weekly Rossmann stores, of which 100 are young, their weight on mature ones went from 0.00 to 0.73 and their error from 8.29 to 4.83 (norm 0.4). The large model behaved like the small one.
+Noise in 12 values instead of 312 gave 5.00, since stores then have neighbors in the noise. With only a fifth of the agents upgraded, no error changed by more than 1%.
+
+## Attempts to beat FedAvg for young stores
+
+FedAvg gets the same tables, and averages about 30 stores' seasons where a young store's blend has 12 inputs. Mean change against the defaults, in percent:
+
+| Change alone; four weekly windows of Favorita and Rossmann | Mature | Young |
+|---|---|---|
+| The network takes its full step from 364 days instead of 56 | -0.1 | +0.7 |
+| A step of 0.3 for the store's season, so that it averages more stores | +1.3 | -1.8 |
+| Twice the noise in the profile's weeks | -0.4 | +6.1 |
+| New noise of norm 2 in each upload, which gives 18 inputs | +1.6 | -0.6 |
+
+On eight daily and synthetic settings, the first changed nothing (0.0 and +0.2), nor did it with a step of 0.5 (+0.2 and -0.2). More pooling only moves error from young stores to mature ones, so nothing was kept.
+Favorita's stores seem to have nearly one season, in which case the mean of all is the best that a young store can get.
+
+## The bias on orange juice
+
+In its three windows it is -15, -19 and +6%, for every method alike, and one of them is chosen for holding the highest peak. Over all origins of 15 stores, trained alone, it is -6%, and
+-17 to +11% in single quarters. Price cuts of over 45% are 1% of the rows and half of that bias, and two single weeks make 3.4 points.
+
+| Change alone | Bias | Total WAPE | That of weekly M5 |
+|---|---|---|---|
+| None | -6% | 33.5 | 28.6 |
+| Price changes saturate at a log ratio of 1 instead of 0.5 | -6% | 32.7 | 28.6 |
+| All of the past drift continues | -5% | 33.7 | 28.6 |
+| No clipping of residuals | -7% | 34.1 | 28.7 |
+| A weaker prior on persistent inputs | -6% | 33.6 | 28.3 |
+
+None removes it. The wider price range gains only on the chain that suggested it, and would let a mistyped price multiply a forecast by 7 instead of 2.7, so it was not kept.
+
+## 12,000 stores
+
+`python -m experiments.real_sales.seasonal_chain`, 20 rounds, about three CPU-hours and 25 GB for a run of 12,000. The aim was 10% less error than FedAvg for each type, and 25% less than alone for new stores.
+Total WAPE with local training, FedAvg and fedkin:
+
+| Stores, seed, first held-out date | Suburb | Beach | Ski town | New |
+|---|---|---|---|---|
+| 12,000, 1, 2025-12-08 | 10.52, 10.13, 9.51 | 12.30, 11.14, 10.26 | 12.73, 12.10, 9.56 | 23.14, 15.68, 12.48 |
+| 1,200, 2, 2026-03-02 | 9.53, 9.37, 8.99 | 11.27, 11.25, 10.09 | 9.97, 9.75, 8.78 | 21.90, 15.61, 15.17 |
+
+New stores meet it, and **suburbs never do**. FedAvg's tables are 60% suburb already, and under every method a mature store fits its own earlier years. A forecast that knows the true level, season and weather still has
+7.3, 7.3 and 6.5% for the three types in the first run.
 
 ## New products
 

@@ -54,3 +54,6 @@ initialization; its grid was wrong for FedAMP. The second used the present PyTor
 A wrong sigma makes either baseline worse than local-only, sometimes only after 20 good rounds.
 FedAMP's best setting is at the edge of what was searched. Fine-tuned FedAvg was within 0.2 of fedkin in both
 searches, so it is the strongest baseline here too.
+
+The manual's baselines are `fedamp:relative_sigma=0.12,alpha_over_sigma=30`, `heurfedamp:sigma=25,self_weight=0.05` and `fedavg_finetuned:pass_count=2`. The paper, whose network may differ and
+whose split was reconstructed from secondary descriptions, reports 90.97, 91.37 and 89.73% for them. With the rule of 68d9c2a, fedkin's three seeds reach 92.57, 93.46 and 92.86%.

@@ -73,3 +73,14 @@ The AUC of the range is 0.62 from the rows, and 0.634, 0.638 and 0.649 learned (
 | No product effects | 0.994 | | 15.99 |
 
 With that noise a fleet of 20 stores no longer beat local training. Each receiver now scales the shared effects by how well they fit its own: 16.80 to 16.41, against 17.01 alone.
+
+**On the final model** the learned AUC is 0.624 on all 54 Favorita stores and 0.641 on M5. The sample of 20 Favorita stores gave 0.662 in a later run, but it has only about 600 products to rank.
+
+| Error ratio of a day's units | Shared products | Others | `infer_units FILE` with |
+|---|---|---|---|
+| M5, 28 days | 0.987 | 0.998 | `--history-days 28 --uploads 24 --stores 9` |
+| Favorita, 28 days | 0.996 | 1.001 | The same |
+| M5, full | 0.986 | 1.000 | `--uploads 8 --stores 9` |
+| Rossmann, 28 days, one product | | 0.959 | `--history-days 28 --days 28 --uploads 24 --stores 24` |
+
+The profile of a young store with one product showed its days: on a smaller sample the ratio was 0.831, and 0.931 once such profiles got more noise (8c49a2f). Some gain remains, as it did in 0.2.0.
