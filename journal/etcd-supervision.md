@@ -38,8 +38,17 @@ its patch release only once its member votes, because the repair happens at etcd
 ## Other local users
 
 Without `--tls`, etcd listened on loopback for anybody, with its whole API on the peer port too. Unix sockets in the data directory would break every tool that copies
-it, and etcd's passwords do not cover Raft messages. So every new cluster of several nodes gets a CA, which only etcd uses if TLS is off. An existing cluster has
-`http://` URLs in etcd's member list. Changing them takes a quorum on the old ones, member by member, and I did not build that for trial clusters.
+it, and etcd's passwords do not cover Raft messages. So every new cluster of several nodes gets a CA, which only etcd uses if TLS is off.
+
+An existing cluster has `http://` URLs in etcd's member list, and at first it only logged a warning. Replacing the URLs member by member, as etcd's guide does,
+leaves mixed schemes after a kill, and a node has one scheme for all members. But a member may have several URLs, which its peers try in turn (`rafthttp/urlpick.go`).
+So `cluster up` starts the old cluster, gives each member its `https://` URL beside the old one, and commits two entries through each, because etcd does not sync a
+commit index alone (`MustSync`). Either scheme now gives a quorum. It stops the nodes, writes the certificates and then each `node.toml`, and starts again. The first
+rewritten file is the commit point: before it the next run repeats everything, and after it only the files. Each node drops its `http://` URL before it is ready. It uses
+real nodes and not bare etcd, which would let a rolled-back disk vote. A learner must now start with all URLs of each member, and a node whose URL differs only
+in the scheme keeps its member. The 3-node fixture of 0.1.0 and the 5-node one of 0.2.0 were each killed five times (between updates, after the last, among the certificates,
+between two `node.toml` files, and while dropping a URL) on etcd 3.4.23: all uploads and models were read back, and no member was replaced. An uninterrupted conversion took 8 s instead of 4 with
+3 nodes, and 14 s instead of 6 with 9 (one run each, on a loaded machine).
 
 ## Nodes of another release
 

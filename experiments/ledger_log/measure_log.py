@@ -140,7 +140,7 @@ async def run_measurement(directory: Path, mode: str, options: dict) -> None:
         files.create(members, tls=True, node_settings=settings)
         configs, logs, local_connections = files.load_configs(), [], []
         peer_urls = {
-            get_member_name(index): configs[0].get_etcd_peer_url(index) for index in range(len(configs))
+            get_member_name(index): [configs[0].get_etcd_peer_url(index)] for index in range(len(configs))
         }
         for config in configs:
             write_bootstrap_marker(config)

@@ -81,8 +81,7 @@ class ClusterDirectory:
         if has_certificates:
             authority = authority or create_authority(cluster_id)
             admin_fields |= {"ca_certificate": authority.certificate} if tls else {}
-            _write_secret(self.path / "ca-key.pem", authority.key.encode())
-            _write_secret(self.path / "ca.pem", authority.certificate.encode())
+            self._write_authority(authority)
         for config in configs:
             self._write_config(config)
             if has_certificates:
@@ -95,6 +94,15 @@ class ClusterDirectory:
         stored_fields = [msgspec.to_builtins(read_config_file(path)) for path in paths]
         for config in [_convert_config({**fields, **node_settings}) for fields in stored_fields]:
             self._write_config(config)
+
+    def enable_etcd_tls(self) -> None:
+        """Add `etcd_tls` and its files to a stopped cluster whose members have https:// peer URLs."""
+        configs = self.load_configs()
+        if not (self.path / "ca.pem").exists():
+            self._write_authority(create_authority(configs[0].cluster_id))
+        for config in configs:
+            self._write_certificate(config, ())
+        self.update_settings({"format_version": 2, "etcd_tls": _TLS_FILES})
 
     def renew_certificates(self, extra_names: Sequence[str] = ()) -> None:
         """Give every node a new key and certificate, for its present names and `extra_names`."""
@@ -116,6 +124,10 @@ class ClusterDirectory:
         admin_fields = self.load_admin_file()
         admin_fields["endpoints"] = _get_endpoints(new_config)
         _write_secret(self.admin_path, msgspec.toml.encode(admin_fields))
+
+    def _write_authority(self, authority: KeyPair) -> None:
+        _write_secret(self.path / "ca-key.pem", authority.key.encode())
+        _write_secret(self.path / "ca.pem", authority.certificate.encode())
 
     def _write_config(self, config: NodeConfig) -> None:
         _write_secret(self.get_config_path(config.node_index), msgspec.toml.encode(config))

@@ -5,7 +5,7 @@ import os
 import socket
 import subprocess
 import threading
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 import structlog
@@ -96,7 +96,7 @@ async def resolve_bind_address(config: NodeConfig) -> str:
 
 
 async def start_etcd(
-    config: NodeConfig, program: EtcdProgram, peer_urls: Mapping[str, str], *, is_new_cluster: bool
+    config: NodeConfig, program: EtcdProgram, peer_urls: Mapping[str, Sequence[str]], *, is_new_cluster: bool
 ) -> EtcdProcess:
     """Start the local member. etcd reads `peer_urls` (by member name) only if it has no data yet."""
     member, scheme = config.member, config.etcd_url_scheme
@@ -108,7 +108,7 @@ async def start_etcd(
         "listen-peer-urls": f"{scheme}://{format_address(bind_address, member.etcd_peer_port)}",
         "advertise-client-urls": f"{scheme}://{member.get_address(member.etcd_client_port)}",
         "initial-advertise-peer-urls": config.get_etcd_peer_url(config.node_index),
-        "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
+        "initial-cluster": ",".join(f"{name}={url}" for name, urls in peer_urls.items() for url in urls),
         "initial-cluster-state": "new" if is_new_cluster else "existing",
         "initial-cluster-token": config.cluster_id,
         "heartbeat-interval": config.election_timeout_ms // 5,
@@ -139,6 +139,8 @@ async def start_etcd(
         prefix = "experimental-" if program.version < (3, 6) else ""
         flags[f"{prefix}peer-skip-client-san-verification"] = "true"
     else:
-        _logger.warning("etcd_unprotected", hint="every local user can reach etcd: see docs/recovery.md")
+        _logger.warning(
+            "etcd_unprotected", hint="every local user can reach etcd until 'fedkin cluster up' converts it"
+        )
     command = [program.path, *(f"--{name}={value}" for name, value in flags.items())]
     return EtcdProcess(command, get_etcd_directory(config))

@@ -1,5 +1,6 @@
 """The nodes of one cluster as child processes on loopback."""
 
+import asyncio
 import contextlib
 import http.client
 import os
@@ -7,6 +8,7 @@ import ssl
 import sys
 import tempfile
 from collections.abc import Iterable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Self
 
@@ -15,6 +17,7 @@ import psutil
 from fedkin.cluster.config import Member, NodeConfig
 from fedkin.cluster.etcd.member_state import write_bootstrap_marker
 from fedkin.cluster.etcd.version import find_etcd
+from fedkin.cluster.local.etcd_conversion import add_https_peer_urls
 from fedkin.cluster.local.node_process import (
     LOOPBACK_HOST,
     NodeProcess,
@@ -23,10 +26,12 @@ from fedkin.cluster.local.node_process import (
     wait_until,
 )
 from fedkin.cluster.provision import ClusterDirectory, create_member
+from fedkin.ledger.etcd.connection import EtcdError
 from fedkin.protocol.errors import ConfigurationError, FedkinError
 
 _READY_TIMEOUT_S = 120.0
 _STOP_TIMEOUT_S = 30.0
+_UPDATE_TIMEOUT_S = 30.0
 _LOG_TAIL_BYTES = 4000
 
 
@@ -75,9 +80,9 @@ class LocalNodes:
 
     def __enter__(self) -> Self:
         try:
-            for index in range(self.node_count):
-                self.start_node(index, wait=False)
-            self.wait_until_ready()
+            if self.node_count > 1 and not all(config.certificate_files for config in self.configs):
+                self._convert_etcd_to_tls()
+            self._start_nodes()
         except BaseException:
             self.close()
             raise
@@ -89,13 +94,7 @@ class LocalNodes:
     def close(self) -> None:
         """Stop all nodes. Nodes whose files are kept get time to stop cleanly."""
         with self._resources:
-            if not self._is_temporary:
-                for process in self._processes.values():
-                    process.request_stop()
-                for process in self._processes.values():
-                    process.wait(_STOP_TIMEOUT_S)
-            for index in list(self._processes):
-                self.kill_node(index)
+            self._stop_nodes()
 
     def start_node(self, index: int, wait: bool = True) -> None:
         if self.is_node_running(index):
@@ -149,6 +148,37 @@ class LocalNodes:
         with self.get_log_path(index).open("rb") as file:
             file.seek(max(0, file.seek(0, os.SEEK_END) - _LOG_TAIL_BYTES))
             return file.read().decode(errors="replace")
+
+    def _start_nodes(self) -> None:
+        for index in range(self.node_count):
+            self.start_node(index, wait=False)
+        self.wait_until_ready()
+
+    def _stop_nodes(self) -> None:
+        if not self._is_temporary:
+            for process in self._processes.values():
+                process.request_stop()
+            for process in self._processes.values():
+                process.wait(_STOP_TIMEOUT_S)
+        for index in list(self._processes):
+            self.kill_node(index)
+
+    def _convert_etcd_to_tls(self) -> None:
+        """Convert a directory of a release before 0.3.0. Every step may be interrupted and repeated."""
+        # A file with `etcd_tls` shows that an interrupted conversion has added all peer URLs.
+        if not any(config.certificate_files for config in self.configs):
+            self._start_nodes()
+            try:
+                # The calling thread may run an event loop.
+                executor = self._resources.enter_context(ThreadPoolExecutor(1))
+                executor.submit(asyncio.run, add_https_peer_urls(self.configs[0], _UPDATE_TIMEOUT_S)).result()
+            except EtcdError as error:
+                raise NodeStartError(
+                    f"cannot convert etcd to TLS, start the cluster again: {error}"
+                ) from error
+            self._stop_nodes()
+        self._files.enable_etcd_tls()
+        self.configs = self._files.load_configs()
 
     def _get_process(self, index: int) -> NodeProcess:
         if index not in self._processes:

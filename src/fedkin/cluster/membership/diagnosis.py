@@ -66,7 +66,7 @@ async def _run_empty_member(config: NodeConfig, program: EtcdProgram) -> bool:
         await _delete_directory(directory)
         resources.push_async_callback(_delete_directory, directory)
         get_etcd_directory(config).mkdir(parents=True)
-        peer_urls = {get_member_name(0): config.get_etcd_peer_url(0)}
+        peer_urls = {get_member_name(0): [config.get_etcd_peer_url(0)]}
         process = await start_etcd(config, program, peer_urls, is_new_cluster=True)
         resources.push_async_callback(process.kill)
         context = create_client_context(config, alpn_protocols=["h2"], check_hostname=False)

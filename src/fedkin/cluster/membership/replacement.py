@@ -93,7 +93,7 @@ class MemberReplacement:
                 await self._handle_error(error)
         return False
 
-    async def add_learner(self) -> tuple[dict[str, str], int]:
+    async def add_learner(self) -> tuple[dict[str, list[str]], int]:
         """Return the peer URLs by member name with which etcd must start, and the new member's generation."""
         name = get_member_name(self._config.node_index)
         peer_url = self._config.get_etcd_peer_url(self._config.node_index)
@@ -106,7 +106,7 @@ class MemberReplacement:
                     added = await self._change_membership("MemberAdd", peer_urls=[peer_url], is_learner=True)
                     status = await self._remote.call("Maintenance/Status", self._timeouts.response_s)
                     peer_urls = {
-                        name if member.id == added.member.id else f"{member.id:x}": member.peer_urls[0]
+                        name if member.id == added.member.id else f"{member.id:x}": list(member.peer_urls)
                         for member in added.members
                     }
                     return peer_urls, status.raft_index
@@ -148,6 +148,14 @@ class MemberReplacement:
                 await self._change_membership(
                     "MemberPromote" if step.action == "promote" else "MemberRemove", id=step.member_id
                 )
+            except EtcdError as error:
+                await self._handle_error(error)
+
+    async def set_peer_url(self, member_id: int, peer_url: str) -> None:
+        while True:
+            try:
+                await self._change_membership("MemberUpdate", id=member_id, peer_urls=[peer_url])
+                return
             except EtcdError as error:
                 await self._handle_error(error)
 

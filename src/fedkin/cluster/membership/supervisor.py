@@ -6,6 +6,7 @@ import shutil
 import signal
 import time
 from typing import Any
+from urllib.parse import urlsplit
 
 import structlog
 
@@ -118,7 +119,7 @@ class EtcdSupervisor:
         elif not await self._witness.verify_disk():
             self._state.incarnation = 0
             await self._abandon_member("the disk is older than the peers remember")
-        elif self._state.etcd_peer_url != self._peer_url:
+        elif urlsplit(self._state.etcd_peer_url).netloc != urlsplit(self._peer_url).netloc:
             await self._abandon_member("the node's address has changed")
         else:
             await self._witness.record_start()
@@ -143,11 +144,11 @@ class EtcdSupervisor:
             peer_urls, generation = await self._replacement.add_learner()
             await asyncio.to_thread(self._delete_member_directory)
         elif self._state.phase == "bootstrap":
-            peer_urls = {get_member_name(i): config.get_etcd_peer_url(i) for i in range(config.node_count)}
+            peer_urls = {get_member_name(i): [config.get_etcd_peer_url(i)] for i in range(config.node_count)}
         else:
             # With no peer to ask, an etcd whose data has disappeared exits instead of voting with an
             # empty log.
-            peer_urls = {get_member_name(config.node_index): self._peer_url}
+            peer_urls = {get_member_name(config.node_index): [self._peer_url]}
         process = await start_etcd(
             config, program, peer_urls, is_new_cluster=self._state.phase == "bootstrap"
         )
@@ -173,6 +174,11 @@ class EtcdSupervisor:
             return
         if self._state.phase == "bootstrap":
             self._state.phase = "member"
+            await self._state_file.save()
+        if self._state.etcd_peer_url != self._peer_url:
+            # After a conversion to TLS, an http:// URL would let any process on that port pose as the member.
+            await self._replacement.set_peer_url(status.header.member_id, self._peer_url)
+            self._state.etcd_peer_url = self._peer_url
             await self._state_file.save()
         # The patch release counts only now, since it repairs the data at its start.
         if self._state.etcd_versions[self._config.node_index] != program.version:

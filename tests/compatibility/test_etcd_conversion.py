@@ -1,0 +1,49 @@
+"""`cluster up` converts the etcd of a released loopback cluster to TLS."""
+
+import asyncio
+import signal
+
+import pytest
+
+from fedkin.cluster.etcd.process import connect_to_members
+from fedkin.cluster.provision import ClusterDirectory
+from fedkin.ledger.etcd.connection import EtcdConnection, EtcdError
+from tests.cluster.test_cluster_commands import run_cluster_up
+from tests.compatibility.test_released_histories import check_cluster
+
+
+async def check_members(configs):
+    for config, connection in zip(configs, connect_to_members(configs[0]), strict=True):
+        for port in config.member.etcd_client_port, config.member.etcd_peer_port:
+            plaintext = EtcdConnection(config.member.host, port)
+            with pytest.raises(EtcdError):
+                await plaintext.probe(5)
+            plaintext.close()
+        await connection.get_committed_revision(60)
+        members = (await connection.call("Cluster/MemberList", 60)).members
+        connection.close()
+        assert sorted(list(member.peer_urls) for member in members) == [
+            [f"https://127.0.0.1:{each.etcd_peer_port}"] for each in config.members
+        ]
+
+
+@pytest.mark.parametrize(("release", "node_count"), [("0.2.0", 3)])
+def test_up_finishes_an_interrupted_conversion_with_a_wiped_node(cluster, histories, monkeypatch):
+    write_config = ClusterDirectory._write_config
+
+    def write_config_and_interrupt(files, config):
+        write_config(files, config)
+        raise InterruptedError
+
+    with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+        patch.setattr(ClusterDirectory, "_write_config", write_config_and_interrupt)
+        cluster.__enter__()
+    files = ClusterDirectory(cluster.directory)
+    assert [bool(config.etcd_tls) for config in files.load_configs()] == [True, False, False]
+    cluster.wipe_node(2)
+
+    with run_cluster_up(cluster.directory, signal.SIGTERM):
+        asyncio.run(check_members(files.load_configs()))
+        monkeypatch.setattr(cluster, "is_node_running", lambda index: True)
+        check_cluster(cluster, histories, "g")
+    assert not any("etcd_member_abandoned" in cluster.get_log_path(index).read_text() for index in range(3))
