@@ -4,10 +4,15 @@ All nodes share the first core, and the generators get the others. The peak is t
 After the overload a light load goes on until the backlog has ended, and then the best loop runs again,
 which shows a drift of the machine. Goodput is also given per second of the nodes' CPU time.
 
-    python benchmarks/overload.py --factor 5
+A generator core makes about 400 attempts a second, and a sync takes three at five times the capacity. If the
+generators cannot keep up, the offered load is below the factor: add cores, or lower the capacity with --nodes.
+
+    python benchmarks/overload.py --factor 2
+    python benchmarks/overload.py --factor 5 --nodes 5
 """
 
 import asyncio
+import gc
 import itertools
 import multiprocessing
 import os
@@ -86,6 +91,7 @@ class Generator:
 
 def run_generator(clients: list[Credentials], parameter_count: int, method: str, *arguments) -> list[Sample]:
     generator = Generator(clients, parameter_count)
+    gc.set_threshold(100_000)  # Thousands of waiting syncs make each collection long.
     uvloop.run(getattr(generator, method)(*arguments))
     return generator.samples
 
