@@ -90,7 +90,7 @@ loaded machine. In both, a token becomes valid only after its file is durable, s
 
 A refusal with `Retry-After` costs a handshake, and so does the first probe of a queued client. At five times the capacity
 there are several of each per sync. So past 256 refusals over a quarter of the completions, a node whose queue is half
-full accepts connections itself and answers with a seven-byte TLS alert. Granian's descriptors point at another listener meanwhile.
+full accepts connections itself and answers with a seven-byte TLS alert. In 0.2.0, Granian's descriptors pointed at another listener meanwhile.
 
 | Alternative | Why not |
 |---|---|
@@ -118,10 +118,68 @@ In a diagnostic run at six times, a node completed about 54 syncs/s while it dec
 backlog's end in any run of the last three rows. At five times, over half of the syncs reach the client's limit of 150 s, since
 the backlog is four minutes of work.
 
+## The queue before admission
+
+With the node's own I/O threads, goodput at twice the capacity fell to 43%, and admission refused nothing. On a saturated core the I/O threads
+got a fifth of the time, so the queue formed in the kernel: 4,096 connections on each node. Waiting clients tried the other nodes and
+sent probes, up to seven connections for each sync, and the nodes did handshakes for clients that had given up.
+
+`TCP_INFO` tells how long a connection has waited, and whether its client has left. Once one has waited 3 s, the thread declines all that
+have waited 0.1 s, until 3 s pass without any. So a front may still queue, while in a lasting overload the wait stays below the
+0.15 s after which a client tries a second node. One limit of 3 s would keep all that duplicated work. The time of a pause does not count.
+
+`benchmarks/overload.py`, all nodes on one core and the generators on six, with a load average of 20 to 110 on the machine's 32 cores. The peak is now the
+best of 36, 120 and 300 clients in a closed loop. The first two rows had only 120, against which a trial of the new rule reached 122% at five times.
+
+| Version | Nodes | Load | Goodput, share of the peak, each run |
+|---|---|---|---|
+| f7586c6 | 3 | Twice | 43% |
+| Take all waiting commands | 3 | Twice | 64% |
+| Decline by the wait (c019b4d) | 3 | Twice | 96%, 96%, 99% |
+| The same | 5 | Five times | 109%, 70%, 77% |
+| The same | 3 | 4.4 and 4.7 times | 42%, 50% |
+
+So the aim of 90% holds at twice the capacity and is missed at five times. The same closed loop moved by up to a third between the start and the end of a run, which
+limits all these figures. At five times the nodes decline up to 2,600 handshakes a second. One takes 19 µs on a thread that does nothing else, so that is at least 5% of the
+core, and it comes out of the I/O threads' quarter. I suspect that this share bounds the goodput, and have not tried a lower priority for the other threads or a longer backoff.
+A third to a half of those syncs reach the client's limit of 150 s, since the backlog is four minutes of work.
+
+In the last row the generators could not offer five times the peak of about 190 syncs/s. They fell behind their schedule, most syncs timed out unanswered, and the nodes'
+core was partly idle. Five nodes have a lower peak, which is why the row above uses them. Two further runs overlapped on the same cores by mistake, and gave 75% and 71%.
+With the new rule, the last sync over 1 s started at most 4 s after the backlog's end. At twice the capacity that end comes 103 to 125 s after the overload, when about 60 s of work remain, because declined clients wait up to 40 s.
+
+## A reconnect storm
+
+On separate machines, before 666a1ba, a storm's reads had a p99 of 16 s. Seven cores cannot run 12,000 clients' storm: an operation costs a generator 4 to 8 ms, and
+a node 2 to 3 ms. So one node got its share, a third of the fleet: `--clients 4000 --storm-share 0.33 --encoding int8 --syncs 450 --duration 20 --front-share 0`. One run each.
+
+| One node | p99 of reads, retries | Longest sync |
+|---|---|---|
+| Two cores | 0.15 s, 0.16 s | 0.17 s |
+| One core, a share of 0.6, f626070 | 4.3 s, 8.4 s | 5.7 s |
+| The same with the new server and 666a1ba, which saves a third of the exchanges | 2.2 s, 2.4 s | 2.5 s |
+| Three cores, `float32`, 1,200 returning clients | 9.8 s, 10.3 s | 1.5 s |
+
+The last row has the pattern of the separate machines, and its one blend thread was the bound. The full storm needs 6,000 blends, so three nodes that
+blend 125 a second take 16 s, whatever the queue does. To study that case, I limited a node's blend rate with a sleep. Then the storm took up to three times as long as its work:
+
+- An admitted read sends nothing until its model is ready. A client with one endpoint takes 1.5 s of silence for a load balancer's dead node, and repeats the request.
+- Since 666a1ba a confirmed retry waits for its model too, without `100 Continue`. After 0.45 s its client offers it to the other nodes.
+
+Each copy was blended. Now the queue of reads holds 1 s of work instead of 3 s, and a retry gets `model_pending` at once if reads wait over 0.3 s.
+
+| p99 of reads, retries | Before | After |
+|---|---|---|
+| One node at 60 blends/s, 600 returning clients, 17 s of work | 43 s, 44 s | 15 s, 16 s |
+| Three nodes at 50 blends/s, 750 returning clients | 8.4 s, 13.0 s | 4.1 s, 4.7 s |
+
+I measured the two changes only together. Two guesses were wrong. A queue of 1,024 reads, to save refusals, raised the p99 from 18 to 36 s at 150 blends/s.
+Removing the retry's deadline, in case rows expired while they were blended, left it at 47 s. The benchmark is harder than the client library, whose recovery asks only for the receipt and so needs at most one blend.
+
 ## Connections without a token
 
-Granian accepts without a limit and has no list of connections. The node watches its lowest free descriptor, finds the HTTP sockets
-in its own table, and shuts down those that have been silent longest. Three wrong versions came first:
+Granian accepts without a limit and has no list of connections. Release 0.2.0 watched its lowest free descriptor, found the HTTP sockets
+in its own table, and shut down those that have been silent longest. Three wrong versions came first:
 
 | Version | Failure |
 |---|---|
@@ -137,7 +195,7 @@ Two processes opening connections as fast as they can for 12 s, while one client
 | 1,024 | 24,000 | Runs; brief EMFILE | 2.6, 14 s |
 | 256 | 15,000 | Runs; brief EMFILE | 1.2, 2.2 s |
 
-This is no hard bound. Only owning `accept` would give one ([http-server.md](http-server.md)).
+That was no hard bound. The node now owns `accept` and has a fixed table of connections ([http-server.md](http-server.md#replacing-granian)).
 
 ## Steering
 

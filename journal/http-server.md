@@ -1,6 +1,7 @@
 # The HTTP server
 
-**Decision:** Granian, embedded in the node's event loop, through its RSGI interface and without a web framework.
+**Decision:** the node's own compiled I/O threads, with `httptools` for the heads and no web framework. Releases 0.1.0 and 0.2.0
+embedded Granian, which the first sections explain. [The last three](#replacing-granian) say why it was replaced, and at what price.
 
 ## Problem
 
@@ -35,7 +36,7 @@ Each of these changes one thing in the last row:
 | 2 I/O threads | 0.96 | 0.23 | 3.70 | 0.31 | 548 | with TLS, on 3 or 4 cores |
 | 4 I/O threads | 1.15 | 0.27 | 3.85 | 0.40 | 733 | with TLS, from 7 cores |
 
-## Why
+## Why Granian
 
 - With TLS on the loop, 120 syncs per second would take 60 to 70% of it before any work is done. That rules out
   aiohttp and uvicorn, although aiohttp is 0.15 ms cheaper on the plain benchmark. Two servers, one for each case,
@@ -72,10 +73,10 @@ A small request is lost in another way. If its head, its body and the TLS close 
 has polled the request's future, and Granian calls Python only from that future. With a paused node, 0 of 3 uploads of 180 to 4,948 bytes were applied, and 3 of 3 from
 8,148 bytes on, or without TLS. `keep_alive=False`, `pipeline_flush`, the smallest buffer and `HTTPModes.auto` changed nothing. The fix is `.half_close(true)` in
 Granian's `conn_builder_h1`, which no release exposes. A TLS relay in front would copy every model once more, and one for tiny models alone would take all tests off the
-path that real models use. So this is not fixed.
+path that real models use. So 0.2.0 has this fault.
 
-Passing the socket overrides a private method, and Granian calls its embedded server experimental. The dependency is
-therefore limited to one minor version, and `tests/http/` checks the rows that a client can observe.
+Passing the socket overrides a private method, and Granian calls its embedded server experimental. The dependency was
+therefore limited to one minor version.
 
 ## Would a server of our own be cheaper?
 
@@ -92,7 +93,82 @@ and on the event loop; on a busy machine (`experiments/http_servers/minimal_serv
 
 A sync already takes over 2 ms of the loop, which rules out the middle two. I rejected threads on the first run; the second
 contradicts it, so that question is open. Both had an idle loop, whereas a real thread waits for the GIL after each 16 KB
-record. Threads with our own `accept` would give a hard limit on connections. Granian stays for now. In a real node its threads took about 0.5, 1.0 and
+record. Threads with our own `accept` would give a hard limit on connections. Granian stayed for 0.2.0. In a real node its threads took about 0.5, 1.0 and
 2.7 ms per sync at these sizes, against 0.8 ms for AES-GCM alone at 800 KB. Granian takes a response only as one `bytes`, so the join
 of header and payload stays; it was 0.2% of the samples at 4 KB. The largest gain was the client's key exchange group
 ([client-transport.md](client-transport.md)).
+
+## Replacing Granian
+
+The lost small upload breaks promise 3, and no setting cures it. Three more mechanisms existed only because the node did not own
+`accept`: swapping Granian's descriptors to decline handshakes, scanning the descriptor table to limit connections, and reading bodies to discard them.
+
+| Option | Result |
+|---|---|
+| Granian with `half_close` | Needs a fork and a Rust build, and keeps the three mechanisms |
+| `ssl` on the loop, or on threads | Above: all of TLS on the loop, or the GIL after each record |
+| Threads in numba that call epoll and OpenSSL | Chosen. The [peer transport](peer-transport.md) already had the bindings |
+
+A thread accepts, does TLS, finds the end of a head, and moves bodies between sockets and Python's buffers. It parses nothing:
+llhttp does, through `httptools`. The loop sends it two commands for an upload, and gets three reports.
+
+f626070 is the last commit with Granian, and f7586c6 differs only in the server. One node, `int8`, 200,000 parameters, a new TLS connection
+for each sync, alternating on seven cores of a busy AMD EPYC machine:
+`fedkin bench burst --nodes 1 --tls --encoding int8 --clients 1000 --syncs 3000 --concurrency 48`
+
+| Three runs each | CPU ms per sync | Syncs/s | p99, ms |
+|---|---|---|---|
+| Granian | 3.98, 4.00, 4.00 | 430, 427, 441 | 181, 193, 208 |
+| Own threads | 4.40, 3.94, 3.88 | 437, 472, 482 | 192, 175, 191 |
+
+`experiments/http_servers/node_cost.py` runs both commits in turns of one second, with 210 KB. Medians of ten turns, for each sync:
+
+| | CPU ms | On the loop | GIL held off the loop, ms | GIL hand-overs |
+|---|---|---|---|---|
+| Granian, whole sync | 3.70 | 0.84 | 0.85 | 8.4 |
+| Own threads, whole sync | 4.06 | 0.90 | 0.87 | 7.3 |
+| Granian, HTTP alone | 1.23 | 0.42 | 0.057 | 2.5 |
+| Own threads, HTTP alone | 1.33 | 0.36 | 0.002 | 0.02 |
+
+So it is no cheaper: CPU time is between 3% less and 11% more. The HTTP layer alone takes 13% less of the loop and no longer contends
+for the GIL, which does not show in a whole sync. The reasons to keep it are the promise and the control of `accept`.
+
+**The price in code.** That commit added 619 lines to `server/http` and removed 527. After the fixes below, 325 lines handle raw pointers, and
+the project answers for their faults. They need Linux. A node has no HTTP/2, as before.
+
+## What a review found
+
+I read the code again and ran clients against it. Each fault below was in f7586c6.
+
+| Fault | Evidence | Fix |
+|---|---|---|
+| Overload collapsed | 43% of the peak at twice the capacity | [Decline by the wait for a handshake](admission.md#the-queue-before-admission) |
+| One command for each event, although an accepted upload needs two | From reading. Alone, the fix gave 64% in that benchmark | Take all waiting commands |
+| numpy asks for huge pages, so a head of one byte occupied its row of 64 KiB | 8,000 such connections added 566 MB for good | `MADV_NOHUGEPAGE`: 99 MB. Full heads still reach the bound of 512 MiB |
+| `accept` spun without a free descriptor | A whole core | Wait for the next scan: 2% |
+| A repeated header hid the earlier one, `gzip, chunked` was taken for `chunked`, HTTP/1.0 got `100 Continue` | Raw requests | RFC 9110 and 9112. Joining repeated headers is quadratic, so a head has at most 200 lines |
+| A failed TLS session with a full send buffer, or a task that failed outside its handler, kept its connection forever | From reading, not reproduced | Clear the stale flag; always send a last command |
+
+No fault showed in these checks:
+
+- curl, requests and httpx, directly and through nginx 1.22 and HAProxy 2.6, each in two modes: chunked bodies, `Expect`, HEAD, HTTP/1.0,
+  TLS 1.2, and 401 and 413 before the body's end. Chromium kept its connections, and went on after their timeout.
+- 100,000 TLS connections that ended in ten ways, with and without a reset. From 20,000 on, resident memory went from 272.6 to 272.8 MB, with 40 descriptors throughout.
+- `tests/http/test_mutated_requests.py`: generated streams in any pieces with changed bytes, and 16 clients that compete for four connection indexes.
+
+Two deviations from RFC 9112 remain. A request without `Host` is served, as in 0.2.0, since no route depends on it and some health checks omit it.
+An unknown transfer coding gets 400 instead of 501, because clients retry a 5xx.
+
+## The size of an upload's path
+
+The aim was two thirds of 0.2.0. I traced which modules run for a sync on five nodes, and counted those of `server`, `storage`, the placement and the peer
+transport, with their compiled kernels and without `node.py`. A constant is a module's numeric setting.
+
+| | Lines | Constants | Of which in `server/http` |
+|---|---|---|---|
+| 2098167 | 5,002 | 103 | 1,297, 35 |
+| a1a729d | 5,944 | 61 | 1,516, 15 |
+
+The constants meet it, and the lines rose by a fifth: the path now contains what Granian, pyeclib and Python's dictionaries did outside the count.
+Owning `accept` also made the minimum charge of a request needless. I found nothing else to remove. Declining by the count of refusals stays for nodes whose I/O threads have
+cores to spare, which the present overload benchmark hardly exercises.

@@ -4,8 +4,10 @@ Each sync has a new TLS connection. The trees take turns, one second at a time, 
 machine. With --http-only the node answers each sync with a model that it has built before, which leaves
 the cost of the HTTP layer. Needs a C compiler and CPython 3.11.
 
-    git worktree add ../granian 2485a49
-    python experiments/http_servers/node_cost.py ../granian/src src
+The trees must have the stored formats of the one that runs this script. For Granian against the I/O threads:
+
+    git worktree add ../granian f626070 && git worktree add ../own f7586c6 && cd ../own
+    PYTHONPATH=src python experiments/http_servers/node_cost.py ../granian/src src
 """
 
 import asyncio
