@@ -4,8 +4,8 @@ All nodes share the first core, and the generators get the others. The peak is t
 After the overload a light load goes on until the backlog has ended, and then the best loop runs again,
 which shows a drift of the machine. Goodput is also given per second of the nodes' CPU time.
 
-A generator core makes about 400 attempts a second, and a sync takes three at five times the capacity. If the
-generators cannot keep up, the offered load is below the factor: add cores, or lower the capacity with --nodes.
+A generator core makes about 400 attempts a second, and an overloaded sync takes several. If the generators
+cannot keep up, the offered load is below the factor: add cores, or lower the capacity with --nodes.
 
     python benchmarks/overload.py --factor 2
     python benchmarks/overload.py --factor 5 --nodes 5
