@@ -274,7 +274,10 @@ stayed silent are avoided by the next attempt.
 Raft made it step down after 1 s, and then elected another of its kind: the votes still arrive on its old connections, until the senders miss their
 acknowledgements. Heartbeats now say whether a node reaches a quorum, the election on request leaves out those that do not, and it is tried again until
 something commits. With the leader among three blocked nodes of seven, 8 faults had given 9 late syncs and a longest of 4.0 s. Then 10 gave none, and 2.5 s.
-In that one the successor was itself blocked, and had not noticed yet.
+In that one the successor was itself blocked, and had not noticed yet. I let that pass, and a run with a new seed showed it again, with two late syncs.
+Two nodes had asked a blocked one to stand, and nobody replaced it afterwards. Probably the followers' `raft_term` differed, which etcd takes from the last applied entry,
+so they did not count as following one leader. Terms are no longer compared, and while any node is partitioned a node proposes only itself. With both changes, 14 faults on nine nodes had
+a longest sync of 1.6 s.
 
 **A round waited for its timeout although it could not succeed.** A node counted the holders of the first trip towards the quorum, though one of them, its
 own full disk, had failed the second. It answered `overloaded` after 2 s, and the client waited another second. It now refuses as soon as no trip can

@@ -32,6 +32,7 @@ def create_status(member_id, leader=9, raft_term=2, raft_index=100, is_learner=F
     [
         (create_status(3), 0),
         (create_status(3, raft_index=101), 2),
+        (create_status(3, raft_index=101, raft_term=3), 2),
         (create_status(9), None),
         (create_status(3, leader=3, raft_term=3), None),
         (create_status(3, is_learner=True), None),
@@ -45,14 +46,17 @@ async def test_partitioned_nodes_neither_stay_leader_nor_become_the_successor():
     statuses = [create_status(9, raft_index=102), create_status(1, raft_index=102)]
     statuses += [create_status(2), create_status(3, raft_index=101), create_status(4)]
     connections = [Mock(call=AsyncMock(return_value=each), timeouts=EtcdTimeouts(60)) for each in statuses]
-    config, partitioned_nodes = SimpleNamespace(node_count=5, certificate_files=None), []
+    config, partitioned_nodes = SimpleNamespace(node_count=5, node_index=3, certificate_files=None), []
     election = EarlyElection(
         config, connections, lambda index: PeerStatus(is_partitioned=index in partitioned_nodes)
     )
     election.request_election = AsyncMock()
     await election.replace_silent_leader(0)
     election.request_election.assert_not_called()
-    partitioned_nodes += [0, 1]
+    partitioned_nodes.append(0)
+    await election.replace_silent_leader(0)
+    election.request_election.assert_not_called()
+    partitioned_nodes.append(1)
     await election.replace_silent_leader(0)
     election.request_election.assert_called_once_with(3, statuses[3])
 

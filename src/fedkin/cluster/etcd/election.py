@@ -32,10 +32,11 @@ def choose_successor(statuses: Mapping[int, Any], node_count: int) -> int | None
     All nodes choose the same one from the same `statuses`, which are by node index.
     """
     voters = {index: status for index, status in statuses.items() if not status.is_learner}
-    leaderships = {(status.raft_term, status.leader) for status in voters.values()}
-    if len(voters) < get_quorum_size(node_count) or len(leaderships) > 1:
+    # `raft_term` is that of the last applied entry, so it can differ between the followers of one leader.
+    leader_ids = {status.leader for status in voters.values()}
+    if len(voters) < get_quorum_size(node_count) or len(leader_ids) > 1:
         return None
-    ((_, leader_id),) = leaderships
+    (leader_id,) = leader_ids
     if not leader_id or any(status.header.member_id == leader_id for status in voters.values()):
         return None
     return max(sorted(voters), key=lambda index: voters[index].raft_index)
@@ -58,11 +59,14 @@ class EarlyElection:
         """The caller cancels this when any member commits, since the leader then works for the others."""
         statuses: dict[int, Any] = {}
         has_quorum, started_at = asyncio.Event(), time.monotonic()
+        # A node that accepts connections but opens none answers, and can win an election, but not lead.
+        nodes = [
+            index
+            for index in range(self._config.node_count)
+            if not ((peer_status := self._get_peer_status(index)) and peer_status.is_partitioned)
+        ]
 
         async def read_status(index: int) -> None:
-            # A node that accepts connections but opens none answers, and can win an election, but not lead.
-            if (peer_status := self._get_peer_status(index)) and peer_status.is_partitioned:
-                return
             with contextlib.suppress(EtcdError):
                 statuses[index] = await self._connections[index].call("Maintenance/Status", self._timeout_s)
                 if len(statuses) >= get_quorum_size(self._config.node_count):
@@ -70,7 +74,7 @@ class EarlyElection:
 
         with contextlib.suppress(OSError):
             async with asyncio.timeout(self._timeout_s):
-                calls = asyncio.gather(*map(read_status, range(self._config.node_count)))
+                calls = asyncio.gather(*map(read_status, nodes))
                 try:
                     await has_quorum.wait()
                     # The leader gets twice the time of the majority, so a stall of this node blames nobody.
@@ -79,7 +83,10 @@ class EarlyElection:
                 finally:
                     calls.cancel()
                     calls.add_done_callback(lambda _: calls.cancelled() or calls.exception())
-                if (index := choose_successor(statuses, self._config.node_count)) is not None:
+                index = choose_successor(statuses, self._config.node_count)
+                # More nodes may be partitioned than have noticed it. Only this one has just reached a quorum.
+                is_trusted = len(nodes) == self._config.node_count or index == self._config.node_index
+                if index is not None and is_trusted:
                     _logger.info("etcd_election_requested", successor_index=index)
                     await self.request_election(index, statuses[index])
 
