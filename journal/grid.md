@@ -70,7 +70,56 @@ that did not alternate. Hosts drift by a third within an hour, so the small step
 | Frames received by a compiled loop, and stored by one thread | 1,512 | 13.5 | 1.6 |
 | The prototype, which has no authentication, checksums, lineage tables or reads; 750 and 1,100 in progress | 1,741 and 1,906 | 14.5 and 14.3 | 1.0 and 1.2 |
 
-With 120,000 clients at 667 syncs/s, the compiled loop took the p99 from 945 to 1,021 ms down to 541 to 724 ms.
+With 120,000 clients at 667 syncs/s, the compiled loop took the p99 from 945 to 1,021 ms down to 541 to 724 ms. It was 359 to 399 ms on other machines,
+after the ledger's own gRPC client and the new HTTP server; I did not separate those three.
+
+## Each decision alone
+
+`experiments/grid/variant.py` reverses one decision at a time. These are runs of 12 s at 9b2e41a (15 nodes: 6e3fa76), two for each start, in the order of the rows.
+The unchanged rows show the drift, which is larger than most effects.
+
+| Five nodes, `int8`, 480 in progress | Syncs/s | CPU ms | Reading |
+|---|---|---|---|
+| Unchanged | 641, 680 | 10.2, 9.9 | |
+| `no_pacing` | 635, 685 | 10.8, 10.5 | 6% of the CPU. Three rounds at a time already batch a saturated node |
+| `held_inputs`: neighbors only from what the node has | 758, 715 | 9.2, 9.5 | Nothing beside the next row, so the choice stays among all latest uploads |
+| Unchanged | 710, 739 | 9.7, 9.2 | |
+| `short_switch_interval` | 721, 688 | 9.0, 9.0 | Nothing, once frames took no Python |
+| `one_store_channel` | 603, 530 | 9.8, 10.7 | Up to 20%, but the hosts were slowing down |
+| `two_slices`: half of each upload and parity | 650, 647 | 9.1, 9.4 | Nothing |
+| Unchanged | 584, 583 | 10.1, 10.1 | |
+
+| Fifteen nodes, `int8`, 1,100 in progress; the second run after a restart | Syncs/s | CPU ms | p99 s |
+|---|---|---|---|
+| `no_spare_replies`: one parity symbol | 1,433 | 14.5 | 2.0 |
+| Unchanged | 1,445 | 14.4 | 1.7 |
+| `no_pacing` | 1,239 | 17.0 | 1.9 |
+| `one_store_channel` | 1,406 | 14.7 | 1.9 |
+
+So the second parity symbol is free: what it adds in bytes, it saves in waiting. Pacing gains 17% on fifteen nodes.
+
+Full copies were expected to lose in `float32`, where the links are the limit. Alternating on five nodes, with 6,000 clients and 240 in progress:
+
+| | Syncs/s | Median | CPU ms | p99 s |
+|---|---|---|---|---|
+| 0.2.0 | 196, 186, 200, 185, 198, 189 | 192 | 23.1 to 27.4 | 1.9 to 3.6 |
+| Full copies | 185, 179, 234, 190, 177, 176 | 182 | 21.6 to 25.6 | 2.6 to 4.1 |
+| `two_slices` | 199, 154, 205, 203 | 201 | 21.2 to 26.7 | 2.2 to 4.8 |
+
+Two slices are about 10% faster there, and have half the working set. Full copies stay, because with two slices the loss of two nodes, which five must
+tolerate, can take both holders of one, and that is the stall of the next section.
+
+## What the grid did not cure
+
+- **All holders of one slice.** With nodes 1, 6 and 11 of 15 killed for 20 s in the closing burst, uploads were saved, but models took up to 35 s and 9 of 8,960 operations
+  ran into the generator's timeout of 15 s. The stand-in needs 2.5 GB of symbols through one link, which is 10 s at best, and it decoded about 430 uploads a second.
+  Splitting the slice's columns among all survivors would divide that by twelve, but needs a second kind of blend request. That is 5 of the 455 sets of three nodes, so I left it.
+- **Fronts at ten times Fenlow.** They arrive at 6,000 a second, four times the capacity. Each takes at least 4 s to drain, and clients that are told to return later make it 12 to 23 s.
+- **CPU beside Flower.** On loopback the bytes of five copies cost 1.3 ms of a sync's 4.4 to 6.5. The interpreter takes 1.2 to 1.7 ms, thread wake-ups 0.5 to 0.8 and five etcd members 0.5.
+  No function has over 8% of the GIL's time. I found that the comparison had not saturated fedkin, with rounds of five uploads, and expected that to close the gap. It gained a quarter on a loaded
+  machine (6.1 to 4.5 ms) and nothing on an idle one, where five nodes on one disk then met its write limit of 350 MB/s in two of three runs.
+- **Not kept: one write to the I/O thread for all responses of a round.** That write was the largest entry of the GIL's profile. CPU per sync was 4.3 to 5.0 ms with it, and 4.3 to 4.8 without.
+- **Not built: BLAKE3 without a release of the GIL.** I expected the two digests of each sync to explain the length of a round. A wall-clock profile gave them 8% of it.
 
 ## What limits it, and how I found out
 
@@ -83,6 +132,9 @@ With 120,000 clients at 667 syncs/s, the compiled loop took the p99 from 945 to 
 - **The links.** They carry 200 to 300 MB/s for each machine, and cost it 8 to 10 ms of CPU for each MB sent and received. A sync's 1.05 MB on five nodes thus allows 950 to 1,430 syncs/s, and
   its 1.35 MB on fifteen 2,200 to 3,300. TLS between nodes alone costs a fifteen-node sync 3.1 ms in the processes, the client's exchange 2.2, the kernels 1.2, the disks 0.6 and etcd 1.5.
   That floor of 8.6 ms without any Python is 34 to 39% of what 0.2.0 takes on the same machines.
+
+At 1,400 syncs/s fifteen machines are 75 to 80% busy, which is 33 ms for each sync. The nodes and etcd are 15 of them, and the tunnel and the kernel's network work the rest.
+The interpreter is 4. So no work on the Python can give the 2.8 times that the prototype's figures suggested, unless the machines' links cost less.
 
 ## Wrong guesses
 
