@@ -1,6 +1,7 @@
 """Copies the fragments that this node lacks, in bulk: for a slow, a restarted and a wiped node alike."""
 
 import asyncio
+import bisect
 import itertools
 import time
 from array import array
@@ -44,6 +45,8 @@ class _Backlog:
     upload_ids: "array[int]" = field(default_factory=lambda: array("q"))
     failed_ids: "array[int]" = field(default_factory=lambda: array("q"))
     active_count: int = 0
+    lookup_count: int = MAX_BATCH_COUNT
+    """The ids to take for the next batch. An id does not show its upload's size."""
 
     def __len__(self) -> int:
         return len(self.upload_ids) + len(self.failed_ids) + self.active_count
@@ -57,8 +60,8 @@ class CatchUp:
         self._reader = reader
         self._caches = caches
         self._loop = asyncio.get_running_loop()
-        # In the order of their priority.
-        self._requested, self._requested_copies = _Backlog(), _Backlog(needs_full_copy=True)
+        # In the order of their priority. The requests are by federation id and `needs_full_copy`.
+        self._requests: dict[tuple[int, bool], _Backlog] = {}
         self._latest, self._latest_copies = _Backlog(), _Backlog(needs_full_copy=True)
         self._scanned, self._lost = _Backlog(), _Backlog()
         self._has_work = asyncio.Event()
@@ -99,9 +102,10 @@ class CatchUp:
     def handle_reset(self) -> None:
         self._scanned_corrupt_count = None
 
-    def request_uploads(self, upload_ids: Integers, needs_full_copy: bool) -> None:
+    def request_uploads(self, federation_id: int, upload_ids: Integers, needs_full_copy: bool) -> None:
         """Copy the inputs of a declined blend first. Any thread may call this."""
-        self._loop.call_soon_threadsafe(self._add_requests, set(upload_ids.tolist()), needs_full_copy)
+        arguments = federation_id, set(upload_ids.tolist()), needs_full_copy
+        self._loop.call_soon_threadsafe(self._add_requests, *arguments)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -111,21 +115,14 @@ class CatchUp:
                 tasks.create_task(self._copy_backlogs())
 
     def _list_backlogs(self) -> tuple[_Backlog, ...]:
-        return (
-            self._requested,
-            self._requested_copies,
-            self._latest,
-            self._latest_copies,
-            self._scanned,
-            self._lost,
-        )
+        return self._latest, self._latest_copies, self._scanned, self._lost
 
     def _add_ids(self, backlog: _Backlog, upload_ids: Iterable[int]) -> None:
         backlog.upload_ids.extend(upload_ids)
         self._has_work.set()
 
-    def _add_requests(self, upload_ids: set[int], needs_full_copy: bool) -> None:
-        backlog = self._requested_copies if needs_full_copy else self._requested
+    def _add_requests(self, federation_id: int, upload_ids: set[int], needs_full_copy: bool) -> None:
+        backlog = self._requests.setdefault((federation_id, needs_full_copy), _Backlog(needs_full_copy))
         # A blend that is still awaited asks again, so only the newest requests are kept.
         del backlog.upload_ids[: -16 * MAX_BATCH_COUNT]
         self._add_ids(backlog, upload_ids - self.lost_ids)
@@ -181,7 +178,7 @@ class CatchUp:
 
     async def _copy_backlogs(self) -> None:
         while await self._has_work.wait():
-            backlog = next(filter(attrgetter("upload_ids"), self._list_backlogs()), None)
+            backlog = self._choose_backlog()
             if backlog is None:
                 self._has_work.clear()
             elif self._context.fragments.is_full:
@@ -189,25 +186,49 @@ class CatchUp:
             else:
                 await self._copy_batch(backlog)
 
+    def _choose_backlog(self) -> _Backlog | None:
+        """The federations' requests take turns, so that a small one does not wait for a large one."""
+        for key in list(self._requests):
+            backlog = self._requests.pop(key)
+            if backlog.upload_ids or backlog.active_count:
+                self._requests[key] = backlog
+            if backlog.upload_ids:
+                return backlog
+        return next(filter(attrgetter("upload_ids"), self._list_backlogs()), None)
+
     async def _copy_batch(self, backlog: _Backlog) -> None:
         context = self._context
-        size_bytes = max((each.codec.padded_size for each in context.registry.runtimes.values()), default=1)
-        count = min(max(1, BATCH_BYTES // size_bytes), MAX_BATCH_COUNT)
-        taken_ids = set(backlog.upload_ids[-count:])
-        del backlog.upload_ids[-count:]
+        taken_ids = set(backlog.upload_ids[-backlog.lookup_count :])
+        del backlog.upload_ids[-backlog.lookup_count :]
         upload_ids, failed_ids = taken_ids - self._active_ids, taken_ids & self._active_ids
         self._active_ids |= upload_ids
         backlog.active_count += len(taken_ids)
         uploads = await asyncio.to_thread(context.replica.find_uploads, list(upload_ids))
         missing = self._select_missing(uploads, backlog.needs_full_copy)
         self.lost_ids -= upload_ids.difference(upload.upload_id for upload in missing)
-        missing.sort(key=attrgetter("federation"))
-        for _, group in itertools.groupby(missing, attrgetter("federation")):
-            failed_ids |= await self._copy_uploads(list(group), backlog.needs_full_copy)
-        if backlog not in (self._requested, self._requested_copies):
-            backlog.failed_ids.extend(failed_ids)
-        self._active_ids -= upload_ids
+        batch = self._limit_batch(backlog, missing)
+        self._active_ids -= upload_ids - (batch_ids := {upload.upload_id for upload in batch})
+        batch.sort(key=attrgetter("federation"))
+        groups = [list(group) for _, group in itertools.groupby(batch, attrgetter("federation"))]
+        results = await asyncio.gather(
+            *(self._copy_uploads(each, backlog.needs_full_copy) for each in groups)
+        )
+        if backlog not in self._requests.values():
+            backlog.failed_ids.extend(failed_ids.union(*results))
+        self._active_ids -= batch_ids
         backlog.active_count -= len(taken_ids)
+
+    def _limit_batch(self, backlog: _Backlog, uploads: list[Upload]) -> list[Upload]:
+        """Return the newest uploads that fit into `BATCH_BYTES`, and give the others back to `backlog`."""
+        uploads, runtimes = (
+            sorted(uploads, key=attrgetter("upload_id"))[::-1],
+            self._context.registry.runtimes,
+        )
+        ends = list(itertools.accumulate(runtimes[each.federation].codec.padded_size for each in uploads))
+        count = max(1, bisect.bisect(ends, BATCH_BYTES))
+        self._add_ids(backlog, (upload.upload_id for upload in reversed(uploads[count:])))
+        backlog.lookup_count = min(2 * (count if uploads[count:] else backlog.lookup_count), MAX_BATCH_COUNT)
+        return uploads[:count]
 
     async def _copy_uploads(self, uploads: list[Upload], needs_full_copy: bool) -> set[int]:
         """Store this node's fragments of one federation's uploads. Return the ids to try again."""

@@ -97,7 +97,9 @@ class Holder:
         if declined_count := row_count - len(rows.list_complete_rows(reply.states)):
             missing_ids = rows.inputs["upload_id"] * (reply.states != 0)
             reply.states[np.isin(missing_ids, list(self._catch_up.lost_ids))] = InputState.LOST
-            self._catch_up.request_uploads(missing_ids[missing_ids > 0], slice_index != self._own_slice)
+            self._catch_up.request_uploads(
+                federation_id, missing_ids[missing_ids > 0], slice_index != self._own_slice
+            )
             _DECLINED_ROWS.inc(declined_count)
         return reply
 
