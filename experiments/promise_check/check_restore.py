@@ -1,6 +1,6 @@
 """Checks a history of record.py that spans a restore, which may undo what followed the backup."""
 
-from collections import defaultdict
+import math
 
 from experiments.promise_check.check_http import CREDENTIAL_CHANGES, REFUSAL_CODES, HttpChecker, get_floor
 from experiments.promise_check.history import Checker
@@ -54,12 +54,13 @@ class RestoreChecker(Checker):
 
     def check_report(self, commits, kept):
         *_, report = (event["result"] for event in self.events if "result" in event)
-        gaps = defaultdict(dict, {gap["client_id"]: gap for gap in report["clients"]})
+        gaps = {gap["client_id"]: gap for gap in report["clients"]}
         for client, sequence in commits:
             download = kept.final_reads.get(("download", client, sequence), {})
             if download.get("status") == 404 and not client.startswith("revoked"):
-                gap = gaps[client]
-                is_listed = gap and gap["restored_sequence"] < sequence < (
-                    gap["next_sequence"] or sequence + 1
-                )
+                gap, ranges = gaps.get(client), []
+                if gap:
+                    last = (gap["next_sequence"] or math.inf) - 1
+                    ranges = [*gap["skipped_ranges"], (gap["restored_sequence"] + 1, last)]
+                is_listed = any(first <= sequence <= last for first, last in ranges)
                 self.expect("the restore report lists each lost upload", is_listed, [client, sequence, gap])

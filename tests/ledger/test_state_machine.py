@@ -19,7 +19,7 @@ from fedkin.ledger.records import (
     encode_record,
 )
 from fedkin.ledger.rules.retention import add_time_mark, find_time_mark
-from fedkin.ledger.sequences import MAX_RANGE_COUNT, add_sequence, contains_sequence
+from fedkin.ledger.sequences import MAX_RANGE_COUNT, add_sequence, contains_sequence, list_gaps
 from fedkin.ledger.state import TimeMark, create_state
 from fedkin.ledger.state_machine import StateMachine
 from fedkin.protocol.messages import FederationSettings
@@ -149,6 +149,8 @@ def test_sequence_set_is_bounded_and_forgets_nothing(sequences):
     members = {sequence for sequence in range(402) if contains_sequence(boundaries, sequence)}
     assert len(boundaries) <= 2 * MAX_RANGE_COUNT
     assert members >= set(sequences)
+    unused = [sequence for first, last in list_gaps(boundaries) for sequence in range(first, last + 1)]
+    assert unused == sorted(set(range(1, max(members, default=0))) - members)
     assert max(members, default=0) == max(sequences, default=0)
     if len(sequences) <= MAX_RANGE_COUNT:
         assert members == set(sequences)

@@ -4,7 +4,9 @@ import itertools
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pytest
+import safetensors.numpy
 
 from faults.workload import Workload
 from fedkin import Client
@@ -105,6 +107,25 @@ def test_clients_continue_after_each_restore_of_an_old_backup(tmp_path):
         # Without its state, a client skips every sequence that the backup may lack.
         with Client(cluster.create_credentials("chain", ["c"])[0], tmp_path / "empty") as client:
             assert sync(client, 30).receipt.sequence > 10**12
+
+
+def test_restore_report_lists_a_skipped_sequence_that_was_used_after_the_backup(tmp_path):
+    path, body = tmp_path / "chain.backup", safetensors.numpy.save(initial := {"w": np.zeros(4, np.float32)})
+    with LocalCluster(1) as cluster:
+        cluster.create_federation("chain", initial)
+        (credentials,) = cluster.create_credentials("chain", ["a"])
+        client = RawClient(cluster, credentials.token, "/v1/federations/chain/clients/a")
+
+        def send_uploads(*sequences):
+            assert all(client.send("PUT", f"/uploads/{each}", body).status == 200 for each in sequences)
+
+        send_uploads(1, 3)
+        run_command(cluster, "federation", "backup", "chain", path)
+        send_uploads(2, 4, 5)
+        run_command(cluster, "federation", "restore", path, "--replace", input_text="chain\n")
+        run_command(cluster, "federation", "resume", "chain", "--confirm", "chain")
+        send_uploads(6)
+        assert run_command(cluster, "federation", "restore-report", "chain").endswith(" 2, 4 to 5\n")
 
 
 def test_restore_after_a_deletion_repeats_the_logged_changes(tmp_path):

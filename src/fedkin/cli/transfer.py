@@ -261,10 +261,15 @@ def _describe_summary(name: str, summary: ExportSummary) -> str:
 
 
 def _describe_gap(gap: RestoreGap) -> str:
-    first = gap.restored_sequence + 1
+    first, parts = gap.restored_sequence + 1, [_describe_range(*each) for each in gap.skipped_ranges]
     if gap.next_sequence is None:
-        return f"any from {first}; it has not uploaded since"
-    if gap.next_sequence == 0:
-        return f"any from {first}; it did not continue its sequence"
-    last = gap.next_sequence - 1
-    return "none" if last < first else str(first) if last == first else f"{first} to {last}"
+        parts.append(f"any from {first}; it has not uploaded since")
+    elif gap.next_sequence == 0:
+        parts.append(f"any from {first}; it did not continue its sequence")
+    elif gap.next_sequence > first:
+        parts.append(_describe_range(first, gap.next_sequence - 1))
+    return ", ".join(parts) or "none"
+
+
+def _describe_range(first: int, last: int) -> str:
+    return str(first) if last == first else f"{first} to {last}"

@@ -12,6 +12,12 @@ def contains_sequence(boundaries: tuple[int, ...], sequence: int) -> bool:
     return bisect_right(boundaries, sequence) % 2 == 1
 
 
+def list_gaps(boundaries: tuple[int, ...]) -> list[tuple[int, int]]:
+    """Return the first and the last sequence of each unused range below the highest sequence."""
+    ranges = zip((1, *boundaries[1::2]), boundaries[::2], strict=False)
+    return [(first, stop - 1) for first, stop in ranges if first < stop]
+
+
 def add_sequence(boundaries: tuple[int, ...], sequence: int) -> tuple[int, ...]:
     """Add a sequence that is not in the set. Past `MAX_RANGE_COUNT`, the lowest gap counts as used."""
     if boundaries and sequence == boundaries[-1]:

@@ -4,6 +4,7 @@ import msgspec
 
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import BackupRecord, ChangeLogRecord, DeletionRecord, PhaseRecord
+from fedkin.ledger.sequences import list_gaps
 from fedkin.ledger.state import Client
 from fedkin.protocol.admin import RestoreGap, RestoreReport
 from fedkin.protocol.errors import ConflictError, InvalidRequestError, UnavailableError
@@ -94,4 +95,7 @@ def _describe_restore_gap(client: Client) -> RestoreGap | None:
     if not (mark := client.restore_mark):
         return None
     next_sequence = 0 if (mark.next_sequence or 0) > mark.sequence_floor else mark.next_sequence
-    return RestoreGap(client.client_id, bool(client.token_hash), mark.sequence, mark.version, next_sequence)
+    skipped_ranges = tuple(each for each in list_gaps(client.used_sequences) if each[1] < mark.sequence)
+    return RestoreGap(
+        client.client_id, bool(client.token_hash), mark.sequence, mark.version, next_sequence, skipped_ranges
+    )
