@@ -87,7 +87,7 @@ def run_burst(
 ) -> None:
     """Send a closing burst of syncs, check the answers, and report latency, CPU and bytes.
 
-    The defaults need about 42 GB of disk. On an existing cluster the uploads stay in a federation named
+    The defaults need about 80 GB of disk. On an existing cluster the uploads stay in a federation named
     bench-*. The exit status is 1 if an operation failed or an answer was wrong.
     """
     workload, partition = Workload(**workload_fields), Partition(*shard)
