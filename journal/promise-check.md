@@ -305,3 +305,105 @@ and 29 s after the wipe that followed the power loss of all. [performance.md](..
 
 Two kinds of request are left out of the failed checks. In the nine-node run one machine disappeared after 126 s and took the place of a wiped one, and
 332 uploads that were sent to it got no answer. In the move, 14 uploads were committed by the destination while the source was down.
+
+## The grid (0.3.0)
+
+The sync path, the HTTP server, the gRPC client, the segments and the restore were new, and the check was again done without having written them.
+The commands in the sections above are those of their commits. Today's are:
+
+```sh
+python -m experiments.promise_check.run_local faults DIRECTORY --node-count 15   # or upgrade, move, restore, outage
+python -m experiments.promise_check.run_local outage DIRECTORY --duration-s 50 --recorders expiring --defect refuse_late
+python -m experiments.promise_check.mutate DIRECTORY...
+
+# For a cluster elsewhere: inject faults during `load`, and describe them in run/faults.jsonl as in history.py.
+python -m experiments.promise_check.record load run/int8.jsonl admin.toml --encoding int8 --duration-s 400
+python -m experiments.promise_check.record read-back run/int8.jsonl admin.toml
+python -m experiments.promise_check.check run
+```
+
+### What the last check could not see
+
+It now has 60 checks. Those on HTTP import nothing from fedkin.
+
+| Promise | The gap | Now |
+|---|---|---|
+| 1 | Segments are written with direct I/O, which both simulated power losses keep even without a sync. A node with no sync of its segments **passed** | With `--loop-disks --defect use_buffered_io`, the correct node passes all faults, and the one without syncs loses 905 of 1,550 uploads |
+| 2, retention | Nothing expired | One federation keeps uploads for 15 or 20 s. Only an old one that is neither a latest nor an input of a current model may be gone. Every lineage is read back |
+| 3, disconnects | The new server answers after the client's closure alert. The recorder took that for a failed connection, so the check had **no case** | A blocking socket, closed without the alert |
+| 6 and 7 | Only a lost majority counted as "without a quorum" | Also each node of a minority that is cut off: no receipt, no unlabeled read, an answer within 5 s, and no stale read after 60 s |
+| 8 | Not checked | `record_library.py` runs the real library, and copies what it passes to TLS and every address that it connects to. Only known routes and headers pass, and a body must hold the caller's parameters and nothing else |
+| 9 | Only version 0, which was all zeros | `/initial-model` throughout, and nine tenths of each model's weight stay in its client's group |
+| 10 | It called the product's function, and the neighbor count in the weights comes from the node | The bits are read as docs/api.md says. One federation uses `fedamp`, under which the checker knows that there are 32 neighbors |
+| A restore | Not checked | The lost cluster's events and those that the backup keeps must each be a valid history. Every version rises, revoked tokens stay revoked, and the report lists each lost upload |
+
+I first required 32 neighbors under the default rule too. It chose fewer in 139 of 1,822 models, mostly a client's first, with weights near its
+cutoff. 34 had one neighbor, apparently a copy of their own upload: the generator took offsets from a CRC, whose collisions repeat. It now uses BLAKE3.
+
+### Planted faults
+
+`mutate.py` changes one response of a saved history for each check. `defects.py` runs real nodes or clients with one defect, on five nodes:
+
+| Promise | Defect | Failed cases of its check |
+|---|---|---|
+| 1 | Segments are not synced | 905 of 1,550 uploads are not read back |
+| 2 | Only f nodes write their fragments | 762 of 762 |
+| 2 | Expiry ignores latest uploads and inputs | 144 of 316 expired too early |
+| 3 | No deduplication | 6,036 of 37,505 have a second round id or digest |
+| 4 | Two versions share a number | 975 of 2,779 |
+| 5 | The blend ignores the weights | 412 of 412 |
+| 6 | A refusal waits 5 s | 40 of 138 |
+| 6 | A refusal follows the commit | 18 of 59 refused uploads exist |
+| 7 | A read goes on after a failed barrier | 13 of 13 |
+| 8 | The library sends a sample count | 623 of 698 requests |
+| 9 | The initial parameters change | 22 of 50 |
+| 10 | The last neighbor is dropped, and the weights are rescaled | 698 of 703 by the count, and 506 of 506 by `fedamp` |
+| 10 | The rule is asked for one neighbor less | 700 of 700 by `fedamp`, and **none** by the count |
+
+### On separate machines
+
+Five nodes had 4 cores each and fifteen had 3, with TLS and tunneled links, whose speed varies by a factor of 2. One run each. Each cluster had two more machines:
+
+- Three HTTP recorders (`float32` with 40,000 parameters, `int8` with 100,000, and the one with short retention), each with about 20 uploads a second and fronts of 120,
+  and twelve clients of the library.
+- `fedkin bench burst` at 67 syncs a second with fronts of 600, 200,000 parameters and 2,000 clients in `int8`. Runs A and C had 4,000 clients on fifteen nodes, in `float32`,
+  and run A had 4,000 on five. Run B used the generator and the library of 0.2.0.
+
+The two minorities of fifteen each include all three holders of two slices. Every run ends with a power loss and a wipe of f nodes, which stay down,
+and then reads everything back. Only in run A was that under load.
+
+| Run | Commit | Events, in order |
+|---|---|---|
+| A, 405 s | `e017fae` | f paused; f cut off for 70 s; power loss of f; a majority paused; a three-way partition; f unable to send; a majority crashed, then all; f wiped |
+| B, 150 s | `2098167`, then `e017fae` | Power loss of f; the others stopped; all started as 0.3.0; each cluster's federations move to the other; power loss of all |
+| C, 195 s | `78dbee0` with the change of `4bfd6bb` | f cut off for 70 s; backups; power loss of all; a restore on new disks |
+| D, 175 s | The same | Moves in both directions, with a power loss of f; a majority paused; power loss of all; f wiped |
+
+| Run | Nodes | Cases | Uploads read back | Failed | Longest answer without a quorum | Longest sync while f were cut off | The burst's p99 and maximum, outages included |
+|---|---|---|---|---|---|---|---|
+| A | 5 | 2,378,089 | 15,466 | 0 | 2.9 s | 4.3 s | 44 s, 66 s |
+| A | 15 | 2,079,831 | **Void** | **358**, and the read-back | 3.7 s | **114 s** | Its generator died |
+| B | 5 to 15 | 825,559 | 5,686 | 0 | | | 42 s, 54 s |
+| B | 15 to 5 | 806,319 | 5,293 | 0 | | | 49 s, 61 s |
+| C | 5 | 1,393,123 | 6,262 | **1** | 2.5 s | 4.2 s | 1.4 s, 1.9 s before the loss |
+| C | 15 | 1,300,235 | 5,462 | **1** | 3.1 s | 23 s | Stopped at the loss, without a report |
+| D | 5 to 15 | 1,032,340 | 6,872 | 0 | 3.5 s | | 14 s, 45 s |
+| D | 15 to 5 | 1,038,745 | 7,265 | 0 | 0.5 s | | 34 s, 91 s |
+
+No burst that finished had a wrong answer or a failed sync. In run B the moves from five nodes ended only after the load, and those of the bursts' federations did not end.
+
+1. **One federation's missing inputs blocked all others** (run A, fifteen nodes; fixed in `4bfd6bb`). With all holders of two slices cut off, one node decodes every input.
+   Uploads were saved, but 358 of 9,252 requests took over 60 s with a quorum. All federations shared one backlog, newest first, so the 22 MB that a recorder needed waited behind
+   the burst's 3.2 GB. Each batch also had only the five uploads that fit the largest model, and a wiped node copied 60 small ones a second.
+   Federations now take turns, and a batch is filled by bytes. The longest sync fell from 114 s to 23 s, and the median from 102 s to 1.4 s. I did not measure the two changes alone,
+   and run A had a pause 13 s before the partition, which run C had not. **The large federation still waits** for its own inputs, which one node must decode; I have no figure for that.
+2. **The restore report missed a lost upload** (run C; fixed in `a133ea0`). A client had skipped a sequence, and used it after the backup. The report only listed sequences above the
+   backup's highest. It now lists the skipped ranges too. The library never uploads out of order.
+3. **Fuzzing.** The store and blend frames, segments and ledger records had tests. The gRPC client, heartbeats and segments of format version 1 now have them too. In 30,000 mutations of
+   etcd's bytes, a SETTINGS frame with a partial setting raised `struct.error`; it now closes the connection with that cause. Replies to store and blend frames have a fixed size, and are not fuzzed.
+
+### Mistakes in the check
+
+- Run A wiped f nodes at a fixed time again, as in the last release, while the f wiped before were still repairing. On fifteen nodes that left one whole disk, and 7,564 of 10,998 uploads were unreadable. That is
+  beyond promise 2. On five the one whole disk had everything. Runs B to D waited for `/readyz`. So fifteen separate machines have no valid run of the three-way and one-way partitions with a read-back.
+- The recorder took a revocation for done although the destination of a move had refused it with 409, and then reported the old token. It now repeats the request, and only an acknowledged one counts.
