@@ -184,7 +184,10 @@ Each cluster had a virtual machine with 8 cores to itself. *Late* counts the cli
 | `7570093` | 5 | float32 | 90 | 65,056 | 0 | 42 |
 | `7570093` | 7 | float32 | 15 | 20,049 | **1** | 466 |
 | `7570093` | 9 | int8 | 18 | 28,364 | **1** | 414 |
-| `af578aa` | 3, 5, 7, 9 | See [promises.md](../docs/promises.md#the-long-suite) | 369 | 242,317 | 0 | 187 |
+| `af578aa` | 3 | float32 | 94 | 96,854 | 0 | 2 |
+| `af578aa` | 5 | int8 | 107 | 66,353 | 0 | 78 |
+| `af578aa` | 7 | float32 | 70 | 38,166 | 0 | 58 |
+| `af578aa` | 9 | int8 | 98 | 40,944 | 0 | 49 |
 | `4b87df2`, shortened | 3 | int8 | 35 | 28,630 | 0 | 3 |
 | `4b87df2`, shortened | 5 | int8 | 50 | 33,976 | 0 | 51 |
 | `4b87df2`, shortened | 5 | float32 | 38 | 30,382 | 0 | 1 |
@@ -282,3 +285,30 @@ a longest sync of 1.6 s.
 **A round waited for its timeout although it could not succeed.** A node counted the holders of the first trip towards the quorum, though one of them, its
 own full disk, had failed the second. It answered `overloaded` after 2 s, and the client waited another second. It now refuses as soon as no trip can
 become durable.
+
+### Every run
+
+| Source | Nodes | Encoding | Faults | Syncs | Violations | Late | Longest sync that overlaps no outage |
+|---|---|---|---|---|---|---|---|
+| Before these changes | 5 | int8 | 110 | 65,625 | 0 | 84 | 5.2 s |
+| The generator's thread and the first client fixes | 7 | int8 | 70 | 27,354 | 0 | 4 | 3.7 s |
+|  | 9 | float32 | 103 | 41,365 | 0 | 0 | 2.0 s |
+| And the election and the round's refusal | 3 | int8 | 102 | 96,372 | 0 | 0 | 2.2 s |
+|  | 5 | float32 | 111 | 65,248 | 0 | 0 | 2.4 s |
+|  | 7 | float32 | 70 | 28,681 | 0 | 0 | 2.1 s |
+| `af8fff0` | 5 | int8 | 111 | 65,034 | 0 | 0 | 2.2 s |
+|  | 9 | int8 | 103 | 41,117 | 0 | 0 | 2.0 s |
+| `1355f7f` | 3 | float32 | 94 | 95,921 | 0 | 0 | 1.9 s |
+|  | 7 | int8 | 70 | 25,940 | 0 | 0 | 1.7 s |
+|  | 9, seed 309 | int8 | 116 | 40,806 | 0 | 2 | 3.4 s |
+| `23ba2b7` | 3 | float32 | 139 | 95,881 | 0 | 0 | 2.3 s |
+|  | 5 | int8 | 138 | 65,496 | 0 | 1 | 2.3 s |
+|  | 7 | float32 | 70 | 23,729 | 0 | 0 | 2.6 s |
+|  | 9 | int8 | 115 | 40,530 | 0 | 0 | 2.5 s |
+
+Two runs on nine nodes before these changes are incomplete. One ended when the machine ran out of process ids, and I stopped the other. Each had over 40 syncs of 2.5 s or more
+after its first pause of a majority. The load of the machine was 8 to 30 for the runs of `23ba2b7`.
+
+**Not fixed: the late sync of `23ba2b7`.** It began during a power loss of a majority, and ended 3.3 s after the recovery. It had two backoffs, since the proxy seems to have dropped its
+first response, and the suite's audit of all uploads had raised the median sync to between 0.5 and 1.4 s. Since the audit verifies in batches it takes 3 s instead of 11, and the p99 of syncs
+beside it is 1.0 s instead of 0.6. I would try one batch at a time on each node, with a pause of the same length, as the copy of the history has.
