@@ -149,3 +149,31 @@ The interpreter is 4. So no work on the Python can give the 2.8 times that the p
 pyeclib holds the GIL and xxhash releases it for every fragment, so both are numba kernels, tested against those libraries. The parity needs only XOR, and is portable:
 114 µs for an `int8` upload on 15 nodes against ISA-L's 79, and 547 against 288 in `float32` (`experiments/grid/parity_speed.py`). XXH64 takes 14 µs for 208 KB where XXH3 took 4.
 The hash table and these kernels are why the path lost constants but hardly any lines.
+
+## The runs behind the figures of 0.3.0
+
+| Commit | Figures of docs/performance.md |
+|---|---|
+| 95ecc4f | All that have no mark, on 62 machines at once, alternating with 2098167 three times |
+| 9b2e41a | Three nodes, nine in `int8`, five and fifteen in `float32`, and the losses of 2, 3 and 7 of fifteen |
+| e8b20a8 | The slow link and disk, and the 12,000 training stores |
+| 6e3fa76 | 120,000 clients with fronts |
+| c39e8e3 | Flower. At 9b2e41a, with 160 syncs in progress, five nodes cost 0.88 to 1.16 times Flower in `float32`, and 0.2.0 cost 1.04 to 1.32 |
+| c019b4d | `benchmarks/overload.py`; see [admission.md](admission.md#the-queue-before-admission) |
+
+Further runs, on other machines:
+
+| Load | Commit | Result |
+|---|---|---|
+| 120,000 clients at 667 syncs/s | 6e3fa76 | p99 of 359 and 399 ms. With two holders of a slice killed 412 ms, with two adjacent nodes 509 ms |
+| The storm, two nodes cut off; paused | e8b20a8 | Longest sync 3.5 s; 5.7 s. Reads had a p99 of 13.9 s; 5.0 s |
+| All five restart, `float32` | e8b20a8 | Longest sync 9.9 and 7.9 s, of which 3.9 s had no node |
+
+In the two storms of 95ecc4f with syncs of 6.1 and 8.5 s, four generators ran 140 to 170 ms late, where five gave 2.5 and 4.2 s. Three nodes get 1,600 reads and retries a second
+beside a front of 600 syncs, and each read blends again. A cache of recent models would not help, since these clients have been away.
+
+Of 300 versions of the training stores that I tried to recompute, one process with 50 did not finish within its limit beside `fedkin audit uploads`. That audit took 203 s for 67,254 small uploads,
+with a request to each node for each one. In batches it is 4.6 times as fast for such uploads and 2.3 times for 200,000 parameters, on five local nodes.
+
+The upload's path has 5,944 lines and 61 constants, against 5,002 and 103 in 0.2.0, both traced in a five-node sync. The aim was two thirds of each. The lines went into kernels that replace
+libraries (TLS, HTTP, gRPC, parity, checksums), which the count of 0.2.0 does not include.
