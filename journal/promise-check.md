@@ -422,5 +422,9 @@ No check failed. At `a133ea0`, `mutate` planted a fault for each of the 60 check
 
 While 7 of 15 nodes were killed, with all holders of two slices, the longest sync took 23 s.
 
+A review of the checker's corrections found two that had weakened it. The recorder skipped any admin change that a new cluster answered with "does not exist", also after the restore.
+And under the default rule a model without any neighbor passed, since a sole weight of 1.0 has the count 0. Both have a check and a mutation again. The runs above preceded them,
+and their histories were not kept; the fault suite and the burst generator had the second check throughout.
+
 Longer fuzzing found nothing in 3,000 histories of mutated ledger records, or in 20,000 mutations each of peer requests, etcd's bytes and both segment formats. For 7 of 20,000 mutated log entries,
 `decode_entry` raised `RecursionError` instead of the documented `ValueError`. That is not changed: only nodes write entries, and a node stops at an undecodable one either way.

@@ -64,6 +64,7 @@ class HttpChecker(Checker):
             self.index_event(event)
         self.check_commits()
         self.check_versions()
+        self.check_missing_federation()
         if self.final_reads:
             self.check_read_back()
         for event in self.events:
@@ -74,6 +75,23 @@ class HttpChecker(Checker):
                 if not event.get("client", "deleted").startswith("deleted"):
                     self.check_response(event)
         return self
+
+    def check_missing_federation(self):
+        """The recorder skips an admin change that finds no federation. Right only before a restore."""
+        events = [
+            each
+            for each in self.events
+            if "cluster_index" in each and each.get("client", "").startswith("revoked")
+        ]
+        served_at = {}
+        for event in sorted(events, key=lambda event: event["end"]):
+            if event["status"] in (200, 201, 204):
+                served_at.setdefault(event["cluster_index"], event["end"])
+        for event in events:
+            if event["start"] > served_at.get(event["cluster_index"], math.inf):
+                is_missing = event["status"] == 404 and "does not exist" in event["message"]
+                is_missing = is_missing and event["message"].startswith("federation")
+                self.expect("API a federation exists once it has served", not is_missing, event)
 
     def check_response(self, event):
         self.check_isolated_node(event)
@@ -216,6 +234,9 @@ class HttpChecker(Checker):
             if self.header["weighting_rule"] == "fedamp":
                 is_complete = len(lineage) == 1 + NEIGHBOR_COUNT
                 self.expect("10 a large group gives neighbor_count neighbors", is_complete, model)
+            # A sole weight of 1.0 has the count 0, so the count cannot show the loss of all neighbors.
+            if len(self.models.get((client, model["version"] - 1), {}).get("lineage", [])) > 4:
+                self.expect("10 a client with alike neighbors keeps some", len(lineage) > 1, model)
             own_weight = sum(
                 each["weight"] for each in lineage if get_group(each["client_id"]) == get_group(client)
             )

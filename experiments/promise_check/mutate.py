@@ -54,6 +54,10 @@ def drop_neighbor(event, events):
         entry["weight"] /= remaining_weight
 
 
+def drop_all_neighbors(event, events):
+    event["model"]["lineage"] = [event["model"]["lineage"][0] | {"weight": 1.0}]
+
+
 def add_second_version(event, events):
     events.append(copy.deepcopy(event))
     events[-1]["model"]["version"] += 1
@@ -149,11 +153,16 @@ MUTATIONS = {
     "9 a model stays in its client's group": (SYNC, rename_neighbors),
     "9 a model without inputs is the initial one": (SYNC, update("model", lineage=[])),
     "9 the initial parameters never change": (select("initial"), update(received=OTHER_DIGEST)),
+    "10 a client with alike neighbors keeps some": (SYNC, drop_all_neighbors),
     "10 a large group gives neighbor_count neighbors": (SYNC, drop_neighbor),
     "10 a new version has a new upload": (FINAL_MODEL, add_second_version),
     "10 the weights count every neighbor": (SYNC, drop_neighbor),
     "API 304 only for the stated ETag": (select(status=304), update(etag="other")),
     "API Retry-After if retryable": (ERROR, update(headers={})),
+    "API a federation exists once it has served": (
+        select("enroll", status=..., client="revoked"),
+        update(status=404, message="federation 'f' does not exist"),
+    ),
     "API errors are documented": (ERROR, update(status=500)),
     "API model headers": (SYNC, update("headers", **{"Fedkin-Version": "0"})),
     "API the library's errors are retryable": (CALL, update(error="AuthenticationError")),

@@ -41,7 +41,8 @@ REQUESTS = [
 
 def is_not_restored(event):
     """Whether an admin request has reached the new cluster before its federation did."""
-    return event["cluster_index"] > 0 and event["status"] == 404 and "does not exist" in event["message"]
+    is_missing = event["status"] == 404 and "does not exist" in event["message"]
+    return event["cluster_index"] > 0 and is_missing and event["message"].startswith("federation")
 
 
 class Recorder(Connection):
