@@ -305,6 +305,12 @@ become durable.
 |  | 5 | int8 | 138 | 65,496 | 0 | 1 | 2.3 s |
 |  | 7 | float32 | 70 | 23,729 | 0 | 0 | 2.6 s |
 |  | 9 | int8 | 115 | 40,530 | 0 | 0 | 2.5 s |
+| `59e7eb8`, the release | 3 | int8 | 154 | 95,143 | 0 | 3 | 3.1 s |
+|  | 5 | float32 | 138 | 68,168 | 0 | 0 | 2.5 s |
+|  | 7 | int8 | 70 | 23,059 | 0 | 0 | 1.8 s |
+|  | 9 | float32 | 115 | 42,583 | 0 | 1 | 4.8 s |
+
+For `59e7eb8` the last column is the report's longest library sync. Its four clusters ran at once, beside other tests. The four late syncs fell in combined faults, and I have not traced them.
 
 Two runs on nine nodes before these changes are incomplete. One ended when the machine ran out of process ids, and I stopped the other. Each had over 40 syncs of 2.5 s or more
 after its first pause of a majority. The load of the machine was 8 to 30 for the runs of `23ba2b7`.
