@@ -109,7 +109,7 @@ class Ledger:
         entry = decode_entry(data)
         outcomes = []
         for record in entry.records:
-            outcome = self._replica.machine.apply(position, record)
+            outcome = self._replica.machine.apply(position, record, entry.format_version)
             if outcome.verdict is Verdict.APPLIED:
                 self._listener.handle_applied(record, outcome)
             if outcome.needs_reset:

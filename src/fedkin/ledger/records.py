@@ -15,8 +15,9 @@ from fedkin.protocol.messages import FederationSettings, Location, Phase
 from fedkin.protocol.schema import TensorSpec
 from fedkin.protocol.transfer import ChangeLogInfo, ExportCursor, ExportSummary
 
-FORMAT_VERSION = 3
-"""Versions 2 and 3 add record types and trailing fields, so an older entry decodes unchanged."""
+FORMAT_VERSION = 4
+"""Each version adds record types and trailing fields, so an older entry decodes unchanged. A rule that
+changes with a version still applies an older entry as its release did."""
 ATTEMPT_ID_DTYPE = np.dtype([("start_position", ">u8"), ("nonce", "u8")])
 _NONCES = random.Random()
 """Seeded by the system. A nonce is no secret, and `os.urandom` would release the GIL for each."""
@@ -251,7 +252,7 @@ Record: TypeAlias = (
 class Entry(msgspec.Struct, frozen=True, array_like=True):
     """One log entry: a round."""
 
-    format_version: Literal[1, 2, 3]
+    format_version: Literal[1, 2, 3, 4]
     batch_id: bytes
     records: list[Record]
 

@@ -4,6 +4,7 @@ import structlog
 
 from fedkin.ledger.outcomes import Changes, Outcome, Verdict
 from fedkin.ledger.records import (
+    FORMAT_VERSION,
     BackupRecord,
     ChangeLogRecord,
     CopiedDiskRecord,
@@ -35,17 +36,20 @@ class StateMachine:
         self.state = state
         self.changes = Changes()
 
-    def apply(self, position: int, record: Record) -> Outcome:
-        """An invalid record is rejected and changes nothing: each rule validates before it writes."""
+    def apply(self, position: int, record: Record, format_version: int = FORMAT_VERSION) -> Outcome:
+        """Apply `record` by the rules of `format_version`, the version of its entry.
+
+        An invalid record is rejected and changes nothing: each rule validates before it writes.
+        """
         self.state.cluster.position = position
         try:
             check_record(self.state, record)
-            return self._apply_rule(record)
+            return self._apply_rule(record, format_version)
         except VALIDATION_ERRORS as error:
             _logger.error("record_rejected", position=position, type=type(record).__name__, cause=str(error))
             return Outcome(Verdict.INVALID)
 
-    def _apply_rule(self, record: Record) -> Outcome:
+    def _apply_rule(self, record: Record, format_version: int) -> Outcome:
         state, changes = self.state, self.changes
         match record:
             case UploadRecord():
