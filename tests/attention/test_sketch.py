@@ -112,3 +112,18 @@ def test_payload_of_another_size_is_refused():
     sketcher, _, payload = create_mixed_upload("float32")
     with pytest.raises(ValueError, match=f"payload has {len(payload) - 1} bytes"):
         sketcher.validate_and_sketch(payload[:-1])
+
+
+@pytest.mark.parametrize("dtype", ["F16", "BF16"])
+def test_int8_sketch_of_half_precision_statistics_that_are_not_adjacent(dtype):
+    """The encoded layout joins the statistics into a range that is longer than any declared one."""
+    names = [f"layer{index}.{name}" for index in range(40) for name in ("running_mean", "weight")]
+    initial = {name: np.zeros(20_000, DTYPES[dtype]) for name in names}
+    declared = Schema.from_parameters(initial)
+    schema = create_schema("int8", declared, declared.pack(initial))
+    payload = schema.encode({name: values + 1 for name, values in initial.items()}, "client", 1)
+    sketcher = Sketcher(schema, declared.pack(initial))
+    assert np.square(sketcher.validate_and_sketch(payload)).sum() == pytest.approx(40 * 20_000, rel=0.25)
+    payload[-2:] = 0xFF
+    with pytest.raises(InvalidUploadError, match=r"layer9\.running_mean"):
+        sketcher.validate_and_sketch(payload)

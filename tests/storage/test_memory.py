@@ -1,4 +1,5 @@
 import numpy as np
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from xxhash import xxh64_intdigest
@@ -30,3 +31,10 @@ def test_buffers_are_aligned_for_direct_io():
     for size in (1, BLOCK_BYTES, 10**6):
         buffer = allocate_aligned(size)
         assert (len(buffer), get_address(buffer) % BLOCK_BYTES) == (size, 0)
+
+
+@pytest.mark.parametrize(("sizes", "message"), [([8, 8], "for each element of sizes"), ([-1], "negative")])
+def test_copy_refuses_sizes_that_fit_no_buffer(sizes, message):
+    target = np.zeros(8, np.uint8)
+    with pytest.raises(ValueError, match=message):
+        copy_ranges(np.array([get_address(target)]), np.array([get_address(DATA)]), np.array(sizes))

@@ -62,7 +62,6 @@ class Projection(NamedTuple):
     signs: NDArray[np.int8]
     rotations: Indexes
     half_values: Float32Array
-    max_half_count: int
     runs: NDArray[np.void]
     padding_offsets: Indexes
     """The bytes of `int8` blocks that must be 0."""
@@ -102,17 +101,17 @@ def project_floats(address: int, projection: Projection) -> tuple[Float64Array, 
     """
     # Row 1 is for the compared floats. A row has twice the size, so that no rotated block wraps around.
     sums, energies, position = np.zeros((2, 2 * SKETCH_SIZE)), np.zeros(2), 0
-    converted = np.empty(projection.max_half_count, np.float32)
     for floats in projection.ranges:
         start, count, format_index = address + floats["offset"], floats["count"], floats["format"]
+        row = floats["is_compared"]
+        pointer, arguments = convert_to_pointer(start), (row * position, projection, sums[row])
         if format_index < len(projection.half_values):
+            converted = np.empty(count, np.float32)
             for index in range(count):
                 bits = load_scalar(start + 2 * index, np.uint16)
                 converted[index] = projection.half_values[format_index, bits]
-            start = np.intp(converted.ctypes.data)
-        row = floats["is_compared"]
-        pointer, arguments = convert_to_pointer(start), (row * position, projection, sums[row])
-        if format_index == _FLOAT64_FORMAT:
+            energies[row] += _accumulate_floats(converted, *arguments)
+        elif format_index == _FLOAT64_FORMAT:
             energies[row] += _accumulate_floats(_view_pointer(pointer, count, np.float64), *arguments)
         else:
             energies[row] += _accumulate_floats(_view_pointer(pointer, count, np.float32), *arguments)

@@ -52,7 +52,6 @@ class Sketcher:
             np.resize(signs, padded_block_count * SKETCH_SIZE),
             np.resize(rotations, padded_block_count),
             HALF_VALUES,
-            int(ranges["count"][ranges["format"] < len(HALF_VALUES)].max(initial=0)),
             np.zeros(0, RUN_DTYPE),
             np.zeros(0, np.int64),
         )

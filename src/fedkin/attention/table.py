@@ -73,6 +73,8 @@ class ProfileTable:
                 f"got {len(client_indexes)} client indexes, {len(profiles)} profiles and {len(ordinals)} "
                 "ordinals; expected equal counts"
             )
+        if min(client_indexes, default=0) < 0:  # The kernels check no bounds.
+            raise ValueError(f"client indexes must not be negative, got {min(client_indexes)}")
         if profiles:
             upgraded = list(map(upgrade_profile, client_indexes, profiles))
             clients_and_ordinals = np.array([client_indexes, ordinals], np.int64)

@@ -61,7 +61,11 @@ def get_row_addresses(matrix: Bytes) -> Integers:
 
 @numba.njit(types.void(INTEGERS, INTEGERS, INTEGERS), nogil=True, cache=IS_CACHE_WRITABLE)
 def copy_ranges(targets: Integers, sources: Integers, sizes: Integers) -> None:
+    if min(len(targets), len(sources)) < len(sizes):
+        raise ValueError("expected a target and a source for each element of sizes")
     for index in range(len(sizes)):
+        if sizes[index] < 0:
+            raise ValueError("sizes must not be negative")
         _copy_bytes(targets[index], sources[index], sizes[index])
 
 
