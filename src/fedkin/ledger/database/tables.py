@@ -17,7 +17,7 @@ from fedkin.ledger.state import (
 )
 from fedkin.protocol.messages import FederationSettings
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 """See `fedkin.ledger.database.migrations`."""
 SCHEMA = f"""
 CREATE TABLE history_gap (data BLOB NOT NULL);
