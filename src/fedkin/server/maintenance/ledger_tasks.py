@@ -20,6 +20,8 @@ _RESTORING_TRIM_COUNT = 360
 _MIN_PROGRESS_INTERVAL_S = 1.0
 _PROGRESS_RECORDS_PER_S = 2
 _PROGRESS_RETRY_DELAY_S = 0.01
+_MAX_COUNTED_COMMIT_S = 0.5
+"""The rest of a slower commit counts as time without a quorum."""
 
 
 async def write_checkpoints(context: NodeContext) -> None:
@@ -31,25 +33,26 @@ async def write_checkpoints(context: NodeContext) -> None:
 async def report_progress(context: NodeContext) -> None:
     """Commit this node's synced position and clock.
 
-    The clock is the monotonic clock, moved forward to ledger time whenever it is behind. It ignores the
-    wall clock, so no clock skew can expire an upload.
+    The clock follows the monotonic clock, and is moved forward to ledger time whenever it is behind. It
+    stops while reports do not commit, so neither an outage nor the wall clock can expire an upload.
     """
     interval_s = max(_MIN_PROGRESS_INTERVAL_S, context.config.node_count / _PROGRESS_RECORDS_PER_S)
-    clock_offset_s = float("-inf")
+    committed_clock_s, committed_at_s = 0.0, time.monotonic()
     while True:
         cluster, now_s = context.state.cluster, time.monotonic()
-        clock_offset_s = max(clock_offset_s, cluster.clock_s - now_s)
+        elapsed_s = min(now_s - committed_at_s, interval_s + _MAX_COUNTED_COMMIT_S)
         record = ProgressRecord(
             context.config.node_index,
             context.incarnation,
             context.replica.synced_position,
-            now_s + clock_offset_s,
+            max(committed_clock_s + elapsed_s, cluster.clock_s),
             cluster.position,
             cluster.last_upload_id,
         )
         # After a failure the next report follows at once, and so detects when the ledger has recovered.
         with suppress(UnavailableError, OutcomeUnknownError):
             await context.ledger.commit(record)
+            committed_clock_s, committed_at_s = record.clock_s, now_s
             await asyncio.sleep(interval_s)
         await asyncio.sleep(_PROGRESS_RETRY_DELAY_S)
 
