@@ -6,6 +6,8 @@ import logging
 import resource
 import signal
 import sys
+from contextlib import closing
+from typing import TextIO, cast
 
 import structlog
 import uvloop
@@ -14,10 +16,12 @@ from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.upgrade_check import wait_for_upgraded_peers
 from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
 from fedkin.protocol.errors import FedkinError
+from fedkin.protocol.supervision import raise_unhandled_errors
 from fedkin.server.http import serve_http
 from fedkin.server.monitoring.certificates import monitor_certificates
 from fedkin.server.node import Node
 from fedkin.server.runtime.gc_pauses import limit_gc_pauses
+from fedkin.server.runtime.log_writer import LogWriter
 
 MAX_OPEN_FILE_COUNT = 2**20
 
@@ -26,12 +30,13 @@ _logger = structlog.get_logger()
 
 def run_node(config: NodeConfig) -> None:
     """Serve until SIGTERM or SIGINT. Raises the error that stopped the node, if any."""
-    _configure_logging(config)
+    _configure_logging(config, log_writer := LogWriter(sys.stderr.fileno()))
     _raise_open_file_limit()
     if not IS_CACHE_WRITABLE:
         _logger.warning("kernel_cache_unwritable", hint="set NUMBA_CACHE_DIR, or every start compiles")
     try:
-        uvloop.run(_serve_node(config))
+        with closing(log_writer):
+            uvloop.run(_serve_node(config))
     except* FedkinError as errors:
         error: BaseException = errors
         while isinstance(error, BaseExceptionGroup):
@@ -47,16 +52,18 @@ async def _serve_node(config: NodeConfig) -> None:
     node = Node(config)
     gc.freeze()
     async with asyncio.TaskGroup() as tasks:
-        background_tasks = [tasks.create_task(node.run()), tasks.create_task(limit_gc_pauses())]
-        background_tasks.append(tasks.create_task(monitor_certificates(config)))
+        coroutines = raise_unhandled_errors(), node.run(), limit_gc_pauses(), monitor_certificates(config)
+        background_tasks = [tasks.create_task(coroutine) for coroutine in coroutines]
         await serve_http(node, stop_event)
         for task in background_tasks:
             task.cancel()
     _logger.info("node_stopped")
 
 
-def _configure_logging(config: NodeConfig) -> None:
-    """Write one JSON object for each event to standard error."""
+def _configure_logging(config: NodeConfig, log_writer: LogWriter) -> None:
+    """Write one JSON object for each event."""
+    file = cast(TextIO, log_writer)
+    logging.basicConfig(stream=file, format="%(message)s")  # asyncio reports errors through `logging`.
     structlog.contextvars.bind_contextvars(node_index=config.node_index)
     structlog.configure(
         processors=[
@@ -67,7 +74,7 @@ def _configure_logging(config: NodeConfig) -> None:
             structlog.processors.JSONRenderer(),
         ],
         wrapper_class=structlog.make_filtering_bound_logger(logging.INFO),
-        logger_factory=structlog.WriteLoggerFactory(sys.stderr),
+        logger_factory=structlog.WriteLoggerFactory(file),
         cache_logger_on_first_use=True,
     )
 

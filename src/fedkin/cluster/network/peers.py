@@ -2,7 +2,7 @@
 
 import asyncio
 import secrets
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import Callable, Sequence
 from contextlib import closing, suppress
 from typing import Any, TypeAlias, TypeVar
 
@@ -22,6 +22,7 @@ from fedkin.cluster.network.transport import (
     run_handler,
 )
 from fedkin.protocol.schema import Buffer, Bytes, view_bytes
+from fedkin.protocol.supervision import start_supervised_task
 
 __all__ = ["Call", "PeerError", "PeerStatus", "Peers"]
 
@@ -126,9 +127,9 @@ class Peers:
     async def start(self) -> None:
         self._loop = asyncio.get_running_loop()
         listener = self._endpoint.create_listener()
-        accepting = self._start_task(self._endpoint.accept_channels(listener))
+        accepting = self._add_task(start_supervised_task(self._endpoint.accept_channels(listener)))
         accepting.add_done_callback(lambda _: listener.close())
-        self._start_task(self._exchange_heartbeats())
+        self._add_task(start_supervised_task(self._exchange_heartbeats()))
 
     async def close(self) -> None:
         for task in self._tasks:
@@ -162,7 +163,7 @@ class Peers:
         link = self._links.get(node_index)
         call: Call[ReplyT]
         if node_index == self.node_index:
-            call = self._start_task(self._call_locally(request, buffers))
+            call = self._add_task(asyncio.create_task(self._call_locally(request, buffers)))
         elif link and link.is_open and link.heartbeats:
             call = link.start_call(request, reply_type, buffers)
         else:
@@ -261,8 +262,7 @@ class Peers:
         channel.closed.wait()
         self._subscribers.discard(channel)
 
-    def _start_task(self, coroutine: Coroutine[Any, Any, Any]) -> asyncio.Task[Any]:
-        task = asyncio.create_task(coroutine)
+    def _add_task(self, task: asyncio.Task[Any]) -> asyncio.Task[Any]:
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
         return task

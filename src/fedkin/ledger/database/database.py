@@ -251,6 +251,7 @@ class Database:
         try:
             connection.executescript(
                 "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA journal_size_limit = 67108864;"
+                "PRAGMA temp_store = MEMORY;"  # Otherwise statement journals go to the system's TMPDIR.
             )
         except sqlite3.Error:
             connection.close()  # SQLite forbids renaming an open file, and a damaged one is renamed next.

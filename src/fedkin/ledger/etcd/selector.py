@@ -15,6 +15,7 @@ from typing import TypeVar
 import structlog
 
 from fedkin.ledger.etcd.connection import EtcdConnection, EtcdError
+from fedkin.protocol.supervision import start_supervised_task
 
 T = TypeVar("T")
 
@@ -50,7 +51,7 @@ class MemberSelector:
         self._latency_s = 0.0
         self._request_times: dict[asyncio.Timeout, float] = {}
         self._exclusion_end_times: dict[EtcdConnection, float] = {}
-        self._task = asyncio.create_task(self._select_members())
+        self._task = start_supervised_task(self._select_members())
 
     async def get_connection(self, timeout_s: float | None) -> EtcdConnection:
         """Return the selected member's connection. Raises `TimeoutError` if none is selected in time."""

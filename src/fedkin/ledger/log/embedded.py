@@ -31,6 +31,7 @@ class EmbeddedLog:
             PRAGMA locking_mode = EXCLUSIVE;
             PRAGMA journal_mode = WAL;
             PRAGMA synchronous = FULL;
+            PRAGMA temp_store = MEMORY;
             CREATE TABLE IF NOT EXISTS entries (position INTEGER PRIMARY KEY, entry BLOB NOT NULL);
             PRAGMA user_version = {_FORMAT_VERSION};
         """)
