@@ -223,6 +223,10 @@ def test_compaction_drops_only_damaged_fragments(tmp_path, damage):
         survivors = [] if damage == "segment_missing" else [1, 2]
         assert store.corrupt_count == 3 - len(survivors)
         assert read_all(store) == {number: create_fragment(number) for number in survivors}
+        assert segment_path.exists() == bool(survivors)
+        write_fragments(store, {0, 1, 2}.difference(survivors))
+        assert compact_segments(store)
+        assert read_all(store) == {number: create_fragment(number) for number in range(3)}
         assert not segment_path.exists()
 
 

@@ -28,7 +28,7 @@ from fedkin.server.holder.reader import UploadReader
 from fedkin.server.maintenance.collection import collect_fragments
 from fedkin.server.maintenance.copied_disk import confirm_disk
 from fedkin.server.maintenance.ledger_tasks import report_progress, trim_log, write_checkpoints
-from fedkin.server.maintenance.scrubbing import scrub_repeatedly
+from fedkin.server.maintenance.scrubbing import recover_fragments, scrub_repeatedly
 from fedkin.server.maintenance.verification import verify_uploads
 from fedkin.server.operations.admin import AdminService
 from fedkin.server.operations.credentials import CredentialService
@@ -121,7 +121,8 @@ class Node:
                 tasks.create_task(trim_log(context))
                 tasks.create_task(self._snapshots.copy_history())
                 tasks.create_task(collect_fragments(context, lambda: self._old_segments.is_present))
-                tasks.create_task(scrub_repeatedly(context.fragments, self.config.scrub_bytes_per_s))
+                tasks.create_task(scrub_repeatedly(context.fragments, self.config))
+                tasks.create_task(recover_fragments(context.fragments, lambda: self._catch_up.is_complete))
                 tasks.create_task(self._old_segments.remove_when_unused(context.peers))
                 tasks.create_task(self.coordinator.run())
                 tasks.create_task(self._catch_up.run())

@@ -72,6 +72,13 @@ class SegmentAppender:
         entries = batch.assign_position(segment, self._size)
         self._write_blocks(batch.buffer.data)
         os.fdatasync(self._descriptor)
+        if not self._is_linked(segment):
+            # The file is gone, so a restart would not find these records.
+            was_used = bool(self._entries)
+            self.seal_segment()
+            if not was_used:
+                raise FileNotFoundError(errno.ENOENT, "a new segment was deleted", str(segment.path))
+            return self.append_batch(batch)
         self._space.added_bytes += len(batch.buffer)
         self._size += len(batch.buffer)
         self._entries.append(entries)
@@ -80,12 +87,19 @@ class SegmentAppender:
     def seal_segment(self) -> None:
         if self._segment is None:
             return
-        os.close(self._descriptor)
-        if self._entries:
-            self._segment.write_index(np.concatenate(self._entries), self._size)
-        else:
-            self._segment.remove()
+        segment, size, entries = self._segment, self._size, self._entries
         self._segment, self._size, self._entries = None, 0, []
+        os.close(self._descriptor)
+        if entries:
+            segment.write_index(np.concatenate(entries), size)
+        else:
+            segment.remove()
+
+    def _is_linked(self, segment: Segment) -> bool:
+        try:
+            return os.path.samestat(os.stat(segment.path), os.fstat(self._descriptor))
+        except FileNotFoundError:
+            return False
 
     def _create_segment(self) -> Segment:
         segment = Segment.from_number(self._space.directory, self._next_number)

@@ -3,11 +3,11 @@
 import numpy as np
 import structlog
 
-from fedkin.compiled.memory import BLOCK_BYTES, copy_ranges, round_up
+from fedkin.compiled.memory import BLOCK_BYTES, copy_ranges
 from fedkin.storage.errors import DiskFullError, StoreClosedError
 from fedkin.storage.fragments import FragmentStore
 from fedkin.storage.records import RecordBatch
-from fedkin.storage.segments import HEADER_BYTES, Entries
+from fedkin.storage.segments import HEADER_BYTES, Entries, split_entries
 
 GARBAGE_FRACTION = 0.5
 """A segment with this fraction of deleted bytes is compacted, which copies at most 1 byte per byte freed."""
@@ -33,46 +33,51 @@ def compact_segments(store: FragmentStore, *, should_purge: bool = False) -> boo
         or not live_bytes[number]
         or size - live_bytes[number] >= max(fraction * size, _MIN_GARBAGE_BYTES)
     ]
+    is_complete = True
     try:
         if max(segments, default=0) in numbers:
             store.seal_segment()
+        entries = store.index.copy_entries()
+        entries = entries[np.lexsort((entries["offset"], entries["segment"]))]
+        entry_numbers = entries["segment"].astype(np.int64)
         for number in sorted(numbers, key=live_bytes.__getitem__):
-            _compact_segment(store, number, should_purge)
+            start, end = entry_numbers.searchsorted([number, number + 1])
+            try:
+                _compact_segment(store, number, entries[start:end], should_purge)
+            except OSError as error:
+                _logger.warning("compaction_stopped", segment=number, cause=str(error))
+                is_complete = False
     except (DiskFullError, StoreClosedError, OSError) as error:
         _logger.warning("compaction_stopped", cause=str(error))
         return False
     finally:
         store.space.measure_capacity()
-    return True
+    return is_complete
 
 
-def split_entries(entries: Entries, size_bytes: int) -> list[Entries]:
-    """Return runs of `entries` whose records have about `size_bytes`."""
-    run_indexes = (entries["size"] + HEADER_BYTES).cumsum() // size_bytes
-    return np.split(entries, np.flatnonzero(np.diff(run_indexes)) + 1) if len(entries) else []
-
-
-def _compact_segment(store: FragmentStore, number: int, should_purge: bool) -> None:
+def _compact_segment(store: FragmentStore, number: int, live: Entries, should_purge: bool) -> None:
+    """The file is deleted only once each of its records is copied, replaced or deleted."""
     segment, size = store.segments[number]
-    entries = segment.load_entries() if segment.path.exists() else store.index.copy_entries()[:0]
-    live = entries[store.index.find_entries(entries["key"]) == entries]
-    if should_purge and 0 < len(live) == len(entries):
-        # Anything beyond the last record is the rest of a torn write.
-        end = round_up(int(live["offset"][-1] + live["size"][-1]) + HEADER_BYTES, BLOCK_BYTES)
-        if end == size and store.index.live_bytes[number] == (live["size"] + HEADER_BYTES).sum():
-            return
+    if should_purge and len(live) and segment.contains_only(live):
+        return
     for run in split_entries(live, _BATCH_BYTES):
         fragments = store.read_fragments(run["key"], thread_count=1)
         if (is_intact := fragments.sizes > 0).any():
             batch = RecordBatch(run["key"][is_intact], fragments.sizes[is_intact])
             copy_ranges(batch.addresses, fragments.addresses[is_intact], batch.sizes)
             store.write_batch(batch, run[is_intact])
-    if store.index.live_bytes[number]:
-        # The index file is damaged and the scan found these records damaged too.
-        remaining = store.index.copy_entries()
-        store.drop_corrupt(remaining[remaining["segment"] == number])
-    del store.segments[number], store.index.live_bytes[number]
-    try:
-        segment.remove()
-    finally:
-        store.space.removed_bytes += size
+    with store.recovery_lock:
+        unreadable = store.unreadable.list_entries()
+        if not store.unreadable.is_segment_needed(number):
+            segment.remove()
+            del store.segments[number], store.index.live_bytes[number]
+            store.space.removed_bytes += size
+        elif should_purge:
+            kept = unreadable[unreadable["segment"] == number]
+            kept_bytes = (kept["size"] + HEADER_BYTES).sum()
+            has_other_records = (
+                store.index.live_bytes[number] or store.unreadable.index.live_bytes[number] != kept_bytes
+            )
+            if has_other_records or number in store.unreadable.unscanned_numbers:
+                raise OSError(f"{segment.path} may hold fragments that have no copy yet")
+            segment.overwrite_other_records(kept)

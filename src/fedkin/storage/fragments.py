@@ -15,9 +15,18 @@ from fedkin.storage.errors import DiskFullError, StoreClosedError
 from fedkin.storage.index import FragmentIndex
 from fedkin.storage.key_table import Keys
 from fedkin.storage.records import Fragments, RecordBatch, allocate_fragments, read_records
-from fedkin.storage.segments import ENTRY_DTYPE, Entries, Segment, list_segments
+from fedkin.storage.segments import (
+    ENTRY_DTYPE,
+    Entries,
+    Segment,
+    SegmentReadError,
+    list_segments,
+    split_entries,
+)
+from fedkin.storage.unreadable import UnreadableRecords
 
 READER_THREAD_COUNT = 8
+_RECOVERY_BATCH_BYTES = 16 * 2**20
 
 _logger = structlog.get_logger()
 
@@ -43,17 +52,29 @@ class FragmentStore:
         segments = list_segments(directory)
         self.segments = {segment.number: (segment, segment.path.stat().st_size) for segment in segments}
         """By number, each segment and its size."""
-        entries = b"".join(segment.load_entries().tobytes() for segment in segments)
+        results = {segment.number: _load_entries(segment) for segment in segments}
+        entries = b"".join(entries.tobytes() for entries, _ in results.values())
         self.index = FragmentIndex(np.frombuffer(entries, ENTRY_DTYPE))
+        self.unreadable = UnreadableRecords(self.index)
+        self.recovery_lock = threading.Lock()
+        """Held while records return to `index`, which must not happen in a segment that is being deleted."""
+        for number, (_, is_complete) in results.items():
+            if not is_complete:
+                self.unreadable.unscanned_numbers.add(number)
+                self.unreadable.record_read_error(number)
         size_bytes = sum(size for _, size in self.segments.values())
         self.space = DiskSpace(directory, reserve_bytes, max_bytes, size_bytes)
-        self.corrupt_count = 0
         self._appender = SegmentAppender(self.space, max(self.segments, default=0) + 1)
         self._on_fatal_error = on_fatal_error
         self._readers = ThreadPoolExecutor(READER_THREAD_COUNT, "segment-reader")
         self._write_lock = threading.Lock()
         self._stop_reason: str | None = None
         self._refused_bytes = 0
+
+    @property
+    def corrupt_count(self) -> int:
+        """How often a fragment has been taken out of `index`, because its read or its checksum failed."""
+        return self.unreadable.added_count
 
     @property
     def is_full(self) -> bool:
@@ -86,35 +107,45 @@ class FragmentStore:
                 raise StoreClosedError(self._stop_reason) from error
 
     def read_fragments(self, keys: Keys, thread_count: int = READER_THREAD_COUNT) -> Fragments:
-        """Return the verified fragments of `keys`. A corrupt one is deleted and counted."""
+        """Return the verified fragments of `keys`. One that fails moves to `unreadable`."""
         while True:
             entries = self.index.find_entries(keys)
-            offsets, sizes = entries["offset"].astype(np.int64), entries["size"].astype(np.int64)
-            fragments = allocate_fragments(offsets, sizes)
-            present = np.flatnonzero(sizes)
-            order = present[np.lexsort((offsets[present], entries["segment"][present]))]
-            groups = np.array_split(order, max(1, min(thread_count, len(order))))
-            futures = [
-                self._readers.submit(self._read_group, entries, fragments, each) for each in groups[1:]
-            ]
-            self._read_group(entries, fragments, groups[0])
-            for future in futures:
-                future.result()
-            failed = entries[fragments.sizes != sizes]
+            fragments = self._read_entries(entries, thread_count)
+            failed = entries[fragments.sizes != entries["size"]]
             # Otherwise compaction has moved a fragment during the read.
-            if self.drop_corrupt(failed) == len(failed):
+            if self.unreadable.add_entries(failed) == len(failed):
                 return fragments
+
+    def copy_keys(self) -> Keys:
+        """Return the keys that occupy space, also those of unreadable fragments."""
+        return np.concatenate([self.index.copy_keys(), self.unreadable.index.copy_keys()])
 
     def delete_keys(self, keys: Keys) -> None:
         """Remove `keys` from the index. Compaction frees their space."""
-        self.index.remove_entries(self.index.find_entries(keys))
+        self.unreadable.delete_keys(keys)
 
-    def drop_corrupt(self, entries: Entries) -> int:
-        """Remove those of `entries` that are current, and return their number."""
-        if count := len(entries) and self.index.remove_entries(entries):
-            self.corrupt_count += count
-            _logger.warning("corrupt_fragments", count=count, segment=int(entries["segment"][0]))
-        return count
+    def check_files(self) -> None:
+        """Find the segments that were deleted or truncated, without waiting for a read of each."""
+        for number, (segment, size) in self.segments.copy().items():
+            try:
+                stored_size = segment.path.stat().st_size
+            except OSError:
+                stored_size = 0
+            if stored_size < size and self.index.live_bytes[number]:
+                entries = self.index.copy_entries()
+                for run in split_entries(entries[entries["segment"] == number], _RECOVERY_BATCH_BYTES):
+                    self.read_fragments(run["key"], thread_count=1)
+
+    def recover_fragments(self) -> None:
+        """Read again what was unreadable, and return it to `index` if it is intact now."""
+        with self.recovery_lock:
+            for number in self.unreadable.unscanned_numbers.copy():
+                entries, is_complete = _load_entries(self.segments[number][0])
+                self.index.add_entries(entries[self.index.get_sizes(entries["key"]) < entries["size"]])
+                if is_complete:
+                    self.unreadable.unscanned_numbers.discard(number)
+            for run in split_entries(self.unreadable.list_entries(), _RECOVERY_BATCH_BYTES):
+                self.unreadable.restore_entries(run[self._read_entries(run, 1).sizes > 0])
 
     def seal_segment(self) -> None:
         """Make later writes go to a new segment."""
@@ -147,13 +178,38 @@ class FragmentStore:
         else:
             self.index.move_entries(entries, predecessors)
 
+    def _read_entries(self, entries: Entries, thread_count: int) -> Fragments:
+        offsets, sizes = entries["offset"].astype(np.int64), entries["size"].astype(np.int64)
+        fragments = allocate_fragments(offsets, sizes)
+        present = np.flatnonzero(sizes)
+        order = present[np.lexsort((offsets[present], entries["segment"][present]))]
+        groups = np.array_split(order, max(1, min(thread_count, len(order))))
+        futures = [self._readers.submit(self._read_group, entries, fragments, each) for each in groups[1:]]
+        self._read_group(entries, fragments, groups[0])
+        for future in futures:
+            future.result()
+        return fragments
+
     def _read_group(self, entries: Entries, fragments: Fragments, indexes: Integers) -> None:
         """Read `indexes`, which are sorted by segment, and clear the sizes of those that fail."""
         numbers, starts = np.unique(entries["segment"][indexes], return_index=True)
         offsets, addresses = entries["offset"].astype(np.int64), fragments.addresses
         for number, run in zip(numbers.tolist(), np.split(indexes, starts[1:]), strict=False):
             segment: Segment | None = self.segments.get(number, (None,))[0]
-            sizes = fragments.sizes[run]
-            fragments.sizes[run] *= (
-                read_records(segment, offsets[run], sizes, addresses[run]) if segment else 0
+            is_intact, has_error = (
+                read_records(segment, offsets[run], fragments.sizes[run], addresses[run])
+                if segment
+                else (0, False)
             )
+            fragments.sizes[run] *= is_intact
+            if has_error:
+                self.unreadable.record_read_error(number)
+
+
+def _load_entries(segment: Segment) -> tuple[Entries, bool]:
+    """Return the readable records, and whether they are all."""
+    try:
+        return segment.load_entries(), True
+    except OSError as error:
+        _logger.warning("segment_unreadable", segment=segment.number, cause=str(error))
+        return error.entries if isinstance(error, SegmentReadError) else np.empty(0, ENTRY_DTYPE), False

@@ -81,16 +81,20 @@ def allocate_fragments(offsets: Integers, sizes: Integers) -> Fragments:
     return Fragments(allocate_aligned(int(spans.sum())), spans.cumsum() - spans + margins, sizes.copy())
 
 
-def read_records(segment: Segment, offsets: Integers, sizes: Integers, addresses: Integers) -> Any:
-    """Read fragments to the `addresses` of `allocate_fragments`. Return whether each one is intact."""
+def read_records(
+    segment: Segment, offsets: Integers, sizes: Integers, addresses: Integers
+) -> tuple[Any, bool]:
+    """Read fragments to the `addresses` of `allocate_fragments`.
+
+    Return whether each one is intact, and whether a read has failed. A missing file is no failed read.
+    """
     try:
         descriptor = open_direct(segment.path, os.O_RDONLY)
     except OSError as error:
-        if error.errno not in (errno.ENOENT, errno.EIO):
-            raise
-        return np.zeros(len(offsets), bool)
+        return np.zeros(len(offsets), bool), error.errno != errno.ENOENT
     try:
-        return _read_records(descriptor, segment.salt, offsets, sizes, addresses)
+        is_intact, has_error = _read_records(descriptor, segment.salt, offsets, sizes, addresses)
+        return is_intact, has_error
     finally:
         os.close(descriptor)
 
@@ -138,15 +142,17 @@ def _seal_headers(words: Any, addresses: Integers, number: int, salt: int, posit
 @numba.njit((types.intc, types.int64, INTEGERS, INTEGERS, INTEGERS), nogil=True, cache=IS_CACHE_WRITABLE)
 def _read_records(descriptor: int, salt: int, offsets: Integers, sizes: Integers, addresses: Integers) -> Any:
     """Each record has its own read, so that a bad sector does not count against those beside it."""
-    is_intact = np.zeros(len(offsets), np.bool_)
+    is_intact, has_error = np.zeros(len(offsets), np.bool_), False
     for index, offset in enumerate(offsets):
         header, margin = addresses[index] - HEADER_BYTES, offset % BLOCK_BYTES
         end = margin + HEADER_BYTES + sizes[index]
+        read_bytes = _read_range(descriptor, header - margin, end + -end % BLOCK_BYTES, offset - margin)
+        has_error |= read_bytes < 0
         is_intact[index] = (
-            _read_range(descriptor, header - margin, end + -end % BLOCK_BYTES, offset - margin) >= end
+            read_bytes >= end
             and compute_checksum(header, _CHECKED_HEADER_BYTES, salt + offset)
             == load_scalar(header + _CHECKED_HEADER_BYTES, np.uint64)
             and compute_checksum(addresses[index], sizes[index], 0)
             == load_scalar(header + _FRAGMENT_CHECKSUM_OFFSET, np.uint64)
         )
-    return is_intact
+    return is_intact, has_error

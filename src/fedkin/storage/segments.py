@@ -27,9 +27,9 @@ import numpy as np
 from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest, xxh64_intdigest
 
-from fedkin.compiled.memory import round_up
+from fedkin.compiled.memory import BLOCK_BYTES, round_up
 from fedkin.protocol.errors import ConfigurationError
-from fedkin.protocol.files import open_descriptor, sync_path
+from fedkin.protocol.files import open_descriptor, sync_directory, sync_path
 from fedkin.storage.key_table import KEY_DTYPE
 
 FORMAT_VERSION = 2
@@ -55,8 +55,22 @@ _CHECKSUM = struct.Struct("<Q")
 _NAME_PATTERN = re.compile(r"(\d{10})-([0-9a-f]{15})\.segment")
 
 
+class SegmentReadError(OSError):
+    """A part of a segment is unreadable. `entries` are the records of the other parts."""
+
+    def __init__(self, path: Path, entries: Entries) -> None:
+        super().__init__(errno.EIO, os.strerror(errno.EIO), str(path))
+        self.entries = entries
+
+
 def get_record_size(fragment_size: int) -> int:
     return HEADER_BYTES + round_up(fragment_size, HEADER_BYTES)
+
+
+def split_entries(entries: Entries, size_bytes: int) -> list[Entries]:
+    """Return runs of `entries` whose records have about `size_bytes`."""
+    run_indexes = (entries["size"] + HEADER_BYTES).cumsum() // size_bytes
+    return np.split(entries, np.flatnonzero(np.diff(run_indexes)) + 1) if len(entries) else []
 
 
 def open_direct(path: Path, flags: int) -> int:
@@ -98,7 +112,7 @@ class Segment:
         fragment = data[HEADER_BYTES : HEADER_BYTES + size]
         return (key, size) if len(fragment) == size and compute_checksum(fragment) == checksum else None
 
-    def scan_records(self, data: bytes) -> Entries:
+    def scan_records(self, data: bytes | bytearray) -> Entries:
         """Return the intact records in `data`, the content of this segment."""
         entries = []
         view = memoryview(data)
@@ -120,21 +134,54 @@ class Segment:
             self.index_path.write_bytes(content + _CHECKSUM.pack(xxh3_64_intdigest(content, self.salt)))
 
     def load_entries(self) -> Entries:
-        """Return the records of a segment that is no longer written, from its index file or by a scan."""
+        """Return the records of a segment that is no longer written, from its index file or by a scan.
+
+        Raises `SegmentReadError` or another `OSError`.
+        """
         entries = self._read_index()
         if entries is None:
             # A killed process leaves unsynced records in the page cache. They must be durable before
             # a repeated write of their key is acknowledged.
             sync_path(self.path)
-            data = self.path.read_bytes()
+            with self.path.open("rb", buffering=0) as file:
+                data = bytearray(os.fstat(file.fileno()).st_size)
+                is_complete = _read_intact_blocks(file.fileno(), memoryview(data), 0)
             entries = self.scan_records(data)
-            if self.version == FORMAT_VERSION:  # An earlier release's files are only read.
+            if not is_complete:
+                raise SegmentReadError(self.path, entries)
+            has_damage = any(
+                data.count(0, start, end) < end - start for start, end in _list_gaps(entries, len(data))
+            )
+            # An earlier release's files are only read, and an index file must not hide a damaged record.
+            if self.version == FORMAT_VERSION and not has_damage:
                 self.write_index(entries, len(data))
         return entries
+
+    def contains_only(self, entries: Entries) -> bool:
+        """Whether the index file proves that the segment has only `entries`, in this order, and padding."""
+        stored = self._read_index()
+        if stored is None or not np.array_equal(stored, entries):
+            return False
+        # Release 0.3.0 left damaged records out of the index file.
+        gaps = _list_gaps(entries, self.path.stat().st_size)
+        return all(end in (start, round_up(start, BLOCK_BYTES)) for start, end in gaps)
+
+    def overwrite_other_records(self, entries: Entries) -> None:
+        """Replace all bytes outside of `entries` by zeros."""
+        entries = np.sort(entries, order="offset")
+        with contextlib.suppress(FileNotFoundError), self.path.open("r+b") as file:
+            size = os.fstat(file.fileno()).st_size
+            self.write_index(entries, size)
+            for start, end in _list_gaps(entries, size):
+                file.seek(start)
+                file.write(bytes(max(0, end - start)))
+            file.flush()
+            os.fsync(file.fileno())
 
     def remove(self) -> None:
         self.index_path.unlink(missing_ok=True)
         self.path.unlink(missing_ok=True)
+        sync_directory(self.path.parent)
 
     def _read_index(self) -> Entries | None:
         try:
@@ -155,6 +202,26 @@ class Segment:
             raise ConfigurationError(
                 f"segment {self.path} has format version {version}, expected {self.version}"
             )
+
+
+def _list_gaps(entries: Entries, size_bytes: int) -> list[tuple[int, int]]:
+    """Return the start and end of each range before, between and after `entries`, which are sorted."""
+    offsets = entries["offset"].astype(np.int64)
+    ends = offsets + HEADER_BYTES + entries["size"]
+    return list(zip([0, *ends.tolist()], [*offsets.tolist(), size_bytes], strict=True))
+
+
+def _read_intact_blocks(descriptor: int, buffer: memoryview, offset: int) -> bool:
+    """Fill `buffer`, except for the blocks whose reads fail. Return whether there are none."""
+    with contextlib.suppress(OSError):
+        if len(data := os.pread(descriptor, len(buffer), offset)) == len(buffer):
+            buffer[:] = data
+            return True
+    if len(buffer) <= BLOCK_BYTES:
+        return False
+    middle = round_up(len(buffer) // 2, BLOCK_BYTES)
+    is_first_intact = _read_intact_blocks(descriptor, buffer[:middle], offset)
+    return _read_intact_blocks(descriptor, buffer[middle:], offset + middle) and is_first_intact
 
 
 def list_segments(directory: Path, version: int = FORMAT_VERSION) -> list[Segment]:

@@ -91,6 +91,11 @@ class CatchUp:
         is_incomplete = self._needs_scan() or self._is_scanning or self._context.replica.history_gap
         return not is_incomplete and not self._scanned
 
+    @property
+    def is_complete(self) -> bool:
+        """Whether this node is repaired, and no upload was lost in the repair."""
+        return self.is_repaired and not self._latest and not self.lost_ids
+
     def get_backlog_size(self) -> int:
         """Return about the number of missing fragments, but at least 1 until the node is repaired."""
         return max(len(self._scanned), len(self._latest), int(not self.is_repaired))
@@ -205,7 +210,7 @@ class CatchUp:
         backlog.active_count += len(taken_ids)
         uploads = await asyncio.to_thread(context.replica.find_uploads, list(upload_ids))
         missing = self._select_missing(uploads, backlog.needs_full_copy)
-        self.lost_ids -= upload_ids.difference(upload.upload_id for upload in missing)
+        self._forget_lost(upload_ids.difference(upload.upload_id for upload in missing), uploads)
         batch = self._limit_batch(backlog, missing)
         self._active_ids -= upload_ids - (batch_ids := {upload.upload_id for upload in batch})
         batch.sort(key=attrgetter("federation"))
@@ -251,7 +256,7 @@ class CatchUp:
                 await asyncio.to_thread(self._write_fragments, codec, fragments, payloads, parity_counts)
             stored_ids = {upload.upload_id for upload in (*fragments, *payloads)}
             _REPAIRS.inc(len(stored_ids))
-            self.lost_ids -= stored_ids
+            self._forget_lost(stored_ids, uploads)
             failed_ids -= stored_ids
             if lost := [upload for upload, result in results.items() if isinstance(result, UploadLostError)]:
                 await self._report_lost(lost)
@@ -269,6 +274,14 @@ class CatchUp:
                 _logger.error("upload_lost", **names, sequence=upload.sequence)
             self.lost_ids.add(upload.upload_id)
             self._context.registry.runtimes[upload.federation].exclude_uploads([upload])
+
+    def _forget_lost(self, upload_ids: set[int], uploads: list[Upload]) -> None:
+        """These ids are no longer missing. Those of `uploads` can be chosen as neighbors again."""
+        if found_ids := self.lost_ids & upload_ids:
+            self.lost_ids -= found_ids
+            for upload in uploads:
+                if upload.upload_id in found_ids and self._context.is_retained(upload):
+                    self._context.registry.runtimes[upload.federation].include_upload(upload)
 
     def _write_fragments(
         self,

@@ -210,7 +210,11 @@ class UploadReader:
         self, request: ReadFragments, buffers: list[Bytes]
     ) -> tuple[list[int], list[Bytes]]:
         def read_fragments() -> tuple[list[int], list[Bytes]]:
-            fragments = self._context.fragments.read_fragments(np.frombuffer(request.keys, KEY_DTYPE))
+            store, keys = self._context.fragments, np.frombuffer(request.keys, KEY_DTYPE)
+            fragments = store.read_fragments(keys)
+            # An answer without a fragment would count toward the verdict that its upload is lost.
+            if store.unreadable.may_become_readable(keys[fragments.sizes == 0]):
+                raise PeerError("a read of a requested fragment has failed")
             sizes = fragments.sizes.clip(0, request.max_size and max(0, request.max_size))
             data = np.empty((1, sizes.sum()), np.uint8)
             copy_ranges(get_row_addresses(data) + sizes.cumsum() - sizes, fragments.addresses, sizes)

@@ -55,7 +55,7 @@ async def find_garbage(context: NodeContext) -> Keys:
     The horizon is read first: every attempt before it that ever commits is already in the database.
     """
     attempt_horizon = context.replica.synced_attempt_horizon
-    keys = await asyncio.to_thread(context.fragments.index.copy_keys)
+    keys = await asyncio.to_thread(context.fragments.copy_keys)
     # A deletion is final once it is in the log, and the rows of a large federation outlast it by minutes.
     deleted_names = set(context.replica.state.cluster.deleted_federations)
     retained_ids = bytearray()

@@ -80,8 +80,13 @@ class FederationRuntime:
     def exclude_uploads(self, uploads: Iterable[Upload]) -> None:
         """Stop choosing the clients of unrecoverable uploads as neighbors, until they upload again."""
         for upload in uploads:
-            if (client := self.federation.clients[upload.client_id]).upload == upload:
+            if (client := self.federation.clients.get(upload.client_id)) and client.upload == upload:
                 self.attention.remove_client(client.index)
+
+    def include_upload(self, upload: Upload) -> None:
+        """Undo `exclude_uploads` for an upload that is readable again."""
+        if (client := self.federation.clients.get(upload.client_id)) and client.upload == upload:
+            self.index_clients([client])
 
 
 def get_start_positions(uploads: Uploads) -> Integers:
