@@ -22,6 +22,7 @@ from experiments.weighting.classification import CLASSIFICATION_FAMILIES, create
 from experiments.weighting.least_squares import create_least_squares_fleet
 from experiments.weighting.quadratic import create_quadratic_fleet
 from experiments.weighting.random_sales import SALES_FAMILIES, create_random_sales_fleet
+from experiments.weighting.unique_clients import UNIQUE_FAMILIES, create_unique_fleet
 from experiments.weighting.variants import (
     DistanceKernel,
     FreshPool,
@@ -29,7 +30,7 @@ from experiments.weighting.variants import (
     create_server_aggregator,
 )
 from fedkin.protocol.messages import FederationSettings
-from fedkin.simulation.evaluation.baselines import FedAvg
+from fedkin.simulation.evaluation.baselines import FedAvg, LocalOnly
 from fedkin.simulation.evaluation.fleets import FLEETS, create_fleet
 from fedkin.simulation.evaluation.runner import run_rounds
 from fedkin.simulation.evaluation.tables import format_table
@@ -44,13 +45,14 @@ FLEET_SETS = {
     "quadratic-held-out": [f"quadratic-{number}" for number in range(200, 260)],
 } | {
     f"{family}-{purpose}": [f"{family}-{number}" for number in numbers]
-    for family in (*CLASSIFICATION_FAMILIES, *SALES_FAMILIES)
+    for family in (*CLASSIFICATION_FAMILIES, *SALES_FAMILIES, *UNIQUE_FAMILIES)
     for purpose, numbers in (("tuning", range(500, 524)), ("held-out", range(3000, 3040)))
 }
 FACTORIES = (
     {"tiny": create_least_squares_fleet, "quadratic": create_quadratic_fleet}
     | dict.fromkeys(CLASSIFICATION_FAMILIES, create_classification_fleet)
     | dict.fromkeys(SALES_FAMILIES, create_random_sales_fleet)
+    | dict.fromkeys(UNIQUE_FAMILIES, create_unique_fleet)
 )
 
 
@@ -77,6 +79,7 @@ ABLATIONS = {
     "no aligned": create_variant(aligned_count=0),
 }
 VARIANTS = ABLATIONS | {
+    "local": functools.partial(LocalOnly, pass_count=np.inf),
     "fedavg": FedAvg,
     "fresh pool": FreshPool,
     "pool": functools.partial(FreshPool, freshness=0),

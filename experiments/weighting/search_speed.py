@@ -41,7 +41,7 @@ def measure_recall(attention, positions, clients, generator):
     norms = np.einsum("cd,cd->c", positions, positions)
     for client in clients.tolist():
         sketch = positions[client] + 0.3 * generator.standard_normal(SKETCH_SIZE, np.float32)
-        neighbors, weights, _ = attention.select_neighbors(client, sketch)
+        neighbors, weights, *_ = attention.select_neighbors(client, sketch)
         true_distances = norms + norms[client] - 2 * (positions @ positions[client])
         is_typed = np.count_nonzero(true_distances < 0.01) >= RARE_TYPE_SIZE
         limit = 0.01 if is_typed else np.quantile(true_distances, 0.01)

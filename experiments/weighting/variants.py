@@ -68,7 +68,7 @@ class GroupedAttention(SequentialAggregator):
         model = np.empty_like(self.initial)
         for columns, attention in self._attentions:
             sketch = attention.sketcher.compute_sketch(self.uploads[client, columns].view(np.uint8))
-            neighbors, weights, profile = attention.select_neighbors(client, sketch)
+            neighbors, weights, profile, _ = attention.select_neighbors(client, sketch)
             attention.set_profile(client, profile, self._upload_count)
             model[columns] = np.float32(weights) @ self.uploads[np.ix_([client, *neighbors], columns)]
         return model

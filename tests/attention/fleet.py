@@ -30,7 +30,7 @@ class AttentionDriver:
         return weights
 
     def sync_model(self, client, values) -> np.ndarray:
-        neighbors, weights, _ = self.sync(client, values)
+        neighbors, weights, *_ = self.sync(client, values)
         return np.array(weights) @ np.array([self.uploads[index] for index in [client, *neighbors]])
 
     def commit(self, client, values, profile):

@@ -64,7 +64,7 @@ def test_model_for_a_stored_upload_uses_the_uploads_that_came_later():
             client, values, compute_upload_profile(driver.attention, client, driver.compute_sketch(values))
         )
     for client in range(12):
-        neighbors, weights, _ = driver.attention.select_neighbors(client, None)
+        neighbors, weights, *_ = driver.attention.select_neighbors(client, None)
         assert np.array(weights[1:]) @ (groups[neighbors] == groups[client]) > 0.5
 
 
@@ -107,7 +107,7 @@ def test_profile_of_version_1_gives_the_state_that_it_holds():
     sketch = driver.compute_sketch(draw_uploads()[0])
     assert upgraded.select_neighbors(0, sketch) == driver.attention.select_neighbors(0, sketch)
     upgraded.settings = FederationSettings()
-    neighbors, weights, _ = upgraded.select_neighbors(0, sketch)
+    neighbors, weights, *_ = upgraded.select_neighbors(0, sketch)
     assert weights[0] < 0.2 and not groups[neighbors].any()
 
 

@@ -30,7 +30,7 @@ def test_batch_equals_single_calls(rule, client_count):
     selections = attention.select_neighbors_batch(clients, sketches, [True] * 5 + [False])
     assert selections[:5] == list(map(attention.select_neighbors, clients[:5], sketches))
     assert all(selection.neighbors for selection in selections[:5])
-    assert selections[5] == ([], [1.0], compute_upload_profile(attention, 0, sketches[5]))
+    assert selections[5] == ([], [1.0], compute_upload_profile(attention, 0, sketches[5]), [])
     assert attention.select_neighbors_batch([], []) == []
 
 
@@ -79,7 +79,7 @@ def test_selections_of_two_threads_stay_valid_while_a_third_writes():
     def select_repeatedly(clients):
         for _ in range(40):
             selections = attention.select_neighbors_batch(clients, [sketches[client] for client in clients])
-            for client, (neighbors, weights, _) in zip(clients, selections, strict=True):
+            for client, (neighbors, weights, *_) in zip(clients, selections, strict=True):
                 assert len({client, *neighbors}) == len(weights) == len(neighbors) + 1
                 assert min(weights) > 0 and sum(weights) == pytest.approx(1)
 

@@ -67,7 +67,7 @@ def test_weights_equal_the_reference(client_count, dimension, neighbor_count, ra
             expected = (
                 compute_expected_weights(driver, client, upload) if driver.uploads.keys() - {client} else None
             )
-            neighbors, weights, _ = driver.sync(client, upload)
+            neighbors, weights, *_ = driver.sync(client, upload)
             models[client] = weights @ np.array([driver.uploads[index] for index in [client, *neighbors]])
             if expected is not None:
                 actual = np.zeros(len(expected))

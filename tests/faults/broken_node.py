@@ -65,7 +65,12 @@ def remove_neighbors(change_weights) -> None:
         if not selection.neighbors:
             return selection
         weights = change_weights(list(selection.weights))
-        return selection._replace(neighbors=selection.neighbors[: len(weights) - 1], weights=weights)
+        kept = slice(len(weights) - 1)
+        return selection._replace(
+            neighbors=selection.neighbors[kept],
+            weights=weights,
+            neighbor_uploads=selection.neighbor_uploads[kept],
+        )
 
     Attention.select_neighbors_batch = lambda *arguments, **options: [
         shorten_selection(selection) for selection in select(*arguments, **options)

@@ -36,7 +36,7 @@ def test_weights_stay_valid(seed):
         if action < 0.1:
             profile = compute_upload_profile(attention, client, sketch)
         else:
-            neighbors, weights, profile = attention.select_neighbors(
+            neighbors, weights, profile, _ = attention.select_neighbors(
                 client, None if action < 0.2 and client in uploaded_clients else sketch
             )
             assert len(weights) == len(set(neighbors) - {client}) + 1 <= attention.settings.neighbor_count + 1

@@ -1,7 +1,7 @@
 """The neighbors and weights of one federation's clients."""
 
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -38,6 +38,8 @@ class Selection(NamedTuple):
     """The self weight, then one weight per neighbor. All are positive and their sum is 1."""
     profile: bytes
     """The client's new state, to be passed to `Attention.set_profile` once the upload is committed."""
+    neighbor_uploads: list[Any]
+    """What `set_profiles` got as the uploads of `neighbors`. The weights are valid for no other uploads."""
 
 
 class Attention:
@@ -96,27 +98,29 @@ class Attention:
                 self._initial_sketch,
                 self.constants,
             )
-        return [
-            Selection(
-                neighbors[position, :count].tolist(),
-                weights[position, : count + 1].tolist(),
-                profiles[position].tobytes(),
-            )
-            for position, count in enumerate(counts.tolist())
-        ]
+            return [
+                self._create_selection(
+                    neighbors[position, :count], weights[position, : count + 1], profiles[position].tobytes()
+                )
+                for position, count in enumerate(counts.tolist())
+            ]
 
     def select_neighbors(self, client_index: int, sketch: Sketch | None) -> Selection:
         """Choose the inputs of a model for a new upload, or for the stored one if `sketch` is None."""
         return self.select_neighbors_batch([client_index], [sketch])[0]
 
     def set_profiles(
-        self, client_indexes: Sequence[int], profiles: Sequence[bytes], upload_ordinals: Sequence[int]
+        self,
+        client_indexes: Sequence[int],
+        profiles: Sequence[bytes],
+        upload_ordinals: Sequence[int],
+        uploads: Sequence[Any] | None = None,
     ) -> None:
         """Store profiles in order. An ordinal is the federation's upload count at the profile's upload."""
-        self.table.set_profiles(client_indexes, profiles, upload_ordinals)
+        self.table.set_profiles(client_indexes, profiles, upload_ordinals, uploads or [None] * len(profiles))
 
     def set_profile(self, client_index: int, profile: bytes, upload_ordinal: int) -> None:
-        self.table.set_profiles([client_index], [profile], [upload_ordinal])
+        self.set_profiles([client_index], [profile], [upload_ordinal])
 
     def remove_client(self, client_index: int) -> None:
         """Exclude a client from all selections until its next `set_profile`."""
@@ -150,7 +154,12 @@ class Attention:
             )
             weights, suffix = compute(self.table, query, count, **get_rule_parameters(settings))
         neighbors, values = _record_weights(query.update, weights, has_model, profiles[0])
-        return Selection(neighbors.tolist(), values.tolist(), profiles.view(np.uint8).tobytes() + suffix)
+        return self._create_selection(neighbors, values, profiles.view(np.uint8).tobytes() + suffix)
+
+    def _create_selection(self, neighbors: ClientIndexes, weights: Float64Array, profile: bytes) -> Selection:
+        """The caller holds the table."""
+        indexes = neighbors.tolist()
+        return Selection(indexes, weights.tolist(), profile, [self.table.uploads[index] for index in indexes])
 
 
 def _get_stored_sketch(table: TableArrays, client_index: int) -> Sketch:

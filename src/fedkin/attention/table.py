@@ -39,6 +39,7 @@ class _Write(NamedTuple):
     profiles: list[bytes]
     """Valid profiles of the current version. Empty if the write removes the clients."""
     clients_and_ordinals: Indexes | None = None
+    uploads: Sequence[Any] = ()
 
 
 class ProfileTable:
@@ -60,25 +61,31 @@ class ProfileTable:
         )
         self.suffixes: dict[int, bytes] = {}
         """State of the `fedaghn` rule, which follows the row in a profile's bytes."""
+        self.uploads: dict[int, Any] = {}
+        """The caller's handle for the upload that each row describes."""
         self._lock = threading.Lock()
         self._queued_writes: deque[_Write] = deque()
         self._reserve_row(0)
 
     def set_profiles(
-        self, client_indexes: Sequence[int], profiles: Sequence[bytes], ordinals: Sequence[int]
+        self,
+        client_indexes: Sequence[int],
+        profiles: Sequence[bytes],
+        ordinals: Sequence[int],
+        uploads: Sequence[Any],
     ) -> None:
         """Raise `ValueError`, and store nothing, if one of the profiles is invalid."""
-        if not len(client_indexes) == len(profiles) == len(ordinals):
+        if not len(client_indexes) == len(profiles) == len(ordinals) == len(uploads):
             raise ValueError(
-                f"got {len(client_indexes)} client indexes, {len(profiles)} profiles and {len(ordinals)} "
-                "ordinals; expected equal counts"
+                f"got {len(client_indexes)} client indexes, {len(profiles)} profiles, {len(ordinals)} "
+                f"ordinals and {len(uploads)} uploads; expected equal counts"
             )
         if min(client_indexes, default=0) < 0:  # The kernels check no bounds.
             raise ValueError(f"client indexes must not be negative, got {min(client_indexes)}")
         if profiles:
             upgraded = list(map(upgrade_profile, client_indexes, profiles))
             clients_and_ordinals = np.array([client_indexes, ordinals], np.int64)
-            self._queued_writes.append(_Write(list(client_indexes), upgraded, clients_and_ordinals))
+            self._queued_writes.append(_Write(list(client_indexes), upgraded, clients_and_ordinals, uploads))
             self._flush_unless_locked()
 
     def remove_client(self, client_index: int) -> None:
@@ -115,11 +122,12 @@ class ProfileTable:
 
     def _flush_writes(self) -> None:
         while self._queued_writes:
-            client_indexes, profiles, clients_and_ordinals = self._queued_writes[0]
+            client_indexes, profiles, clients_and_ordinals, uploads = self._queued_writes[0]
             if clients_and_ordinals is not None:
                 self._reserve_row(max(client_indexes))
                 for client_index, profile in zip(client_indexes, profiles, strict=True):
                     self.suffixes[client_index] = profile[PROFILE_SIZE:]
+                self.uploads.update(zip(client_indexes, uploads, strict=True))
                 data = b"".join([profile[:PROFILE_SIZE] for profile in profiles])
                 _store_rows(*self.arrays, data, clients_and_ordinals)
             else:

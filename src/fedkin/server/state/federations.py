@@ -63,7 +63,7 @@ class FederationRuntime:
                 (upload.attempt_id, upload.upload_id, index)
                 for upload, index in zip(uploads, indexes, strict=True)
             ]
-            self.attention.set_profiles(indexes, profiles, [upload.ordinal for upload in uploads])
+            self.attention.set_profiles(indexes, profiles, [upload.ordinal for upload in uploads], uploads)
         for client in clients:
             if client.upload and not client.token_hash:
                 self.attention.remove_client(client.index)

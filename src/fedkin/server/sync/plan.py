@@ -33,11 +33,11 @@ class BlendPlan(NamedTuple):
 def plan_blend(
     federation: Federation, own_input: tuple[bytes, int, int], selection: Selection
 ) -> BlendPlan | None:
-    """Resolve neighbors to their latest uploads. Return None if one was erased after the selection."""
-    clients = federation.clients_by_index
-    neighbors = [upload for index in selection.neighbors if (upload := clients[index].upload)]
-    if len(neighbors) < len(selection.neighbors):
-        return None
+    """Blend the uploads that were compared, even if newer ones exist. Return None if one was erased since."""
+    clients, neighbors = federation.clients_by_index, selection.neighbor_uploads
+    for index, upload in zip(selection.neighbors, neighbors, strict=True):
+        if not clients[index].upload or upload.sequence <= clients[index].erased_sequence:
+            return None
     return BlendPlan(own_input, neighbors, selection.neighbors, selection.weights)
 
 

@@ -1,0 +1,44 @@
+"""A task in which each client fits a linear regression on its own rows."""
+
+import numpy as np
+
+
+def draw_coefficients(generator, groups, feature_count, shared_fraction=0.0):
+    """Return one row of about length 1 per element of `groups`. All share a fraction of their variance."""
+    shared, *own = generator.standard_normal((max(groups) + 2, feature_count)) / np.sqrt(feature_count)
+    return np.sqrt(shared_fraction) * shared + np.sqrt(1 - shared_fraction) * np.array(own)[groups]
+
+
+class RegressionTask:
+    """The error is the RMSE on new rows."""
+
+    def __init__(self, coefficients, row_count, noise_deviation, optimizer, seed):
+        self.client_count, feature_count = coefficients.shape
+        self.initial_parameters = {"weights": np.zeros(feature_count, np.float32)}
+        self._coefficients, self._noise_deviation = coefficients, noise_deviation
+        self._optimizer, self._seed = optimizer, seed
+        generator = np.random.default_rng([seed, 6])
+        self._features = generator.standard_normal((self.client_count, row_count, feature_count), np.float32)
+        noise = noise_deviation * generator.standard_normal((self.client_count, row_count))
+        self._targets = np.float32(np.einsum("crf,cf->cr", self._features, coefficients) + noise)
+
+    def train(self, client_indexes, stacked, round_index):
+        pairs = zip(client_indexes, stacked["weights"], strict=True)
+        return {"weights": np.float32([self._train_client(*pair, round_index) for pair in pairs])}
+
+    def compute_errors(self, stacked):
+        squared_errors = np.square(stacked["weights"] - self._coefficients).sum(axis=1)
+        return np.sqrt(squared_errors + self._noise_deviation**2)
+
+    def _train_client(self, client, weights, round_index):
+        learning_rate, step_count, batch_size, is_adam = self._optimizer
+        generator, mean, variance = np.random.default_rng([self._seed, client, round_index]), 0, 0
+        for step in range(1, step_count + 1):
+            rows = generator.integers(self._targets.shape[1], size=batch_size) if batch_size else slice(None)
+            features, targets = self._features[client, rows], self._targets[client, rows]
+            direction = features.T @ (features @ weights - targets) / len(targets)
+            if is_adam:
+                mean, variance = 0.9 * mean + 0.1 * direction, 0.999 * variance + 0.001 * direction**2
+                direction = mean / (1 - 0.9**step) / (np.sqrt(variance / (1 - 0.999**step)) + 1e-8)
+            weights = weights - learning_rate * direction
+        return weights
