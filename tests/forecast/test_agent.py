@@ -232,7 +232,7 @@ def test_weekly_sales_and_a_closed_weekday(store):
     store.run_command()
     assert set(store.read_forecast()["date"]) == {datetime.date(2024, 7, 7), datetime.date(2024, 7, 14)}
     create_sales().filter(pl.col("date").dt.weekday() != 7).write_csv(store.directory / "sales.csv")
-    store.run_command()
+    store.run_command("--accept-smaller-export")
     forecast = store.read_forecast()
     assert ((forecast["units"] == 0) == (forecast["date"].dt.weekday() == 7)).all()
 
@@ -569,3 +569,14 @@ def test_orders_for_a_returning_season_a_bulk_sale_and_a_low_first_day(store):
     report = store.read_report()
     assert report["returning_products"] == ["item-8"]
     assert [(sale["product"], sale["units"]) for sale in report["bulk_sales"]] == [("item-7", 900)]
+
+
+@pytest.mark.parametrize(("last_day", "file_age_days"), [(-10, 10), (-40, 0)])
+def test_export_that_is_out_of_date_is_refused_unless_the_store_was_closed(store, last_day, file_age_days):
+    create_recent_sales(60, last_day).write_csv("sales.csv")
+    os.utime("sales.csv", (time.time() - 5 - file_age_days * 86400,) * 2)
+    result = CliRunner().invoke(main, [*ARGUMENTS, "--once"], catch_exceptions=False)
+    assert result.exit_code == 1 and "the sales file is out of date" in result.output
+    assert not os.path.exists("forecast.csv") and store.federation.get_status().highest_sequence == 0
+    store.run_command("--closed", re.search(r"--closed (\S+)", result.output)[1])
+    assert store.read_forecast()["date"].min() == add_days(0)

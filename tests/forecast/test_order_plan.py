@@ -173,7 +173,6 @@ def test_product_of_one_earlier_season_is_pointed_out(load_store):
     ("rows", "options", "first_day"),
     [
         ([create_plan_rows([3])], {}, 3),
-        ([create_plan_rows([0], units=1)], {}, 0),
         ([], {"new_products": ["A"]}, 0),
         ([], {"listing_dates": {"a": add_days(5)}}, 5),
         ([], {"listing_dates": {"a": add_days(-2)}}, 0),
@@ -192,10 +191,11 @@ def test_relisted_product_is_forecast_at_its_earlier_demand(
     ("rows", "options"),
     [
         ([create_plan_rows([0], units=0)], {}),
+        ([create_plan_rows([0], units=1)], {}),
         ([create_plan_rows([3], in_stock=False)], {}),
         ([], {"listing_dates": {"a": add_days(-160)}}),
     ],
-    ids=["today's zero", "not in stock", "expired option"],
+    ids=["today's zero", "today's sale", "not in stock", "expired option"],
 )
 def test_rows_and_options_that_relist_nothing(load_store, rows, options):
     assert not get_days(load_store(draw_seasons([-160], 100), rows, **options)).any()

@@ -46,7 +46,12 @@ MAX_TABLES_ERROR_RATIO = 2.0
 """The same for a blend's tables. A right season can make two weeks' forecast a third worse by chance."""
 MAX_FORECAST_DELAY_S = 2.0
 """How long a request may take before a forecast is written without its answer."""
+MAX_UNEXPLAINED_DAYS = 28
+"""An export whose last sale is longer ago, without closures that explain it, is out of date."""
+MAX_UNCHANGED_DAYS = {1: 7, 7: 14}
+"""The same, by `period_days`, for a file that has not been written for that long either."""
 _STATE_WARNINGS = {
+    "new": "new and forecast from other products' or stores' sales",
     "out_of_stock": "out of stock and forecast at their earlier demand",
     "discontinued": "discontinued or out of season and forecast as 0",
     "returning": "returning and forecast from their earlier sales",
@@ -95,6 +100,7 @@ class Cycle:
         self._plan = dataclasses.replace(
             settings.plan, today=sales.get_business_date(datetime.datetime.now())
         )
+        self._exported_on = sales.exported_on or self._plan.today
         sales = self._plan.prepare_sales(sales)
         self._sales: SalesTable | None = sales
         """None once the shared catalog is settled, which frees the rows before training."""
@@ -111,6 +117,7 @@ class Cycle:
         self._load_candidate("previous", self._adopted_path)
         # The last sync returned the cloud model, so reading it again would only double the load.
         self._load_candidate("cloud", self._cloud_path)
+        self._check_export_age()
         self._check_export()
         if "cloud" not in self.candidates:
             self._exchange_model("cloud", Client.get_model)
@@ -171,11 +178,23 @@ class Cycle:
             if is_plausible or name == RELATIVE_LEVELS_NAME
         }
 
+    def _check_export_age(self) -> None:
+        plan, max_days = self._plan, MAX_UNCHANGED_DAYS[self.data.history.period_days]
+        is_unchanged = (plan.today - self._exported_on).days > max_days
+        day_count = self.data.count_unexplained_days(plan.today)
+        if day_count > (max_days if is_unchanged else MAX_UNEXPLAINED_DAYS):
+            first_date = self.data.window.gap_start
+            raise ConfigurationError(
+                f"the sales file is out of date: it was written on {self._exported_on} and has no sales from "
+                f"{first_date}, so the last forecast is kept. If the store was closed, pass --closed "
+                f"{first_date}..{min(plan.today, plan.first_date) - datetime.timedelta(days=1)}"
+            )
+
     def _check_export(self) -> None:
         """Refuse an export that lacks sales of the last one, as one does whose writer has failed."""
         path, summary = self._settings.state_directory / "export.msgpack", self._export_summary
         record = None if self._settings.accepts_smaller_export else load_export_record(path)
-        loss = record.find_loss(summary) if record else None
+        loss = record.find_loss(summary, self._plan.first_running_date) if record else None
         with self._report_errors("not saved"):
             save_file(
                 path, ExportRecord(record.accepted, summary) if record and loss else ExportRecord(summary)

@@ -44,7 +44,9 @@ def forecast_assortment_changes(
     units = np.full((horizon, history.units.shape[1]), np.nan, np.float32)
     is_returning, was_sold_last_year = np.zeros((2, units.shape[1]), np.bool_)
     store = _Store(history, horizon)
-    for column in np.flatnonzero(~states.is_new).tolist():
+    has_sales = (history.units > 0).any(axis=0)
+    units[:, states.is_discontinued & ~has_sales] = 0
+    for column in np.flatnonzero(has_sales).tolist():
         is_discontinued = bool(states.is_discontinued[column])
         product = _Product(store, column)
         if is_discontinued:

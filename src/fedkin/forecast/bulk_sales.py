@@ -20,6 +20,7 @@ _REFERENCE_LENGTHS, _MIN_REFERENCE_COUNTS = {1: 91, 7: 26}, {1: 6, 7: 4}
 _MAX_PROMOTION_INCREASE, _MIN_PRICE_RATIO = 0.1, 0.95
 # An offer is better than that of this share of the periods. Its sales vary widely, so it needs a larger peak.
 _MIN_WEAKER_OFFER_SHARE, _MIN_OFFER_RATIO = 0.25, 3.0
+_MAX_ELASTICITY = 5
 _ANNIVERSARY_RADIUS_DAYS = 11  # A feast of the lunar calendar moves by this much.
 _MIN_REPEATED_SHARE = 1 / 3
 _STORE_PRODUCT_COUNT = 100
@@ -75,8 +76,13 @@ def _judge_peaks(
     promotions, prices = (
         values[rows.start : period + 1, columns] for values in (history.promotions, history.prices)
     )
-    is_weaker_offer = promotions[:-1] + _MAX_PROMOTION_INCREASE < promotions[-1]
-    is_weaker_offer |= _MIN_PRICE_RATIO * prices[:-1] > prices[-1]
+    is_less_promoted = promotions[:-1] + _MAX_PROMOTION_INCREASE < promotions[-1]
+    # A volume discount is the effect of a peak, and too small to be its cause.
+    price_lifts = np.minimum(prices[:-1] / prices[-1], 100) ** _MAX_ELASTICITY
+    is_dearer = (_MIN_PRICE_RATIO * prices[:-1] > prices[-1]) & (
+        units <= _MIN_OFFER_RATIO * largest * price_lifts
+    )
+    is_weaker_offer = is_less_promoted | is_dearer
     comparable_counts = (~np.isnan(reference) & ~is_weaker_offer).sum(axis=0)
     is_bulk &= comparable_counts >= _MIN_REFERENCE_COUNTS[history.period_days]
     is_offer = is_weaker_offer.mean(axis=0) > _MIN_WEAKER_OFFER_SHARE

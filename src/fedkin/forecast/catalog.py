@@ -11,6 +11,7 @@ import numpy as np
 import polars as pl
 
 from fedkin.forecast.history import SalesHistory
+from fedkin.forecast.periods import align_periods
 from fedkin.forecast.sales import SalesTable
 from fedkin.forecast.sales.headers import TableLayout
 from fedkin.forecast.sales.options import SalesOptions
@@ -93,6 +94,7 @@ class Catalog:
         """Return one store's history. Every product of `table` must be listed."""
         if unlisted_products := self.find_unlisted_products(table):
             raise ConfigurationError(f"the catalog lacks the products {unlisted_products[:10]}")
+        table = align_periods(table)
         rows = table.rows
         indexes = {product: self.find_index(product) for product in rows["product"].unique()}
         return SalesHistory.from_rows(
@@ -103,6 +105,7 @@ class Catalog:
             rows["promotion"].fill_null(0).to_numpy(),
             in_stock=rows["in_stock"].cast(pl.Float32).to_numpy() if rows["in_stock"].count() else None,
             promotion_kinds=rows["promotion_kind"].fill_null(0) if "promotion_kind" in rows.columns else None,
+            period_days=table.period_days,
         )
 
 

@@ -1,17 +1,21 @@
 """When a store was closed, and on which future days it will be."""
 
+import datetime
+
 import numpy as np
+from dateutil.easter import easter
 from numpy.typing import NDArray
 
 from fedkin.forecast.history import Indexes, SalesHistory
 from fedkin.forecast.holiday_keys import identify_holidays
 
 _CLOSED_WEEK_COUNT = 3
-_MIN_CLOSED_WEEK_COUNT = 2
 # Stores that open on most holidays still close on three in a row: Thanksgiving, Christmas and New Year.
 _MIN_CLOSED_HOLIDAY_COUNT = 4
 # A closure with more ordinary days than this has another cause than the holidays in it.
 _MAX_BRIDGE_DAY_COUNT = 4
+_EASTER_DAYS = {"Good Friday": -2, "Easter Sunday": 0, "Easter Monday": 1}
+"""Stores close on these days also where they are no public holidays."""
 
 
 def find_trading_periods(is_open: NDArray[np.bool_], period_days: int) -> Indexes:
@@ -35,21 +39,29 @@ def predict_closures(history: SalesHistory, horizon: int, region: str | None) ->
     is_weekday_closed = np.zeros(7, np.bool_)
     for weekday in range(7):
         days = trading_days[trading_days % 7 == weekday][-_CLOSED_WEEK_COUNT:]
-        is_weekday_closed[weekday] = len(days) >= _MIN_CLOSED_WEEK_COUNT and not is_open[days].any()
+        is_weekday_closed[weekday] = len(days) == _CLOSED_WEEK_COUNT and not is_open[days].any()
     is_closed = is_weekday_closed[(day_count + np.arange(horizon)) % 7]
-    if region is not None:
-        is_closed |= np.array(_predict_closed_holidays(history, horizon, region, is_weekday_closed), np.bool_)
-    return is_closed
+    return is_closed | np.array(
+        _predict_closed_holidays(history, horizon, region, is_weekday_closed), np.bool_
+    )
 
 
 def _predict_closed_holidays(
-    history: SalesHistory, horizon: int, region: str, is_weekday_closed: NDArray[np.bool_]
+    history: SalesHistory, horizon: int, region: str | None, is_weekday_closed: NDArray[np.bool_]
 ) -> list[bool]:
     """A holiday repeats its last occurrence. One without any is closed if all others were."""
     is_open, day_count = history.is_open, history.period_count
     dates = history.get_dates(np.arange(day_count + horizon)).tolist()
-    holidays = identify_holidays(region, range(dates[0].year, dates[-1].year + 1))
-    keys = [[holiday.key for holiday in holidays.get(date, [])] for date in dates]
+    years = range(dates[0].year, dates[-1].year + 1)
+    holidays = {} if region is None else identify_holidays(region, years)
+    easter_keys = {
+        easter(year) + datetime.timedelta(days=day): [key]
+        for year in years
+        for key, day in _EASTER_DAYS.items()
+    }
+    keys = [
+        [holiday.key for holiday in holidays.get(date, [])] or easter_keys.get(date, []) for date in dates
+    ]
     is_holiday = np.array([bool(each) for each in keys[:day_count]])
     is_usual_weekday = ~is_weekday_closed[np.arange(day_count) % 7]
     runs = np.cumsum(is_open)
@@ -60,5 +72,9 @@ def _predict_closed_holidays(
         for key in keys[day]:
             # A closure on two holidays at once does not show which of them caused it.
             was_closed[key] = not is_open[day] and (len(keys[day]) == 1 or was_closed.get(key, True))
-    is_always_closed = len(was_closed) >= _MIN_CLOSED_HOLIDAY_COUNT and all(was_closed.values())
-    return [any(was_closed.get(key, is_always_closed) for key in each) for each in keys[day_count:]]
+    public = [is_closed for key, is_closed in was_closed.items() if key not in _EASTER_DAYS]
+    is_always_closed = len(public) >= _MIN_CLOSED_HOLIDAY_COUNT and all(public)
+    return [
+        any(was_closed.get(key, is_always_closed and key not in _EASTER_DAYS) for key in each)
+        for each in keys[day_count:]
+    ]

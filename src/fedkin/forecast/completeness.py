@@ -1,8 +1,8 @@
-"""Keeps unfinished periods and unfinished exports from looking like a drop in demand."""
+"""Keeps unfinished exports from looking like a drop in demand."""
 
-import dataclasses
 import datetime
-import re
+import signal
+import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -12,15 +12,15 @@ import msgspec
 import polars as pl
 
 from fedkin.forecast.catalog import normalize_code
-from fedkin.forecast.history import detect_period_days
 from fedkin.forecast.sales import SalesTable
-from fedkin.forecast.sales.headers import WEEK_END_PATTERN, WEEK_START_PATTERN, normalize_header
 from fedkin.protocol.errors import ConfigurationError
 
 T = TypeVar("T")
 
 QUIET_INTERVAL_S = 1.0
 """How long a file must be unchanged to count as written."""
+MAX_WRITER_PAUSE_S = 30.0
+"""The same for a file that a program holds open for writing."""
 WRITE_TIMEOUT_S = 60.0
 MAX_MISSING_PRODUCT_FRACTION = 0.05
 MIN_ROW_COUNT_RATIO = 0.75
@@ -34,12 +34,35 @@ def read_unchanged_file(path: Path, read_file: Callable[[Path], T], timeout_s: f
         signature = _get_signature(path)
         if signature is None or time.time() - signature[0] < QUIET_INTERVAL_S:
             time.sleep(QUIET_INTERVAL_S)
-        if _get_signature(path) == signature:
-            result = read_file(path)
-            if _get_signature(path) == signature:
-                return result
+        if signature is not None and time.time() - signature[0] < MAX_WRITER_PAUSE_S and _has_writer(path):
+            time.sleep(QUIET_INTERVAL_S)
+        elif _get_signature(path) == signature:
+            try:
+                result = read_file(path)
+            except ConfigurationError:
+                if _get_signature(path) == signature:
+                    raise
+            else:
+                if _get_signature(path) == signature:
+                    return result
         if time.monotonic() > deadline:
             raise ConfigurationError(f"{path} is still being written after {timeout_s:g} s")
+
+
+def _has_writer(path: Path) -> bool:
+    """Linux refuses a read lease on a file that is open for writing. Only the file's owner may ask."""
+    if sys.platform != "linux" or not path.is_file():
+        return False
+    import fcntl
+
+    try:
+        with path.open("rb") as file:
+            # A writer that opens the file during the lease sends a signal, and the default one is fatal.
+            fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+    except OSError as error:
+        return isinstance(error, BlockingIOError)
+    return False
 
 
 def _get_signature(path: Path) -> tuple[float, int] | None:
@@ -56,6 +79,7 @@ class ExportSummary(msgspec.Struct, frozen=True):
     row_count: int
     first_date: datetime.date
     last_sale_dates: dict[str, datetime.date]
+    ends_with_line_break: bool | None = None
 
     @classmethod
     def from_sales(cls, sales: SalesTable) -> Self:
@@ -72,23 +96,31 @@ class ExportSummary(msgspec.Struct, frozen=True):
             sales.sale_row_count or int(products["len"].sum()),
             products.select(pl.col("first").min()).item() or datetime.date.min,
             {normalize_code(code): last for code, last in products.select("product", "last").iter_rows()},
+            sales.ends_with_line_break,
         )
 
     @property
     def last_date(self) -> datetime.date:
         return max(self.last_sale_dates.values(), default=self.first_date)
 
-    def describe_loss(self, earlier: "ExportSummary") -> str | None:
-        """Return what this export lacks of `earlier`. Days that left a rolling window are not a loss."""
+    def describe_loss(self, earlier: "ExportSummary", first_running_date: datetime.date) -> str | None:
+        """Return what this export lacks of `earlier`.
+
+        Days that left a rolling window are not a loss, nor is a sale of the running day that was voided.
+        """
         missing_products = [
             product
             for product, date in earlier.last_sale_dates.items()
-            if date >= self.first_date and self.last_sale_dates.get(product, datetime.date.min) < date - _DAY
+            if date >= self.first_date
+            and self.last_sale_dates.get(product, datetime.date.min)
+            < date - (date >= first_running_date) * _DAY
         ]
         if len(missing_products) > MAX_MISSING_PRODUCT_FRACTION * len(earlier.last_sale_dates):
             return f"the latest sales of {len(missing_products)} of {len(earlier.last_sale_dates)} products"
         if self.row_count < MIN_ROW_COUNT_RATIO * earlier.row_count:
             return f"{earlier.row_count - self.row_count} of {earlier.row_count} rows with sales"
+        if earlier.ends_with_line_break and self.ends_with_line_break is False:
+            return "the final line break"
         return None
 
 
@@ -97,54 +129,16 @@ class ExportRecord(msgspec.Struct, frozen=True):
     refused: ExportSummary | None = None
     format_version: Literal[1] = 1
 
-    def find_loss(self, summary: ExportSummary) -> str | None:
+    def find_loss(
+        self, summary: ExportSummary, first_running_date: datetime.date = datetime.date.max
+    ) -> str | None:
         """Return what `summary` lacks, unless the export of an earlier day shows that the change is meant."""
         refused = self.refused
         is_confirmed = (
             refused is not None
             and summary.last_date > refused.last_date >= self.accepted.last_date
-            and summary.describe_loss(refused) is None
+            and summary.describe_loss(refused, first_running_date) is None
             and len(summary.last_sale_dates)
             <= (1 + MAX_MISSING_PRODUCT_FRACTION) * len(refused.last_sale_dates)
         )
-        return None if is_confirmed else summary.describe_loss(self.accepted)
-
-
-def exclude_running_period(sales: SalesTable, today: datetime.date, includes_today: bool) -> SalesTable:
-    """Keep only the prices and promotions of a day or week that has not ended."""
-    first_running_date = today + _DAY if includes_today else today
-    totals = (
-        sales.rows.select("date", "units").filter(pl.col("units") > 0).group_by("date").sum().sort("date")
-    )
-    if detect_period_days(totals["date"].to_numpy()) == 7:
-        if _is_last_week_running(sales, totals, first_running_date):
-            first_running_date = min(first_running_date, totals["date"][-1])
-    elif includes_today:
-        return sales
-    if totals.is_empty() or totals["date"][0] >= first_running_date:
-        return sales
-    return exclude_sales_from(sales, first_running_date)
-
-
-def exclude_sales_from(sales: SalesTable, first_date: datetime.date) -> SalesTable:
-    """Turn the rows from `first_date` into plan rows. One that sold nothing does not list its product."""
-    is_past = pl.col("date") < first_date
-    in_stock = pl.when(~is_past & (pl.col("units") <= 0)).then(False).otherwise("in_stock")
-    rows = sales.rows.with_columns(units=pl.when(is_past).then("units"), in_stock=in_stock)
-    return dataclasses.replace(sales, rows=rows)
-
-
-def _is_last_week_running(sales: SalesTable, totals: pl.DataFrame, first_running_date: datetime.date) -> bool:
-    header, last_date = normalize_header(sales.headers.get("date", "")), totals["date"][-1]
-    if re.search(WEEK_END_PATTERN, header):
-        return False
-    if re.search(WEEK_START_PATTERN, header) and (first_running_date - last_date).days < 7:
-        return True
-    known_until = min(
-        first_running_date, sales.exported_on + _DAY if sales.exported_on else first_running_date
-    )
-    if (day_count := (known_until - last_date).days) >= 7:
-        return False
-    # The date may also be the week's last day. The total tells: a full week's, or that of the days so far.
-    usual_total = totals.slice(0, totals.height - 1).tail(4).select(pl.col("units").median()).item()
-    return bool(totals["units"][-1] < usual_total * (1 + day_count / 7) / 2)
+        return None if is_confirmed else summary.describe_loss(self.accepted, first_running_date)

@@ -3,7 +3,7 @@
 import dataclasses
 import functools
 from dataclasses import dataclass
-from typing import Self, TypeAlias
+from typing import Any, Self, TypeAlias
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -18,6 +18,8 @@ MAX_HISTORY_DAYS = 4 * 366
 MAX_HORIZON = {1: 28, 7: 8}
 """The longest forecast, in periods, by `period_days`."""
 PROMOTION_KIND_COUNT = 256
+MIN_PRICE_WEIGHT = 1e-9
+"""A period's price is the mean over its units. A row without any has this weight."""
 _MISSING_MIN_DAYS = 14
 _MISSING_MIN_EXPECTED_SALE_COUNT = 8
 _SELLING_DAYS = 42
@@ -61,7 +63,8 @@ class SalesHistory:
 
         Rows of one product and period are summed, and a negative sum counts as 0. A row whose `units` is
         NaN only states a price or promotion, and may lie in the future. A period without any sale counts
-        as closed. In an open period, a product without a row sold 0, unless it is new or missing.
+        as closed. In an open period, a product without a row sold 0, unless it is new or missing,
+        and has the offer of its nearest row.
         `in_stock` is 1, 0 or NaN (not stated). Unless it is 0, a future row also relists its product.
         """
         row_dates = np.asarray(dates, "datetime64[D]")
@@ -86,9 +89,10 @@ class SalesHistory:
         cell_prices = np.full(shape, np.nan)
         if prices is not None:
             row_prices = np.asarray(prices, np.float64)
-            has_price = np.isfinite(row_prices) & (row_prices > 0)
-            counts = sum_cells(has_price)
-            np.divide(sum_cells(np.where(has_price, row_prices, 0)), counts, cell_prices, where=counts > 0)
+            weights = (np.isfinite(row_prices) & (row_prices > 0)) * np.fmax(row_units, MIN_PRICE_WEIGHT)
+            totals = sum_cells(weights)
+            np.divide(sum_cells(weights * np.nan_to_num(row_prices)), totals, cell_prices, where=totals > 0)
+            del weights, totals
         cell_promotions = np.zeros(shape[0] * shape[1])
         if promotions is not None:
             row_promotions = np.nan_to_num(np.asarray(promotions, np.float64))
@@ -105,6 +109,8 @@ class SalesHistory:
             stock = np.where(is_sold_out, -1, is_stocked).astype(np.int8)
         # A product that the export has listed for weeks without a sale or a plan has no demand.
         has_row = sum_cells(~np.isnan(row_units))[:period_count] > 0
+        offers = [cell_prices, cell_promotions.reshape(shape), *([] if cell_kinds is None else [cell_kinds])]
+        _fill_unknown_offers(offers, cell_promotions.reshape(shape)[:period_count] > 0, has_row, cell_units)
         is_planned = sum_cells(np.isnan(row_units) & (row_stock != 0)) > 0
         is_stated = sum_cells(row_stock == 1)[period_count:] > 0
         is_listed = has_row if stock is None else has_row & (stock >= 0)
@@ -201,6 +207,34 @@ def detect_period_days(dates: Dates) -> int:
 def _get_periods(dates: Dates, start_date: np.datetime64, period_days: int) -> Indexes:
     # Rounding keeps a weekly export that is a day early or late in its own week.
     return ((dates - start_date).astype(np.int64) + period_days // 2) // period_days
+
+
+def _fill_unknown_offers(
+    offers: list[NDArray[Any]],
+    is_promoted: NDArray[np.bool_],
+    has_row: NDArray[np.bool_],
+    units: NDArray[np.float64],
+) -> None:
+    """Give each open period without a row the `offers` of the product's nearest row.
+
+    An export with rows only for sales would otherwise show a sale in every promoted period.
+    """
+    is_unknown = ~has_row & units.any(axis=1, keepdims=True) & np.logical_or.accumulate(has_row, axis=0)
+    if not is_unknown.any():
+        return
+    # An export that lists promoted periods without a sale leaves out only regular ones.
+    if (
+        is_promoted.any()
+        and (units[is_promoted] == 0).mean() > is_unknown.sum() / (is_unknown | has_row).sum() / 2
+    ):
+        return
+    periods = np.arange(len(units), dtype=np.int16)[:, None]
+    earlier = np.maximum.accumulate(np.where(has_row, periods, np.int16(0)), axis=0)
+    later = np.minimum.accumulate(np.where(has_row, periods, np.int16(3 * len(units)))[::-1], axis=0)[::-1]
+    # Ties alternate, so that neither the start nor the end of an offer is favored.
+    nearest = np.where(periods - earlier + periods % 2 <= later - periods, earlier, later)
+    for values in offers:
+        np.copyto(values[: len(units)], np.take_along_axis(values, nearest, axis=0), where=is_unknown)
 
 
 def _select_listing_plans(

@@ -80,7 +80,7 @@ class LocalData:
         self._local_capacity = len(local_catalog)
         holdout_count = min(HOLDOUT_PERIOD_COUNTS[history.period_days], history.period_count // 4)
         self._training_count = history.period_count - holdout_count
-        self.window = OrderWindow(plan or OrderPlan(), sales, history, local_catalog)
+        self.window = OrderWindow(plan or OrderPlan(), history, local_catalog)
         extended = history.append_closed_periods(self.window.gap_period_count)
         self._table = FeatureTable(extended.fill_regular_prices(MAX_HORIZON[history.period_days]), region)
         self._training_table = self._table.truncate(self._training_count)
@@ -138,12 +138,14 @@ class LocalData:
         return list(map(BulkSale, products, dates, units, _round_units(usual_units)))
 
     def count_unexplained_days(self, today: datetime.date) -> int:
-        """Return the days between the last sale and `today` on which the store is not regularly closed."""
+        """Return the days between the last sale and `today` that no regular or stated closure explains."""
         day_count = (min(today, self.window.first_date) - self.window.gap_start).days
         is_closed = predict_closures(
             self.history, max(0, day_count // self.history.period_days), self._table.region
         )
-        return int((~is_closed).sum()) * self.history.period_days
+        is_closed = is_closed.repeat(self.history.period_days)
+        dates = np.datetime64(self.window.gap_start) + np.arange(len(is_closed))
+        return int((~is_closed & ~self.window.find_stated_closures(dates)).sum())
 
     def forecast(self, parameters: Parameters, horizon_days: int) -> pl.DataFrame:
         """Return `date`, `product` and `units` for the periods from the order date, from all the sales."""

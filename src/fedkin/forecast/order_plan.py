@@ -3,19 +3,18 @@
 import dataclasses
 import datetime
 import math
-import re
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
 import polars as pl
+from numpy.typing import NDArray
 
 from fedkin.forecast.availability import MAX_OUT_OF_STOCK_DAYS
 from fedkin.forecast.catalog import Catalog
-from fedkin.forecast.completeness import exclude_running_period, exclude_sales_from
-from fedkin.forecast.history import Floats, SalesHistory, detect_period_days
+from fedkin.forecast.history import Dates, Floats, SalesHistory
+from fedkin.forecast.periods import align_periods, exclude_running_periods, list_sale_dates
 from fedkin.forecast.sales import SalesTable
-from fedkin.forecast.sales.headers import WEEK_END_PATTERN, normalize_header
 from fedkin.protocol.errors import ConfigurationError
 
 MAX_GAP_DAYS = 366
@@ -39,15 +38,25 @@ class OrderPlan:
     def first_date(self) -> datetime.date:
         return self.order_date or self.today + self.includes_today * _DAY
 
+    @property
+    def first_running_date(self) -> datetime.date:
+        """The first day whose sales do not count."""
+        return min(self.first_date, self.today + self.includes_today * _DAY)
+
     def prepare_sales(self, sales: SalesTable) -> SalesTable:
         """Keep the complete periods before the order date, and add a plan row for each stated product."""
-        if self.order_date is not None:
-            sales = exclude_sales_from(sales, self.order_date)
-        sales = exclude_running_period(sales, self.today, self.includes_today)
-        dates = sales.rows.select("date", "units").filter(pl.col("units") > 0)["date"].unique().sort()
-        if self.order_date and (dates.is_empty() or (self.order_date - dates[-1]).days > MAX_GAP_DAYS):
+        sales = align_periods(sales, self.today)
+        sales = exclude_running_periods(sales, self.first_running_date, self.today)
+        dates = list_sale_dates(sales).tolist()
+        if self.order_date and (not dates or (self.order_date - dates[-1]).days > MAX_GAP_DAYS):
             raise ConfigurationError(
                 f"the sales file has no sale in the {MAX_GAP_DAYS} days before --order-date {self.order_date}"
+            )
+        if not dates:
+            period = "week" if sales.period_days == 7 else "day"
+            raise ConfigurationError(
+                f"the sales file has no units above 0 in a {period} that ended before "
+                f"{self.first_running_date}. After closing time, --include-today counts today"
             )
         # An option that was left in a cron line must not relist the product after its next season.
         oldest_date = self.first_date - MAX_OUT_OF_STOCK_DAYS * _DAY
@@ -55,9 +64,9 @@ class OrderPlan:
             *self.new_products,
             *(code for code, date in self.listing_dates.items() if date >= oldest_date),
         ]
-        if not products or dates.is_empty():
+        if not products:
             return sales
-        next_date = dates[-1] + detect_period_days(dates.to_numpy()) * _DAY
+        next_date = dates[-1] + (sales.period_days or 1) * _DAY
         rows = pl.DataFrame({"product": products, "date": next_date, "in_stock": True})
         return dataclasses.replace(sales, rows=pl.concat([sales.rows, rows], how="diagonal_relaxed"))
 
@@ -65,11 +74,9 @@ class OrderPlan:
 class OrderWindow:
     """Maps the days from the order date to the periods after a history."""
 
-    def __init__(self, plan: OrderPlan, sales: SalesTable, history: SalesHistory, catalog: Catalog) -> None:
+    def __init__(self, plan: OrderPlan, history: SalesHistory, catalog: Catalog) -> None:
         self._plan, self._period_days = plan, history.period_days
-        header = normalize_header(sales.headers.get("date", ""))
-        is_dated_by_end = history.period_days == 7 and re.search(WEEK_END_PATTERN, header) is not None
-        next_date = history.get_dates([history.period_count])[0].item() - 6 * is_dated_by_end * _DAY
+        next_date = history.get_dates([history.period_count])[0].item()
         self.gap_start: datetime.date = next_date
         """The first day after the last period with sales."""
         is_archive = (plan.first_date - next_date).days > MAX_GAP_DAYS
@@ -80,6 +87,12 @@ class OrderWindow:
         self._listing_dates = np.full(len(history.product_indexes), datetime.date.min, "datetime64[D]")
         for code, date in plan.listing_dates.items():
             self._listing_dates[history.product_indexes == catalog.find_index(code)] = date
+
+    def find_stated_closures(self, dates: Dates) -> NDArray[np.bool_]:
+        is_closed = np.zeros(len(dates), np.bool_)
+        for first_date, last_date in self._plan.closures:
+            is_closed |= (dates >= np.datetime64(first_date)) & (dates <= np.datetime64(last_date))
+        return is_closed
 
     def compute_period_shares(self, day_count: int) -> Floats:
         """Return, by (period, product), the share of each whole period in which the product can be sold."""
@@ -97,8 +110,7 @@ class OrderWindow:
         days = np.arange(self._round_up(skipped_count + day_count))
         dates = np.datetime64(self.first_date) + (days - self._elapsed_days).astype("timedelta64[D]")
         is_covered = (days >= skipped_count) & (days < skipped_count + day_count)
-        for first_date, last_date in self._plan.closures:
-            is_covered &= (dates < np.datetime64(first_date)) | (dates > np.datetime64(last_date))
+        is_covered &= ~self.find_stated_closures(dates)
         is_on_sale = is_covered[:, None] & (dates[:, None] >= self._listing_dates)
         shares: Floats = is_on_sale.reshape(-1, self._period_days, len(self._listing_dates)).mean(
             1, np.float32

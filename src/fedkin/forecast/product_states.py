@@ -1,5 +1,6 @@
 """Whether each product is on sale, and what that changes in the model's forecast."""
 
+import dataclasses
 import weakref
 
 import numpy as np
@@ -44,5 +45,7 @@ def apply_product_states(
 def _get_assortment_changes(table: FeatureTable) -> AssortmentChanges:
     if table not in _changes_by_table:
         states = classify_products(table.history, table.reader.zero_runs)
-        _changes_by_table[table] = forecast_assortment_changes(table.history, states, table.max_horizon)
+        # The reader's units lack the bulk sales.
+        history = dataclasses.replace(table.history, units=table.reader.units[: table.history.period_count])
+        _changes_by_table[table] = forecast_assortment_changes(history, states, table.max_horizon)
     return _changes_by_table[table]

@@ -6,11 +6,11 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
-import polars as pl
 
 from fedkin.forecast.catalog import Catalog
-from fedkin.forecast.history import SalesHistory, detect_period_days
+from fedkin.forecast.history import SalesHistory
 from fedkin.forecast.model import ModelSize, create_initial_parameters
+from fedkin.forecast.periods import align_periods, list_sale_dates
 from fedkin.forecast.sales import SalesTable, read_sales
 from fedkin.forecast.sales.options import DateOrder, find_options_file, load_options
 from fedkin.protocol.errors import ConfigurationError
@@ -107,10 +107,10 @@ def read_chain(path: Path, store_count: int | None, date_order: DateOrder | None
     table = read_sales(path, date_order, options=options, accepts_money=True, keeps_promotion_kinds=True)
     for issue in table.left_out:
         _logger.warning("%s: rows left out: %s", path, issue)
-    store_tables = table.split_by_store()
+    store_tables = {code: align_periods(each) for code, each in table.split_by_store().items()}
     if len(store_tables) < 2:
         raise ConfigurationError(f"sales file {path} needs a 'store' column with at least 2 distinct values")
-    catalog, split = Catalog.from_sales(table), _choose_split(table)
+    catalog, split = Catalog.from_sales(table), _choose_split(list(store_tables.values()))
     codes = np.random.default_rng(0).permutation(sorted(store_tables))[:store_count].tolist()
     histories = {
         code: catalog.create_history(store_tables[code])
@@ -120,15 +120,13 @@ def read_chain(path: Path, store_count: int | None, date_order: DateOrder | None
     return Chain(histories, len(codes), len(catalog), *split)
 
 
-def _choose_split(table: SalesTable) -> tuple[int, int, np.datetime64]:
+def _choose_split(tables: list[SalesTable]) -> tuple[int, int, np.datetime64]:
     """Return the period length, and the length and start of the last window: at most a third of the dates."""
-    sales = table.rows.filter(pl.col("units") > 0)
-    if sales.is_empty():
+    dates_by_store = [list_sale_dates(table) for table in tables]
+    if not len(dates := np.sort(np.concatenate(dates_by_store))):
         raise ConfigurationError("the sales file has no row with units above 0")
-    dates_by_store = sales.group_by("store", maintain_order=True).agg(pl.col("date").unique())
-    dates = max(dates_by_store["date"], key=len).to_numpy()
-    period_days = detect_period_days(dates)
-    first_date, last_date = np.sort(sales["date"].unique().to_numpy())[[0, -1]]
+    period_days = tables[int(np.argmax(list(map(len, dates_by_store))))].period_days or 1
+    first_date, last_date = dates[[0, -1]]
     period_count = int((last_date - first_date).astype(np.int64)) // period_days + 1
     held_out_count = max(1, min(MAX_BACKTEST_COUNT * HORIZONS[period_days], period_count // 3))
     return period_days, held_out_count, last_date - np.timedelta64((held_out_count - 1) * period_days, "D")

@@ -2,6 +2,7 @@
 
 import polars as pl
 
+from fedkin.forecast.history import MIN_PRICE_WEIGHT
 from fedkin.forecast.sales.text_columns import decode_texts
 
 PART_ROW_COUNT = 2**19
@@ -22,12 +23,13 @@ def sort_rows(rows: pl.DataFrame, sums_days: bool) -> pl.DataFrame:
 
 
 def _sum_days(rows: pl.DataFrame) -> pl.DataFrame:
-    """Rounding makes a sum independent of the order of its terms."""
+    """Rounding makes a sum independent of the order of its terms. Plan rows stay apart from sales."""
     units, price = pl.col("units"), pl.col("price")
-    days = rows.group_by("store", "date", "product").agg(
+    weight = (price > 0).fill_null(False) * units.fill_null(0).clip(MIN_PRICE_WEIGHT)
+    days = rows.group_by("store", "date", "product", is_plan=units.is_null()).agg(
         pl.selectors.by_name("promotion_kind", require_all=False).max(),
         units=pl.when(units.count() > 0).then(units.sum().round(8)),
-        price=pl.when(price > 0).then(price).mean().round(8),
+        price=pl.when(weight.sum() > 0).then((weight * price).sum() / weight.sum()).round(8),
         promotion=pl.col("promotion").max(),
         in_stock=pl.col("in_stock").min(),
     )

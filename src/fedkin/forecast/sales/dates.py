@@ -49,6 +49,11 @@ def is_date(text: str, allows_time: bool = False) -> bool:
     return any(_parse_period(text, order) for order in _ORDERS)
 
 
+def is_week_text(text: str) -> bool:
+    """Return whether `text` is an ISO week or a range of several days, and not a single date."""
+    return any((period := _parse_days(text, order)) and period[0] < period[1] for order in _ORDERS)
+
+
 def name_numbered_weeks(cells: pl.Series) -> pl.Series:
     """Rewrite `202602`, `2026-02` and `02/2026`, which are weeks only under such a header, as ISO weeks."""
     cells = cells.str.replace(r"^(\d{4})[-/. ]?(\d\d?)$", "${1}-W${2}")
@@ -106,28 +111,34 @@ def _get_span_days(dates: Iterable[datetime.date | None]) -> int:
 
 def _parse_period(text: str, order: DateOrder) -> datetime.date | None:
     """Return the first day of a date, an ISO week, or a range of at most seven days."""
+    return period[0] if (period := _parse_days(text, order)) else None
+
+
+def _parse_days(text: str, order: DateOrder) -> tuple[datetime.date, datetime.date] | None:
+    """Return the first and the last day."""
     text = unicodedata.normalize("NFKD", text[:80]).lower().lstrip("'").strip()
     text = "".join(character for character in text if not unicodedata.combining(character))
     if "total" in text:
         return None
     if week := next(filter(None, (re.fullmatch(pattern, text) for pattern in _WEEK_PATTERNS)), None):
         try:
-            return datetime.date.fromisocalendar(int(week["year"]), int(week["week"]), 1)
+            monday = datetime.date.fromisocalendar(int(week["year"]), int(week["week"]), 1)
         except ValueError:
             return None
+        return monday, monday + datetime.timedelta(days=6)
+    # The end omits its month, as in 'Mar 2 - 8, 2026'.
+    text = re.sub(r"^([a-z]{3,}\.? ?)(\d\d?) ?[-\u2013\u2014] ?(\d\d?,? \d{4})$", r"\g<1>\2 - \g<1>\3", text)
     if date := _parse_date(text, order):
-        return date
+        return date, date
     for separator in re.finditer(r"[-\u2013\u2014~]| to | bis | au ", text):
         start_text, end_text = text[: separator.start()].strip(), text[separator.end() :].strip()
         if end := _parse_date(end_text, order):
             starts = [end - datetime.timedelta(days=day_count) for day_count in range(6, -1, -1)]
             if start := _parse_date(start_text, order):
-                return start if start in starts else None
+                return (start, end) if start in starts else None
             # The start omits its year or month, as in 'Jan 5 - Jan 11, 2026'.
             numbers = [int(number) for number in re.findall(r"\d+", start_text)]
-            return (
-                next((start for start in starts if start.day in numbers), None) if len(numbers) < 3 else None
-            )
+            return next(((each, end) for each in starts if each.day in numbers and len(numbers) < 3), None)
     return None
 
 
@@ -151,13 +162,22 @@ def _parse_date(text: str, order: DateOrder) -> datetime.date | None:
         day, year = reversed(numbers) if is_year_first else numbers
         return _create_date(year, month, day)
     # Letters before or between the numbers make them something else, as in 'FY2026 P03 W2'.
-    if len(numbers) != 3 or re.search(r"[a-z]\d|\d.*[a-z].*\d", text):
+    if (
+        len(numbers) != 3
+        or re.search(r"[a-z]\d|\d.*[a-z].*\d", text)
+        or (months and not _has_numeric_date(text))
+    ):
         return None
     if len(numbers[0]) == 4:
         order = "ymd"
     elif order == "ymd" and len(numbers[2]) == 4:
         return None
     return _create_date(*(numbers[order.index(field)] for field in "ymd"))
+
+
+def _has_numeric_date(text: str) -> bool:
+    """Beside three numbers, a word that begins like a month can also be a weekday, such as 'mardi'."""
+    return re.search(r"\d+([-./ ])\d+\1\d+", text) is not None
 
 
 def _create_date(year_text: str, month_text: str, day_text: str) -> datetime.date | None:

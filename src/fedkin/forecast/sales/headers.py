@@ -14,9 +14,9 @@ from fedkin.forecast.sales.dates import is_date
 from fedkin.protocol.errors import ConfigurationError
 
 WEEK_START_PATTERN = r"start|begin|commenc"
-WEEK_END_PATTERN = r"end(ing|date)?$|^we$"
+WEEK_END_PATTERN = r"ending|end(e|ed|s)?(date|day|on)?$|^we(date)?$"
 COUNT_PATTERN = r"qty|quantit|sold|pieces|pcs|units|volume|menge|^count$"
-_WEEK_PATTERN = r"week|^kw$|woche|semaine|semana"
+_WEEK_PATTERN = r"week|^we(date)?$|^kw$|woche|semaine|semana"
 _ROW_KEY_COLUMNS = ("date", "year", "month", "store", "time")
 _MAX_LISTED_HEADER_COUNT = 100
 

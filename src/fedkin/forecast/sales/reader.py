@@ -11,6 +11,7 @@ from fedkin.forecast.sales.cells import arrange_cells
 from fedkin.forecast.sales.column_choice import choose_columns
 from fedkin.forecast.sales.column_inference import create_encoding_question
 from fedkin.forecast.sales.daily_rows import sort_rows
+from fedkin.forecast.sales.dates import is_week_text
 from fedkin.forecast.sales.headers import TableLayout
 from fedkin.forecast.sales.label_columns import LABEL_PURPOSES, check_label_columns, list_label_columns
 from fedkin.forecast.sales.options import (
@@ -34,7 +35,8 @@ from fedkin.forecast.sales.row_selection import (
     remove_unselected_rows,
 )
 from fedkin.forecast.sales.tables import Table, find_undecoded_code, read_table
-from fedkin.forecast.sales.timestamps import check_time_zone
+from fedkin.forecast.sales.text_columns import list_distinct
+from fedkin.forecast.sales.timestamps import check_time_zone, get_time_zone
 from fedkin.forecast.sales.typed_rows import add_stock, complete_units, parse_cells
 from fedkin.forecast.sales.valid_rows import remove_invalid_rows
 from fedkin.protocol.errors import ConfigurationError
@@ -110,22 +112,27 @@ class _SalesFile:
             rows["price_text"].is_not_null() & rows["price"].is_null() & (rows["units"] != 0).fill_null(True)
         )
         ignored_values = describe_rows(rows, is_unreadable, "an unreadable price", "price_text")
+        has_week_cells = any(map(is_week_text, list_distinct(rows["date_text"].head(2**16)).head(3)))
         rows = rows.select(*_RESULT_COLUMNS, pl.selectors.by_name("promotion_kind", require_all=False))
         sale_row_count = int((rows["units"] > 0).sum())
         rows = sort_rows(redate_reversals(rows), sums_days=self._is_for_forecast)
         headers.pop("receipt", None)
-        return SalesTable(
+        sales = SalesTable(
             rows,
             left_out,
             ignored_values,
             excluded,
             headers,
-            table.modified_on,
+            None,
             warnings,
             breakdowns,
             sale_row_count,
             options.get_day_offset(),
+            get_time_zone(options.time_zone),
+            has_week_cells,
+            table.ends_with_line_break,
         )
+        return dataclasses.replace(sales, exported_on=sales.get_business_date(table.modified_at))
 
     def _load_table(self, options: SalesOptions) -> Table:
         required_count = 1 if options.has_column_per_product else 2 if options.has_row_per_unit else 3

@@ -1,6 +1,7 @@
 """What the reader returns: the rows, and an account of those that it left out."""
 
 import datetime
+import zoneinfo
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
@@ -51,17 +52,28 @@ class SalesTable:
     """The rows with units above 0, before those of a day were summed."""
     day_offset: datetime.timedelta = datetime.timedelta(0)
     """How long after midnight a business day starts."""
+    time_zone: str | None = None
+    """The store's, if an option states it. Otherwise the computer's applies."""
+    has_week_cells: bool = False
+    """Whether the dates are written as ISO weeks or ranges, which are read as their first days."""
+    ends_with_line_break: bool | None = None
+    period_days: int | None = None
+    """Set by `align_periods`."""
 
     def split_by_store(self) -> dict[str, "SalesTable"]:
         """Return each store's rows. Rows without a store have the key ''."""
         partitions = self.rows.partition_by("store", as_dict=True)
-        return {str(store or ""): SalesTable(rows) for (store,), rows in partitions.items()}
+        return {
+            str(store or ""): SalesTable(rows, headers=self.headers, has_week_cells=self.has_week_cells)
+            for (store,), rows in partitions.items()
+        }
 
     def describe_headers(self) -> str:
         return "columns: " + ", ".join(f"{column} = {header!r}" for column, header in self.headers.items())
 
     def get_business_date(self, time: datetime.datetime) -> datetime.date:
-        return (time - self.day_offset).date()
+        zone = zoneinfo.ZoneInfo(self.time_zone) if self.time_zone else None
+        return (time.astimezone(zone) - self.day_offset).date()
 
     def check_single_store(self) -> None:
         if len(stores := self.rows["store"].drop_nulls().unique()) > 1:

@@ -46,7 +46,9 @@ class Table:
     layout: TableLayout
     has_typed_numbers: bool
     """Whether the format stores numbers in binary, so that their text here has a decimal point."""
-    modified_on: datetime.date
+    modified_at: datetime.datetime
+    ends_with_line_break: bool | None
+    """None for a binary or compressed file, which is unreadable if it is cut."""
 
     def get_column(self, index: int) -> pl.Series:
         return self.cells[str(index)]
@@ -121,7 +123,7 @@ class Table:
 def read_table(path: Path, layout: TableLayout, options: SalesOptions) -> Table:
     """Read a file, whose format is recognized by its content."""
     try:
-        modified_on = datetime.date.fromtimestamp(path.stat().st_mtime)
+        modified_at = datetime.datetime.fromtimestamp(path.stat().st_mtime, datetime.UTC)
         with _open_file(path) as file:
             is_binary = file.peek(4).startswith((b"PAR1", b"PK\3\4", b"\xd0\xcf\x11"))
             header, cells = (
@@ -129,11 +131,12 @@ def read_table(path: Path, layout: TableLayout, options: SalesOptions) -> Table:
                 if is_binary
                 else _read_csv(file, layout, options)
             )
+        ends_with_line_break = None if is_binary else _ends_with_line_break(path)
     except (OSError, EOFError, zlib.error, pl.exceptions.PolarsError) as error:
         cause = str(error).partition("\n")[0][:300]
         raise ConfigurationError(f"the file is unreadable: {cause}") from error
     cells = cells.with_row_index("row", offset=header.row_index + 1 + header.is_in_file)
-    return Table(cells, header, layout, is_binary, modified_on)
+    return Table(cells, header, layout, is_binary, modified_at, ends_with_line_break)
 
 
 def find_undecoded_code(codes: pl.Series, row_numbers: pl.Series) -> str | None:
@@ -150,6 +153,16 @@ def find_undecoded_code(codes: pl.Series, row_numbers: pl.Series) -> str | None:
 def _open_file(path: Path) -> Iterator[io.BufferedReader]:
     with path.open("rb") as file:
         yield io.BufferedReader(gzip.GzipFile(fileobj=file)) if file.peek(2).startswith(b"\x1f\x8b") else file
+
+
+def _ends_with_line_break(path: Path) -> bool | None:
+    if not path.is_file():
+        return None
+    with path.open("rb") as file:
+        if file.read(2) == b"\x1f\x8b":
+            return None
+        file.seek(max(0, path.stat().st_size - 2))
+        return file.read().rstrip(b"\0").endswith((b"\n", b"\r"))
 
 
 def _can_hold(cells: pl.Series, text: str) -> bool:

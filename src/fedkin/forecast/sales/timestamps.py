@@ -62,8 +62,8 @@ def parse_dates(
             f"Replace {_PLACEHOLDER_ZONE} with the store's zone, such as America/Chicago or UTC.",
             [SalesOptions(time_zone=_PLACEHOLDER_ZONE)],
         )
-    if time_zone is not None:
-        frame = _convert_to_local_times(frame, "UTC" if time_zone == _PLACEHOLDER_ZONE else time_zone)
+    if zone := get_time_zone(time_zone):
+        frame = _convert_to_local_times(frame, zone)
     if warnings is not None and not day_offset:
         warnings += _describe_night_sales(frame["minutes"])
     if is_sold is not None:  # A spreadsheet writes the date of a planned price as midnight.
@@ -75,6 +75,10 @@ def parse_dates(
 def check_time_zone(time_zone: str | None) -> None:
     if time_zone is not None and time_zone not in zoneinfo.available_timezones():
         raise ConfigurationError(f"time zone {time_zone!r} is not an IANA name such as Europe/Berlin")
+
+
+def get_time_zone(option: str | None) -> str | None:
+    return "UTC" if option == _PLACEHOLDER_ZONE else option
 
 
 def is_utc_zone(zones: pl.Series) -> bool:

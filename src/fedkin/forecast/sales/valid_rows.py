@@ -19,8 +19,12 @@ MAX_LEFT_OUT_FRACTION = 0.5
 
 def remove_invalid_rows(all_rows: pl.DataFrame) -> tuple[pl.DataFrame, list[RowIssue]]:
     date, units = pl.col("date"), pl.col("units")
-    tomorrow = datetime.date.today() + datetime.timedelta(days=1)  # The export's time zone may be ahead.
-    is_plan = date > pl.when(units > 0).then(date).max()
+    today, day = datetime.date.today(), datetime.timedelta(days=1)
+    tomorrow = today + day  # The export's time zone may be ahead.
+    last_sale_date = pl.when(units > 0).then(date).max()
+    # The last day or week with sales may still be running.
+    is_running = (date >= pl.min_horizontal(last_sale_date, today)) & (date >= today - 7 * day)
+    is_plan = (date > last_sale_date) | is_running
     is_rounded = match_pattern(all_rows["product"], r"^\d[.,]\d+[eE]\+\d+$")
     is_subtotal = find_subtotals(all_rows)
     checks = (

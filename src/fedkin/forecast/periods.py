@@ -1,0 +1,143 @@
+"""Decides how long a sales table's periods are, on which day each starts, and which are complete.
+
+After `align_periods`, the date of every row is the first day of its period.
+journal/bugs/young-weekly-store-orders-sevenfold.md has the reasons.
+"""
+
+import dataclasses
+import datetime
+import re
+
+import numpy as np
+import polars as pl
+
+from fedkin.forecast.history import Dates, Indexes, detect_period_days
+from fedkin.forecast.sales import SalesTable
+from fedkin.forecast.sales.headers import (
+    WEEK_END_PATTERN,
+    WEEK_START_PATTERN,
+    is_week_header,
+    normalize_header,
+)
+from fedkin.protocol.errors import ConfigurationError
+
+_DAY = datetime.timedelta(days=1)
+_ANCHOR_DATE_COUNT = 13
+"""The most frequent weekday of this many latest dates is the one on which the weeks are dated."""
+_MIN_WEEKLY_PREFIX_COUNT = 4
+# A running week of at most this many days does not reach this share of a usual week's units.
+_MAX_EARLY_DAY_COUNT, _MIN_COMPLETE_SHARE = 2, 0.8
+
+
+def align_periods(sales: SalesTable, today: datetime.date | None = None) -> SalesTable:
+    """Return `sales` with `period_days`, and with each week dated by its first day.
+
+    With `today`, raises `ConfigurationError` if the dates are too few to tell days from weeks.
+    """
+    if sales.period_days is not None:
+        return sales
+    sales = _drop_weekly_prefix(sales)
+    dates = list_sale_dates(sales)
+    if _choose_period_days(sales, dates, today) == 1:
+        return dataclasses.replace(sales, period_days=1)
+    is_dated_by_end = _is_dated_by_end(sales, dates, today)
+    # Mirrored in time, last days are first days.
+    sign, row_dates = -1 if is_dated_by_end else 1, sales.rows["date"].unique()
+    days, sale_days = sign * row_dates.to_physical().to_numpy(), sign * dates.astype(np.int64)
+    anchors = _find_week_anchors(days, sale_days)
+    first_dates = pl.Series(sign * anchors - 6 * is_dated_by_end, dtype=pl.Int32).cast(pl.Date)
+    # A report whose range starts or ends within a week has only a part of that week.
+    is_partial = (days == sale_days.min()) & (days - anchors > 1)
+    rows = sales.rows.filter(~pl.col("date").is_in(row_dates.filter(is_partial).implode()))
+    rows = rows.with_columns(pl.col("date").replace_strict(row_dates, first_dates))
+    return dataclasses.replace(sales, rows=rows, period_days=7)
+
+
+def exclude_running_periods(sales: SalesTable, first_date: datetime.date, today: datetime.date) -> SalesTable:
+    """Keep the sales of the periods that ended before `first_date`, and the plan rows of the later ones.
+
+    `sales` comes from `align_periods`. A row with 0 units from `today` on is a plan that lists no product.
+    """
+    period = (sales.period_days or 1) * _DAY
+    if sales.exported_on is not None and sales.period_days == 7:
+        first_date = min(first_date, sales.exported_on + _DAY)
+    units, is_complete = pl.col("units"), pl.col("date") + period <= first_date
+    is_plan = units.is_null() | ((units == 0) & (pl.col("date") + period > today))
+    last_date = sales.rows.select(pl.col("date").filter(is_complete, units > 0).max()).item()
+    is_after_sales = pl.col("date") > (last_date or datetime.date.min)
+    rows = sales.rows.filter(
+        pl.when(is_complete).then(units.is_not_null() | is_after_sales).otherwise(is_plan)
+    )
+    rows = rows.with_columns(
+        units=pl.when(is_complete).then(units),
+        in_stock=pl.when(~is_complete & (units == 0)).then(False).otherwise("in_stock"),
+    )
+    return dataclasses.replace(sales, rows=rows)
+
+
+def list_sale_dates(sales: SalesTable) -> Dates:
+    dates = sales.rows.select("date", "units").filter(pl.col("units") > 0)["date"]
+    return dates.unique().sort().to_numpy()
+
+
+def _choose_period_days(sales: SalesTable, dates: Dates, today: datetime.date | None) -> int:
+    header = sales.headers.get("date", "")
+    names_weeks = sales.has_week_cells or is_week_header(header)
+    gaps = np.diff(dates).astype(np.int64)
+    if len(dates) and names_weeks and (len(dates) <= 3 or np.median(gaps) > 2):
+        detect_period_days(dates)  # Refuses months.
+        return 7
+    if today is not None and (
+        (len(dates) == 2 and gaps[0] % 7 == 0) or (len(dates) == 1 and dates[0].item() < today - _DAY)
+    ):
+        raise ConfigurationError(
+            f"the sales file has sales only on {' and '.join(map(str, dates))}, which can be days or weeks. "
+            f"If they are weeks, rename the header {header!r} to 'week start' or 'week ending'. Otherwise "
+            "the next day with sales decides it"
+        )
+    return detect_period_days(dates)
+
+
+def _is_dated_by_end(sales: SalesTable, dates: Dates, today: datetime.date | None) -> bool:
+    """Under a header that does not say, dates are first days unless the last week cannot have just begun."""
+    header = normalize_header(sales.headers.get("date", ""))
+    if sales.has_week_cells or re.search(WEEK_START_PATTERN, header):
+        return False
+    if re.search(WEEK_END_PATTERN, header):
+        return True
+    known_dates = [date for date in (sales.exported_on, today) if date is not None]
+    if (
+        not known_dates
+        or len(dates) < 2
+        or (min(known_dates) - dates[-1].item()).days >= _MAX_EARLY_DAY_COUNT
+    ):
+        return False
+    totals = sales.rows.filter(pl.col("units") > 0).group_by("date").agg(pl.sum("units")).sort("date")
+    units = totals["units"].to_numpy()
+    return bool(units[-1] >= _MIN_COMPLETE_SHARE * np.median(units[-5:-1]))
+
+
+def _find_week_anchors(days: Indexes, sale_days: Indexes) -> Indexes:
+    """Return the first day of the week of each of `days`. `sale_days` has the latest dates last."""
+    latest = np.sort(sale_days[-_ANCHOR_DATE_COUNT:])[::-1]
+    anchor = latest[np.bincount(latest % 7)[latest % 7].argmax()]
+    offsets = (days - anchor) % 7
+    # An export that is a day early has no row on its week's own date, unlike the rest of a split week.
+    is_early = (offsets == 6) & ~np.isin(days + 1, sale_days) & np.isin(days, sale_days)
+    is_early &= ~np.isin(days - 1, sale_days)
+    return np.asarray(days - offsets + 7 * is_early, np.int64)
+
+
+def _drop_weekly_prefix(sales: SalesTable) -> SalesTable:
+    """Leave out the weekly rows of a file that continues with daily ones."""
+    dates = list_sale_dates(sales)
+    gaps = np.diff(dates).astype(np.int64)
+    count = int((gaps < 6).argmax()) if len(gaps) else 0
+    if count < _MIN_WEEKLY_PREFIX_COUNT or len(gaps) - count < 2 or np.median(gaps[count:]) > 2:
+        return sales
+    first_date = dates[count + 1].item()  # The date before it may still be that of a week.
+    warning = (
+        f"the dates before {first_date} are a week or more apart, so only the later, daily rows are used"
+    )
+    rows = sales.rows.filter(pl.col("date") >= first_date)
+    return dataclasses.replace(sales, rows=rows, warnings=[*sales.warnings, warning])

@@ -1,0 +1,186 @@
+"""Period lengths, week boundaries, today's rows and missing rows, from a CSV file to the order."""
+
+import datetime
+import os
+
+import numpy as np
+import polars as pl
+import pytest
+from dateutil.easter import easter
+
+from fedkin.forecast.catalog import Catalog
+from fedkin.forecast.closures import predict_closures
+from fedkin.forecast.history import SalesHistory
+from fedkin.forecast.local_data import LocalData
+from fedkin.forecast.model import create_initial_parameters
+from fedkin.forecast.order_plan import OrderPlan
+from fedkin.forecast.sales import read_sales
+from fedkin.protocol.errors import ConfigurationError
+
+TODAY = datetime.date.today()
+PRODUCTS = list("abcdefgh")
+PARAMETERS = create_initial_parameters(len(PRODUCTS))
+
+
+def add_days(day_count):
+    return TODAY + datetime.timedelta(days=day_count)
+
+
+def create_rows(dates, mean_units, *cells, products=PRODUCTS):
+    generator = np.random.default_rng(0)
+    return [(date, code, generator.poisson(mean_units), *cells) for date in dates for code in products]
+
+
+@pytest.fixture
+def load_store(tmp_path):
+    def load(rows, header="date,product,units", **plan_options):
+        path, plan = tmp_path / "sales.csv", OrderPlan(today=TODAY, **plan_options)
+        path.write_text("\n".join([header, *(",".join(map(str, row)) for row in rows)]))
+        sales = plan.prepare_sales(read_sales(path, is_for_forecast=True))
+        return LocalData(sales, Catalog(PRODUCTS), None, plan)
+
+    return load
+
+
+def get_orders(store, lead_time_days=7):
+    orders = store.forecast_lead_time(PARAMETERS, lead_time_days, [95])
+    return orders.rows_by_key("product", named=True, unique=True)
+
+
+@pytest.mark.parametrize("week_count", [1, 2])
+@pytest.mark.parametrize(("header", "offset_days"), [("Week Start", 0), ("W/E", 6)])
+def test_young_weekly_store_orders_one_week(load_store, header, offset_days, week_count):
+    dates = [add_days(offset_days - 3 - 7 * age) for age in range(week_count, 0, -1)]
+    store = load_store(create_rows(dates, 1400), f"{header},product,units")
+    assert store.history.period_days == 7
+    assert get_orders(store)["a"]["mean_units"] == pytest.approx(1400, rel=0.1)
+
+
+@pytest.mark.parametrize("days", [[-14, -7], [-7]])
+def test_too_few_dates_to_tell_days_from_weeks_are_refused(load_store, days):
+    with pytest.raises(ConfigurationError, match="can be days or weeks"):
+        load_store(create_rows(map(add_days, days), 140))
+
+
+def test_first_running_day_is_not_a_complete_day(load_store):
+    with pytest.raises(ConfigurationError, match="no units above 0 in a day that ended before"):
+        load_store(create_rows([TODAY], 3))
+
+
+@pytest.mark.parametrize("header", ["Week Ending", "Week Ending Date", "Week End Date", "W/E", "date"])
+def test_weeks_dated_by_their_last_day_give_the_history_of_their_first_day(load_store, header):
+    first_dates = [add_days(-7 * age) for age in range(20, 0, -1)]
+    expected = load_store(create_rows(first_dates, 140), "Week Start,product,units")
+    last_dates = [date + datetime.timedelta(days=6) for date in first_dates]
+    store = load_store(create_rows(last_dates, 140), f"{header},product,units")
+    assert store.history.start_date == expected.history.start_date == first_dates[0]
+    assert get_orders(store) == get_orders(expected)
+
+
+@pytest.mark.parametrize("skipped_day_count", [2, 3, 4, 6])
+def test_partial_first_week_is_left_out_and_moves_no_other(load_store, skipped_day_count):
+    rows = create_rows([add_days(skipped_day_count - 70)], 20 * (7 - skipped_day_count))
+    store = load_store(rows + create_rows(map(add_days, range(-63, 0, 7)), 140), "week,product,units")
+    assert store.history.start_date == add_days(-63) and store.window.first_date == TODAY
+
+
+def test_order_date_within_a_week_hides_that_week(load_store):
+    rows = create_rows(map(add_days, range(-140, 0, 7)), 140)
+    store = load_store(rows, "Week Start,product,units", order_date=add_days(-11))
+    assert store.window.first_date == add_days(-11) and store.window.gap_start == add_days(-14)
+
+
+def test_daily_rows_after_weekly_ones_are_days(load_store):
+    rows = create_rows(map(add_days, range(-290, -10, 7)), 700) + create_rows(
+        map(add_days, range(-10, 0)), 100
+    )
+    order = get_orders(load_store(rows))["a"]
+    assert order["first_date"] == TODAY and order["mean_units"] == pytest.approx(700, rel=0.1)
+
+
+@pytest.mark.parametrize("sold_product", ["a", "b", "c"])
+def test_sale_of_today_changes_nothing_and_plan_rows_of_today_count(load_store, sold_product):
+    header = "date,product,units,price,promotion"
+    rows = create_rows(map(add_days, range(-60, 0)), 20, 3.0, 0, products=PRODUCTS[:-1])
+    rows += [(TODAY, "a", "", 2.0, 1), (TODAY, "h", "", 3.0, 0)]
+    expected = get_orders(load_store(rows, header), 1)
+    assert expected["h"]["state"] == "new" and expected["a"]["mean_units"] > 1.2 * expected["b"]["mean_units"]
+    assert get_orders(load_store([*rows, (TODAY, sold_product, 1, 1.5, 0)], header), 1) == expected
+
+
+def test_one_reduced_unit_hardly_changes_the_price_of_its_day(load_store):
+    rows = [*create_rows(map(add_days, range(-60, 0)), 200, 3.0), (add_days(-1), "a", 1, 1.5)]
+    assert load_store(rows, "date,product,units,price").history.prices[-1, 0] == pytest.approx(3, rel=0.01)
+
+
+def test_today_and_the_export_date_are_those_of_the_stores_zone(tmp_path):
+    path, time = tmp_path / "sales.csv", datetime.datetime(2025, 3, 4, 10, 30, tzinfo=datetime.UTC)
+    path.write_text("date,product,units\n2025-03-01,a,1\n")
+    os.utime(path, (time.timestamp(),) * 2)
+    for zone, day in [("Pacific/Pago_Pago", 3), ("Pacific/Kiritimati", 5)]:
+        sales = read_sales(path, time_zone=zone)
+        assert sales.get_business_date(time) == sales.exported_on == datetime.date(2025, 3, day)
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        [(add_days(day), "h", 0, 0) for day in range(-60, 0)],
+        [(add_days(-30), "h", -1, "")],
+        [(add_days(-2), "h", 0, "")],
+        [(add_days(2), "h", "", 0)],
+    ],
+    ids=["not carried", "return", "zero", "plan without stock"],
+)
+def test_product_that_was_never_sold_or_planned_is_not_ordered(load_store, rows):
+    sales = create_rows(map(add_days, range(-60, 0)), 20, 1, products=PRODUCTS[:-1])
+    order = get_orders(load_store(sales + rows, "date,product,units,in_stock"))["h"]
+    assert (order["state"], order["mean_units"], order["units_95"]) == ("discontinued", 0, 0)
+
+
+def test_bulk_sale_with_a_volume_discount_is_left_out(load_store):
+    rows = [*create_rows(map(add_days, range(-120, 0)), 5, 3.0), (add_days(-2), "a", 500, 2.6)]
+    store = load_store(rows, "date,product,units,price")
+    assert [sale.date for sale in store.list_bulk_sales()] == [add_days(-2)]
+    assert get_orders(store)["a"]["mean_units"] == pytest.approx(35, rel=0.2)
+
+
+def test_order_of_a_relisted_product_lacks_its_bulk_sale(load_store):
+    rows = create_rows(map(add_days, range(-200, 0)), 20, products=PRODUCTS[1:])
+    rows += [*create_rows(map(add_days, range(-200, -100)), 5, products="a"), (add_days(-130), "a", 1000)]
+    assert get_orders(load_store(rows, new_products=["a"]))["a"]["mean_units"] == pytest.approx(35, rel=0.2)
+
+
+def create_daily_history(dates):
+    return SalesHistory.from_rows(dates, np.zeros(len(dates), int), np.ones(len(dates)))
+
+
+def test_weekday_is_closed_only_after_three_weeks():
+    for day_count, is_closed in [(19, False), (26, True)]:
+        history = create_daily_history([add_days(day) for day in range(-day_count, 0) if day % 7])
+        assert predict_closures(history, 1, None).tolist() == [is_closed]
+
+
+@pytest.mark.parametrize("region", [None, "GB", "US", "NL"])
+def test_store_that_closed_on_easter_sunday_is_closed_on_the_next(region):
+    dates = pl.date_range(datetime.date(2024, 1, 1), easter(2025), eager=True)[:-4]
+    history = create_daily_history([date for date in dates if date != easter(2024)])
+    assert predict_closures(history, 7, region).nonzero()[0].tolist() == [3]
+
+
+@pytest.mark.parametrize("has_promoted_zeros", [False, True])
+def test_promotion_without_an_effect_has_no_lift_in_an_export_without_zeros(has_promoted_zeros):
+    generator = np.random.default_rng(0)
+    units, promotions = (
+        generator.poisson(0.2, (252, 300)),
+        (generator.random((18, 300)) < 0.3).repeat(14, axis=0),
+    )
+    days, columns = np.nonzero((units > 0) | (promotions & has_promoted_zeros))
+    promoted = promotions[days, columns]
+    history = SalesHistory.from_rows(
+        np.datetime64("2025-01-06") + days, columns, units[days, columns], 3 - promoted, promoted
+    )
+    is_promoted = history.promotions > 0
+    assert np.nanmean(history.units[is_promoted]) == pytest.approx(np.nanmean(history.units), rel=0.06)
+    assert (is_promoted == promotions).mean() > (0.999 if has_promoted_zeros else 0.85)
+    assert (history.prices[is_promoted] == 2).all()
