@@ -11,6 +11,7 @@ from fedkin import (
     ConfigurationError,
     NotFoundError,
     OutcomeUnknownError,
+    UnavailableError,
     UploadRefusedError,
 )
 from fedkin.protocol.file_lock import FileLock
@@ -105,7 +106,7 @@ def test_locked_directory_times_out(federation):
     client = federation.create_client(timeout_s=0.1)
     with (
         closing(FileLock.try_acquire(federation.directory / "a" / "lock")),
-        pytest.raises(ConfigurationError, match="locked"),
+        pytest.raises(UnavailableError, match="locked"),
     ):
         client.get_model()
 

@@ -97,19 +97,25 @@ def test_head_belongs_to_the_body_after_a_failed_sync(federation, is_applied):
     assert_state(restart(federation), copy_state(module) if is_applied else synced_state)
 
 
-def test_changed_or_missing_head_is_reported_and_a_damaged_file_is_refused(federation, caplog):
-    train_and_sync(federation.create_client(), Network())
+def test_changed_or_missing_head_and_a_damaged_file_are_refused(federation):
+    train_and_sync(federation.create_client(), synced := Network())
     module = Network()
     module.head = nn.Linear(6, 3)
-    assert restart(federation, module).head.weight.shape == (3, 6)
-    assert "not restored" in caplog.text and "head.weight" in caplog.text
+    expected = copy_state(module)
+    with pytest.raises(ConfigurationError, match=r"'head\.weight' has the shape.*keep_unsaved_tensors=True"):
+        restart(federation, module)
+    assert_state(module, expected)
+    restart(federation, module, keep_unsaved_tensors=True)
+    assert torch.equal(module.head.weight, expected["head.weight"])
+    assert_state(module.body, copy_state(synced.body))
     path = federation.directory / "a" / "local-tensors.pt"
     path.write_bytes(path.read_bytes()[:100])
     with pytest.raises(ConfigurationError, match=r"local-tensors\.pt \(delete it"):
         restart(federation)
     path.unlink()
-    restart(federation)
-    assert "lacks the local tensors ['head.weight', 'head.bias']" in caplog.text
+    with pytest.raises(ConfigurationError, match=r"'head\.weight' is not saved; 'head\.bias' is not saved"):
+        restart(federation)
+    assert_state(restart(federation, keep_unsaved_tensors=True).body[0], copy_state(synced.body[0]))
 
 
 @pytest.mark.parametrize("wrap_module", [lambda module: module, nn.DataParallel], ids=["plain", "wrapped"])

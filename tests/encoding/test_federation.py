@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
-from fedkin import InvalidRequestError, InvalidUploadError, OutcomeUnknownError
+from fedkin import ConfigurationError, InvalidRequestError, OutcomeUnknownError
 from fedkin.client.admin.audit import audit_model
 from fedkin.protocol.messages import FederationSettings
 from fedkin.testing import LocalCluster
@@ -109,7 +109,7 @@ def test_state_with_other_initial_parameters_is_refused(cluster, federation):
         other_cluster.create_federation(federation.name, create_parameters(7), encoding="int8")
         other_cluster.create_client(federation.name, "a").get_model()
         (other_cluster.directory / "clients" / federation.name).rename(federation.directory)
-    with pytest.raises(InvalidUploadError, match="other initial parameters"):
+    with pytest.raises(ConfigurationError, match="another digest for model version 0"):
         federation.create_client().sync(create_parameters(1))
     assert federation.get_status().highest_sequence == 0
 

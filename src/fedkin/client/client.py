@@ -3,8 +3,8 @@
 import asyncio
 import os
 import weakref
-from collections.abc import Mapping
-from typing import Self
+from collections.abc import Callable, Mapping
+from typing import Self, TypeVar
 
 from numpy.typing import ArrayLike
 
@@ -13,7 +13,10 @@ from fedkin.client.credentials import Credentials, load_credentials
 from fedkin.client.http.event_loop import get_background_loop, run_blocking
 from fedkin.client.http.transport import DEFAULT_TIMEOUT_S
 from fedkin.client.model import Model
+from fedkin.client.sync.uploader import StageCallback
 from fedkin.protocol.messages import ClientStatus, LineageEntry, Receipt
+
+T = TypeVar("T")
 
 
 class Client:
@@ -48,11 +51,23 @@ class Client:
 
     def sync(self, parameters: Mapping[str, ArrayLike]) -> Model:
         """Upload `parameters` and return the model blended from them and their neighbors."""
-        return run_blocking(self._client.sync(parameters))
+        return self.sync_and_apply(parameters, lambda model: model)
+
+    def sync_and_apply(
+        self,
+        parameters: Mapping[str, ArrayLike],
+        apply_model: Callable[[Model], T],
+        stage_files: StageCallback | None = None,
+    ) -> T:
+        """`sync` for adapters. Until `apply_model` has returned, equal parameters are a retry."""
+        receipt, model = run_blocking(self._client.submit_upload(parameters, True, stage_files))
+        assert model is not None
+        return self._deliver_result(receipt, apply_model(model))
 
     def upload(self, parameters: Mapping[str, ArrayLike]) -> Receipt:
         """Upload `parameters` and return the durable acknowledgement."""
-        return run_blocking(self._client.upload(parameters))
+        receipt, _ = run_blocking(self._client.submit_upload(parameters, False))
+        return self._deliver_result(receipt, receipt)
 
     def get_lineage(self, version: int) -> list[LineageEntry]:
         """Return the inputs of one version of this client's model."""
@@ -74,6 +89,15 @@ class Client:
 
     def __exit__(self, *exception_info: object) -> None:
         self.close()
+
+    def _deliver_result(self, receipt: Receipt, result: T) -> T:
+        """Runs on the caller's thread, where a signal handler's exception can take the result's place."""
+        try:
+            self.directory.set_delivered(receipt)
+            return result
+        except BaseException:
+            self.directory.set_delivered(receipt, False)
+            raise
 
 
 def _close_abandoned_client(client: AsyncClient, loop: asyncio.AbstractEventLoop) -> None:

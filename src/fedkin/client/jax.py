@@ -1,28 +1,47 @@
 """Adapter for JAX pytrees, such as Flax or Haiku parameters. Needs the package `jax`."""
 
+import logging
+import re
+import sys
+from collections.abc import Callable, Container
 from typing import Any, Generic, TypeVar
 
 import jax
 import jax.numpy as jnp
 import numpy as np
+from numpy.typing import NDArray
 
 from fedkin.client.client import Client
+from fedkin.client.counters import is_counter
 from fedkin.client.model import Model
-from fedkin.protocol.errors import ConfigurationError
-from fedkin.protocol.schema import Parameters
+from fedkin.client.parameters import describe_tensors
+from fedkin.client.sync.staged_file import StagedFile
+from fedkin.protocol.errors import ConfigurationError, InvalidUploadError
+from fedkin.protocol.schema import Parameters, Schema, load_parameters
 
 Tree = TypeVar("Tree")
 
+LOCAL_FILE_NAME = "local-leaves-1.safetensors"
+"""The number is the format version."""
+_STATISTICS_PREFIX = "batch_stats."
+_VARIANCE_NAME = re.compile(r"(.*\.|)var(\.value|)")
+
+_logger = logging.getLogger("fedkin.client")
+
 
 def export_parameters(tree: Any) -> Parameters:
-    """Return the leaves of `tree` as C-contiguous arrays, named by their paths, as in 'layers.0.kernel'."""
-    parameters: Parameters = {}
-    for path, leaf in jax.tree.leaves_with_path(tree):
-        name = jax.tree_util.keystr(path, simple=True, separator=".")
-        if name in parameters:
-            raise ConfigurationError(f"two leaves of the tree have the name {name!r}")
-        parameters[name] = np.asarray(leaf, order="C")
-    return parameters
+    """Return the leaves of `tree` as C-contiguous arrays, named by their paths, as in 'layers.0.kernel'.
+
+    Counters and random keys stay local. The `mean` and `var` of a normalization layer get the prefix
+    'batch_stats.', by which a federation recognizes running statistics.
+    """
+    leaves = _name_leaves(tree)
+    statistic_names = _find_statistic_names(tree)
+    return {
+        _STATISTICS_PREFIX * (name in statistic_names) + name: _convert_to_array(leaf)
+        for name, leaf in leaves.items()
+        if not _is_local(name, leaf)
+    }
 
 
 def compute_proximal_loss(tree: Tree, cloud_tree: Tree, proximal_weight: float = 0.01) -> jax.Array:
@@ -34,6 +53,7 @@ def compute_proximal_loss(tree: Tree, cloud_tree: Tree, proximal_weight: float =
     def compute_squared_distance(leaf: jax.Array, cloud_leaf: jax.Array) -> jax.Array:
         if not jnp.issubdtype(leaf.dtype, jnp.floating):
             return jnp.zeros(())
+        leaf = jnp.asarray(leaf)
         return jnp.square(leaf.astype(jnp.promote_types(leaf.dtype, jnp.float32)) - cloud_leaf).sum()
 
     distances = jax.tree.leaves(jax.tree.map(compute_squared_distance, tree, cloud_tree))
@@ -41,14 +61,25 @@ def compute_proximal_loss(tree: Tree, cloud_tree: Tree, proximal_weight: float =
 
 
 class JaxAdapter(Generic[Tree]):
-    """Exchanges pytrees with the structure of `template`. `model` is the latest cloud model."""
+    """Exchanges pytrees with the structure of `template`. `model` is the latest cloud model.
+
+    Counters and random keys are kept in the state directory, as of the upload behind that model.
+    """
 
     model: Model
 
     def __init__(self, client: Client, template: Tree) -> None:
         self._client = client
         self._treedef = jax.tree.structure(template)
-        self._descriptions = _describe_tensors(export_parameters(template))
+        leaves = _name_leaves(template)
+        self._descriptions = {name: _describe_array(_convert_to_array(leaf)) for name, leaf in leaves.items()}
+        # Copies, since a jitted step may donate the template's buffers.
+        self._initial_local_arrays = {
+            name: _convert_to_array(leaf).copy() for name, leaf in leaves.items() if _is_local(name, leaf)
+        }
+        self._key_types = {name: jax.random.key_impl(leaf) for name, leaf in leaves.items() if _is_key(leaf)}
+        self._statistic_names = _find_statistic_names(template)
+        self._local_file = StagedFile(client.directory.path / LOCAL_FILE_NAME)
 
     def get_parameters(self) -> Tree:
         """Return the current cloud model as a tree."""
@@ -56,22 +87,121 @@ class JaxAdapter(Generic[Tree]):
 
     def sync(self, tree: Tree) -> Tree:
         """Upload `tree` and return the blended model."""
-        return self._convert_model(self._client.sync(export_parameters(tree)))
+        arrays = {name: _convert_to_array(leaf) for name, leaf in _name_leaves(tree).items()}
+        local_arrays = {name: arrays.pop(name) for name in self._initial_local_arrays if name in arrays}
+        specs = {spec.name: spec for spec in self._client.directory.state.tensors}
+        if not hasattr(self, "model") and (not specs or specs.keys() & local_arrays.keys()):
+            self.get_parameters()
+            specs = {spec.name: spec for spec in self._client.directory.state.tensors}
+        # A federation may have a counter. It gets the value that the cluster already has.
+        uploaded = {name: self.model.cloud_parameters[name] for name in local_arrays if name in specs}
+        for name, array in arrays.items():
+            cloud_name = self._get_cloud_name(name, specs)
+            is_narrowed = cloud_name in specs and (specs[cloud_name].dtype, array.dtype.name) == (
+                "F64",
+                "float32",
+            )
+            uploaded[cloud_name] = array.astype(np.float64) if is_narrowed else array
+
+        def stage_file(sequence: int, acknowledged_sequence: int) -> None:
+            schema = Schema(describe_tensors(local_arrays))
+            content = schema.header + schema.pack(local_arrays).tobytes()
+            self._local_file.stage(sequence, acknowledged_sequence, lambda file: file.write(content))
+
+        return self._client.sync_and_apply(
+            uploaded, self._convert_model, stage_file if local_arrays else None
+        )
+
+    def _get_cloud_name(self, name: str, cloud_names: Container[str]) -> str:
+        """A federation that an earlier release has exported lacks the prefix."""
+        return _STATISTICS_PREFIX * (name in self._statistic_names and name not in cloud_names) + name
 
     def _convert_model(self, model: Model) -> Tree:
-        cloud_descriptions = _describe_tensors(model.parameters)
-        for name in (*self._descriptions, *cloud_descriptions):
-            local, cloud = self._descriptions.get(name, "missing"), cloud_descriptions.get(name, "missing")
-            if local != cloud:
+        cloud_arrays = dict(model.parameters)
+        arrays = {
+            name: cloud_arrays.pop(self._get_cloud_name(name, model.parameters), None)
+            for name in self._descriptions
+        }
+        for name, array in (arrays | cloud_arrays).items():
+            local, cloud = self._descriptions.get(name, "missing"), _describe_array(array)
+            if local != cloud and not (array is None and name in self._initial_local_arrays):
                 raise ConfigurationError(
                     f"tensor {name!r} is {local} in the tree but {cloud} in the federation"
                 )
+        rounded_names = sorted(self._statistic_names & model.parameters.keys())
+        if rounded_names and self._client.directory.state.initial_digest and not hasattr(self, "model"):
+            _logger.warning(
+                "the encoding int8 rounds the running statistics %s: create the federation again from "
+                "export_parameters()",
+                rounded_names[:10],
+            )
         self.model = model
+        received = {name: array for name, array in arrays.items() if array is not None}
+        values = self._initial_local_arrays | received | self._read_local_arrays(model)
         tree: Tree = jax.tree.unflatten(
-            self._treedef, [jnp.array(model.parameters[name]) for name in self._descriptions]
+            self._treedef, [self._convert_to_leaf(name, values[name]) for name in self._descriptions]
         )
         return tree
 
+    def _read_local_arrays(self, model: Model) -> Parameters:
+        if not self._initial_local_arrays:
+            return {}
+        path = self._local_file.path
+        try:
+            self._local_file.commit(model.get_upload_sequence())
+            saved = load_parameters(path.read_bytes()) if path.exists() else {}
+        except (OSError, InvalidUploadError) as error:
+            raise ConfigurationError(
+                f"cannot read {path} (delete it to start with the template's counters and keys): {error}"
+            ) from error
+        return {name: array for name, array in saved.items() if name in self._initial_local_arrays}
 
-def _describe_tensors(parameters: Parameters) -> dict[str, str]:
-    return {name: f"{array.dtype.name} {array.shape}" for name, array in parameters.items()}
+    def _convert_to_leaf(self, name: str, array: NDArray[Any]) -> Any:
+        """Unless `jax_enable_x64` is set, a JAX array would narrow 64 bits, so they stay a NumPy array."""
+        if name in self._key_types:
+            return jax.random.wrap_key_data(jnp.array(array), impl=self._key_types[name])
+        return jnp.array(array) if jax.dtypes.canonicalize_dtype(array.dtype) == array.dtype else array.copy()
+
+
+def _name_leaves(tree: Any, is_leaf: Callable[[Any], bool] | None = None) -> dict[str, Any]:
+    leaves = {}
+    for path, leaf in jax.tree.leaves_with_path(tree, is_leaf):
+        name = jax.tree_util.keystr(path, simple=True, separator=".") or "value"
+        if name in leaves:
+            raise ConfigurationError(f"two leaves of the tree have the name {name!r}")
+        leaves[name] = leaf
+    return leaves
+
+
+def _find_statistic_names(tree: Any) -> set[str]:
+    """Return the pairs of `mean` and `var` outside Linen's collections and NNX's trained variables."""
+    nnx = sys.modules.get("flax.nnx")
+    variables = _name_leaves(tree, lambda node: isinstance(node, nnx.Variable)) if nnx else {}
+    trained_paths = {path for path, node in variables.items() if nnx and isinstance(node, nnx.Param)}
+    names = _name_leaves(tree).keys()
+    statistic_names = set()
+    for name in names:
+        if (match := _VARIANCE_NAME.fullmatch(name)) and (mean_name := match.expand(r"\1mean\2")) in names:
+            is_in_collection = {"batch_stats", "params"} & set(name.split("."))
+            if not is_in_collection and name.removesuffix(".value") not in trained_paths:
+                statistic_names |= {name, mean_name}
+    return statistic_names
+
+
+def _is_key(leaf: Any) -> bool:
+    return isinstance(leaf, jax.Array) and jnp.issubdtype(leaf.dtype, jax.dtypes.prng_key)
+
+
+def _is_local(name: str, leaf: Any) -> bool:
+    array = _convert_to_array(leaf)
+    return _is_key(leaf) or (
+        array.dtype.kind != "b" and is_counter(name, array.dtype.kind in "iu", array.size)
+    )
+
+
+def _convert_to_array(leaf: Any) -> NDArray[Any]:
+    return np.asarray(jax.random.key_data(leaf) if _is_key(leaf) else leaf, order="C")
+
+
+def _describe_array(array: NDArray[Any] | None) -> str:
+    return "missing" if array is None else f"{array.dtype.name} {array.shape}"

@@ -38,12 +38,16 @@ class Model:
     receipt: Receipt | None
     """The acknowledgement of the upload, if the model came from `sync`."""
     replaced_tensors: Parameters = field(default_factory=dict, repr=False)
-    """The cluster's values of the embeddings in which `parameters` has rows that only this client trains."""
+    """Copies of the cluster's values, which neither own rows nor the caller's training change."""
 
     @property
     def cloud_parameters(self) -> Parameters:
         """The model exactly as the cluster built it, which `digest` and `lineage` describe."""
         return self.parameters | self.replaced_tensors
+
+    def get_upload_sequence(self) -> int:
+        """Return the sequence of the client's own upload in the model, or 0 for the initial model."""
+        return self.lineage[0].sequence if self.lineage else 0
 
 
 class _Header(msgspec.Struct):

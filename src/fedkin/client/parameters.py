@@ -9,7 +9,7 @@ from numpy.typing import ArrayLike
 
 from fedkin.protocol.errors import InvalidUploadError
 from fedkin.protocol.files import write_atomically
-from fedkin.protocol.schema import Parameters, Schema
+from fedkin.protocol.schema import DTYPES, Parameters, Schema, TensorSpec
 
 
 def convert_to_arrays(parameters: Mapping[str, ArrayLike]) -> Parameters:
@@ -28,6 +28,12 @@ def convert_to_arrays(parameters: Mapping[str, ArrayLike]) -> Parameters:
                 f"fedkin.client.pytorch.convert_to_parameters): {error}"
             ) from error
     return arrays
+
+
+def describe_tensors(arrays: Parameters) -> list[TensorSpec]:
+    """Return the specifications for a local file, to which the limits of a federation do not apply."""
+    dtype_names = {dtype.name: name for name, dtype in DTYPES.items()}
+    return [TensorSpec(name, dtype_names[array.dtype.name], array.shape) for name, array in arrays.items()]
 
 
 def save_parameters(parameters: Mapping[str, ArrayLike], path: str | os.PathLike[str]) -> None:

@@ -12,6 +12,7 @@ import aiohappyeyeballs
 
 from fedkin.client.http.endpoints import Address, Endpoint, create_tls_context, format_head, parse_url
 from fedkin.client.http.http_connection import Connection
+from fedkin.client.http.threads import submit_work
 from fedkin.protocol.errors import OverloadedError, UnavailableError
 
 IDLE_TIMEOUT_S = 15.0
@@ -171,7 +172,11 @@ async def _open_connection(address: Address) -> Connection:
             address.host, address.port, type=socket.SOCK_STREAM, flags=socket.AI_NUMERICHOST
         )
     except socket.gaierror:
-        candidates = await loop.getaddrinfo(address.host, address.port, type=socket.SOCK_STREAM)
+        candidates = await asyncio.wrap_future(
+            submit_work(
+                "dns", lambda: socket.getaddrinfo(address.host, address.port, type=socket.SOCK_STREAM)
+            )
+        )
     connected = await aiohappyeyeballs.start_connection(candidates, happy_eyeballs_delay=ADDRESS_RACE_DELAY_S)
     _, connection = await loop.create_connection(Connection, sock=connected)
     return connection

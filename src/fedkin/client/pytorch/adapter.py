@@ -1,29 +1,28 @@
 """Exchanges a module's tensors with a client's cloud model."""
 
-import logging
 from collections.abc import Mapping
 
 import torch
 
 from fedkin.client.client import Client
 from fedkin.client.model import Model
-from fedkin.client.pytorch.checkpoints import CheckpointLog, add_checkpoint_hook, remove_checkpoint_hooks
+from fedkin.client.pytorch.checkpoints import CheckpointLog, install_checkpoint_hooks
 from fedkin.client.pytorch.conversion import convert_to_parameters, convert_to_state_dict
-from fedkin.client.pytorch.digests import compute_tensor_digest
 from fedkin.client.pytorch.local_tensors import LocalTensors, select_local_tensors
-from fedkin.client.pytorch.proximal import compute_squared_distance
-from fedkin.client.pytorch.structure import ModuleStructure, is_binary
+from fedkin.client.pytorch.proximal import compute_proximal_term
+from fedkin.client.pytorch.structure import ModuleStructure, is_binary, read_state_dict
+from fedkin.client.sync.own_rows import is_embedding
 from fedkin.protocol.errors import ConfigurationError
-
-_logger = logging.getLogger("fedkin.client")
 
 
 class TorchAdapter:
     """Keeps `module` in step with a client's cloud model, and its other tensors in the state directory.
 
-    The constructor loads both as of the last sync. It leaves a module as it is if that holds a checkpoint
-    which the program took after the last sync, or with `keep_module`. Tensors are overwritten in place, so
-    the module's device and its optimizer stay valid.
+    The constructor loads both as of the last sync. It leaves a tensor as it is if that comes from a
+    checkpoint which the program took after the last sync, or with `keep_module`. It raises
+    `ConfigurationError` if a local parameter cannot get its value of the last sync, unless
+    `keep_unsaved_tensors` accepts the module's. Tensors are overwritten in place, so the module's device and
+    its optimizer stay valid.
     """
 
     def __init__(
@@ -33,55 +32,63 @@ class TorchAdapter:
         *,
         proximal_weight: float = 0.01,
         keep_module: bool = False,
+        keep_unsaved_tensors: bool = False,
     ) -> None:
         self._client = client
         self._module = module
         self._proximal_weight = proximal_weight
         self._checkpoints = CheckpointLog(client.directory.path)
-        self._is_recording = False
-        remove_checkpoint_hooks(module)
+        self._sequence_before_sync: int | None = None
+        """Set during a sync. A checkpoint of that time is older than the sync's result."""
         structure = ModuleStructure(module)
         self._set_model(client.get_model(), structure)
         self._local = LocalTensors(client.directory.path, self._select_local_tensors(structure))
-        saved_tensors = self._local.read(self._get_model_sequence())
-        checkpoint_digests = self._checkpoints.read_digests(self._get_model_sequence())
-        shared_digest, local_digest = self._compute_digests(structure)
-        if not (keep_module or shared_digest in checkpoint_digests):
-            self._load_tensors(self._cloud_tensors)
-        if not (keep_module or local_digest in checkpoint_digests):
-            self._restore_local_tensors(structure, saved_tensors)
-        # The hook is on an inner layer, since programs also save the module inside a wrapper.
-        first_key = next(iter(self._keys.values()))
-        add_checkpoint_hook(structure.list_enclosing_layers(first_key)[0], self._record_checkpoint)
-        self._is_recording = True
+        self._restore_tensors(structure, keep_module, keep_unsaved_tensors)
+        self._install_hooks(structure)
 
     def compute_proximal_loss(self) -> torch.Tensor:
         """Return FedAMP's term: `proximal_weight` / 2 times the squared distance from the cloud model."""
-        return self._proximal_weight / 2 * compute_squared_distance(self._module, self._cloud_tensors)
+        if list(map(id, self._module.parameters())) != list(map(id, self._parameters)):
+            self._set_model(self.model, ModuleStructure(self._module))
+        return compute_proximal_term(self._module, self._proximal_pairs, self._proximal_weight)
 
     def sync(self) -> Model:
         """Upload the module's tensors and load the blended model into it. On an error it is unchanged."""
-        self._is_recording = False
-        try:
-            structure = ModuleStructure(self._module)
-            self._set_model(self.model, structure)
-            self._local.stage(self._select_local_tensors(structure), self._get_model_sequence())
-            uploaded = {
-                name: structure.tensors[key].to(self._cloud_tensors[key].dtype)
-                for name, key in self._keys.items()
-            }
-            self._set_model(self._client.sync(convert_to_parameters(uploaded)), structure)
-            self._local.commit()
-            self._checkpoints.clear()
+        structure = ModuleStructure(self._module)
+        self._set_model(self.model, structure)
+        stage_file = self._local.prepare_staging(self._select_local_tensors(structure))
+        self._install_hooks(structure)
+        # A federation may have a counter. It gets the value that the cluster already has.
+        uploaded = {
+            name: self._cloud_tensors[key]
+            if structure.is_counter(key)
+            else structure.tensors[key].to(self._cloud_tensors[key].dtype)
+            for name, key in self._keys.items()
+        }
+
+        def load_model(model: Model) -> Model:
+            self._local.commit(model.get_upload_sequence())
+            self._set_model(model, structure)
             self._load_tensors({key: self._cloud_tensors[key] for key in self._list_loaded_keys(structure)})
+            self._checkpoints.clear()
+            return model
+
+        self._sequence_before_sync = self._client.directory.state.highest_sequence
+        try:
+            return self._client.sync_and_apply(convert_to_parameters(uploaded), load_model, stage_file)
         finally:
-            self._is_recording = True
-        return self.model
+            self._sequence_before_sync = None
 
     def _set_model(self, model: Model, structure: ModuleStructure) -> None:
         """Raises if a tensor of `model` has no counterpart in the module."""
+        keys = structure.find_keys(list(model.parameters))
+        # A tied tensor has one value under all its names. Only that of an embedding has the own rows.
+        first_names: dict[int, str] = {}
+        for name in sorted(keys, key=lambda name: (not is_embedding(name, model.parameters[name]), name)):
+            first_name = first_names.setdefault(id(structure.tensors[keys[name]]), name)
+            if _describe_array(model, name) == _describe_array(model, first_name):
+                model.parameters[name] = model.parameters[first_name]
         cloud_tensors = convert_to_state_dict(model.parameters)
-        keys = structure.find_keys(list(cloud_tensors))
         for name, cloud_tensor in cloud_tensors.items():
             tensor = structure.tensors[keys[name]] if name in keys else None
             if tensor is not None and cloud_tensor.dtype == torch.bool and is_binary(tensor):
@@ -92,63 +99,101 @@ class TorchAdapter:
                 )
         self.model, self._keys = model, keys
         self._cloud_tensors = {key: cloud_tensors[name] for name, key in keys.items()}
-
-    def _get_model_sequence(self) -> int:
-        return self.model.lineage[0].sequence if self.model.lineage else 0
+        self._parameters = list(self._module.parameters())
+        cloud_by_id = {id(structure.tensors[key]): tensor for key, tensor in self._cloud_tensors.items()}
+        self._proximal_pairs = [
+            (parameter, cloud_by_id[id(parameter)])
+            for parameter in self._parameters
+            if id(parameter) in cloud_by_id
+        ]
 
     def _list_loaded_keys(self, structure: ModuleStructure) -> list[str]:
-        """A mask that the federation has as floats is uploaded, but its blend is no mask."""
+        """The federation's value of a counter is not the client's, and the blend of masks is no mask."""
         return [
             key
             for key, cloud_tensor in self._cloud_tensors.items()
-            if not (structure.is_mask(key) and cloud_tensor.is_floating_point())
+            if not (
+                structure.is_counter(key) or (structure.is_mask(key) and cloud_tensor.is_floating_point())
+            )
         ]
 
     def _select_local_tensors(self, structure: ModuleStructure) -> dict[str, torch.Tensor]:
-        keys = [key for key in self._list_loaded_keys(structure) if key in structure.tensors]
-        return select_local_tensors(structure, keys)
+        return select_local_tensors(structure, self._list_loaded_keys(structure))
+
+    def _restore_tensors(
+        self, structure: ModuleStructure, keep_module: bool, keep_unsaved_tensors: bool
+    ) -> None:
+        """Give each tensor its value of the last sync, unless it has a newer one."""
+        sequence = self.model.get_upload_sequence()
+        saved = self._local.read(sequence)
+        if keep_module:
+            return
+        local_tensors = self._select_local_tensors(structure)
+        local_keys = structure.find_keys(list(local_tensors))
+        parameters = {
+            name: tensor
+            for name, tensor in local_tensors.items()
+            if not structure.is_buffer(local_keys[name])
+        }
+        mismatches = self._local.find_mismatches(parameters, saved, has_uploaded=sequence > 0)
+        saved_names = [name for name in saved.tensors if name in local_tensors]
+        shared_names = [structure.names[key] for key in self._keys.values()]
+        tensors = {structure.names[key]: structure.tensors[key] for key in self._keys.values()}
+        tensors |= {name: local_tensors[name] for name in (*saved_names, *mismatches)}
+        newer_names = self._checkpoints.find_recorded_names(sequence, tensors, [shared_names, saved_names])
+        causes = [f"{name!r} {cause}" for name, cause in mismatches.items() if name not in newer_names]
+        if causes and not keep_unsaved_tensors:
+            raise ConfigurationError(
+                f"{self._local.path} cannot restore the module of the last sync: {'; '.join(causes[:10])}. "
+                "Restore that file or the module, or pass keep_unsaved_tensors=True to continue with the "
+                "module's values of these tensors"
+            )
+        blended_keys = set(self._list_loaded_keys(structure))
+        restored = {
+            key: tensor
+            for key, tensor in self._cloud_tensors.items()
+            if key in blended_keys or not sequence or structure.is_counter(key)
+        }
+        restored |= {local_keys[name]: saved.tensors[name] for name in saved_names if name not in mismatches}
+        newer_ids = {id(tensors[name]) for name in newer_names}
+        self._load_tensors(
+            {key: tensor for key, tensor in restored.items() if id(structure.tensors[key]) not in newer_ids}
+        )
 
     def _load_tensors(self, tensors: Mapping[str, torch.Tensor]) -> None:
-        state_dict = self._module.state_dict()
+        state_dict = read_state_dict(self._module)
+        # A conversion under `inference_mode` leaves tensors that can be written only in that mode.
+        has_inference_tensor = any(
+            isinstance(value, torch.Tensor) and value.is_inference() for value in state_dict.values()
+        )
         state_dict.update(tensors)
-        self._module.load_state_dict(state_dict)
-
-    def _restore_local_tensors(self, structure: ModuleStructure, saved: Mapping[str, torch.Tensor]) -> None:
-        """A program may have changed its local layers. Those then start with the module's values."""
-        local_tensors = self._select_local_tensors(structure)
-        keys = structure.find_keys([name for name in saved if name in local_tensors])
         try:
-            self._load_tensors({key: saved[name] for name, key in keys.items()})
-        except RuntimeError as error:  # The tensors that fit are loaded.
-            _logger.warning("some tensors of %s are not restored: %s", self._local.path, error)
-        unsaved_names = [
-            name for name, item in local_tensors.items() if item.requires_grad and name not in saved
-        ]
-        if unsaved_names and self.model.version:
-            _logger.warning(
-                "%s lacks the local tensors %s, so they keep the module's values",
-                self._local.path,
-                unsaved_names[:10],
-            )
+            with torch.inference_mode(has_inference_tensor):
+                self._module.load_state_dict(state_dict)
+        except RuntimeError as error:
+            raise ConfigurationError(f"the module does not accept its tensors: {error}") from error
 
-    def _compute_digests(self, structure: ModuleStructure) -> list[str]:
-        """One for the shared tensors and one for the local ones, since a checkpoint may hold only either."""
-        return [
-            compute_tensor_digest(
-                structure.tensors[key] for key in structure.find_keys(sorted(names)).values()
-            )
-            for names in (self._keys.keys(), self._local.names)
+    def _install_hooks(self, structure: ModuleStructure) -> None:
+        """A frozen backbone gets none, since its digests would take long and nothing replaces it."""
+        keys = [
+            key
+            for key, tensor in structure.tensors.items()
+            if key in self._cloud_tensors or tensor.requires_grad or structure.names[key] in self._local.names
         ]
+        install_checkpoint_hooks(self._module, structure, keys, self._record_checkpoint)
 
-    def _record_checkpoint(self) -> None:
-        if self._is_recording:
-            self._is_recording = False  # `ModuleStructure` calls `state_dict()` too.
-            try:
-                digests = self._compute_digests(ModuleStructure(self._module))
-            finally:
-                self._is_recording = True
-            self._checkpoints.add_digests(self._client.directory.state.highest_sequence, digests)
+    def _record_checkpoint(self, tensors: dict[str, torch.Tensor]) -> None:
+        sequence = self._sequence_before_sync
+        self._checkpoints.add_tensors(
+            self._client.directory.state.highest_sequence if sequence is None else sequence, tensors
+        )
+
+
+def _describe_array(model: Model, name: str) -> tuple[object, ...]:
+    return model.parameters[name].dtype, model.parameters[name].shape
 
 
 def _describe_tensor(tensor: torch.Tensor | None) -> str:
+    if tensor is not None and torch.nn.parameter.is_lazy(tensor):
+        return "uninitialized (run a forward pass first)"
     return "missing" if tensor is None else f"{tensor.dtype} {tuple(tensor.shape)}"

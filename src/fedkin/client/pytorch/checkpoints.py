@@ -1,48 +1,81 @@
-"""Recognizes a module that the program has loaded from a checkpoint taken since the last sync.
+"""Recognizes the tensors that the program has loaded from a checkpoint taken since the last sync.
 
-The values alone cannot tell it from a new module or an older checkpoint, which the cloud model must replace.
-So a hook records the digests of the tensors whenever the program reads them with `state_dict()`.
+The values alone cannot tell them from new tensors or an older checkpoint, which the last sync's must replace.
+So a hook on each layer records the digest of each tensor whenever the program reads it with `state_dict()`.
 """
 
 import functools
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 import torch
 
-FILE_NAME = "checkpoints-1.txt"
+from fedkin.client.pytorch.digests import compute_tensor_digest, is_readable
+from fedkin.client.pytorch.structure import ModuleStructure, is_internal_read, list_own_tensors
+from fedkin.protocol.schema import compute_digest
+
+FILE_NAME = "checkpoints-2.txt"
 """The number is the format version."""
+_FORMAT_1_FILE_NAME = "checkpoints-1.txt"
 
 
 class CheckpointLog:
     """Is not synced, and a failure to write is ignored: a restart then continues from the last sync."""
 
     def __init__(self, directory: Path) -> None:
-        self._path = directory / FILE_NAME
-        self._last_line = ""
+        self._path, self._format_1_path = directory / FILE_NAME, directory / _FORMAT_1_FILE_NAME
+        self._last_entries: dict[str, tuple[int, str]] = {}
 
-    def add_digests(self, highest_sequence: int, digests: list[str]) -> None:
-        if (line := f"{highest_sequence} {' '.join(digests)}\n") != self._last_line:
-            self._last_line = line
-            with suppress(OSError), self._path.open("a", encoding="ascii") as file:
-                file.write(line)
+    def add_tensors(self, highest_sequence: int, tensors: Mapping[str, torch.Tensor]) -> None:
+        """Record `tensors`, by name, as newer than upload `highest_sequence`."""
+        entries = {
+            name: (highest_sequence, _compute_named_digest(name, tensor))
+            for name, tensor in tensors.items()
+            if is_readable(tensor)
+        }
+        if digests := [entry[1] for name, entry in entries.items() if entry != self._last_entries.get(name)]:
+            with suppress(OSError):
+                with self._path.open("a", encoding="ascii") as file:
+                    file.write(f"\n{highest_sequence} {' '.join(digests)}")
+                self._last_entries |= entries
 
-    def read_digests(self, model_sequence: int) -> set[str]:
-        """Return the digests that were added after the upload `model_sequence`."""
-        digests: set[str] = set()
-        with suppress(OSError):
-            for line in self._path.read_text("ascii", errors="replace").splitlines():
-                sequence, _, line_digests = line.partition(" ")
-                if sequence.isdigit() and int(sequence) >= model_sequence:
-                    digests.update(line_digests.split())
-        return digests
+    def find_recorded_names(
+        self, model_sequence: int, tensors: Mapping[str, torch.Tensor], groups: list[list[str]]
+    ) -> set[str]:
+        """Return the names of the `tensors` whose values were recorded after upload `model_sequence`.
+
+        Format 1 has one digest for each of the `groups` of names.
+        """
+        names: set[str] = set()
+        if digests := _read_digests(self._path, model_sequence):
+            names = {name for name, item in tensors.items() if _compute_named_digest(name, item) in digests}
+        if digests := _read_digests(self._format_1_path, model_sequence):
+            for group in groups:
+                if compute_tensor_digest(tensors[name] for name in sorted(group)) in digests:
+                    names.update(group)
+        return {name for name in names if is_readable(tensors[name])}
 
     def clear(self) -> None:
-        self._last_line = ""
-        with suppress(OSError):
-            self._path.unlink()
+        self._last_entries = {}
+        for path in (self._path, self._format_1_path):
+            with suppress(OSError):
+                path.unlink()
+
+
+def _compute_named_digest(name: str, tensor: torch.Tensor) -> str:
+    return compute_digest(f"{name} {compute_tensor_digest([tensor])}".encode())[:20]
+
+
+def _read_digests(path: Path, model_sequence: int) -> set[str]:
+    digests: set[str] = set()
+    with suppress(OSError):
+        for line in path.read_text("ascii", errors="replace").splitlines():
+            sequence, _, line_digests = line.partition(" ")
+            if sequence.isdigit() and int(sequence) >= model_sequence:
+                digests.update(line_digests.split())
+    return digests
 
 
 class _CheckpointHook:
@@ -51,7 +84,7 @@ class _CheckpointHook:
 
     def __call__(self, *arguments: object) -> None:
         is_tracing = torch.jit.is_tracing()  # type: ignore[attr-defined, no-untyped-call]
-        if not (is_tracing or torch.compiler.is_compiling()):
+        if not (is_tracing or torch.compiler.is_compiling() or is_internal_read.get()):
             self._callback()
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -63,14 +96,35 @@ class _CheckpointHook:
         return functools.partial, (slice,)
 
 
-def add_checkpoint_hook(layer: torch.nn.Module, callback: Callable[[], None]) -> None:
-    """Call `callback` for each `state_dict()` of `layer`, or of a module that contains it."""
-    if not isinstance(layer, torch.jit.ScriptModule):  # It has no hooks.
-        layer.register_state_dict_pre_hook(_CheckpointHook(callback))  # type: ignore[no-untyped-call]
+def install_checkpoint_hooks(
+    module: torch.nn.Module,
+    structure: ModuleStructure,
+    keys: Collection[str],
+    record_tensors: Callable[[dict[str, torch.Tensor]], None],
+) -> None:
+    """Pass the tensors with `keys`, by name, to `record_tensors` at each `state_dict()` of their layers.
 
-
-def remove_checkpoint_hooks(module: torch.nn.Module) -> None:
+    This replaces the hooks of an earlier call.
+    """
     for layer in module.modules():
         hooks = layer._state_dict_pre_hooks
         for hook_id in [hook_id for hook_id, hook in hooks.items() if isinstance(hook, _CheckpointHook)]:
             del hooks[hook_id]
+
+    def record_layer(layer: torch.nn.Module, attributes: dict[str, str | None]) -> None:
+        # The tensors are looked up again, since `to()` replaces buffers.
+        own_tensors = list_own_tensors(layer)
+        tensors = {name: own_tensors[key] for name, key in attributes.items() if key in own_tensors}
+        if len(tensors) < len(attributes):  # A hook of the layer creates them, or they were renamed.
+            current = ModuleStructure(module)
+            tensors = {name: current.tensors[key] for name, key in current.find_keys([*attributes]).items()}
+        record_tensors(tensors)
+
+    attributes_by_layer: dict[torch.nn.Module, dict[str, str | None]] = {}
+    for key in keys:
+        layer, attribute = structure.list_enclosing_layers(key)[0], structure.get_attribute_name(key)
+        attributes_by_layer.setdefault(layer, {})[structure.names[key]] = attribute
+    for layer, attributes in attributes_by_layer.items():
+        if not isinstance(layer, torch.jit.ScriptModule):  # It has no hooks.
+            hook = _CheckpointHook(functools.partial(record_layer, layer, attributes))
+            layer.register_state_dict_pre_hook(hook)  # type: ignore[no-untyped-call]

@@ -8,6 +8,7 @@ import torch
 
 from fedkin.client.name_patterns import match_names
 from fedkin.client.pytorch.conversion import convert_to_parameters
+from fedkin.client.pytorch.digests import is_readable
 from fedkin.client.pytorch.structure import ModuleStructure, is_binary
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.schema import Parameters
@@ -38,6 +39,8 @@ def export_parameters(
     }
     tensors = {}
     for key, tensor in structure.tensors.items():
+        if id(tensor) in excluded_ids:
+            continue
         if structure.is_buffer(key):
             is_exported = (
                 include_buffers
@@ -46,7 +49,9 @@ def export_parameters(
             )
         else:
             is_exported = tensor.requires_grad or include_frozen
-        if is_exported and id(tensor) not in excluded_ids:
+        if is_exported:
+            if torch.nn.parameter.is_lazy(tensor):
+                raise ConfigurationError(f"tensor {key!r} is uninitialized: run a forward pass first")
             is_mask = structure.is_mask(key) and is_binary(tensor)
             tensors[structure.names[key]] = tensor.bool() if is_mask else tensor
     if not tensors:
@@ -57,11 +62,12 @@ def export_parameters(
 
 
 def _is_shareable_buffer(structure: ModuleStructure, key: str) -> bool:
-    """A batch counter reveals a sample count. Empty buffers and a quantizer's change their shapes."""
-    tensor = structure.tensors[key]
+    """A counter reveals a sample count. Empty buffers and a quantizer's change their shapes."""
+    tensor, layer = structure.tensors[key], structure.list_enclosing_layers(key)[0]
     return (
-        not key.endswith("num_batches_tracked")
-        and not hasattr(structure.list_enclosing_layers(key)[0], "calculate_qparams")
+        is_readable(tensor)
+        and not structure.is_counter(key)
+        and not (hasattr(layer, "calculate_qparams") or hasattr(layer, "_packed_params"))
         and tensor.numel() > 0
         and bool(tensor.isfinite().all())
     )

@@ -1,19 +1,26 @@
 """Keeps a module's trained tensors that are not blended, such as a personal head, across restarts."""
 
 from collections.abc import Collection, Mapping
-from contextlib import closing, suppress
+from contextlib import suppress
 from pathlib import Path
+from typing import Any, NamedTuple
 
 import torch
 
-from fedkin.client.pytorch.digests import compute_tensor_digest, is_readable
+from fedkin.client.pytorch.digests import compute_tensor_digest, copy_tensor, is_readable
 from fedkin.client.pytorch.structure import ModuleStructure
-from fedkin.protocol.errors import ConfigurationError
-from fedkin.protocol.file_lock import FileLock
-from fedkin.protocol.files import open_atomically, remove_temporary_files
+from fedkin.client.sync.staged_file import StagedFile
+from fedkin.client.sync.uploader import StageCallback
+from fedkin.protocol.errors import ConfigurationError, InvalidUploadError
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 FILE_NAME = "local-tensors.pt"
+
+
+class SavedTensors(NamedTuple):
+    tensors: dict[str, torch.Tensor]
+    frozen_digests: dict[str, str]
+    """Of the frozen parameters that the program loads itself, and that the file therefore omits."""
 
 
 class LocalTensors:
@@ -27,44 +34,78 @@ class LocalTensors:
         self.path = directory / FILE_NAME
         self.names: set[str] = set()
         """The tensors that were restored or staged."""
-        self._staged_path = directory / f"staged-{FILE_NAME}"
-        self._initial_digests = {
+        self.initial_digests = {
             name: compute_tensor_digest([tensor])
             for name, tensor in tensors.items()
             if not tensor.requires_grad
         }
+        self._file = StagedFile(self.path)
 
-    def stage(self, tensors: Mapping[str, torch.Tensor], model_sequence: int) -> None:
-        """Sync to disk the tensors that are trainable or have changed. A frozen backbone is neither."""
-        self.names |= {
+    def prepare_staging(self, tensors: Mapping[str, torch.Tensor]) -> StageCallback | None:
+        """Copy the tensors that are trainable or have changed. A frozen backbone is neither."""
+        changed_names = {
             name
             for name, tensor in tensors.items()
             if name not in self.names
-            and (tensor.requires_grad or compute_tensor_digest([tensor]) != self._initial_digests.get(name))
+            and not tensor.requires_grad
+            and compute_tensor_digest([tensor]) != self.initial_digests.get(name)
         }
-        copies = {name: tensors[name].detach().to("cpu", copy=True) for name in self.names & tensors.keys()}
-        if not copies:
-            return
-        content = {"format_version": FORMAT_VERSION, "model_sequence": model_sequence, "tensors": copies}
+        parameter_names = {name for name, tensor in tensors.items() if isinstance(tensor, torch.nn.Parameter)}
+        # A layer with a changed parameter is trained between the syncs, so it is no part of a backbone.
+        trained_paths = {name.rpartition(".")[0] for name in changed_names & parameter_names}
+        self.names |= changed_names | {
+            name
+            for name, tensor in tensors.items()
+            if tensor.requires_grad or (name in parameter_names and name.rpartition(".")[0] in trained_paths)
+        }
+        copies = {name: copy_tensor(tensors[name]) for name in self.names & tensors.keys()}
+        for name in parameter_names & copies.keys():
+            if copies[name].isnan().any():
+                raise InvalidUploadError(f"the local tensor {name!r} contains NaN")
+        frozen_digests = {name: self.initial_digests[name] for name in parameter_names - self.names}
+        content = {"format_version": FORMAT_VERSION, "tensors": copies, "frozen_digests": frozen_digests}
+
+        def stage_file(sequence: int, acknowledged_sequence: int) -> None:
+            try:
+                self._file.stage(sequence, acknowledged_sequence, lambda file: torch.save(content, file))
+            except (OSError, RuntimeError) as error:  # PyTorch reports a full disk as `RuntimeError`.
+                raise ConfigurationError(f"cannot write {self.path}: {error}") from error
+
+        return stage_file if copies or frozen_digests else None
+
+    def commit(self, model_sequence: int) -> None:
         try:
-            with closing(FileLock.acquire(self.path.with_suffix(".lock"))):
-                remove_temporary_files(self.path.parent, self._staged_path.name)
-                with open_atomically(self._staged_path, 0o600) as file:
-                    torch.save(content, file)
-        except (OSError, RuntimeError) as error:  # PyTorch's writer reports a full disk as `RuntimeError`.
-            raise ConfigurationError(f"cannot write {self._staged_path}: {error}") from error
+            self._file.commit(model_sequence)
+        except OSError as error:
+            raise ConfigurationError(f"cannot replace {self.path}: {error}") from error
 
-    def commit(self) -> None:
-        with suppress(FileNotFoundError):
-            self._staged_path.replace(self.path)
-
-    def read(self, model_sequence: int) -> dict[str, torch.Tensor]:
+    def read(self, model_sequence: int) -> SavedTensors:
         """Return the tensors that belong to the cloud model whose own upload is `model_sequence`."""
-        if self._staged_path.exists() and _read_file(self._staged_path)[0] < model_sequence:
-            self.commit()
-        tensors = _read_file(self.path)[1] if self.path.exists() else {}
-        self.names = set(tensors)
-        return tensors
+        if (path := self.path.with_name(f"staged-{FILE_NAME}")).exists():  # Format 1.
+            with suppress(FileNotFoundError):
+                path.replace(self._file.get_staged_path(_read_file(path)["model_sequence"] + 1))
+        self.commit(model_sequence)
+        content = _read_file(self.path) if self.path.exists() else {}
+        saved = SavedTensors(content.get("tensors", {}), content.get("frozen_digests", {}))
+        self.names = set(saved.tensors)
+        return saved
+
+    def find_mismatches(
+        self, parameters: Mapping[str, torch.Tensor], saved: SavedTensors, has_uploaded: bool
+    ) -> dict[str, str]:
+        """Return, by name, why local `parameters` cannot get the values that they had at the last sync."""
+        causes = {}
+        for name, tensor in parameters.items():
+            if name in saved.tensors:
+                if (shape := saved.tensors[name].shape) != tensor.shape:
+                    causes[name] = f"has the shape {tuple(tensor.shape)}, but is saved with {tuple(shape)}"
+            elif name in saved.frozen_digests:
+                digest = self.initial_digests.get(name) or compute_tensor_digest([tensor])
+                if digest != saved.frozen_digests[name]:
+                    causes[name] = "was frozen with other values"
+            elif tensor.requires_grad and has_uploaded:
+                causes[name] = "is not saved"
+        return causes
 
 
 def select_local_tensors(
@@ -79,13 +120,14 @@ def select_local_tensors(
     }
 
 
-def _read_file(path: Path) -> tuple[int, dict[str, torch.Tensor]]:
+def _read_file(path: Path) -> dict[str, Any]:
     try:
-        content = torch.load(path, map_location="cpu", weights_only=True)
-        if content["format_version"] != FORMAT_VERSION:
+        content: dict[str, Any] = torch.load(path, map_location="cpu", weights_only=True)
+        if content["format_version"] not in (1, FORMAT_VERSION) or "tensors" not in content:
             raise ValueError(f"it has the format version {content['format_version']}")
-        return content["model_sequence"], content["tensors"]
+        return content
     except Exception as error:  # `torch.load` raises many types for a damaged file.
         raise ConfigurationError(
-            f"cannot read {path} (delete it to start with the module's own local tensors): {error}"
+            f"cannot read {path} (delete it and pass keep_unsaved_tensors=True to start with the module's "
+            f"own local tensors): {error}"
         ) from error

@@ -2,12 +2,33 @@
 
 import sys
 from collections.abc import Iterator
+from contextvars import ContextVar
+from typing import Any
 
 import torch
+
+from fedkin.client.counters import is_counter
 
 _PARALLEL_TYPES = (torch.nn.DataParallel, torch.nn.parallel.DistributedDataParallel)
 # The attributes in which torch.compile and Opacus hold the module that they wrap.
 _WRAPPED_MODULE_NAMES = ("_orig_mod", "_module")
+
+is_internal_read = ContextVar("is_internal_read", default=False)
+"""True during a `state_dict()` call of this package, which is no checkpoint."""
+
+
+def read_state_dict(module: torch.nn.Module, keep_vars: bool = False) -> dict[str, Any]:
+    token = is_internal_read.set(True)
+    try:
+        return module.state_dict(keep_vars=keep_vars)
+    finally:
+        is_internal_read.reset(token)
+
+
+def list_own_tensors(layer: torch.nn.Module) -> dict[str, torch.Tensor]:
+    """Return the parameters and buffers of `layer` itself, by attribute name."""
+    members = (*layer._parameters.items(), *layer._buffers.items())
+    return {name: tensor for name, tensor in members if tensor is not None}
 
 
 class ModuleStructure:
@@ -18,13 +39,23 @@ class ModuleStructure:
         """By path. The module itself has the empty one."""
         self.tensors = {
             key: value
-            for key, value in module.state_dict(keep_vars=True).items()
+            for key, value in read_state_dict(module, keep_vars=True).items()
             if isinstance(value, torch.Tensor)
         }
         """By `state_dict` key."""
         self.names = {key: self._remove_wrappers(key) for key in self.tensors}
         """For each key, the name that it has without wrappers at any depth."""
         self._parameter_ids = {id(parameter) for parameter in module.parameters()}
+        # By identity, since a hook may rename keys, as that of activation checkpointing does.
+        owners: dict[int, list[tuple[str, str]]] = {}
+        for path, layer in self.layers.items():
+            for attribute, tensor in list_own_tensors(layer).items():
+                owners.setdefault(id(tensor), []).append((path, attribute))
+        self._owners = {
+            key: _choose_owner(key, owners[id(tensor)])
+            for key, tensor in self.tensors.items()
+            if id(tensor) in owners
+        }
 
     def is_buffer(self, key: str) -> bool:
         """The parameters of a loaded TorchScript module are plain tensors."""
@@ -35,9 +66,20 @@ class ModuleStructure:
         """Whether the tensor is a float buffer such as the `weight_mask` of a pruned layer."""
         return key.endswith("mask") and self.is_buffer(key) and self.tensors[key].is_floating_point()
 
+    def is_counter(self, key: str) -> bool:
+        tensor = self.tensors[key]
+        if not self.is_buffer(key) or tensor.dtype == torch.bool or torch.nn.parameter.is_lazy(tensor):
+            return False
+        return is_counter(key, not tensor.is_floating_point(), tensor.numel())
+
+    def get_attribute_name(self, key: str) -> str | None:
+        """Return the tensor's name in its innermost layer, or None if `state_dict()` has created it."""
+        return self._owners[key][1] if key in self._owners else None
+
     def list_enclosing_layers(self, key: str) -> list[torch.nn.Module]:
         """Return the layers around a tensor, from the innermost to the module itself."""
-        paths = (key.rsplit(".", depth)[0] for depth in range(1, key.count(".") + 1))
+        parts = (self._owners[key][0] if key in self._owners else key.rpartition(".")[0]).split(".")
+        paths = (".".join(parts[:depth]) for depth in range(len(parts), 0, -1) if parts[0])
         return [self.layers[path] for path in (*paths, "") if path in self.layers]
 
     def find_keys(self, names: list[str]) -> dict[str, str]:
@@ -53,7 +95,10 @@ class ModuleStructure:
         for layer in self.layers.values():
             if peft and isinstance(layer, peft.PeftModel):
                 saved = peft.get_peft_model_state_dict(
-                    layer, layer.state_dict(keep_vars=True), layer.active_adapter, save_embedding_layers=False
+                    layer,
+                    read_state_dict(layer, keep_vars=True),
+                    layer.active_adapter,
+                    save_embedding_layers=False,
                 )
                 yield from ((name, keys[id(tensor)]) for name, tensor in saved.items() if id(tensor) in keys)
 
@@ -68,6 +113,12 @@ class ModuleStructure:
 
 def is_binary(tensor: torch.Tensor) -> bool:
     return bool(((tensor == 0) | (tensor == 1)).all())
+
+
+def _choose_owner(key: str, owners: list[tuple[str, str]]) -> tuple[str, str]:
+    """Of the layer paths and attribute names of a tied tensor, return those that resemble `key` most."""
+    parts = set(key.split("."))
+    return min(owners, key=lambda owner: len(parts ^ {*owner[0].split("."), owner[1]}))
 
 
 def _is_wrapper(layer: torch.nn.Module | None, child_name: str) -> bool:

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from fedkin.client.credentials import Credentials
 from fedkin.client.http.endpoints import normalize_url, uses_tls
+from fedkin.client.http.threads import submit_work
 from fedkin.client.http.transport import Request, Response, Transport
 from fedkin.protocol.errors import ConfigurationError, FederationMovedError, FedkinError, UnavailableError
 from fedkin.protocol.files import write_atomically
@@ -128,7 +129,10 @@ class FollowingTransport(Transport):
         self.set_endpoints(learned.endpoints, learned.ca_certificate)
         self._learned = learned
         try:
-            await asyncio.to_thread(write_atomically, self._file_path, msgspec.json.encode(learned), 0o600)
+            content = msgspec.json.encode(learned)
+            await asyncio.wrap_future(
+                submit_work("disk", lambda: write_atomically(self._file_path, content, 0o600))
+            )
         except OSError as error:
             _logger.warning("cannot save the new endpoints to %s: %s", self._file_path, error)
 

@@ -5,8 +5,8 @@ journal/own-rows.md has the measurements.
 """
 
 import dataclasses
+import logging
 import re
-from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -14,16 +14,23 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedkin.client.model import Model
-from fedkin.protocol.errors import InvalidUploadError
+from fedkin.client.parameters import describe_tensors
+from fedkin.client.sync.staged_file import StagedFile
+from fedkin.client.sync.state import StateDirectory
+from fedkin.protocol.files import remove_temporary_files, write_atomically
 from fedkin.protocol.schema import Parameters, Schema, compute_digest, load_parameters
 
-FORMAT_VERSION = 1
-_EMBEDDING_NAME = re.compile(r"emb|wte", re.IGNORECASE)
+FORMAT_VERSION = 2
+_PREVIOUS_KEY = f"{FORMAT_VERSION} previous"
+# The lookahead excludes words such as "member", "ensemble", "membrane" and "embargo".
+_EMBEDDING_NAME = re.compile(r"emb(?!er|l[eiya](?!y)|ran|ry|ar|od)|wte", re.IGNORECASE)
 # In a narrower row, another client's training is often parallel to the client's own by chance.
 _MIN_ROW_SIZE = 4
 # A trained row has changed this much more than the least changed quarter, which only weight decay moves.
 _MIN_CHANGE_RATIO = 10.0
 _MIN_COSINE = 0.8
+
+_logger = logging.getLogger("fedkin.client")
 
 
 def is_embedding(name: str, array: NDArray[Any]) -> bool:
@@ -46,49 +53,82 @@ def find_own_rows(previous: NDArray[Any], upload: NDArray[Any], blend: NDArray[A
 
 
 class OwnRows:
-    """The own rows of the latest model. Their file is not synced: without it, the rows are the blend's."""
+    """Stores the embeddings of each upload with those of the blend that it was trained from.
 
-    def __init__(self, directory: Path) -> None:
-        self._path = directory / "own-rows.bin"
-        self._previous: Parameters = {}
+    The own rows of any model of that upload follow from them, whichever call or process receives it.
+    """
 
-    def keep_rows(self, model: Model, upload: Parameters) -> Model:
-        """Return the blend `model` with the own rows of `upload`, and store those."""
-        stored: Parameters = {}
-        for name, previous in self._previous.items():
-            if (mask := find_own_rows(previous, upload[name], model.parameters[name])).any():
-                stored[f"mask/{name}"], stored[f"rows/{name}"] = mask, upload[name][mask]
-        with suppress(OSError, InvalidUploadError):
-            if stored:
-                schema = Schema.from_parameters(stored)
-                body = schema.header + schema.pack(stored).tobytes()
-                self._path.touch(0o600)
-                self._path.write_bytes(_compute_checksum(model, body) + b"\n" + body)
-            elif self._previous:
-                self._path.unlink()
-        return self._replace_rows(model, stored)
+    def __init__(self, directory: StateDirectory) -> None:
+        self._directory = directory
+        self._file = StagedFile(directory.path / "own-rows.bin")
+        self._previous_path = directory.path / "own-rows-previous.bin"
 
-    def restore_rows(self, model: Model) -> Model:
-        """Return `model` with the rows that `keep_rows` stored for it."""
-        stored: Parameters = {}
-        with suppress(OSError):
-            checksum, _, body = self._path.read_bytes().partition(b"\n")
-            if checksum == _compute_checksum(model, body):
-                stored = load_parameters(body)
-        return self._replace_rows(model, stored)
+    def needs_previous_model(self, upload: Parameters) -> bool:
+        with self._directory.translate_os_errors():
+            return bool(_select_embeddings(upload)) and not _read_tensors(self._previous_path, _PREVIOUS_KEY)
 
-    def _replace_rows(self, model: Model, stored: Parameters) -> Model:
-        self._previous = {
-            name: array.copy() for name, array in model.parameters.items() if is_embedding(name, array)
-        }
-        replaced = {
-            name: model.parameters[name].copy() for name in self._previous if f"mask/{name}" in stored
-        }
-        for name in replaced:
-            model.parameters[name][stored[f"mask/{name}"]] = stored[f"rows/{name}"]
-        return dataclasses.replace(model, replaced_tensors=replaced) if replaced else model
+    async def stage_upload(self, upload: Parameters, sequence: int, digest: str) -> None:
+        """Call this before the upload with the payload `digest` is sent."""
+        acknowledged_sequence = self._directory.state.acknowledged_sequence
+
+        def write_file() -> None:
+            tensors = {}
+            for name, previous in _read_tensors(self._previous_path, _PREVIOUS_KEY).items():
+                if name in upload:
+                    tensors[f"previous/{name}"], tensors[f"upload/{name}"] = previous, upload[name]
+            content = _encode_tensors(tensors, f"{FORMAT_VERSION} {digest}")
+            self._file.stage(sequence, acknowledged_sequence, lambda file: file.write(content))
+
+        if _select_embeddings(upload):
+            await self._directory.run_write(write_file)
+
+    async def restore_rows(self, model: Model) -> Model:
+        """Return `model` with its own rows, and record it as the blend that the caller trains from."""
+        blend = {name: array.copy() for name, array in model.parameters.items()}
+
+        def update_files() -> None:
+            self._file.commit(model.get_upload_sequence())
+            if model.lineage:
+                self._replace_rows(model)
+            content = _encode_tensors(embeddings, _PREVIOUS_KEY)
+            try:
+                if not self._previous_path.exists() or self._previous_path.read_bytes() != content:
+                    remove_temporary_files(self._directory.path, self._previous_path.name)
+                    write_atomically(self._previous_path, content, 0o600)
+            except OSError as error:  # A full disk must not withhold the model. The older blend is kept.
+                _logger.warning("cannot write %s: %s", self._previous_path, error)
+
+        if embeddings := _select_embeddings(blend):
+            await self._directory.run_write(update_files)
+        return dataclasses.replace(model, replaced_tensors=blend)
+
+    def _replace_rows(self, model: Model) -> None:
+        stored = _read_tensors(self._file.path, f"{FORMAT_VERSION} {model.lineage[0].digest}")
+        # Format 1 has the rows themselves.
+        stored = stored or _read_tensors(self._file.path, f"1 {model.version} {model.digest}")
+        for name, array in _select_embeddings(model.parameters).items():
+            if (upload := stored.get(f"upload/{name}")) is not None:
+                mask = find_own_rows(stored[f"previous/{name}"], upload, array)
+                array[mask] = upload[mask]
+            elif f"mask/{name}" in stored:
+                array[stored[f"mask/{name}"]] = stored[f"rows/{name}"]
 
 
-def _compute_checksum(model: Model, body: bytes) -> bytes:
-    """Return a checksum that also differs for another format version or another model."""
-    return compute_digest(f"{FORMAT_VERSION} {model.version} {model.digest}".encode() + body).encode()
+def _select_embeddings(parameters: Parameters) -> Parameters:
+    return {name: array for name, array in parameters.items() if is_embedding(name, array)}
+
+
+def _encode_tensors(tensors: Parameters, key: str) -> bytes:
+    """The checksum also covers `key`, which names the format version and what the tensors belong to."""
+    schema = Schema(describe_tensors(tensors))
+    body = schema.header + schema.pack(tensors).tobytes()
+    return compute_digest(key.encode() + body).encode() + b"\n" + body
+
+
+def _read_tensors(path: Path, key: str) -> Parameters:
+    """Return no tensors if the file is missing, corrupt or has another `key`."""
+    try:
+        checksum, _, body = path.read_bytes().partition(b"\n")
+    except FileNotFoundError:
+        return {}
+    return load_parameters(body) if checksum == compute_digest(key.encode() + body).encode() else {}

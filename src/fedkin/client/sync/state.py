@@ -3,21 +3,27 @@
 import asyncio
 import os
 import time
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
+from concurrent.futures import Future
 from contextlib import asynccontextmanager, contextmanager, suppress
 from pathlib import Path
-from typing import Literal
+from typing import Final, Literal
 
 import msgspec
 
+from fedkin.client.http.threads import submit_work
 from fedkin.client.schemas import get_schema
-from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.errors import ConfigurationError, UnavailableError
 from fedkin.protocol.file_lock import POLL_INTERVAL_S, FileLock
 from fedkin.protocol.files import create_directory, remove_temporary_files, write_atomically
 from fedkin.protocol.int8 import INITIAL_DIGEST_KEY, Int8Schema
+from fedkin.protocol.messages import Receipt
 from fedkin.protocol.schema import Bytes, Schema, TensorSpec, compute_digest, view_bytes
 
+FORMAT_VERSION: Final = 3
 OUTBOX_NAME = "outbox.bin"
+STAMP_NAME = "state.stamp"
+MAX_UNDELIVERED_UPLOAD_COUNT = 64
 STATE_PADDING_BYTES = 1024
 
 
@@ -29,9 +35,22 @@ class ForeignStateError(ConfigurationError):
         self.federation = federation
 
 
+class UploadEntry(msgspec.Struct, frozen=True, array_like=True):
+    """An upload that may be applied. Until a caller has its result, its parameters identify a retry."""
+
+    sequence: int
+    digest: str
+    """Of the payload."""
+    parameter_digest: str | None
+    """Of the declared tensors. None for an `int8` upload that a release before format 3 left pending."""
+    rounding_seed: int
+    round_id: int | None = None
+    """Set once the upload is known to be applied."""
+
+
 class ClientState(msgspec.Struct, frozen=True, kw_only=True):
-    format_version: Literal[1, 2] = 1
-    """2 with `initial_digest`: the outbox then holds an encoded payload."""
+    format_version: Literal[1, 2, 3] = FORMAT_VERSION
+    """2 added `initial_digest`, and 3 the fields after it."""
     generation: int = 0
     """Number of writes so far."""
     federation: str
@@ -40,9 +59,7 @@ class ClientState(msgspec.Struct, frozen=True, kw_only=True):
     """Highest sequence that was assigned to any upload. The next upload takes a higher one."""
     acknowledged_sequence: int = 0
     pending_digest: str | None = None
-    """Digest of the outbox, if the outcome of upload `highest_sequence` is not known."""
-    saved_sequence: int = 0
-    """The last upload that was acknowledged without its model. It stays pending for a repeated `sync`."""
+    """Digest of the outbox, if the outcome of the last of `uploads` is not known."""
     version: int | None = None
     """The version floor: the highest version returned to the caller."""
     version_digest: str | None = None
@@ -50,10 +67,14 @@ class ClientState(msgspec.Struct, frozen=True, kw_only=True):
     """As declared."""
     initial_digest: str | None = None
     """Digest of `initial.bin`, if the federation's encoding is `int8`."""
+    uploads: tuple[UploadEntry, ...] = ()
+    """Oldest first, so a pending upload is the last. Those with a delivery marker go at the next upload."""
+    token_digest: str | None = None
+    """Of the token with which the federation was last found to be this directory's."""
+    version_0_digest: str | None = None
 
-    @property
-    def has_unknown_outcome(self) -> bool:
-        return self.pending_digest is not None and self.saved_sequence != self.highest_sequence
+    def get_pending_upload(self) -> UploadEntry | None:
+        return self.uploads[-1] if self.pending_digest is not None else None
 
 
 class StateDirectory:
@@ -72,11 +93,13 @@ class StateDirectory:
         self._slot_paths = (self.path / "state.0", self.path / "state.1")
         self._task_lock = asyncio.Lock()
         self._loop: asyncio.AbstractEventLoop | None = None
-        self._write: asyncio.Future[None] | None = None
+        self._write: Future[None] | None = None
         self._schema: Schema | None = None
-        with self._translate_os_errors():
+        with self.translate_os_errors():
             create_directory(self.path, 0o700)
         self.state = self._read_state()
+        self.is_confirmed = False
+        """Whether the files were not copied or restored since the cluster confirmed the version floor."""
 
     @asynccontextmanager
     async def lock(self, timeout_s: float) -> AsyncIterator[None]:
@@ -87,25 +110,71 @@ class StateDirectory:
             file_lock = await self._acquire_file_lock(timeout_s)
             try:
                 self.state = self._read_state()
+                self.is_confirmed = self._has_valid_stamp()
                 yield
             finally:
                 # A cancelled operation must not leave its write racing with the next holder's.
-                if self._write is not None and not self._write.done():
+                if self._write is not None:
                     self._write.add_done_callback(lambda _: file_lock.close())
+                    self._write = None
                 else:
                     file_lock.close()
+
+    async def run_write(self, write_files: Callable[[], None]) -> None:
+        """Run `write_files` on a thread. The directory stays locked until it ends, also if cancelled."""
+        self._write = submit_work("disk", write_files)
+        with self.translate_os_errors():
+            await asyncio.wrap_future(self._write)
 
     async def update(self, **changes: object) -> None:
         state = msgspec.structs.replace(self.state, **changes)
         if state != self.state:
             await self._commit_state(state, None)
 
-    async def add_pending_upload(self, payload: Bytes, digest: str) -> None:
-        """Assign the next sequence to `payload` and sync both to disk. No upload may be pending."""
-        sequence = self.state.highest_sequence + 1
+    async def add_pending_upload(
+        self,
+        payload: Bytes,
+        digest: str,
+        parameter_digest: str | None = None,
+        rounding_seed: int = 0,
+        replaces: UploadEntry | None = None,
+    ) -> UploadEntry:
+        """Assign the next sequence to `payload` and sync both to disk. Only `replaces` may be pending."""
+        entry = UploadEntry(self.state.highest_sequence + 1, digest, parameter_digest, rounding_seed)
+        earlier = [other for other in self.list_undelivered_uploads() if other != replaces]
+        uploads = (*earlier, entry)[-MAX_UNDELIVERED_UPLOAD_COUNT:]
         await self._commit_state(
-            msgspec.structs.replace(self.state, highest_sequence=sequence, pending_digest=digest), payload
+            msgspec.structs.replace(
+                self.state, highest_sequence=entry.sequence, pending_digest=digest, uploads=uploads
+            ),
+            payload,
         )
+        kept_paths = {self._get_marker_path(other) for other in earlier}
+        with suppress(OSError):
+            for path in set(self.path.glob("delivered-*")) - kept_paths:
+                path.unlink()
+        return entry
+
+    def list_undelivered_uploads(self) -> list[UploadEntry]:
+        return [entry for entry in self.state.uploads if not os.path.exists(self._get_marker_path(entry))]
+
+    def set_delivered(self, receipt: Receipt, is_delivered: bool = True) -> None:
+        """Record that a caller has the upload's result, as the last step before it returns. Needs no lock.
+
+        The marker is not synced. Without it, equal parameters are a retry, which applies nothing twice.
+        """
+        path = self._get_marker_path(receipt)
+        with suppress(OSError):
+            if is_delivered:
+                path.touch(0o600)
+            else:
+                path.unlink()
+
+    def confirm(self) -> None:
+        """Record that the cluster has confirmed the state's version floor."""
+        if not self.is_confirmed:
+            self.is_confirmed = True
+            self._write_stamp()
 
     def read_pending_payload(self) -> Bytes | None:
         """Return the outbox, or None if it is missing or does not match its digest."""
@@ -132,7 +201,7 @@ class StateDirectory:
         """Like `update`, and record a compatible `schema`."""
         changes["tensors"] = tuple(schema.declared.tensors)
         if isinstance(schema, Int8Schema) and self.load_schema() is None:
-            changes |= {"format_version": 2, "initial_digest": schema.initial_digest}
+            changes |= {"initial_digest": schema.initial_digest}
             state = msgspec.structs.replace(self.state, **changes)
             await self._commit_state(state, schema.initial_payload, "initial.bin")
             self._schema = schema
@@ -140,19 +209,42 @@ class StateDirectory:
             await self.update(**changes)
 
     def _read_payload(self, file_name: str, digest: str | None) -> Bytes | None:
-        with self._translate_os_errors():
+        with self.translate_os_errors():
             try:
                 payload = view_bytes((self.path / file_name).read_bytes())
             except FileNotFoundError:
                 return None
         return payload if compute_digest(payload) == digest else None
 
+    def _get_marker_path(self, upload: UploadEntry | Receipt) -> Path:
+        return self.path / f"delivered-{upload.sequence}-{upload.digest[:16]}"
+
+    def _compute_stamp(self) -> bytes:
+        """Return a digest of the state files' inodes and change times, which no copy preserves."""
+        statuses = [path.stat() for path in self._slot_paths if path.exists()]
+        return compute_digest(repr([(each.st_ino, each.st_ctime_ns) for each in statuses]).encode()).encode()
+
+    def _has_valid_stamp(self) -> bool:
+        try:
+            return (self.path / STAMP_NAME).read_bytes() == self._compute_stamp()
+        except OSError:
+            return False
+
+    def _write_stamp(self) -> None:
+        """It is not synced: without it, the next read needs a quorum."""
+        with (
+            suppress(OSError),
+            open(os.open(self.path / STAMP_NAME, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file,
+        ):
+            file.write(self._compute_stamp())
+
     async def _acquire_file_lock(self, timeout_s: float) -> FileLock:
         deadline = time.monotonic() + timeout_s
-        with self._translate_os_errors():
+        with self.translate_os_errors():
+            create_directory(self.path, 0o700)
             while not (file_lock := FileLock.try_acquire(self.path / "lock")):
                 if time.monotonic() > deadline:
-                    raise ConfigurationError(
+                    raise UnavailableError(
                         f"state_directory {self.path} was locked by another client for {timeout_s:g} s"
                     )
                 await asyncio.sleep(POLL_INTERVAL_S)
@@ -161,26 +253,27 @@ class StateDirectory:
     async def _commit_state(
         self, state: ClientState, payload: Bytes | None, file_name: str = OUTBOX_NAME
     ) -> None:
-        state = msgspec.structs.replace(state, generation=state.generation + 1)
+        state = msgspec.structs.replace(state, format_version=FORMAT_VERSION, generation=state.generation + 1)
         content = msgspec.json.encode(state)
         # The padding keeps the file's size constant, so that a sync has no metadata to write.
         content += b" " * (-len(content) % STATE_PADDING_BYTES)
+        is_confirmed = self.is_confirmed
 
         def write_files() -> None:
             if payload is not None:
                 _overwrite_file(self.path / file_name, payload.data)
             slot_path = self._slot_paths[state.generation % 2]
             _overwrite_file(slot_path, compute_digest(content).encode() + b"\n" + content)
+            if is_confirmed:
+                self._write_stamp()
 
-        self._write = asyncio.get_running_loop().run_in_executor(None, write_files)
-        with self._translate_os_errors():
-            await asyncio.shield(self._write)
+        await self.run_write(write_files)
         self.state = state
 
     def _read_state(self) -> ClientState:
         slots = []
         for path in self._slot_paths:
-            with self._translate_os_errors(), suppress(FileNotFoundError):
+            with self.translate_os_errors(), suppress(FileNotFoundError):
                 slots.append(path.read_bytes().partition(b"\n"))
         if not slots:
             return self._initial_state
@@ -207,10 +300,19 @@ class StateDirectory:
                 f"{state.federation!r}, not to {expected.client_id!r} of {expected.federation!r}",
                 state.federation,
             )
+        if state.pending_digest is not None and not state.uploads:  # Formats 1 and 2.
+            parameter_digest = state.pending_digest if state.initial_digest is None else None
+            entry = UploadEntry(
+                state.highest_sequence,
+                state.pending_digest,
+                parameter_digest,
+                state.acknowledged_sequence + 1,
+            )
+            return msgspec.structs.replace(state, uploads=(entry,))
         return state
 
     @contextmanager
-    def _translate_os_errors(self) -> Iterator[None]:
+    def translate_os_errors(self) -> Iterator[None]:
         try:
             yield
         except OSError as error:

@@ -1,7 +1,7 @@
 """Checks a node's answers against the client's state. An error is retryable if another node may pass."""
 
 from fedkin.client.model import Model, parse_model
-from fedkin.client.sync.state import StateDirectory
+from fedkin.client.sync.state import StateDirectory, UploadEntry
 from fedkin.protocol.errors import (
     ConfigurationError,
     UnavailableError,
@@ -25,19 +25,21 @@ def parse_current_model(directory: StateDirectory, body: bytearray) -> tuple[Mod
     model, schema = parse_any_version(directory, body)
     if state.version is not None and model.version < state.version:
         raise UnavailableError(f"model version {model.version} is below the version floor {state.version}")
-    if model.version == state.version and state.version_digest not in (None, model.digest):
-        raise _create_foreign_state_error(
-            directory, f"it has another digest for model version {model.version}"
-        )
+    if model.version == state.version:
+        check_version_digest(directory, model.version, model.digest, state.version_digest)
     return model, schema
 
 
-def check_receipt(directory: StateDirectory, receipt: Receipt | None) -> Receipt:
-    state = directory.state
-    expected = (state.client_id, state.highest_sequence, state.pending_digest)
+def check_receipt(directory: StateDirectory, entry: UploadEntry, receipt: Receipt | None) -> Receipt:
+    expected = (directory.state.client_id, entry.sequence, entry.digest)
     if receipt is None or (receipt.client_id, receipt.sequence, receipt.digest) != expected:
         raise UnavailableError(f"response has the receipt {receipt}, expected one for {expected}")
     return receipt
+
+
+def check_version_digest(directory: StateDirectory, version: int, digest: str, expected: str | None) -> None:
+    if expected not in (None, digest):
+        raise _create_foreign_state_error(directory, f"it has another digest for model version {version}")
 
 
 def check_status(directory: StateDirectory, status: ClientStatus) -> None:

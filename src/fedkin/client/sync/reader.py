@@ -1,0 +1,159 @@
+"""A client's reads, and the comparison of its state with the cluster's."""
+
+import dataclasses
+from contextlib import suppress
+from typing import NamedTuple
+
+from fedkin.client.credentials import Credentials
+from fedkin.client.http.transport import Request, Response, decode_json
+from fedkin.client.model import Model
+from fedkin.client.sync.following import FollowingTransport
+from fedkin.client.sync.model_cache import ModelCache
+from fedkin.client.sync.state import StateDirectory
+from fedkin.client.sync.verification import (
+    check_status,
+    check_version_digest,
+    parse_any_version,
+    parse_current_model,
+)
+from fedkin.protocol.errors import EncodingRequiredError, ExpiredError, FedkinError, NotFoundError
+from fedkin.protocol.messages import ClientStatus, ModelInfo, format_etag
+from fedkin.protocol.schema import Schema, compute_digest
+
+
+class ReceivedModel(NamedTuple):
+    """A verified model that the state does not record yet."""
+
+    model: Model
+    schema: Schema
+    body: bytearray | None
+    """None if the model came from the cache."""
+
+
+class ClusterReader:
+    """All methods but `fetch_status` and `fetch_model_info` need the lock of `directory`."""
+
+    def __init__(
+        self, credentials: Credentials, transport: FollowingTransport, directory: StateDirectory
+    ) -> None:
+        self.transport, self.directory = transport, directory
+        self.path = f"/v1/federations/{credentials.federation}/clients/{credentials.client_id}"
+        self._token_digest = compute_digest(credentials.token.encode())[:32]
+        self._model_cache = ModelCache(directory)
+        self._is_reconciled = False
+
+    @property
+    def is_reconciled(self) -> bool:
+        return self._is_reconciled and self.directory.is_confirmed and bool(self.directory.state.tensors)
+
+    def invalidate_reconciliation(self) -> None:
+        self._is_reconciled = False
+
+    async def reconcile_state(self, timeout_s: float | None = None) -> None:
+        """Compare the state with the cluster's: it may be lost, restored or another cluster's."""
+        status = await self.fetch_status(timeout_s)
+        check_status(self.directory, status)
+        changes = await self._verify_federation(timeout_s)
+        state = self.directory.state
+        if status.restored_sequence is not None:
+            await self.transport.accept_any_node_count()
+        # After a restore, a client with its own state continues its sequence, which shows what was lost.
+        is_continued = status.restored_sequence is not None and state.highest_sequence >= max(
+            1, status.restored_sequence
+        )
+        if status.highest_sequence > state.highest_sequence and not is_continued:
+            changes["highest_sequence"] = status.highest_sequence
+        if state.version is not None and status.version > state.version:
+            changes |= {"version": status.version, "version_digest": None}
+        await self.directory.update(**changes)
+        self.directory.confirm()
+        self._is_reconciled = True
+
+    async def fetch_status(self, timeout_s: float | None = None) -> ClientStatus:
+        return await self.transport.send(
+            Request("GET", self.path),
+            lambda response: decode_json(response.body, ClientStatus),
+            timeout_s=timeout_s,
+        )
+
+    async def fetch_model_info(self, version: int, timeout_s: float | None = None) -> ModelInfo:
+        return await self.transport.send(
+            Request("GET", f"{self.path}/models/{version:d}/lineage"),
+            lambda response: decode_json(response.body, ModelInfo),
+            timeout_s=timeout_s,
+        )
+
+    async def read_model(self) -> Model:
+        return await self.save_model(await self.fetch_model())
+
+    async def fetch_model(self, allows_stale: bool = True) -> ReceivedModel:
+        # The floor of a restored directory may be below a version that the caller has received.
+        floor = self.directory.state.version if allows_stale and self.directory.is_confirmed else None
+        query = "" if floor is None else f"?min_version={floor}"
+        request = Request("GET", f"{self.path}/model{query}")
+        if cached := self._load_cached_model():
+            request.etag = format_etag(cached[0].version, cached[0].digest)
+
+        def parse_response(response: Response) -> ReceivedModel:
+            if cached and response.status == 304:
+                is_stale = response.headers.get("Fedkin-Stale") == "true"
+                model = dataclasses.replace(cached[0], is_stale=is_stale, receipt=None)
+                return ReceivedModel(model, cached[1], None)
+            return ReceivedModel(*parse_current_model(self.directory, response.body), response.body)
+
+        try:
+            return await self.transport.send(request, parse_response)
+        except EncodingRequiredError:
+            await self._fetch_schema()
+            return await self.transport.send(request, parse_response)
+
+    async def save_model(self, received: ReceivedModel, **changes: object) -> Model:
+        """Raise the version floor, together with `changes`, before the caller can change the arrays."""
+        model = received.model
+        if self._is_reconciled:
+            changes["token_digest"] = self._token_digest
+        if not model.lineage:
+            changes["version_0_digest"] = model.digest
+        await self.directory.save_schema(
+            received.schema, version=model.version, version_digest=model.digest, **changes
+        )
+        if received.body is not None:
+            self._model_cache.write_body(received.body)
+        return model
+
+    async def load_schema(self) -> Schema:
+        return self.directory.load_schema() or await self._fetch_schema()
+
+    async def _verify_federation(self, timeout_s: float | None) -> dict[str, object]:
+        """Return the changes of the state. Another federation has another token, which starts this check."""
+        state = self.directory.state
+        if state.token_digest == self._token_digest or not state.generation:
+            return {}
+        known_digests = {0: state.version_0_digest or state.initial_digest}
+        if state.version is not None and state.version_digest is not None:
+            known_digests[state.version] = state.version_digest
+        for version, expected in known_digests.items():
+            if expected is not None:
+                with suppress(ExpiredError, NotFoundError):  # The retention or a restore has removed it.
+                    info = await self.fetch_model_info(version, timeout_s)
+                    check_version_digest(self.directory, version, info.digest, expected)
+        changes: dict[str, object] = {"token_digest": self._token_digest}
+        if state.format_version == 1 and not state.acknowledged_sequence:
+            changes["tensors"] = ()  # Release 0.1.0 saved the tensors of an `int8` federation as plain ones.
+        return changes
+
+    def _load_cached_model(self) -> tuple[Model, Schema] | None:
+        """Return None if the cache is missing, corrupt or below the version floor."""
+        try:
+            return parse_current_model(self.directory, self._model_cache.read_body())
+        except FedkinError:
+            return None
+
+    async def _fetch_schema(self) -> Schema:
+        """Download and save the initial parameters, which an encoded payload is relative to."""
+        request = Request("GET", f"{self.path}/initial-model")
+        model, schema = await self.transport.send(
+            request, lambda response: parse_any_version(self.directory, response.body)
+        )
+        await self.directory.save_schema(schema, version_0_digest=model.digest)
+        return schema

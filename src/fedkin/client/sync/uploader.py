@@ -1,0 +1,265 @@
+"""Applies each upload at most once, and reports what is known about its outcome."""
+
+import dataclasses
+import logging
+from collections.abc import Callable
+from typing import TypeAlias
+
+from msgspec.structs import replace
+
+from fedkin.client.http.transport import Request, Response, decode_json
+from fedkin.client.model import Model
+from fedkin.client.schemas import get_schema
+from fedkin.client.sync.own_rows import OwnRows
+from fedkin.client.sync.reader import ClusterReader, ReceivedModel
+from fedkin.client.sync.state import UploadEntry
+from fedkin.client.sync.verification import check_receipt, parse_current_model
+from fedkin.protocol.errors import (
+    ExpiredError,
+    FedkinError,
+    InvalidUploadError,
+    ModelPendingError,
+    OutcomeUnknownError,
+    SequenceConflictError,
+    UnavailableError,
+    UploadRefusedError,
+)
+from fedkin.protocol.messages import Receipt
+from fedkin.protocol.schema import Bytes, Parameters, Schema, compute_digest
+
+StageCallback: TypeAlias = Callable[[int, int], None]
+"""Gets the sequence of an upload before it is sent, and the acknowledged sequence. See `StagedFile`."""
+UploadResult: TypeAlias = tuple[Receipt, Model | None]
+
+MAX_SEQUENCE_CONFLICT_COUNT = 8
+
+_logger = logging.getLogger("fedkin.client")
+
+
+class Uploader:
+    """All methods need the lock of the state directory."""
+
+    def __init__(self, reader: ClusterReader, own_rows: OwnRows) -> None:
+        self._reader, self._own_rows = reader, own_rows
+        self._directory = reader.directory
+
+    async def submit_upload(
+        self, parameters: Parameters, returns_model: bool, stage_files: StageCallback | None
+    ) -> UploadResult:
+        """Retry the undelivered upload of `parameters`, or else start a new one."""
+        try:
+            return await self._deliver_parameters(parameters, returns_model, stage_files)
+        except ModelPendingError:
+            raise
+        except (UnavailableError, OutcomeUnknownError) as error:
+            entry = self._find_earlier_upload(parameters)
+            if entry and (receipt := self._get_known_receipt(entry)):
+                if not returns_model:
+                    return receipt, None
+                raise _create_model_pending_error(receipt, error) from error
+            if isinstance(error, OutcomeUnknownError):
+                raise
+            if entry := entry or self._directory.state.get_pending_upload():
+                raise _create_unknown_outcome_error(entry, error) from error
+            if isinstance(error, UploadRefusedError):
+                raise
+            raise UploadRefusedError(f"the upload was not sent: {error}") from error
+
+    async def complete_pending_upload(self) -> None:
+        """Retry the upload whose outcome an earlier call or process did not learn. Raises if that fails."""
+        if (entry := self._directory.state.get_pending_upload()) is None:
+            return
+        try:
+            if (payload := self._directory.read_pending_payload()) is None:
+                await self._resolve_lost_payload(entry)
+            else:
+                await self._send_until_unused(entry, payload, returns_model=False, is_retry=True)
+        except UnavailableError as error:
+            raise _create_unknown_outcome_error(entry, error) from error
+        except ExpiredError as error:
+            raise OutcomeUnknownError(f"{error}. Call again to continue without it") from error
+
+    async def _deliver_parameters(
+        self, parameters: Parameters, returns_model: bool, stage_files: StageCallback | None
+    ) -> UploadResult:
+        directory, reader = self._directory, self._reader
+        if schema := directory.load_schema():
+            schema.declared.encode(parameters, "", 0)  # Invalid parameters need no cluster to be refused.
+        if not reader.is_reconciled:
+            await reader.reconcile_state()
+        if not directory.state.tensors or self._own_rows.needs_previous_model(parameters):
+            await self._own_rows.restore_rows(await reader.read_model())
+        schema = await reader.load_schema()
+        entry = self._find_earlier_upload(parameters)
+        if entry is None or entry != directory.state.get_pending_upload():
+            await self.complete_pending_upload()
+        state = directory.state
+        sequence = entry.sequence if entry else state.highest_sequence + 1
+        seed = entry.rounding_seed if entry else sequence
+        payload = schema.encode(parameters, state.client_id, seed)
+        digest = compute_digest(payload)
+        if stage_files and (entry is None or entry == state.uploads[-1]):
+            await directory.run_write(lambda: stage_files(sequence, state.acknowledged_sequence))
+        if entry:
+            if digest != entry.digest:  # Format 2 did not record the seed.
+                payload = schema.encode(parameters, state.client_id, seed - 1)
+            return await self._send_until_unused(entry, payload, returns_model, is_retry=True)
+        await self._own_rows.stage_upload(parameters, sequence, digest)
+        parameter_digest = (
+            digest if schema is schema.declared else _compute_parameter_digest(schema, parameters)
+        )
+        entry = await directory.add_pending_upload(payload, digest, parameter_digest, seed)
+        return await self._send_until_unused(entry, payload, returns_model, is_retry=False)
+
+    def _find_earlier_upload(self, parameters: Parameters) -> UploadEntry | None:
+        """Return the upload of `parameters` whose result no caller has received."""
+        state = self._directory.state
+        if not (entries := self._directory.list_undelivered_uploads()) or not state.tensors:
+            return None
+        schema = self._directory.load_schema()
+        parameter_digest = _compute_parameter_digest(schema or get_schema(state.tensors), parameters)
+        for entry in reversed(entries):
+            if entry.parameter_digest == parameter_digest:
+                return entry
+            if entry.parameter_digest is None and schema:
+                for seed in (entry.rounding_seed, entry.rounding_seed - 1):
+                    if compute_digest(schema.encode(parameters, state.client_id, seed)) == entry.digest:
+                        return entry
+        return None
+
+    async def _send_until_unused(
+        self, entry: UploadEntry, payload: Bytes, returns_model: bool, is_retry: bool
+    ) -> UploadResult:
+        """Take a higher sequence only while the upload is certain not to be applied under its own."""
+        client_id = self._directory.state.client_id
+        for _ in range(MAX_SEQUENCE_CONFLICT_COUNT):
+            path = f"{self._reader.path}/uploads/{entry.sequence}{'?return=model' if returns_model else ''}"
+            body = (await self._reader.load_schema()).header, payload
+            request = Request("PUT", path, body, may_be_applied=is_retry, digest=entry.digest)
+            try:
+                return await self._send_request(entry, request, returns_model)
+            except (SequenceConflictError, ExpiredError) as error:
+                self._reader.invalidate_reconciliation()
+                if isinstance(error, ExpiredError) and is_retry:
+                    return await self._resolve_expired_retry(entry, returns_model, error)
+                _logger.warning("%s: %s; retrying with a higher sequence", client_id, error)
+            if not is_retry:
+                await self._remove_upload(entry)
+            await self._reader.reconcile_state()
+            entry = await self._directory.add_pending_upload(
+                payload, entry.digest, entry.parameter_digest, entry.rounding_seed, replaces=entry
+            )
+        await self._remove_upload(entry)
+        raise SequenceConflictError(
+            f"{MAX_SEQUENCE_CONFLICT_COUNT} sequences in a row were already used: another process uploads "
+            f"as client {client_id!r} with another state_directory"
+        )
+
+    async def _send_request(self, entry: UploadEntry, request: Request, returns_model: bool) -> UploadResult:
+        """The upload stays pending exactly as long as its outcome is unknown."""
+
+        def parse_response(response: Response) -> tuple[Receipt, ReceivedModel | None]:
+            if not returns_model:
+                return check_receipt(self._directory, entry, decode_json(response.body, Receipt)), None
+            received = self._parse_model(entry, response)
+            return check_receipt(self._directory, entry, received.model.receipt), received
+
+        try:
+            receipt, received = await self._reader.transport.send(request, parse_response)
+        except ModelPendingError as error:
+            receipt, received = check_receipt(self._directory, entry, error.receipt), None
+        except (SequenceConflictError, ExpiredError):
+            raise
+        except FedkinError as error:
+            if not request.may_be_applied or (isinstance(error, InvalidUploadError) and not entry.round_id):
+                await self._remove_upload(entry)
+            raise
+        return await self._record_receipt(entry, receipt, received, returns_model)
+
+    async def _record_receipt(
+        self, entry: UploadEntry, receipt: Receipt, received: ReceivedModel | None, returns_model: bool
+    ) -> UploadResult:
+        if received is None:
+            await self._directory.update(**self._list_changes(entry, receipt, entry.sequence))
+            if not returns_model:
+                return receipt, None
+            try:  # Without `min_version`, no node answers with a stale model.
+                received = await self._reader.transport.send(
+                    Request("GET", f"{self._reader.path}/model"),
+                    lambda response: self._parse_model(entry, response),
+                )
+            except UnavailableError as error:
+                raise _create_model_pending_error(receipt, error) from error
+        # Another copy of this client may have uploaded a higher sequence.
+        changes = self._list_changes(entry, receipt, received.model.get_upload_sequence())
+        model = await self._reader.save_model(received, **changes)
+        return receipt, dataclasses.replace(model, receipt=receipt)
+
+    def _list_changes(self, entry: UploadEntry, receipt: Receipt, sequence: int) -> dict[str, object]:
+        """Return the fields of the state once `entry` is applied, and the cluster is at `sequence`."""
+        state = self._directory.state
+        return {
+            "pending_digest": None,
+            "highest_sequence": max(state.highest_sequence, sequence),
+            "acknowledged_sequence": max(state.acknowledged_sequence, sequence),
+            "uploads": tuple(
+                replace(other, round_id=receipt.round_id) if other.sequence == entry.sequence else other
+                for other in state.uploads
+            ),
+        }
+
+    async def _remove_upload(self, entry: UploadEntry) -> None:
+        """Forget an upload that will never be applied."""
+        uploads = tuple(other for other in self._directory.state.uploads if other.sequence != entry.sequence)
+        await self._directory.update(pending_digest=None, uploads=uploads)
+
+    async def _resolve_expired_retry(
+        self, entry: UploadEntry, returns_model: bool, error: ExpiredError
+    ) -> UploadResult:
+        if receipt := self._get_known_receipt(entry):
+            return await self._record_receipt(entry, receipt, None, returns_model)
+        await self._directory.update(pending_digest=None)
+        raise ExpiredError(
+            f"upload {entry.sequence} may be applied, but a later upload has superseded it and its receipt "
+            f"has expired, so its parameters are not sent again: {error}"
+        ) from error
+
+    async def _resolve_lost_payload(self, entry: UploadEntry) -> None:
+        """The entry stays, so that a caller who has the parameters can still retry it."""
+        for own in (await self._reader.fetch_model(allows_stale=False)).model.lineage[:1]:
+            if (own.sequence, own.digest) == (entry.sequence, entry.digest):
+                receipt = Receipt(own.client_id, own.sequence, own.round_id, own.digest)
+                await self._record_receipt(entry, receipt, None, returns_model=False)
+                return
+        await self._directory.update(pending_digest=None)
+        raise OutcomeUnknownError(
+            f"upload {entry.sequence} cannot be completed, since its outbox in {self._directory.path} is "
+            "corrupt. Repeat its parameters, or call again to continue without it"
+        )
+
+    def _get_known_receipt(self, entry: UploadEntry) -> Receipt | None:
+        if entry.round_id is None:
+            return None
+        return Receipt(self._directory.state.client_id, entry.sequence, entry.round_id, entry.digest)
+
+    def _parse_model(self, entry: UploadEntry, response: Response) -> ReceivedModel:
+        model, schema = parse_current_model(self._directory, response.body)
+        if model.get_upload_sequence() < entry.sequence:
+            raise UnavailableError(f"model version {model.version} is older than upload {entry.sequence}")
+        return ReceivedModel(model, schema, response.body)
+
+
+def _compute_parameter_digest(schema: Schema, parameters: Parameters) -> str:
+    return compute_digest(schema.declared.pack(parameters))
+
+
+def _create_unknown_outcome_error(entry: UploadEntry, cause: FedkinError) -> OutcomeUnknownError:
+    return OutcomeUnknownError(f"the outcome of upload {entry.sequence} is still unknown: {cause}")
+
+
+def _create_model_pending_error(receipt: Receipt, cause: FedkinError) -> ModelPendingError:
+    return ModelPendingError(
+        f"upload {receipt.sequence} is saved in round {receipt.round_id}, "
+        f"but its model is not ready: {cause}",
+        receipt,
+    )
