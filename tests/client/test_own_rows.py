@@ -3,7 +3,8 @@
 import numpy as np
 import pytest
 
-from fedkin.client.sync.own_rows import find_own_rows
+from fedkin.client.sync.own_rows import find_own_rows, is_embedding
+from tests.client.test_retries import lose_outcome
 
 CLIENT_COUNT = 4
 
@@ -55,3 +56,44 @@ def test_own_rows_are_not_diluted_and_survive_a_restart(single_node, create_fede
     path = federation.directory / f"client-{CLIENT_COUNT - 1}" / "own-rows.bin"
     path.write_bytes(path.read_bytes()[:-4] + bytes(4))
     np.testing.assert_equal(restarted.get_model().parameters, model.cloud_parameters)
+
+
+@pytest.mark.parametrize("interruption", ["restart", "lost_response", "upload"])
+def test_own_rows_are_kept_whichever_call_receives_the_model(single_node, create_federation, interruption):
+    initial = {"embedding": np.zeros((CLIENT_COUNT * 4, 8), np.float32), "dense": np.zeros(400, np.float32)}
+    federation, generator = create_federation(single_node, initial), np.random.default_rng(0)
+    clients = [federation.create_client(client_id) for client_id in "abcd"]
+
+    def train_parameters(index):
+        parameters = clients[index].get_model().parameters
+        parameters["embedding"][index] += (1 - parameters["embedding"][index]) / 2
+        parameters["dense"] += (1 + 2 * generator.standard_normal(400, np.float32) - parameters["dense"]) / 2
+        return parameters
+
+    for index in [*range(CLIENT_COUNT)] * 5:
+        clients[index].sync(train_parameters(index))
+    parameters = train_parameters(0)
+    if interruption == "restart":
+        model = federation.create_client().sync(parameters)
+    else:
+        lose_outcome(federation, parameters) if interruption == "lost_response" else clients[0].upload(
+            parameters
+        )
+        model = clients[0].get_model()
+    assert model.cloud_parameters["embedding"][0, 0] < 0.9 * parameters["embedding"][0, 0]
+    np.testing.assert_array_equal(model.parameters["embedding"][0], parameters["embedding"][0])
+
+
+def test_only_names_of_embeddings_get_own_rows():
+    embedding_names = [
+        "item_embedding.weight",
+        "userEmb",
+        "posemb",
+        "embed_tokens",
+        "h.wte.weight",
+        "EmbLayer",
+    ]
+    other_names = ["member_discount.weight", "ensemble.0", "December", "assembly", "membrane"]
+    assert [
+        name for name in embedding_names + other_names if is_embedding(name, np.zeros((8, 8)))
+    ] == embedding_names

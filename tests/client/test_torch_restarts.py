@@ -4,7 +4,7 @@ import io
 
 import pytest
 
-from fedkin import ConfigurationError, OutcomeUnknownError, UploadRefusedError
+from fedkin import ConfigurationError, InvalidUploadError, OutcomeUnknownError, UploadRefusedError
 from tests.client.torch_modules import (
     Network,
     assert_state,
@@ -17,6 +17,7 @@ from tests.client.torch_modules import (
 
 # isort: split
 from fedkin.client.pytorch import TorchAdapter, export_parameters
+from fedkin.client.pytorch.digests import compute_tensor_digest
 
 
 @pytest.fixture
@@ -191,3 +192,127 @@ def test_module_with_an_adapter_can_be_traced_scripted_and_exported(federation):
     )
     for item in converted:
         torch.testing.assert_close(item(inputs), module(inputs))
+
+
+@pytest.mark.parametrize("is_diverged", [False, True])
+def test_failed_sync_does_not_replace_the_head_of_an_applied_upload(federation, is_diverged):
+    proxy = federation.create_proxy()
+    client = federation.create_client(proxies=[proxy])
+    adapter = train_and_sync(client, module := Network())
+    train_module(module)
+    expected = copy_state(module)
+    client.transport.timeout_s = 2
+    proxy.upload_faults, proxy.refuses_after_fault = ["lose_response"], True
+    with pytest.raises(OutcomeUnknownError):
+        adapter.sync()
+    for parameter in module.parameters():
+        parameter.data += torch.nan if is_diverged else 1
+    with pytest.raises(InvalidUploadError if is_diverged else OutcomeUnknownError):
+        adapter.sync()
+    assert_state(restart(federation), expected)
+
+
+def test_head_with_nan_is_not_saved(federation):
+    adapter = train_and_sync(federation.create_client(), module := Network())
+    expected = copy_state(module)
+    module.head.bias.data.fill_(torch.nan)
+    with pytest.raises(InvalidUploadError, match=r"local tensor 'head\.bias' contains NaN"):
+        adapter.sync()
+    assert_state(restart(federation), expected)
+
+
+def test_checkpoint_of_only_the_head_is_kept(federation):
+    train_and_sync(federation.create_client(), module := Network())
+    expected_body = copy_state(module.body)
+    train_module(module)
+    (resumed := Network()).head.load_state_dict(create_checkpoint(module.head))
+    assert_state(restart(federation, resumed).head, copy_state(module.head))
+    assert_state(resumed.body, expected_body)
+
+
+def test_checkpoint_without_the_buffers_keeps_its_parameters(federation):
+    train_and_sync(federation.create_client(), module := Network())
+    expected = copy_state(module)
+    train_module(module)
+    names = dict(module.named_parameters())
+    checkpoint = {name: item for name, item in create_checkpoint(module).items() if name in names}
+    assert_state(restart(federation, load_checkpoint(checkpoint)), expected | checkpoint)
+
+
+def test_checkpoint_during_a_refused_sync_is_kept(federation):
+    proxy = federation.create_proxy()
+    client = federation.create_client(proxies=[proxy])
+    adapter = train_and_sync(client, module := Network())
+    train_module(module)
+    checkpoints, send_request = [], client.transport.send
+
+    async def save_and_send(*arguments, **options):
+        checkpoints.append(create_checkpoint(module))
+        return await send_request(*arguments, **options)
+
+    client.transport.send, client.transport.timeout_s, proxy.is_refusing = save_and_send, 0.2, True
+    with pytest.raises(UploadRefusedError):
+        adapter.sync()
+    assert_state(restart(federation, load_checkpoint(checkpoints[0])), dict(checkpoints[0]))
+
+
+def test_files_of_format_1_are_restored(federation):
+    train_and_sync(federation.create_client(), module := Network())
+    directory, expected_head = federation.directory / "a", copy_state(module.head)
+    tensors = torch.load(directory / "local-tensors.pt")["tensors"]
+    (directory / "local-tensors.pt").unlink()
+    torch.save(
+        {"format_version": 1, "model_sequence": 0, "tensors": tensors}, directory / "staged-local-tensors.pt"
+    )
+    train_module(module)
+    state = copy_state(module)
+    shared = {name: state[name] for name in sorted(export_parameters(Network(), exclude="head"))}
+    (directory / "checkpoints-1.txt").write_text(f"1 {compute_tensor_digest(shared.values())} 00\n")
+    resumed = restart(federation, load_checkpoint(shared))
+    assert_state(resumed.head, expected_head)
+    assert_state(resumed.body[0], copy_state(module.body[0]))
+
+
+class ConstrainedParameter(nn.Parameter):
+    pass
+
+
+def test_parameter_subclasses_are_restored(single_node, create_federation):
+    def create_module():
+        module = nn.Module()
+        module.shared, module.local = (
+            ConstrainedParameter(torch.randn(4)),
+            ConstrainedParameter(torch.randn(4)),
+        )
+        return module
+
+    federation = create_federation(single_node, export_parameters(create_module(), exclude="local"))
+    TorchAdapter(federation.create_client(), module := create_module()).sync()
+    create_checkpoint(module)
+    assert_state(restart(federation, create_module()), copy_state(module))
+
+
+def test_other_frozen_layer_is_refused(single_node, create_federation):
+    def create_module(seed):
+        torch.manual_seed(seed)
+        return nn.Sequential(nn.Linear(4, 4).requires_grad_(False), nn.Linear(4, 1))
+
+    federation = create_federation(single_node, export_parameters(create_module(0)))
+    train_and_sync(federation.create_client(), module := create_module(0))
+    assert_state(restart(federation, create_module(0)), copy_state(module))
+    with pytest.raises(ConfigurationError, match=r"'0\.weight' was frozen with other values"):
+        restart(federation, create_module(1))
+
+
+def test_float_mask_is_not_replaced_by_its_blend(single_node, create_federation):
+    def create_module():
+        module = nn.Linear(50, 4)
+        module.register_buffer("product_mask", torch.tensor([1.0, 0.5]))
+        return module
+
+    federation = create_federation(single_node, export_parameters(create_module()), weighting_rule="fedaghn")
+    other_adapter = TorchAdapter(federation.create_client("b"), other := create_module())
+    other.product_mask[0] = 0
+    other_adapter.sync()
+    assert TorchAdapter(federation.create_client(), create_module()).sync().parameters["product_mask"][0] < 1
+    assert restart(federation, create_module()).product_mask.tolist() == [1, 0.5]

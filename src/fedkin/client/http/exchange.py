@@ -16,7 +16,6 @@ from fedkin.client.http.race import race_endpoints
 from fedkin.protocol.errors import (
     FederationMovedError,
     FedkinError,
-    InvalidRequestError,
     ModelPendingError,
     OutcomeUnknownError,
     UnavailableError,
@@ -124,9 +123,7 @@ def _parse_error(attempt: Attempt, response: IncomingResponse) -> FedkinError:
         body = msgspec.json.decode(response.body, type=ErrorBody)
     except (msgspec.DecodeError, UnicodeDecodeError):
         # The answer of a load balancer or proxy says nothing about what a node did.
-        is_transient = response.status >= 500 or response.status in (408, 429)
-        error_type = UnavailableError if is_transient else InvalidRequestError
-        return error_type(
+        return UnavailableError(
             f"{endpoint.url} answered HTTP {response.status} without a fedkin error body: "
             f"{bytes(response.body[:200])!r}"
         )
@@ -134,6 +131,8 @@ def _parse_error(attempt: Attempt, response: IncomingResponse) -> FedkinError:
         attempt.may_be_applied = True
         return ModelPendingError(body.message, body.receipt)
     error = create_error(body.code, body.message)
+    if error.code != body.code and "fedkin-node" not in response.headers:  # A gateway's own JSON.
+        return UnavailableError(f"{endpoint.url} answered HTTP {response.status} {body.code!r}: {error}")
     if isinstance(error, FederationMovedError):
         error.location = body.location
     if response.status == 307:

@@ -72,10 +72,13 @@ class Transport:
         """Number of attempts over all requests, including those in progress, without probes."""
         return self._finished_attempt_count + sum(call.attempt_count for call in self._calls)
 
-    def set_endpoints(self, urls: Sequence[str], ca_certificate: str | None) -> None:
-        """Use these endpoints for later requests."""
-        self._endpoints = [create_endpoint(url, ca_certificate) for url in dict.fromkeys(urls)]
-        random.Random(self._seed).shuffle(self._endpoints)
+    def set_endpoints(
+        self, urls: Sequence[str], ca_certificate: str | None, reserve_urls: Sequence[str] = ()
+    ) -> None:
+        """Use these endpoints for later requests, and `reserve_urls` after them."""
+        endpoints = [create_endpoint(url, ca_certificate) for url in dict.fromkeys(urls)]
+        random.Random(self._seed).shuffle(endpoints)
+        self._endpoints = endpoints + [create_endpoint(url, ca_certificate) for url in reserve_urls]
 
     async def send(
         self, request: Request, parse: Callable[[Response], T], *, timeout_s: float | None = None

@@ -12,10 +12,17 @@ from msgspec.structs import replace
 from fedkin.client.credentials import Credentials
 from fedkin.client.http.endpoints import normalize_url, uses_tls
 from fedkin.client.http.threads import submit_work
-from fedkin.client.http.transport import Request, Response, Transport
-from fedkin.protocol.errors import ConfigurationError, FederationMovedError, FedkinError, UnavailableError
+from fedkin.client.http.transport import Request, Response, Transport, decode_json
+from fedkin.protocol.errors import (
+    AuthenticationError,
+    ConfigurationError,
+    FederationMovedError,
+    FedkinError,
+    ModelPendingError,
+    UnavailableError,
+)
 from fedkin.protocol.files import write_atomically
-from fedkin.protocol.messages import MAX_NODE_COUNT, Location
+from fedkin.protocol.messages import MAX_NODE_COUNT, ClientStatus, Location
 from fedkin.protocol.schema import compute_digest
 
 T = TypeVar("T")
@@ -23,6 +30,7 @@ T = TypeVar("T")
 FILE_NAME = "endpoints.json"
 MAX_REDIRECT_COUNT = 8
 _REDIRECT_BACKOFF_S = 0.25
+_PROBE_TIMEOUT_S = 3.0
 
 _logger = logging.getLogger("fedkin.client")
 
@@ -42,8 +50,8 @@ class LearnedEndpoints(msgspec.Struct, frozen=True):
 def merge_endpoints(known: list[str], node_count: int, responder: str, healthy: list[str]) -> list[str]:
     """Return the endpoints to use after `responder` has listed the healthy nodes.
 
-    Nothing is learned through a proxy or load balancer, whose URL is not in the list, or by a client that
-    was given only some of the nodes: its operator has chosen its route.
+    Nothing is learned through a proxy or load balancer, whose URL is not in the list, or from a list of more
+    nodes than the client was given: its operator has chosen its route.
     """
     scheme = responder.partition("//")[0]
     if (
@@ -70,7 +78,9 @@ class FollowingTransport(Transport):
         self, credentials: Credentials, state_directory: Path, *, timeout_s: float, keep_alive: bool
     ) -> None:
         self._file_path = state_directory.absolute() / FILE_NAME
-        self._learned = _load_endpoints(self._file_path, credentials)
+        self._credentials = credentials
+        self._configured = _get_configured_endpoints(credentials)
+        self._learned = _load_endpoints(self._file_path, self._configured)
         super().__init__(
             self._learned.endpoints,
             credentials.token,
@@ -79,6 +89,8 @@ class FollowingTransport(Transport):
             timeout_s=timeout_s,
             keep_alive=keep_alive,
         )
+        if self._learned is not self._configured:
+            self._apply_endpoints(self._learned)
 
     async def send(
         self, request: Request, parse: Callable[[Response], T], *, timeout_s: float | None = None
@@ -97,7 +109,14 @@ class FollowingTransport(Transport):
                 # While a federation moves back, its two clusters briefly name each other.
                 await asyncio.sleep(redirect_count * _REDIRECT_BACKOFF_S)
                 continue
-            except FedkinError:
+            except FedkinError as error:
+                is_unserved = isinstance(error, AuthenticationError) or (
+                    error.is_retryable and not isinstance(error, ModelPendingError)
+                )
+                has_left = learned is self._learned and not self._is_configured_cluster(learned)
+                if is_unserved and has_left and await self._probe_configured_cluster(timeout_s):
+                    await self._use_endpoints(self._configured)
+                    continue
                 # The location may have been mistyped, or the move cancelled. The old cluster knows.
                 if learned is self._learned and learned.fallback:
                     await self._use_endpoints(
@@ -125,8 +144,39 @@ class FollowingTransport(Transport):
             LearnedEndpoints(1, digest, endpoints, len(endpoints), location.ca_certificate, fallback)
         )
 
+    def _is_configured_cluster(self, learned: LearnedEndpoints) -> bool:
+        configured = self._configured
+        has_common_endpoint = not set(learned.endpoints).isdisjoint(configured.endpoints)
+        return learned.ca_certificate == configured.ca_certificate and has_common_endpoint
+
+    async def _probe_configured_cluster(self, timeout_s: float | None) -> bool:
+        """Whether the credentials' endpoints serve the client again, as after a move back that it missed."""
+        credentials = self._credentials
+        transport = Transport(
+            self._configured.endpoints,
+            credentials.token,
+            credentials.ca_certificate,
+            timeout_s=min(timeout_s or self.timeout_s, _PROBE_TIMEOUT_S),
+            keep_alive=False,
+        )
+        request = Request("GET", f"/v1/federations/{credentials.federation}/clients/{credentials.client_id}")
+        try:
+            await transport.send(request, lambda response: decode_json(response.body, ClientStatus))
+        except FedkinError:
+            return False
+        return True
+
+    def _apply_endpoints(self, learned: LearnedEndpoints) -> None:
+        """The credentials' endpoints stay in reserve: a firewall may allow no others."""
+        reserve_urls = [url for url in self._configured.endpoints if url not in learned.endpoints]
+        self.set_endpoints(
+            learned.endpoints,
+            learned.ca_certificate,
+            reserve_urls if self._is_configured_cluster(learned) else (),
+        )
+
     async def _use_endpoints(self, learned: LearnedEndpoints) -> None:
-        self.set_endpoints(learned.endpoints, learned.ca_certificate)
+        self._apply_endpoints(learned)
         self._learned = learned
         try:
             content = msgspec.json.encode(learned)
@@ -137,15 +187,18 @@ class FollowingTransport(Transport):
             _logger.warning("cannot save the new endpoints to %s: %s", self._file_path, error)
 
 
-def _load_endpoints(path: Path, credentials: Credentials) -> LearnedEndpoints:
+def _get_configured_endpoints(credentials: Credentials) -> LearnedEndpoints:
     endpoints, ca_certificate = list(dict.fromkeys(credentials.endpoints)), credentials.ca_certificate
     digest = compute_digest(msgspec.json.encode((sorted(endpoints), ca_certificate)))
     endpoints = list(dict.fromkeys(map(normalize_url, endpoints)))
-    configured = LearnedEndpoints(1, digest, endpoints, len(endpoints), ca_certificate, None)
+    return LearnedEndpoints(1, digest, endpoints, len(endpoints), ca_certificate, None)
+
+
+def _load_endpoints(path: Path, configured: LearnedEndpoints) -> LearnedEndpoints:
     try:
         learned = msgspec.json.decode(path.read_bytes(), type=LearnedEndpoints)
-        if learned.credentials_digest == digest:
-            check_tls_kept(endpoints, learned.endpoints)
+        if learned.credentials_digest == configured.credentials_digest:
+            check_tls_kept(configured.endpoints, learned.endpoints)
             return replace(learned, fallback=configured) if learned.fallback is msgspec.UNSET else learned
     except (FileNotFoundError, NotADirectoryError):
         pass

@@ -20,6 +20,9 @@ from fedkin.protocol.errors import EncodingRequiredError, ExpiredError, FedkinEr
 from fedkin.protocol.messages import ClientStatus, ModelInfo, format_etag
 from fedkin.protocol.schema import Schema, compute_digest
 
+_MIN_RESTORE_JUMP = 2**16
+"""A restore raises every version to a time in milliseconds, so a running client notices it by that."""
+
 
 class ReceivedModel(NamedTuple):
     """A verified model that the state does not record yet."""
@@ -110,6 +113,8 @@ class ClusterReader:
     async def save_model(self, received: ReceivedModel, **changes: object) -> Model:
         """Raise the version floor, together with `changes`, before the caller can change the arrays."""
         model = received.model
+        if (floor := self.directory.state.version) is not None and model.version > floor + _MIN_RESTORE_JUMP:
+            await self.transport.accept_any_node_count()
         if self._is_reconciled:
             changes["token_digest"] = self._token_digest
         if not model.lineage:

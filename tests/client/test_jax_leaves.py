@@ -1,0 +1,58 @@
+"""JAX leaves that need more than a blend: running statistics, 64 bits, counters and random keys."""
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+import pytest
+
+from fedkin.client.jax import JaxAdapter, export_parameters
+
+
+def assert_tree(actual, expected):
+    jax.tree.map(lambda *leaves: np.testing.assert_array_equal(*leaves, strict=True), actual, expected)
+
+
+@pytest.mark.parametrize("wrap_leaf", [lambda leaf: leaf, lambda leaf: {"value": leaf}], ids=["pure", "nnx"])
+def test_running_statistics_with_the_names_of_nnx_are_exact_in_int8(
+    single_node, create_federation, wrap_leaf
+):
+    def create_tree(variance):
+        leaves = {"scale": jnp.ones(32), "mean": jnp.full(32, variance), "var": jnp.full(32, variance)}
+        return {"norm": {name: wrap_leaf(leaf) for name, leaf in leaves.items()}}
+
+    federation = create_federation(single_node, export_parameters(create_tree(1.0)), encoding="int8")
+    adapter = JaxAdapter(federation.create_client(), create_tree(1.0))
+    assert_tree(adapter.sync(create_tree(0.0025)), create_tree(0.0025))
+
+
+def test_federation_with_unprefixed_statistics_is_accepted(single_node, create_federation, caplog):
+    tree = {name: np.ones(4, np.float32) for name in ("mean", "var")}
+    adapter = JaxAdapter(create_federation(single_node, tree, encoding="int8").create_client(), tree)
+    assert_tree(adapter.sync(tree), tree)
+    assert "rounds the running statistics ['mean', 'var']" in caplog.text
+
+
+def test_64_bit_leaves_keep_their_values_and_can_be_synced(single_node, create_federation):
+    tree = {"bias": np.full(4, 0.1), "article_numbers": np.array([4006381333931, 5901234123457])}
+    adapter = JaxAdapter(create_federation(single_node, export_parameters(tree)).create_client(), tree)
+    assert_tree(adapter.sync(adapter.get_parameters()), tree)
+    assert_tree(adapter.sync(tree | {"bias": jnp.ones(4)}), tree | {"bias": np.ones(4)})
+
+
+def test_tree_that_is_one_array_is_synced(single_node, create_federation):
+    client = create_federation(single_node, export_parameters(jnp.zeros(4))).create_client()
+    assert_tree(JaxAdapter(client, jnp.zeros(4)).sync(jnp.ones(4)), jnp.ones(4))
+
+
+@pytest.mark.parametrize("has_counter", [False, True])
+def test_counters_and_keys_never_leave_and_survive_a_restart(single_node, create_federation, has_counter):
+    def create_tree(count):
+        return {"kernel": jnp.ones(4), "sample_count": jnp.int32(count), "rng": jax.random.key(count)}
+
+    initial = export_parameters(create_tree(0)) | ({"sample_count": np.int32(0)} if has_counter else {})
+    federation = create_federation(single_node, initial)
+    synced = JaxAdapter(federation.create_client(), create_tree(0)).sync(create_tree(48213))
+    np.testing.assert_equal(federation.get_upload(1), initial)
+    assert initial.keys() <= {"kernel", "sample_count"}
+    for tree in (synced, JaxAdapter(federation.create_client(), create_tree(0)).get_parameters()):
+        assert tree["sample_count"] == 48213 and tree["rng"] == jax.random.key(48213)
