@@ -3,6 +3,7 @@
 import dataclasses
 import os
 from collections.abc import Mapping
+from concurrent.futures import Future
 from pathlib import Path
 from typing import Self
 
@@ -16,7 +17,7 @@ from fedkin.client.parameters import convert_to_arrays
 from fedkin.client.sync.following import FollowingTransport
 from fedkin.client.sync.own_rows import OwnRows
 from fedkin.client.sync.reader import ClusterReader
-from fedkin.client.sync.state import StateDirectory
+from fedkin.client.sync.state import StateDirectory, track_delivery
 from fedkin.client.sync.uploader import StageCallback, Uploader
 from fedkin.protocol.errors import OutcomeUnknownError, UnavailableError
 from fedkin.protocol.messages import ClientStatus, LineageEntry, Receipt
@@ -77,20 +78,23 @@ class AsyncClient:
 
     async def sync(self, parameters: Mapping[str, ArrayLike]) -> Model:
         """Upload `parameters` and return the model blended from them and their neighbors."""
-        receipt, model = await self.submit_upload(parameters, returns_model=True)
-        assert model is not None
-        self.directory.set_delivered(receipt)
+        with track_delivery() as delivery:
+            receipt, model = await self.submit_upload(parameters, delivery, returns_model=True)
+            assert model is not None
+            self.directory.set_delivered(receipt)
         return model
 
     async def upload(self, parameters: Mapping[str, ArrayLike]) -> Receipt:
         """Upload `parameters` and return the durable acknowledgement."""
-        receipt, _ = await self.submit_upload(parameters, returns_model=False)
-        self.directory.set_delivered(receipt)
+        with track_delivery() as delivery:
+            receipt, _ = await self.submit_upload(parameters, delivery, returns_model=False)
+            self.directory.set_delivered(receipt)
         return receipt
 
     async def submit_upload(
         self,
         parameters: Mapping[str, ArrayLike],
+        delivery: Future[None],
         returns_model: bool,
         stage_files: StageCallback | None = None,
     ) -> tuple[Receipt, Model | None]:
@@ -100,6 +104,7 @@ class AsyncClient:
         try:
             async with self.directory.lock(self._get_lock_timeout_s()):
                 is_locked = True
+                await self.directory.wait_for_delivery(delivery)
                 receipt, model = await self._uploader.submit_upload(arrays, returns_model, stage_files)
                 if model is not None:
                     model = await self._own_rows.restore_rows(model)

@@ -13,6 +13,7 @@ from fedkin.client.credentials import Credentials, load_credentials
 from fedkin.client.http.event_loop import get_background_loop, run_blocking
 from fedkin.client.http.transport import DEFAULT_TIMEOUT_S
 from fedkin.client.model import Model
+from fedkin.client.sync.state import track_delivery
 from fedkin.client.sync.uploader import StageCallback
 from fedkin.protocol.messages import ClientStatus, LineageEntry, Receipt
 
@@ -60,14 +61,16 @@ class Client:
         stage_files: StageCallback | None = None,
     ) -> T:
         """`sync` for adapters. Until `apply_model` has returned, equal parameters are a retry."""
-        receipt, model = run_blocking(self._client.submit_upload(parameters, True, stage_files))
-        assert model is not None
-        return self._deliver_result(receipt, apply_model(model))
+
+        def get_result(receipt: Receipt, model: Model | None) -> T:
+            assert model is not None
+            return apply_model(model)
+
+        return self._run_upload(parameters, True, get_result, stage_files)
 
     def upload(self, parameters: Mapping[str, ArrayLike]) -> Receipt:
         """Upload `parameters` and return the durable acknowledgement."""
-        receipt, _ = run_blocking(self._client.submit_upload(parameters, False))
-        return self._deliver_result(receipt, receipt)
+        return self._run_upload(parameters, False, lambda receipt, _: receipt)
 
     def get_lineage(self, version: int) -> list[LineageEntry]:
         """Return the inputs of one version of this client's model."""
@@ -90,13 +93,25 @@ class Client:
     def __exit__(self, *exception_info: object) -> None:
         self.close()
 
-    def _deliver_result(self, receipt: Receipt, result: T) -> T:
-        """Runs on the caller's thread, where a signal handler's exception can take the result's place."""
+    def _run_upload(
+        self,
+        parameters: Mapping[str, ArrayLike],
+        returns_model: bool,
+        get_result: Callable[[Receipt, Model | None], T],
+        stage_files: StageCallback | None = None,
+    ) -> T:
+        """Record the delivery on the caller's thread, where a signal handler may raise at any point."""
+        receipt = None
         try:
-            self.directory.set_delivered(receipt)
+            with track_delivery() as delivery:
+                upload = self._client.submit_upload(parameters, delivery, returns_model, stage_files)
+                receipt, model = run_blocking(upload)
+                result = get_result(receipt, model)
+                self.directory.set_delivered(receipt)
             return result
         except BaseException:
-            self.directory.set_delivered(receipt, False)
+            if receipt is not None:
+                self.directory.set_delivered(receipt, False)
             raise
 
 

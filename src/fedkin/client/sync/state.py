@@ -24,6 +24,7 @@ FORMAT_VERSION: Final = 3
 OUTBOX_NAME = "outbox.bin"
 STAMP_NAME = "state.stamp"
 MAX_UNDELIVERED_UPLOAD_COUNT = 64
+DELIVERY_TIMEOUT_S = 5.0
 STATE_PADDING_BYTES = 1024
 
 
@@ -75,6 +76,16 @@ class ClientState(msgspec.Struct, frozen=True, kw_only=True):
 
     def get_pending_upload(self) -> UploadEntry | None:
         return self.uploads[-1] if self.pending_digest is not None else None
+
+
+@contextmanager
+def track_delivery() -> Iterator[Future[None]]:
+    """Enclose a call from its start until it has recorded the delivery of its result, or has failed."""
+    delivery: Future[None] = Future()
+    try:
+        yield delivery
+    finally:
+        delivery.set_result(None)
 
 
 class StateDirectory:
@@ -154,6 +165,16 @@ class StateDirectory:
             for path in set(self.path.glob("delivered-*")) - kept_paths:
                 path.unlink()
         return entry
+
+    async def wait_for_delivery(self, delivery: Future[None]) -> None:
+        """Let the previous call return its result, and make the next wait for `delivery` in turn.
+
+        Otherwise a concurrent call with equal parameters would be a retry. The wait is bounded, since this
+        call may come from a signal handler that has interrupted the previous one.
+        """
+        with suppress(UnavailableError):
+            file_lock = await self._acquire_file_lock(DELIVERY_TIMEOUT_S, "delivery.lock")
+            delivery.add_done_callback(lambda _: file_lock.close())
 
     def list_undelivered_uploads(self) -> list[UploadEntry]:
         return [entry for entry in self.state.uploads if not os.path.exists(self._get_marker_path(entry))]
@@ -238,11 +259,11 @@ class StateDirectory:
         ):
             file.write(self._compute_stamp())
 
-    async def _acquire_file_lock(self, timeout_s: float) -> FileLock:
+    async def _acquire_file_lock(self, timeout_s: float, file_name: str = "lock") -> FileLock:
         deadline = time.monotonic() + timeout_s
         with self.translate_os_errors():
             create_directory(self.path, 0o700)
-            while not (file_lock := FileLock.try_acquire(self.path / "lock")):
+            while not (file_lock := FileLock.try_acquire(self.path / file_name)):
                 if time.monotonic() > deadline:
                     raise UnavailableError(
                         f"state_directory {self.path} was locked by another client for {timeout_s:g} s"
