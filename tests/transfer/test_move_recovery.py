@@ -129,7 +129,11 @@ def test_one_cluster_takes_over_when_the_other_is_lost_after_the_hand_over(survi
         assert "'suspend' it" in run_command(first, "federation", "resume", name, exit_code=1)
         run_command(first, "federation", "suspend", name, input_text="no\n", exit_code=1)
         assert f"Suspended {name}" in run_command(first, "federation", "suspend", name, "--confirm", name)
-        run_command(first, "federation", "resume", name, "--confirm", name)
+        arguments = ["federation", "resume", name, "--confirm", name]
+        if survivor == "source":  # It cannot know whether the destination is lost, or what that has changed.
+            assert "must not serve it any more" in run_command(first, *arguments, exit_code=1)
+            arguments.append("--trust-credentials")
+        run_command(first, *arguments)
     assert [each.sequence for each in first.admin.list_clients(name)] == [2, 2, 2]
     assert sync_client(first.create_client(name, "new"), 10).version > 10**12
     get_status(first)

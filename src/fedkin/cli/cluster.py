@@ -212,11 +212,9 @@ def show_status(admin: AdminClient, as_json: bool) -> None:
 
 
 def _report_rollbacks(admin: AdminClient) -> bool:
-    """Compare each federation with the change log, if there is one. Return whether one is older."""
+    """Compare each federation with the change log, and update that. Return whether one is older."""
     is_rolled_back = False
-    for federation in (
-        admin.list_federations() if admin.change_log_path and admin.change_log_path.exists() else ()
-    ):
+    for federation in admin.list_federations():
         try:
             admin.changes.check_federation(federation.name)
         except RolledBackError as error:

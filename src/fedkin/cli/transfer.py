@@ -38,7 +38,7 @@ _confirm_option = click.option("--confirm", metavar="NAME", help="The name again
 @click.argument("file", type=FILE_PATH)
 @pass_admin_client
 def write_backup(admin: AdminClient, name: str, file: Path) -> None:
-    """Write a consistent copy of a running federation to FILE. Only an older backup is replaced."""
+    """Write a consistent copy of a running federation to FILE. No upload of an older backup is lost."""
     summary = back_up_federation(admin, name, file, _print_progress)
     click.echo(f"Wrote {file} ({file.stat().st_size:,} bytes): {_describe_summary(name, summary)}")
 
@@ -93,7 +93,11 @@ def suspend_federation(admin: AdminClient, name: str, confirm: str | None) -> No
     multiple=True,
     help="Another admin file's change log, or a later backup. Repeatable.",
 )
-@click.option("--trust-credentials", is_flag=True, help="Resume it although a change log is missing.")
+@click.option(
+    "--trust-credentials",
+    is_flag=True,
+    help="Resume it although a change log is missing or disputed, or a move's destination may serve.",
+)
 @click.option("--undelete", is_flag=True, help="Resume it although it was deleted after the backup.")
 @pass_admin_client
 def resume_federation(
@@ -172,7 +176,7 @@ def run_move(
     """
     with AdminClient.from_file(destination_file) as destination:
         if cancels:
-            phase = cancel_move(admin, destination, name).phase
+            phase = status.phase if (status := cancel_move(admin, destination, name)) else "deleted"
             advice = f": run 'fedkin federation resume {name}'" if phase == "suspended" else ""
             click.echo(f"Cancelled the move. Federation {name} is {phase} in the source{advice}")
             return
@@ -244,10 +248,8 @@ def _print_missing_data(admin: AdminClient, name: str) -> MissingChanges:
         click.echo(f"The setting {key} was changed to {value}. Repeat that yourself.")
     if missing.is_deleted:
         click.echo("The federation was DELETED after the backup.")
-    last = admin.changes.read_log(name, admin.get_phase(name)).find_last_event()
-    known_time_s = max(report.time_s, last.time_s if last else 0)
     click.echo(
-        f"Changes after {format_time(known_time_s)} by HTTP or with another admin file are unknown: "
+        f"Changes after {format_time(missing.known_time_s)} by HTTP or with another admin file are unknown: "
         f"repeat them. {sum(gap.has_credential for gap in report.clients):,} tokens are valid."
     )
     return missing

@@ -13,7 +13,7 @@ import numpy as np
 from fedkin.protocol.errors import InvalidRequestError
 from fedkin.protocol.messages import FederationSettings, Location, Phase
 from fedkin.protocol.schema import TensorSpec
-from fedkin.protocol.transfer import ChangeLogInfo, ExportCursor, ExportSummary
+from fedkin.protocol.transfer import Branch, ChangeLogInfo, ExportCursor, ExportSummary
 
 FORMAT_VERSION = 4
 """Each version adds record types and trailing fields, so an older entry decodes unchanged. A rule that
@@ -21,6 +21,10 @@ changes with a version still applies an older entry as its release did."""
 ATTEMPT_ID_DTYPE = np.dtype([("start_position", ">u8"), ("nonce", "u8")])
 _NONCES = random.Random()
 """Seeded by the system. A nonce is no secret, and `os.urandom` would release the GIL for each."""
+
+
+HistoryKey: TypeAlias = tuple[int, int]
+"""See `Lifecycle.history_key`. A record that has one is rejected in any other history."""
 
 
 class _Record(msgspec.Struct, frozen=True, array_like=True, tag=True):
@@ -93,6 +97,7 @@ class FederationRecord(_Record, frozen=True):
     """Set if the federation is created for an import."""
     origin_id: str = ""
     time_ms: int = 0
+    branches: list[Branch] = []
 
 
 class DeletionRecord(_Record, frozen=True):
@@ -101,12 +106,14 @@ class DeletionRecord(_Record, frozen=True):
     federation: str
     expected_import_position: int = 0
     expected_phase: Phase | None = None
+    history: HistoryKey | None = None
 
 
 class SettingsRecord(_Record, frozen=True):
     federation: str
     expected_generation: int
     settings: FederationSettings
+    history: HistoryKey | None = None
 
 
 class CredentialChange(msgspec.Struct, frozen=True, array_like=True):
@@ -129,6 +136,7 @@ class CredentialRecord(_Record, frozen=True):
     """Unix time on the coordinator. See `Lifecycle.credential_time_ms`."""
     counter_floor: int = 0
     """Set if the federation was ever restored: a new client may have existed after the backup."""
+    history: HistoryKey | None = None
 
 
 class ErasureRecord(_Record, frozen=True):
@@ -142,6 +150,7 @@ class ErasureRecord(_Record, frozen=True):
     time_ms: int = 0
     is_repeated: bool = False
     """Whether a restore repeats the erasure, which then keeps `time_ms`."""
+    history: HistoryKey | None = None
 
 
 class PhaseRecord(_Record, frozen=True):
@@ -152,6 +161,9 @@ class PhaseRecord(_Record, frozen=True):
     counter_floor: int
     """For a restore: a number above every version and sequence that a client can have."""
     is_pending: bool = False
+    history: HistoryKey | None = None
+    branches: list[Branch] = []
+    """For the end of an import: those of the federation from then on."""
 
 
 class ChangeLogRecord(_Record, frozen=True):
@@ -159,6 +171,7 @@ class ChangeLogRecord(_Record, frozen=True):
 
     federation: str
     change_log: ChangeLogInfo
+    history: HistoryKey | None = None
 
 
 class BackupRecord(_Record, frozen=True):
@@ -181,6 +194,7 @@ class ImportUploadsRecord(_Record, frozen=True):
     federation: str
     after_source_upload_id: int
     uploads: list[ImportedUpload]
+    history: HistoryKey | None = None
 
 
 class ImportRowsRecord(_Record, frozen=True):
@@ -189,6 +203,7 @@ class ImportRowsRecord(_Record, frozen=True):
     federation: str
     models: list[bytes]
     clients: list[bytes]
+    history: HistoryKey | None = None
 
 
 class ImportPageRecord(_Record, frozen=True):
@@ -198,6 +213,7 @@ class ImportPageRecord(_Record, frozen=True):
     summary: ExportSummary
     next_cursor: ExportCursor
     is_complete: bool
+    history: HistoryKey | None = None
 
 
 class CopiedDiskRecord(_Record, frozen=True):

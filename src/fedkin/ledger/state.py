@@ -5,11 +5,11 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from fedkin.ledger.records import Blend, get_start_position
+from fedkin.ledger.records import Blend, HistoryKey, get_start_position
 from fedkin.protocol.admin import CredentialState
 from fedkin.protocol.messages import ClientStatus, FederationSettings, Location, Phase, Receipt
 from fedkin.protocol.schema import TensorSpec
-from fedkin.protocol.transfer import ChangeLogInfo, ExportCursor, ExportSummary
+from fedkin.protocol.transfer import Branch, ChangeLogInfo, ExportCursor, ExportSummary, HandOver
 
 
 class Upload(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -160,6 +160,8 @@ class ImportProgress(msgspec.Struct, array_like=True):
     is_complete: bool = False
     lost_upload_ids: list[int] = []
     """The uploads that the source could not read, by their ids here."""
+    is_copied: bool = False
+    """Whether the cluster has started from copies that hold the import, which may have served since."""
 
     def get_upload_id(self, source_upload_id: int) -> int:
         """Return the id here. For an upload that is not imported, it is 0 or no id of this federation."""
@@ -191,6 +193,18 @@ class Lifecycle(msgspec.Struct, array_like=True):
     backup_time_s: float = 0.0
     history_start_ms: int = 0
     """Unix time of the creation, the import or the last restore in place. It is 0 before release 0.3.0."""
+    branches: list[Branch] = []
+    """See `PhaseStatus`. It is empty unless release 0.4.0 or later imported the federation."""
+    hand_over: HandOver | None = None
+    counter_floor: int = 0
+    """The highest floor of any restore."""
+    overriding_client_ids: list[str] = []
+    """The clients that were rotated, revoked or erased during the present suspension."""
+
+    @property
+    def history_key(self) -> HistoryKey:
+        """It changes with each import and each restore in place, after which generations can repeat."""
+        return self.import_position, self.history_start_ms
 
 
 @dataclass

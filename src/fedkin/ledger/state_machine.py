@@ -44,6 +44,8 @@ class StateMachine:
         self.state.cluster.position = position
         try:
             check_record(self.state, record)
+            if lifecycle.has_other_history(self.state, record):
+                return Outcome(Verdict.PREDECESSOR_CHANGED)
             return self._apply_rule(record, format_version)
         except VALIDATION_ERRORS as error:
             _logger.error("record_rejected", position=position, type=type(record).__name__, cause=str(error))
@@ -73,9 +75,9 @@ class StateMachine:
             case ErasureRecord():
                 return erasure.apply_erasure(state, changes, record)
             case PhaseRecord():
-                return lifecycle.apply_phase(state, changes, record)
+                return lifecycle.apply_phase(state, changes, record, format_version)
             case CopiedDiskRecord():
-                return Outcome(lifecycle.apply_copied_disk(state, changes, record))
+                return Outcome(lifecycle.apply_copied_disk(state, changes, record, format_version))
             case ImportUploadsRecord():
                 return Outcome(imports.apply_uploads(state, changes, record))
             case ImportRowsRecord():
@@ -83,6 +85,6 @@ class StateMachine:
             case ImportPageRecord():
                 return Outcome(imports.apply_page(state, changes, record))
             case ChangeLogRecord():
-                return Outcome(federations.apply_change_log(state, changes, record))
+                return Outcome(federations.apply_change_log(state, changes, record, format_version))
             case BackupRecord():
                 return Outcome(federations.apply_backup(state, changes, record))

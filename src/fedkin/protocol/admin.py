@@ -13,11 +13,13 @@ MAX_CLIENT_PAGE_SIZE = 2000
 TokenHash = Annotated[str, Meta(pattern="^[0-9a-f]{64}$", max_length=64)]
 
 
-class CredentialsUpdate(Struct, frozen=True, forbid_unknown_fields=True):
+class CredentialsUpdate(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """Maps each client_id to the hexadecimal SHA-256 of its token."""
 
     token_hashes: Annotated[dict[str, TokenHash], Meta(min_length=1, max_length=MAX_CREDENTIAL_COUNT)]
     replace: bool = False
+    expected_generations: Annotated[dict[str, Counter], Meta(max_length=MAX_CREDENTIAL_COUNT)] = {}
+    """For `replace`: each client's `credential_generation` as the sender read it, or 0 for a new client."""
 
 
 class CredentialState(Struct, frozen=True, array_like=True):
@@ -33,6 +35,12 @@ class CredentialState(Struct, frozen=True, array_like=True):
         """Return the later credential, with the later erasure."""
         later = max(self, other, key=lambda state: (state.time_ms, state.generation))
         return replace(later, erased_time_ms=max(self.erased_time_ms, other.erased_time_ms))
+
+    def add_logged_state(self, logged: "CredentialState", is_overriding: bool) -> "CredentialState":
+        """Return the state after a restore. One that `is_overriding` follows `logged`, whatever its time."""
+        if is_overriding and logged.token_hash != self.token_hash:
+            return replace(self, time_ms=max(self.time_ms, logged.time_ms + 1)).merge(logged)
+        return logged.merge(self)
 
 
 class LoggedChanges(Struct, frozen=True, forbid_unknown_fields=True):
@@ -55,6 +63,10 @@ class ClientSummary(Struct, frozen=True):
     erased_time_ms: int = 0
     has_followed: bool = True
     """False if the federation was moved or restored here, and the client has not uploaded since."""
+    erased_sequence: int = 0
+    """The uploads up to this sequence are erased."""
+    is_overriding: bool = False
+    """Whether it was rotated, revoked or erased during the present suspension."""
 
     def get_credential(self) -> CredentialState:
         return CredentialState(

@@ -23,10 +23,11 @@ MAX_COUNTER = 2**62
 
 Counter: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_COUNTER)]
 UnixTime: TypeAlias = Annotated[float, Meta(ge=0, le=1e11)]
+TargetPhase: TypeAlias = Literal["active", "paused", "moved", "suspended"]
 
 
 class ChangeLogInfo(Struct, frozen=True):
-    """An administrator's change log, as the cluster knows it."""
+    """An administrator's change log, as the cluster knows it. An empty `path` stands for unlisted logs."""
 
     host: Annotated[str, Meta(max_length=256)]
     path: Annotated[str, Meta(max_length=4096)]
@@ -38,6 +39,21 @@ class ChangeLogInfo(Struct, frozen=True):
         return self.host, self.path
 
 
+class Branch(Struct, frozen=True, array_like=True):
+    """A copy of a federation that is changed independently. Each restore starts one, and a move keeps it."""
+
+    branch_id: Annotated[str, Meta(max_length=128)]
+    is_replacement: bool
+    """Whether it began in the cluster of its backup, or in one that was created to replace another."""
+
+
+class HandOver(Struct, frozen=True, array_like=True):
+    cluster_id: str
+    """Of the destination."""
+    round_id: int
+    """The destination's rounds exceed it."""
+
+
 class ExportDefinition(Struct, frozen=True):
     format_version: Literal[1]
     source_id: str
@@ -47,6 +63,7 @@ class ExportDefinition(Struct, frozen=True):
     initial_payload: bytes
     settings: FederationSettings
     origin_id: Annotated[str, Meta(max_length=64)] = ""
+    branches: list[Branch] = []
 
 
 class ExportCursor(Struct, frozen=True):
@@ -79,6 +96,8 @@ class ExportSummary(Struct, frozen=True):
     change_logs: Annotated[list[ChangeLogInfo], Meta(max_length=64)] = []
     backup_time_s: UnixTime = 0.0
     """Of the previous backup."""
+    counter_floor: Counter = 0
+    """Of the last restore."""
 
 
 class PageRows(Struct, frozen=True):
@@ -118,6 +137,8 @@ class ImportStatus(Struct, frozen=True):
     source_id: str
     last_upload_id: int
     cursor: ExportCursor
+    history_id: str = ""
+    """Of this import, which each further request names. It is empty before release 0.4.0."""
 
 
 class PhaseStatus(Struct, frozen=True):
@@ -140,15 +161,47 @@ class PhaseStatus(Struct, frozen=True):
     """Of the last credential change."""
     change_logs: list[ChangeLogInfo] = []
     settings: FederationSettings | None = None
+    settings_generation: int = 0
+    """0 from a node before release 0.4.0, which takes no preconditions."""
+    branches: list[Branch] = []
+    """The federation's own branch is the last, after those from which it was restored."""
+    hand_over: HandOver | None = None
+    """Set from a hand-over until the federation serves here again."""
+    counter_floor: int = 0
+    """Of the last restore."""
+
+    @property
+    def has_preconditions(self) -> bool:
+        return self.settings_generation > 0
+
+    def create_change(
+        self, phase: TargetPhase, location: Location | None = None, *, is_pending: bool = False
+    ) -> "PhaseChange":
+        """Return a change that applies only to this state."""
+        history_id = self.history_id if self.has_preconditions else ""
+        return PhaseChange(self.generation, phase, location, is_pending, history_id)
 
 
 class PhaseChange(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     expected_generation: Counter
-    phase: Literal["active", "paused", "moved", "suspended"]
+    phase: TargetPhase
     location: Location | None = None
     """Required for `moved`."""
     is_pending: bool = False
+    history_id: str = ""
+    """The expected history. Generations start again in each."""
+    min_counter_floor: Annotated[int, Meta(ge=0, le=MAX_COUNTER // 2)] = 0
+    """For the end of a suspension: all versions become at least this."""
 
 
 class BackupNotice(Struct, frozen=True, forbid_unknown_fields=True):
     time_s: UnixTime
+
+
+def get_cluster_id(history_id: str) -> str:
+    return history_id.partition("-")[0]
+
+
+def is_move_source(source_id: str) -> bool:
+    """A move's `source_id` is a history id. A backup's has one more part."""
+    return source_id.count("-") == 2

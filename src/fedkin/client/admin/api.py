@@ -147,6 +147,11 @@ class AdminApi:
             if len(page) < MAX_CLIENT_PAGE_SIZE:
                 return clients
 
+    def find_client(self, federation: str, client_id: str) -> ClientSummary | None:
+        validate_name("client_id", client_id)
+        request = Request("GET", f"{get_path(federation)}/clients?client_id={client_id}")
+        return next(iter(self._fetch_message(request, list[ClientSummary])), None)
+
     def get_cluster_status(self) -> ClusterStatus:
         return self._fetch_message(Request("GET", "/v1/cluster"), ClusterStatus)
 
@@ -220,6 +225,12 @@ def get_path(federation: str, client_id: str | None = None) -> str:
         return f"/v1/federations/{federation}"
     validate_name("client_id", client_id)
     return f"/v1/federations/{federation}/clients/{client_id}"
+
+
+def add_query(path: str, **parameters: str | int | None) -> str:
+    """Parameters that are None are left out."""
+    query = urlencode({name: value for name, value in parameters.items() if value is not None})
+    return f"{path}?{query}" if query else path
 
 
 def create_json_request(method: str, path: str, message: object) -> Request:

@@ -1,9 +1,10 @@
 """The change log: what an administrator's commands have seen of a federation. It outlasts the cluster.
 
 The file is beside the admin file and has one JSON object on each line. It holds no token, only hashes. The
-cluster's own times order the credentials, so logs can be merged in any order.
+cluster's own times order the credentials of a branch, so logs can be merged in any order.
 """
 
+import hashlib
 import os
 from collections.abc import Iterable
 from dataclasses import dataclass, field
@@ -11,25 +12,26 @@ from pathlib import Path
 from typing import Literal, TypeAlias
 
 import msgspec
+from msgspec.structs import replace
 
 from fedkin.protocol.admin import CredentialState
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.files import sync_directory
 from fedkin.protocol.messages import FederationSettings
-from fedkin.protocol.transfer import ChangeLogInfo
+from fedkin.protocol.transfer import Branch, ChangeLogInfo, get_cluster_id
 
 SUFFIX = ".changes.jsonl"
 Event: TypeAlias = Literal["state", "restore", "move", "replace", "delete"]
 """`state` was seen while the federation served, and `restore` in a backup. The others end a history."""
 
 
-class Entry(msgspec.Struct, frozen=True, tag_field="format_version", tag=2, omit_defaults=True):
+class Entry(msgspec.Struct, frozen=True, tag_field="format_version", tag=3, omit_defaults=True):
     time_s: float
     federation: str
     origin_id: str
     event: Event
     credentials: dict[str, CredentialState]
-    """By client, those that the log did not have yet."""
+    """By client, those that the log did not have yet for this branch."""
     history_id: str = ""
     round_id: int = 0
     credential_time_ms: int = 0
@@ -37,6 +39,27 @@ class Entry(msgspec.Struct, frozen=True, tag_field="format_version", tag=2, omit
     settings: FederationSettings | None = None
     writer: ChangeLogInfo | None = None
     change_logs: list[ChangeLogInfo] = []
+    """The logs that may have changes which this one lacks."""
+    branches: list[Branch] = []
+    counter_floor: int = 0
+    dismissed_times_ms: dict[str, int] = {}
+    """By the id of another branch, the credential time up to which its changes are not this branch's."""
+
+    @property
+    def cluster_id(self) -> str:
+        return get_cluster_id(self.history_id)
+
+    @property
+    def branch_id(self) -> str:
+        return self.list_branches()[-1].branch_id
+
+    def list_branches(self) -> list[Branch]:
+        """Release 0.3.0 recorded only the cluster."""
+        return self.branches or [Branch(self.cluster_id, False)]
+
+
+class Version2Entry(Entry, frozen=True, tag=2):
+    """An entry of release 0.3.0, which has no branches."""
 
 
 class Version1Entry(msgspec.Struct, frozen=True, tag_field="format_version", tag=1):
@@ -47,9 +70,11 @@ class Version1Entry(msgspec.Struct, frozen=True, tag_field="format_version", tag
     action: Literal["enroll", "set_credentials", "erase", "delete"]
     token_hashes: dict[str, str | None]
     """By client. None is a revocation."""
+    log_id: str = ""
+    """Identifies the log in which it was written, within which the order of the entries holds."""
 
 
-AnyEntry: TypeAlias = Entry | Version1Entry
+AnyEntry: TypeAlias = Entry | Version2Entry | Version1Entry
 _DECODER = msgspec.json.Decoder(AnyEntry)
 
 
@@ -64,16 +89,12 @@ class LogContent:
     def list_current_entries(self) -> list[Entry]:
         return [entry for entry in self.entries if isinstance(entry, Entry)]
 
-    def find_last_event(self) -> Entry | None:
-        events = [entry for entry in self.list_current_entries() if entry.event != "restore"]
-        return max(reversed(events), key=lambda entry: entry.time_s, default=None)
-
-    def merge_credentials(self) -> dict[str, CredentialState]:
-        states: dict[str, CredentialState] = {}
-        for entry in self.list_current_entries():
-            for client_id, state in entry.credentials.items():
-                states[client_id] = states[client_id].merge(state) if client_id in states else state
-        return states
+    def list_branch_entries(self, branches: list[Branch]) -> list[Entry]:
+        """Return those of the last of `branches`, which is empty for a node before release 0.4.0."""
+        entries = self.list_current_entries()
+        return (
+            [entry for entry in entries if entry.branch_id == branches[-1].branch_id] if branches else entries
+        )
 
     def add_content(self, other: "LogContent") -> list[AnyEntry]:
         """Return the entries that were new."""
@@ -82,6 +103,19 @@ class LogContent:
         self.entries += new_entries
         self.damaged_lines |= other.damaged_lines
         return new_entries
+
+
+def find_last_event(entries: Iterable[Entry]) -> Entry | None:
+    events = [entry for entry in entries if entry.event != "restore"]
+    return max(reversed(events), key=lambda entry: entry.time_s, default=None)
+
+
+def merge_credentials(entries: Iterable[Entry]) -> dict[str, CredentialState]:
+    states: dict[str, CredentialState] = {}
+    for entry in entries:
+        for client_id, state in entry.credentials.items():
+            states[client_id] = states[client_id].merge(state) if client_id in states else state
+    return states
 
 
 def get_change_log_path(admin_path: str | os.PathLike[str]) -> Path:
@@ -99,8 +133,11 @@ def append_entries(path: Path, entries: Iterable[AnyEntry]) -> None:
         sync_directory(path.parent)
 
 
-def read_change_log(path: Path, federation: str, origin_id: str) -> LogContent:
-    """A missing file has no entries, which a restore takes as unknown changes."""
+def read_change_log(path: Path, federation: str, origin_id: str | None) -> LogContent:
+    """A missing file has no entries, which a restore takes as unknown changes.
+
+    An `origin_id` of None matches all. Entries of release 0.2.0 have none, so they match by their name.
+    """
     try:
         lines = path.read_bytes().removeprefix(b"\xef\xbb\xbf").splitlines()
     except FileNotFoundError:
@@ -115,7 +152,15 @@ def read_change_log(path: Path, federation: str, origin_id: str) -> LogContent:
             content.damaged_lines[f"line {number} of {path}"] = next_time_s
             continue
         next_time_s = entry.time_s
-        if (entry.federation, entry.origin_id if isinstance(entry, Entry) else "") == (federation, origin_id):
+        if entry.federation == federation and (
+            isinstance(entry, Version1Entry) or origin_id in (None, entry.origin_id)
+        ):
             content.entries.append(entry)
     content.entries.reverse()
+    # The first entry identifies a log and its copies.
+    log_id = ""
+    for index, entry in enumerate(content.entries):
+        if isinstance(entry, Version1Entry) and not entry.log_id:
+            log_id = log_id or hashlib.sha256(msgspec.json.encode(entry)).hexdigest()[:16]
+            content.entries[index] = replace(entry, log_id=log_id)
     return content

@@ -7,7 +7,11 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+import msgspec
+from msgspec.structs import replace
+
 from fedkin.client.admin.api import AdminApi
+from fedkin.client.admin.branches import select_entries
 from fedkin.client.admin.change_log import (
     SUFFIX,
     AnyEntry,
@@ -15,12 +19,16 @@ from fedkin.client.admin.change_log import (
     Event,
     LogContent,
     append_entries,
+    find_last_event,
+    merge_credentials,
     read_change_log,
 )
 from fedkin.client.admin.missing_changes import (
     MissingChanges,
     find_missing_changes,
     find_rollback,
+    get_credential_times,
+    list_changed_ids,
     list_required_logs,
 )
 from fedkin.protocol.admin import ClientSummary
@@ -63,7 +71,9 @@ class ChangeTracker:
         else:
             _logger.warning("the cluster runs a release before 0.3.0, so %s lacks this change", self.path)
 
-    def check_federation(self, name: str, *, registers: bool = False) -> None:
+    def check_federation(
+        self, name: str, *, registers: bool = False, dismissed_times_ms: dict[str, int] | None = None
+    ) -> None:
         """Log all credentials that the log lacks. Raises `RolledBackError` if the cluster lacks some."""
         if not self.path or not (status := self._admin.get_phase(name)).history_id:
             return
@@ -77,29 +87,69 @@ class ChangeTracker:
                 f"Run 'fedkin federation resume {name}'"
             )
         writer = self._register_log(name) if registers else None
-        entry, last = _create_entry(name, "state", log, status, clients, writer), log.find_last_event()
+        own_entries = log.list_branch_entries(status.branches)
+        entry = _create_entry(name, "state", own_entries, status, clients, writer)
+        entry, last = (
+            replace(entry, dismissed_times_ms=dismissed_times_ms or {}),
+            find_last_event(own_entries),
+        )
         is_idle = (
             last
             and entry.time_s < last.time_s + _IDLE_ENTRY_INTERVAL_S
             and (last.event, last.history_id) == ("state", entry.history_id)
             and (last.settings, last.change_logs) == (entry.settings, entry.change_logs)
         )
-        if writer or entry.credentials or not is_idle:
+        if writer or entry.credentials or dismissed_times_ms or not is_idle:
             self._append_entry(entry, status)
 
     @contextmanager
-    def track_end(self, name: str, event: Event) -> Iterator[None]:
-        """Log the final state of a serving federation before the block removes it, and `event` after it."""
-        status = self._admin.find_phase(name) if self.path else None
-        with suppress(RolledBackError):
-            if status:
-                self.check_federation(name)
-        yield
+    def track_end(self, name: str, event: Event, status: PhaseStatus | None) -> Iterator[None]:
+        """Log the final state of a federation before the block removes it, and `event` after it."""
+        if not self.path:
+            yield
+            return
         if status and status.phase in ("active", "paused"):
+            with suppress(RolledBackError):
+                self.check_federation(name)
+                status = replace(status, change_logs=[])  # This log has all their changes now.
+        yield
+        if not status:
+            self._log_interrupted_end(name, event, self.path)
+        elif status.phase == "moved":
+            if status.is_pending and status.history_id:
+                self.log_event(name, "move", status)
+        # An import, or a backup that was never resumed, was not the federation.
+        elif status.phase in ("active", "paused") or status.generation > int(bool(status.source_id)):
             self.log_event(name, event, status)
 
     def log_event(self, name: str, event: Event, status: PhaseStatus) -> None:
-        self._append_entry(_create_entry(name, event, LogContent(), status, [], None), status)
+        self._append_entry(_create_entry(name, event, [], status, [], None), status)
+
+    def log_move_arrival(self, name: str) -> None:
+        """The copies that this cluster had before are not the moved federation, whatever they logged."""
+        status = self._admin.get_phase(name)
+        entries = self.read_log(name, status).list_current_entries()
+        own_ids = {branch.branch_id for branch in status.branches}
+        others = [
+            each for each in entries if each.cluster_id == status.cluster_id and each.branch_id not in own_ids
+        ]
+        self.check_federation(name, registers=True, dismissed_times_ms=get_credential_times(others))
+
+    def has_added_log(self, name: str, cluster_id: str) -> bool:
+        return any(
+            entry.cluster_id == cluster_id
+            for entry in self._added.get(name, LogContent()).list_current_entries()
+        )
+
+    def list_added_changes(self, name: str) -> list[str]:
+        """Return the clients of a serving federation that lack changes which an added log has."""
+        if not (added := self._added.get(name)):
+            return []
+        status = self._admin.get_phase(name)
+        entries = select_entries(self.read_log(name, status), status, 0.0).proven if status.branches else []
+        added_entries = set(map(msgspec.json.encode, added.entries))
+        entries = [entry for entry in entries if msgspec.json.encode(entry) in added_entries]
+        return list_changed_ids(entries, self._admin.list_clients(name))
 
     def read_log(self, name: str, status: PhaseStatus) -> LogContent:
         log = read_change_log(self.path, name, status.origin_id) if self.path else LogContent()
@@ -116,13 +166,14 @@ class ChangeTracker:
 
     def find_missing_changes(self, name: str) -> MissingChanges:
         """Compare a suspended federation with this log, and with the registered ones on this machine."""
-        status, time_s = self._admin.get_phase(name), self._admin.get_restore_report(name).time_s
+        status, report = self._admin.get_phase(name), self._admin.get_restore_report(name)
+        backup = report.time_s, report.round_id
         read_paths = {self.path}
         while True:
             log = self.read_log(name, status)
-            logs = [*status.change_logs, *list_required_logs(log, status, time_s)]
+            logs = [*status.change_logs, *list_required_logs(log, status, *backup)]
             if not (paths := set(_list_local_paths(logs)) - read_paths):
-                return find_missing_changes(log, status, self._admin.list_clients(name), time_s)
+                return find_missing_changes(log, status, self._admin.list_clients(name), *backup)
             for path in sorted(paths):
                 read_paths.add(path)
                 with suppress(ConfigurationError):  # It is then reported as missing.
@@ -138,21 +189,35 @@ class ChangeTracker:
 
     def _log_recent_changes(self, name: str, writer: ChangeLogInfo) -> None:
         status = self._admin.get_phase(name)
-        log = self.read_log(name, status)
-        entries = [entry for entry in log.list_current_entries() if entry.history_id == status.history_id]
+        own_entries = self.read_log(name, status).list_branch_entries(status.branches)
+        entries = [entry for entry in own_entries if entry.history_id == status.history_id]
         min_time_ms = max((entry.credential_time_ms + 1 for entry in entries), default=0)
         clients = self._admin.list_clients(name, min_time_ms=min_time_ms)
         event: Event = "restore" if status.phase == "suspended" else "state"
-        self._append_entry(_create_entry(name, event, log, status, clients, writer), status)
+        self._append_entry(_create_entry(name, event, own_entries, status, clients, writer), status)
+
+    def _log_interrupted_end(self, name: str, event: Event, path: Path) -> None:
+        """An earlier run may have removed the federation, and ended before it logged that."""
+        cluster_id = self._admin.get_cluster_id()
+        entries = read_change_log(path, name, None).list_current_entries()
+        last = find_last_event(entry for entry in entries if entry.cluster_id == cluster_id)
+        if last and last.event == "state":
+            self._append_to_log([replace(last, time_s=time.time(), event=event, credentials={}, writer=None)])
 
     def _append_entry(self, entry: Entry, status: PhaseStatus) -> None:
-        """Also append it to the cluster's other logs on this machine, which may never see it otherwise."""
+        """Also update the cluster's other logs on this machine, which may never see it otherwise.
+
+        They get all entries that they lack, since an entry holds only what its own log did not have.
+        """
         self._append_to_log([entry])
         logs = [each for each in status.change_logs if each.cluster_id == status.cluster_id]
         for path in set(_list_local_paths([each for each in logs if each.host == socket.gethostname()])):
             if self.path and path != self.path:
-                with suppress(OSError):
-                    append_entries(path, [entry])
+                with suppress(OSError, ConfigurationError):
+                    own, other = (
+                        read_change_log(each, entry.federation, entry.origin_id) for each in (self.path, path)
+                    )
+                    append_entries(path, other.add_content(own))
 
     def _append_to_log(self, entries: list[AnyEntry]) -> None:
         """A restore notices a log that is missing, but not one that lacks its last entries."""
@@ -180,13 +245,13 @@ def _list_local_paths(logs: list[ChangeLogInfo]) -> Iterator[Path]:
 def _create_entry(
     name: str,
     event: Event,
-    log: LogContent,
+    known_entries: list[Entry],
     status: PhaseStatus,
     clients: list[ClientSummary],
     writer: ChangeLogInfo | None,
 ) -> Entry:
     """`status` must be read before `clients`."""
-    known = log.merge_credentials()
+    known = merge_credentials(known_entries)
     states = {client.client_id: client.get_credential() for client in clients}
     return Entry(
         time.time(),
@@ -204,4 +269,6 @@ def _create_entry(
         status.settings,
         writer,
         status.change_logs,
+        status.branches,
+        status.counter_floor,
     )

@@ -1,19 +1,20 @@
 """The administrator's client: changes of credentials and settings, which it logs and repeats."""
 
 import os
+import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Self
-from urllib.parse import urlencode
 
 import msgspec
+from msgspec import structs
 
 from fedkin.client.admin.admin_file import load_admin_file
-from fedkin.client.admin.api import DEFAULT_TIMEOUT_S, AdminApi, create_json_request, get_path
+from fedkin.client.admin.api import DEFAULT_TIMEOUT_S, AdminApi, add_query, create_json_request, get_path
 from fedkin.client.admin.change_log import get_change_log_path
 from fedkin.client.admin.change_tracker import ChangeTracker, RolledBackError
-from fedkin.client.admin.missing_changes import MissingChanges
+from fedkin.client.admin.missing_changes import MissingChanges, compute_min_counter_floor
 from fedkin.client.credentials import Credentials
 from fedkin.client.http.transport import Request
 from fedkin.protocol.admin import (
@@ -30,13 +31,16 @@ from fedkin.protocol.messages import (
     FederationSettings,
 )
 from fedkin.protocol.names import generate_token, hash_token
-from fedkin.protocol.transfer import PhaseChange
+from fedkin.protocol.transfer import PhaseStatus
 
 _CONCURRENT_REBUILD_COUNT = 4
 
 
 class AdminClient(AdminApi):
-    """Changes of credentials and settings, and deletions, are logged in `change_log_path`."""
+    """Changes of credentials and settings, and deletions, are logged in `change_log_path`.
+
+    Each change names the state that was read before its first attempt, so a late attempt changes nothing.
+    """
 
     def __init__(
         self,
@@ -80,14 +84,19 @@ class AdminClient(AdminApi):
                 key: value for key, value in msgspec.to_builtins(settings).items() if key != "encoding"
             }
         message = settings if isinstance(settings, FederationSettings) else dict(settings)
-        request = create_json_request("PATCH", f"{get_path(name)}/settings", message)
         with self.changes.track_changes(name):
-            return self._fetch_message(request, FederationInfo)
+            status = self.get_phase(name)
+            path = _add_precondition(f"{get_path(name)}/settings", status, status.settings_generation)
+            return self._fetch_message(create_json_request("PATCH", path, message), FederationInfo)
 
     def delete_federation(self, name: str, *, confirm: str) -> None:
         """Delete a federation and all of its data irreversibly. `confirm` must be `name` again."""
-        with self.changes.track_end(name, "delete"):
-            self._fetch_response(Request("DELETE", f"{get_path(name)}?{urlencode({'confirm': confirm})}"))
+        status = self.find_phase(name)
+        path = add_query(get_path(name), confirm=confirm)
+        if status:
+            path = _add_precondition(get_path(name), status, status.generation, confirm=confirm)
+        with self.changes.track_end(name, "delete", status):
+            self._fetch_response(Request("DELETE", path))
 
     def enroll_clients(self, federation: str, client_ids: Iterable[str]) -> list[Credentials]:
         """Enroll new clients and return their credentials. Only the tokens' hashes leave this process."""
@@ -118,15 +127,17 @@ class AdminClient(AdminApi):
 
     def revoke_client(self, federation: str, client_id: str) -> None:
         with self.changes.track_changes(federation):
-            self._fetch_response(Request("DELETE", f"{get_path(federation, client_id)}/credential"))
+            self._fetch_response(
+                Request("DELETE", self._prepare_client_path(federation, client_id, "credential"))
+            )
 
     def erase_client(self, federation: str, client_id: str, *, confirm: str) -> list[str]:
         """Revoke a client, erase its data irreversibly, and rebuild the current models that used it.
 
         `confirm` must be `client_id` again. Return the ids of the clients whose models were rebuilt.
         """
-        path = f"{get_path(federation, client_id)}/data?{urlencode({'confirm': confirm})}"
         with self.changes.track_changes(federation):
+            path = self._prepare_client_path(federation, client_id, "data", confirm=confirm)
             dependent_ids = self._fetch_message(Request("DELETE", path), list[str])
         self._rebuild_models(federation, dependent_ids)
         return dependent_ids
@@ -139,14 +150,16 @@ class AdminClient(AdminApi):
         """Treat the federation's state in this cluster as a restored backup, whatever its phase."""
         status = self.get_phase(name)
         if status.phase == "paused":
-            status = self.change_phase(name, PhaseChange(status.generation, "active"))
+            status = self.change_phase(name, status.create_change("active"))
         if status.phase != "suspended":
-            self.change_phase(name, PhaseChange(status.generation, "suspended"))
+            self.change_phase(name, status.create_change("suspended"))
 
     def suspend_if_rolled_back(self, name: str) -> None:
         try:
             self.changes.check_federation(name)
         except RolledBackError:
+            self.suspend_federation(name)
+        if self.get_phase(name).phase == "active" and self.changes.list_added_changes(name):
             self.suspend_federation(name)
 
     def resume_federation(
@@ -165,7 +178,9 @@ class AdminClient(AdminApi):
                 f"federation {name!r} cannot be resumed, because it is {status.phase}: repeat its 'fedkin "
                 "federation move' or 'restore'. If the other cluster of a move is lost, 'suspend' it first"
             )
+        change, missing = status.create_change("active"), MissingChanges()
         if status.phase == "suspended":
+            is_lost = status.hand_over and self.changes.has_added_log(name, status.hand_over.cluster_id)
             missing = self.find_missing_changes(name)
             if missing.is_deleted and not undelete:
                 raise ConflictError(
@@ -177,13 +192,23 @@ class AdminClient(AdminApi):
                     f"{'; '.join(missing.unknown_causes)}. Pass each log with --change-log, or repeat the "
                     "changes yourself and pass --trust-credentials"
                 )
+            if status.hand_over and not (is_lost or missing.is_deleted or trust_credentials):
+                raise ConflictError(
+                    f"federation {name!r} stays suspended, because the destination of its move may "
+                    "still serve it. Once that cluster is stopped for good, pass its log with --change-log"
+                )
             self.changes.save_added_logs(name, status)
-            self._repeat_changes(name, missing)
+            self._repeat_changes(name, status, missing)
+            if status.has_preconditions:
+                log, report = self.changes.read_log(name, status), self.get_restore_report(name)
+                change = structs.replace(
+                    change, min_counter_floor=compute_min_counter_floor(log, report, time.time())
+                )
         if status.phase != "active":
-            self.change_phase(name, PhaseChange(status.generation, "active"))
-            self.changes.check_federation(name, registers=True)
+            self.change_phase(name, change)
+            self.changes.check_federation(name, registers=True, dismissed_times_ms=missing.dismissed_times_ms)
 
-    def _repeat_changes(self, name: str, missing: MissingChanges) -> None:
+    def _repeat_changes(self, name: str, status: PhaseStatus, missing: MissingChanges) -> None:
         """Each erasure has a request of its own, since it reads the history."""
         other_ids = sorted(missing.states.keys() - set(missing.erased_ids))
         groups = [
@@ -191,17 +216,43 @@ class AdminClient(AdminApi):
             for start in range(0, len(other_ids), MAX_CREDENTIAL_COUNT)
         ]
         dependent_ids: list[str] = []
+        path = _add_precondition(f"{get_path(name)}/logged-changes", status)
         for group in [*groups, *([client_id] for client_id in missing.erased_ids), []]:
             changes = LoggedChanges({client_id: missing.states[client_id] for client_id in group})
-            request = create_json_request("POST", f"{get_path(name)}/logged-changes", changes)
-            dependent_ids = self._fetch_message(request, list[str])
+            dependent_ids = self._fetch_message(create_json_request("POST", path, changes), list[str])
         self._rebuild_models(name, dependent_ids)
 
     def _set_token_hashes(self, federation: str, token_hashes: dict[str, str], replace: bool) -> None:
-        items, path = list(token_hashes.items()), f"{get_path(federation)}/credentials"
+        status, items = self.get_phase(federation), list(token_hashes.items())
+        path = _add_precondition(f"{get_path(federation)}/credentials", status)
+        generations = (
+            self._read_generations(federation, list(token_hashes))
+            if replace and status.has_preconditions
+            else {}
+        )
         for start in range(0, len(items), MAX_CREDENTIAL_COUNT):
-            update = CredentialsUpdate(dict(items[start : start + MAX_CREDENTIAL_COUNT]), replace)
-            self._fetch_response(create_json_request("POST", path, update))
+            group = dict(items[start : start + MAX_CREDENTIAL_COUNT])
+            expected = {client_id: generations[client_id] for client_id in group if generations}
+            self._fetch_response(
+                create_json_request("POST", path, CredentialsUpdate(group, replace, expected))
+            )
+
+    def _prepare_client_path(self, federation: str, client_id: str, route: str, **parameters: str) -> str:
+        """Read the client's state, and return a path that names it."""
+        path, status = f"{get_path(federation, client_id)}/{route}", self.get_phase(federation)
+        generation = (
+            self._read_generations(federation, [client_id])[client_id] if status.has_preconditions else None
+        )
+        return _add_precondition(path, status, generation, **parameters)
+
+    def _read_generations(self, federation: str, client_ids: list[str]) -> dict[str, int]:
+        clients = (
+            self.list_clients(federation)
+            if len(client_ids) > 1
+            else [self.find_client(federation, client_ids[0])]
+        )
+        generations = {client.client_id: client.credential_generation for client in clients if client}
+        return {client_id: generations.get(client_id, 0) for client_id in client_ids}
 
     def _rebuild_models(self, federation: str, client_ids: list[str]) -> None:
         def rebuild_model(client_id: str) -> None:
@@ -209,3 +260,11 @@ class AdminClient(AdminApi):
 
         with ThreadPoolExecutor(_CONCURRENT_REBUILD_COUNT) as executor:
             list(executor.map(rebuild_model, client_ids))
+
+
+def _add_precondition(
+    path: str, status: PhaseStatus, generation: int | None = None, **parameters: str
+) -> str:
+    if not status.has_preconditions:
+        return add_query(path, **parameters)
+    return add_query(path, **parameters, history_id=status.history_id, generation=generation)

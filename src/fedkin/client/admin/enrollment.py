@@ -43,6 +43,9 @@ def enroll_into_directory(
     Each file is on disk before its token becomes valid, and a later run registers the files it finds.
     """
     token_hashes = {client.client_id: client.token_hash for client in admin.list_clients(federation)}
+    if admin.get_phase(federation).phase == "suspended":  # Its `resume` will add the logged clients.
+        missing = admin.find_missing_changes(federation)
+        token_hashes |= {**dict.fromkeys(missing.revoked_ids), **missing.token_hashes}
     report = EnrollmentReport()
     unregistered: list[Credentials] = []
     unsaved: list[Credentials] = []

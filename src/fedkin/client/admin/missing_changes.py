@@ -1,15 +1,32 @@
 """Compares change logs with a federation that was restored, or may have been rolled back. All pure."""
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
+from operator import attrgetter
 
 import msgspec
 
-from fedkin.client.admin.change_log import LogContent, Version1Entry
-from fedkin.protocol.admin import ClientSummary, CredentialState
+from fedkin.client.admin.branches import (
+    Selection,
+    get_start_time_ms,
+    is_related,
+    list_rollback_entries,
+    select_entries,
+)
+from fedkin.client.admin.change_log import (
+    Entry,
+    LogContent,
+    Version1Entry,
+    Version2Entry,
+    find_last_event,
+    merge_credentials,
+)
+from fedkin.client.admin.old_changes import CLOCK_TOLERANCE_S, convert_old_entries
+from fedkin.protocol.admin import ClientSummary, CredentialState, RestoreReport
 from fedkin.protocol.transfer import ChangeLogInfo, PhaseStatus
 
-CLOCK_TOLERANCE_S = 300.0
-"""A revocation of release 0.2.0 this long before a backup counts as later: another clock gave its time."""
+_COUNTER_MARGIN = 10**6
+"""The versions that a client is assumed to have received since a restore that no clock has reached yet."""
+_MAX_LISTED_ID_COUNT = 100
 
 
 class MissingChanges(msgspec.Struct):
@@ -20,17 +37,20 @@ class MissingChanges(msgspec.Struct):
     revoked_ids: list[str] = []
     token_hashes: dict[str, str] = {}
     states: dict[str, CredentialState] = {}
-    """The logged state of each client above."""
+    """The logged state of each client above, and of those whose credential only has a later time."""
     settings: dict[str, object] = {}
     """The settings that had other values after the backup. They are reported, and not repeated."""
     unknown_causes: list[str] = []
-    """Why the logs may lack changes themselves."""
+    """Why the logs may lack changes themselves, or have changes that are not this federation's."""
+    known_time_s: float = 0.0
+    """Unix time at which the federation was last seen."""
+    dismissed_times_ms: dict[str, int] = {}
+    """See `Entry`."""
 
 
 def find_rollback(log: LogContent, status: PhaseStatus, clients: Iterable[ClientSummary]) -> str | None:
     """Return the evidence that a serving federation is older than `log`, which must be read before it."""
-    missing = _compare_credentials(log.merge_credentials(), clients)
-    if client_ids := sorted(missing.states):
+    if client_ids := list_changed_ids(list_rollback_entries(log, status), clients):
         return f"it lacks credential changes of {len(client_ids):,} clients, such as {client_ids[0]}"
     entries = [entry for entry in log.list_current_entries() if entry.history_id == status.history_id]
     if any(entry.event in ("delete", "replace") for entry in entries):
@@ -40,91 +60,172 @@ def find_rollback(log: LogContent, status: PhaseStatus, clients: Iterable[Client
     return None
 
 
+def list_changed_ids(entries: list[Entry], clients: Iterable[ClientSummary]) -> list[str]:
+    """Return the clients that `entries` would change."""
+    return _list_ids(_compare_credentials(merge_credentials(entries), clients))
+
+
 def find_missing_changes(
-    log: LogContent, status: PhaseStatus, clients: list[ClientSummary], backup_time_s: float
+    log: LogContent,
+    status: PhaseStatus,
+    clients: list[ClientSummary],
+    backup_time_s: float,
+    backup_round_id: int = 0,
 ) -> MissingChanges:
     """Return what a suspended federation lacks, and why that may be incomplete."""
+    selection = select_entries(log, status, backup_time_s)
+    states, last = merge_credentials(selection.proven), find_last_event(selection.proven)
     old_entries = [entry for entry in log.entries if isinstance(entry, Version1Entry)]
-    states = _convert_old_entries(old_entries, clients, backup_time_s)
-    for client_id, state in log.merge_credentials().items():
-        states[client_id] = state.merge(states.get(client_id, state))
-    missing, last = _compare_credentials(states, clients), log.find_last_event()
-    if last:
-        missing.is_deleted = last.event == "delete"
-    else:
-        deletion_times_s = [entry.time_s for entry in old_entries if entry.action == "delete"]
-        missing.is_deleted = max(deletion_times_s, default=0.0) >= backup_time_s - CLOCK_TOLERANCE_S > 0
+    clients_by_id = {client.client_id: client for client in clients}
+    old = convert_old_entries(old_entries, clients_by_id, states, backup_time_s, last.time_s if last else 0.0)
+    states |= {
+        client_id: state.merge(states.get(client_id, state)) for client_id, state in old.states.items()
+    }
+    missing = _compare_credentials(states, clients)
+    missing.known_time_s = max(backup_time_s, last.time_s if last else 0.0)
+
+    related = find_last_event(entry for entry in selection.unproven if is_related(entry, status))
+    missing.is_deleted = (
+        bool(last and last.event == "delete")
+        or bool(related and related.event == "delete" and related.time_s > missing.known_time_s)
+        or any(
+            entry.action == "delete"
+            and entry.time_s >= (last.time_s if last else backup_time_s - CLOCK_TOLERANCE_S)
+            for entry in old_entries
+        )
+    )
     if last and last.time_s >= backup_time_s and last.settings and status.settings:
         restored = msgspec.to_builtins(status.settings)
         logged = msgspec.to_builtins(last.settings)
         missing.settings = {key: value for key, value in logged.items() if restored.get(key) != value}
-    missing.unknown_causes = _list_unknown_causes(log, status, backup_time_s)
+
+    missing.unknown_causes = _list_unknown_causes(log, status, backup_time_s, backup_round_id)
+    if old.unproven_ids:
+        missing.unknown_causes.append(
+            f"release 0.2.0 logged changes of {_format_ids(old.unproven_ids)} that may precede or follow the "
+            "backup, and that are not repeated"
+        )
+    if client_ids := _list_disputed_ids(selection, states, clients_by_id):
+        missing.unknown_causes.append(
+            f"another copy of the federation, which may be a rehearsal, has changes of "
+            f"{_format_ids(client_ids)} that are not repeated"
+        )
+    missing.dismissed_times_ms = get_credential_times(selection.unproven)
     return missing
 
 
-def list_required_logs(log: LogContent, status: PhaseStatus, backup_time_s: float) -> list[ChangeLogInfo]:
+def get_credential_times(entries: Iterable[Entry]) -> dict[str, int]:
+    """Return the latest credential time of each branch."""
+    return {
+        each.branch_id: each.credential_time_ms
+        for each in sorted(entries, key=attrgetter("credential_time_ms"))
+    }
+
+
+def list_required_logs(
+    log: LogContent, status: PhaseStatus, backup_time_s: float, backup_round_id: int
+) -> list[ChangeLogInfo]:
     """Return the logs that were in use when the federation was last seen."""
-    last = log.find_last_event()
-    if not last or last.time_s < backup_time_s:
+    last = find_last_event(select_entries(log, status, backup_time_s).proven)
+    if not last:
         return status.change_logs
-    return last.change_logs if last.event == "state" else []
+    is_backup_history = (status.source_id or "").startswith(f"{last.history_id}-")
+    if last.round_id < backup_round_id if is_backup_history else last.time_s < backup_time_s:
+        return status.change_logs
+    return [] if isinstance(last, Version2Entry) and last.event != "state" else last.change_logs
 
 
-def _list_unknown_causes(log: LogContent, status: PhaseStatus, backup_time_s: float) -> list[str]:
+def compute_min_counter_floor(log: LogContent, report: RestoreReport, time_s: float) -> int:
+    """Return a number above every version that the backup, the logs or the clock's `time_s` can know of."""
+    entries = log.list_current_entries()
+    time_ms = int(1000 * max(time_s, report.time_s, *(entry.time_s for entry in entries)))
+    counters = [gap.restored_version for gap in report.clients]
+    counters += [max(entry.counter_floor, get_start_time_ms(entry.history_id)) for entry in entries]
+    counter = max(counters, default=0)
+    return time_ms if time_ms > counter else counter + _COUNTER_MARGIN
+
+
+def _list_unknown_causes(
+    log: LogContent, status: PhaseStatus, backup_time_s: float, backup_round_id: int
+) -> list[str]:
     causes = [f"{line} is damaged" for line, time_s in log.damaged_lines.items() if time_s > backup_time_s]
     writers = [entry.writer for entry in log.list_current_entries() if entry.writer]
-    for required in list_required_logs(log, status, backup_time_s):
+    for required in list_required_logs(log, status, backup_time_s, backup_round_id):
         times_ms = [each.time_ms for each in writers if each.get_key() == required.get_key()]
-        if max(times_ms, default=-1) < required.time_ms:
+        if not required.path:
+            causes.append("more change logs were in use than the cluster can list")
+        elif max(times_ms, default=-1) < required.time_ms:
             state = "only an outdated copy" if times_ms else "no copy"
             causes.append(f"there is {state} of the change log {required.path} on host {required.host}")
-    last = log.find_last_event()
-    if last and last.event == "move":
-        causes.append("the federation has moved since, and there is no change log of its destination")
+    proven = select_entries(log, status, backup_time_s).proven
+    last, hand_over = find_last_event(proven), status.hand_over
+    if (last and last.event == "move") or (
+        hand_over
+        and not any(
+            each.cluster_id == hand_over.cluster_id and each.round_id >= hand_over.round_id for each in proven
+        )
+    ):
+        causes.append(
+            "the federation has moved since, and there is no change log of its destination, which must not "
+            "serve it any more"
+        )
     if not (causes or last or any(isinstance(entry, Version1Entry) for entry in log.entries)):
         causes.append("no change log has an entry of this federation")
     return causes
+
+
+def _list_disputed_ids(
+    selection: Selection, states: dict[str, CredentialState], clients: dict[str, ClientSummary]
+) -> list[str]:
+    """Return the clients whose result would differ if the unproven entries counted."""
+    disputed_ids = []
+    for client_id, logged in merge_credentials(selection.unproven).items():
+        client, state = clients.get(client_id), states.get(client_id)
+        if client:
+            state = client.get_credential().add_logged_state(
+                state or client.get_credential(), client.is_overriding
+            )
+        if not state:
+            disputed_ids.append(client_id)
+            continue
+        latest = state.add_logged_state(logged, bool(client and client.is_overriding))
+        if (latest.token_hash, latest.erased_time_ms) != (state.token_hash, state.erased_time_ms):
+            disputed_ids.append(client_id)
+    return disputed_ids
 
 
 def _compare_credentials(
     states: dict[str, CredentialState], clients: Iterable[ClientSummary]
 ) -> MissingChanges:
     missing = MissingChanges()
-    present = {client.client_id: client.get_credential() for client in clients}
+    present = {client.client_id: client for client in clients}
     for client_id, logged in states.items():
-        current = present.get(client_id)
-        latest = logged.merge(current) if current else logged
-        is_erased = latest.erased_time_ms > (current.erased_time_ms if current else 0)
+        client = present.get(client_id)
+        latest = client.get_credential().add_logged_state(logged, client.is_overriding) if client else logged
+        is_erased = latest.erased_time_ms > (client.erased_time_ms if client else 0)
         if is_erased:
             missing.erased_ids.append(client_id)
-        if latest.token_hash:
-            if not current or current.token_hash != latest.token_hash:
+        if not client or client.token_hash != latest.token_hash:
+            if latest.token_hash:
                 missing.token_hashes[client_id] = latest.token_hash
-        elif not current or current.token_hash:
-            missing.revoked_ids.append(client_id)
-        if is_erased or not current or current.token_hash != latest.token_hash:
-            missing.states[client_id] = latest
+            else:
+                missing.revoked_ids.append(client_id)
+        # A later time counts too, so that all further changes follow the logged ones.
+        if (
+            is_erased
+            or not client
+            or (client.token_hash, client.credential_time_ms) != (latest.token_hash, latest.time_ms)
+        ):
+            missing.states[client_id] = logged
     return missing
 
 
-def _convert_old_entries(
-    entries: list[Version1Entry], clients: list[ClientSummary], backup_time_s: float
-) -> dict[str, CredentialState]:
-    """Return the result of the changes that follow the backup, by its own tokens or else by the time."""
-    restored_hashes = {client.client_id: client.token_hash for client in clients}
-    states: dict[str, CredentialState] = {}
-    matched_ids = set()
-    for entry in entries:
-        time_ms = int(1000 * entry.time_s)
-        for client_id, token_hash in entry.token_hashes.items():
-            is_enrolled = client_id in restored_hashes
-            tolerance_s = 0 if token_hash and is_enrolled else CLOCK_TOLERANCE_S
-            if token_hash and token_hash == restored_hashes.get(client_id):
-                matched_ids.add(client_id)
-                states.pop(client_id, None)
-            elif entry.action == "enroll" and is_enrolled:
-                continue
-            elif client_id in matched_ids or entry.time_s > backup_time_s - tolerance_s:
-                state = CredentialState(time_ms, 0, token_hash, time_ms if entry.action == "erase" else 0)
-                states[client_id] = state.merge(states.get(client_id, state))
-    return states
+def _list_ids(missing: MissingChanges) -> list[str]:
+    return sorted({*missing.erased_ids, *missing.revoked_ids, *missing.token_hashes})
+
+
+def _format_ids(client_ids: Collection[str]) -> str:
+    other_count = len(client_ids) - _MAX_LISTED_ID_COUNT
+    return ", ".join(sorted(client_ids)[:_MAX_LISTED_ID_COUNT]) + (
+        f" and {other_count:,} more" * (other_count > 0)
+    )

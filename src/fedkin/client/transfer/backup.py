@@ -27,7 +27,6 @@ from fedkin.protocol.transfer import (
     ExportDefinition,
     ExportSummary,
     PageRows,
-    PhaseChange,
     UploadBatch,
 )
 
@@ -56,8 +55,8 @@ def back_up_federation(
                 yield frame
         checker.check_complete()
         _check_not_moved(admin, name)
-        if kept_path := keep_if_needed(path, checker.lost_receipts):
-            on_progress(f"The previous backup has lost uploads, so it is kept as {kept_path}")
+        if kept_path := keep_if_needed(path, checker.supersedes_upload):
+            on_progress(f"The previous backup has uploads that this one lacks, so it is kept as {kept_path}")
 
     write_backup(path, generate_frames())
     with suppress(NotFoundError):  # Release 0.2.0 has no such route.
@@ -88,12 +87,13 @@ def restore_federation(
     for receipt in checker.lost_receipts:
         on_progress(describe_lost_upload(receipt))
     status, replaced_id = admin.find_phase(name), ""
-    is_same = status is not None and status.source_id == definition.source_id
-    if status and replaces and not (is_same and status.phase in ("importing", "suspended")):
+    # An import has generation 0, and the suspension that ends it 1. From then on the federation can serve.
+    if status and status.source_id == definition.source_id and status.generation <= 1:
+        if status.phase == "suspended":
+            return name
+    elif status and replaces:
         replaced_id = status.history_id
-    elif status and is_same and status.phase != "importing":
-        return name
-    with admin.changes.track_end(name, "replace") if replaced_id else nullcontext():
+    with admin.changes.track_end(name, "replace", status) if replaced_id else nullcontext():
         importer = ImportStream(admin, definition, replaced_id)
 
     def mark_missing_as_lost(frame: Frame) -> Frame:
@@ -104,7 +104,7 @@ def restore_federation(
         return frame
 
     importer.write_frames(map(mark_missing_as_lost, read_backup(path)))
-    admin.change_phase(name, PhaseChange(0, "suspended"))
+    importer.end_import("suspended")
     return name
 
 

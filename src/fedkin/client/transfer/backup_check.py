@@ -4,6 +4,7 @@ import bisect
 from array import array
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import cached_property
 from pathlib import Path
 
 import numpy as np
@@ -19,10 +20,11 @@ from fedkin.ledger.rules.export_checks import (
     list_required_ids,
 )
 from fedkin.ledger.rules.validation import VALIDATION_ERRORS, check_client_indexes
+from fedkin.ledger.sequences import contains_sequence
 from fedkin.ledger.state import Client
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.messages import Receipt
-from fedkin.protocol.transfer import ExportDefinition, ExportSummary, PageRows, UploadBatch
+from fedkin.protocol.transfer import ExportDefinition, ExportedUpload, ExportSummary, PageRows, UploadBatch
 
 
 class BackupChecker:
@@ -37,6 +39,7 @@ class BackupChecker:
         self.missing_ids: set[int] = set()
         """The other uploads that a restore requires, and that have no bytes."""
         self._path = path
+        self._lost_ids: set[int] = set()
         self._clients: dict[str, Client] = {}
         self._page_count = 0
         self._is_complete = self._page_lacks_payloads = False
@@ -86,10 +89,56 @@ class BackupChecker:
                     "'fedkin federation restore --accept-missing' restores the rest"
                 )
 
+    def supersedes_upload(self, upload: ExportedUpload) -> bool:
+        """Whether this backup has the bytes of an older backup's upload, or they have expired or are erased.
+
+        Call it after `check_complete`. A restore or move stores a lost upload like an expired one, so an
+        expiry counts only if the retention explains it.
+        """
+        receipt = upload.receipt
+        if not (client := self._clients.get(receipt.client_id)):
+            return False
+        if receipt.sequence <= client.erased_sequence:
+            return True
+        key = hash((receipt.client_id, receipt.sequence))
+        keys, indexes = self._upload_index
+        if (position := keys.searchsorted(key)) < len(keys) and keys[position] == key:
+            index = indexes[position]
+            if self._receipt_hashes[index] != hash(receipt) or self._upload_ids[index] in self._lost_ids:
+                return False
+            if self._has_payload[index]:
+                return True
+        return (
+            receipt.sequence < client.highest_sequence
+            and contains_sequence(client.used_sequences, receipt.sequence)
+            and upload.received_at_s + self.summary.settings.upload_retention_s <= self.summary.time_s
+        )
+
+    @cached_property
+    def _upload_index(self) -> tuple[NDArray[np.int64], NDArray[np.intp]]:
+        """The sorted hashes of each upload's client_id and sequence, and the uploads' indexes."""
+        client_ids = list(self._client_numbers)
+        pairs = zip(map(client_ids.__getitem__, self._owners), self._sequences, strict=True)
+        keys = np.fromiter(map(hash, pairs), np.int64, len(self._owners))
+        indexes = keys.argsort()
+        return keys[indexes], indexes
+
     def create_log_entry(self) -> Entry:
         """Return the backup's credentials, which have every change up to its time."""
         states = {each.client_id: each.get_credential() for each in self._clients.values()}
-        return Entry(self.summary.time_s, self.definition.name, self.definition.origin_id, "restore", states)
+        definition, summary = self.definition, self.summary
+        return Entry(
+            summary.time_s,
+            definition.name,
+            definition.origin_id,
+            "restore",
+            states,
+            definition.source_id.rpartition("-")[0],
+            summary.round_id,
+            max((state.time_ms for state in states.values()), default=0),
+            branches=definition.branches,
+            counter_floor=summary.counter_floor,
+        )
 
     def _add_batch(self, batch: UploadBatch) -> None:
         if batch.after_upload_id != (self._upload_ids[-1] if self._upload_ids else 0):
@@ -104,6 +153,7 @@ class BackupChecker:
             self._has_payload.append(has_payload)
             self._page_lacks_payloads |= upload.is_retained and not has_payload
         self.lost_receipts += batch.list_lost_receipts()
+        self._lost_ids.update(upload.upload_id for upload in batch.uploads if batch.is_lost(upload))
 
     def _add_rows(self, rows: PageRows) -> None:
         if rows.file_position not in (None, self.file_position):

@@ -4,10 +4,11 @@ A frame is its type, its size, the BLAKE3 hash of its content, and the content a
 frame is the definition, and the last one holds the rows of a complete page.
 """
 
+import itertools
 import os
 import shutil
 import struct
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import TypeAlias
@@ -17,8 +18,7 @@ import msgspec
 
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.files import open_atomically, remove_temporary_files
-from fedkin.protocol.messages import Receipt
-from fedkin.protocol.transfer import ExportDefinition, PageRows, UploadBatch
+from fedkin.protocol.transfer import ExportDefinition, ExportedUpload, PageRows, UploadBatch
 
 Frame: TypeAlias = ExportDefinition | UploadBatch | PageRows
 
@@ -67,16 +67,16 @@ def check_replaceable(path: Path, definition: ExportDefinition) -> None:
         )
 
 
-def keep_if_needed(path: Path, lost_receipts: list[Receipt]) -> Path | None:
-    """If the backup `path` has the bytes of a lost upload, copy it to a new name, and return that."""
-    digests = {receipt.digest for receipt in lost_receipts}
+def keep_if_needed(path: Path, is_superseded: Callable[[ExportedUpload], bool]) -> Path | None:
+    """If the backup `path` has the bytes of an upload that is not superseded, return a new copy of it."""
     with suppress(ConfigurationError):
-        for frame in read_backup(path) if digests else ():
+        for frame in read_backup(path):
             if isinstance(frame, UploadBatch) and any(
-                each.receipt.digest in digests and frame.payloads.get(each.upload_id)
-                for each in frame.uploads
+                frame.payloads.get(each.upload_id) and not is_superseded(each) for each in frame.uploads
             ):
-                kept_path = path.with_name(f"{path.name}.{int(path.stat().st_mtime)}")
+                numbers = itertools.count(int(path.stat().st_mtime))
+                kept_paths = (path.with_name(f"{path.name}.{number}") for number in numbers)
+                kept_path = next(each for each in kept_paths if not each.exists())
                 with path.open("rb") as source, open_atomically(kept_path, mode=0o600) as copy:
                     shutil.copyfileobj(source, copy)
                 return kept_path

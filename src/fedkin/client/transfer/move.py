@@ -3,7 +3,6 @@
 This process keeps no state of its own. After any interruption, the same call continues the move.
 """
 
-import re
 import time
 from contextlib import suppress
 
@@ -11,7 +10,6 @@ import msgspec
 from msgspec.structs import replace
 
 from fedkin.client.admin import AdminClient
-from fedkin.client.admin.change_tracker import RolledBackError
 from fedkin.client.sync.following import check_tls_kept
 from fedkin.client.transfer.move_checks import check_location
 from fedkin.client.transfer.page_streams import (
@@ -25,6 +23,8 @@ from fedkin.protocol.transfer import (
     ExportSummary,
     PhaseChange,
     PhaseStatus,
+    get_cluster_id,
+    is_move_source,
 )
 
 # The pause lasts about as long as the last page before it, so a move waits for a short page.
@@ -59,50 +59,73 @@ def move_federation(
     status = _get_source_phase(source, name, location.cluster_id)
     if checks_endpoints:
         check_location(destination, location)
-    summary, paused_at, needs_activation = None, time.monotonic(), True
+    summary, paused_at = None, time.monotonic()
     if status.phase != "moved":
         source.changes.check_federation(name)
         export, importer = _start_copy(source, destination, name, on_progress)
-        summary, paused_at = _hand_over(source, export, importer, location, on_progress)
-    elif needs_activation := _recover_import(source, destination, name, status, on_progress):
+        summary, paused_at, status = _hand_over(source, export, importer, location, on_progress)
+        import_id: str | None = importer.status.history_id
+    elif (import_id := _recover_import(source, destination, name, status, on_progress)) is not None:
         # This excludes a concurrent `cancel_move` that has found no import.
-        source.change_phase(name, PhaseChange(status.generation, "moved", location, is_pending=True))
-    if needs_activation:
+        status = source.change_phase(name, status.create_change("moved", location, is_pending=True))
+    if import_id is not None:
         on_progress("Activating the destination")
-        destination.change_phase(name, PhaseChange(0, "active"))
+        _log_move(source, destination, name, status)
+        destination.change_phase(name, PhaseChange(0, "active", history_id=import_id))
     pause_s = time.monotonic() - paused_at
     on_progress("Confirming the move to the source")
-    status = source.get_phase(name)
+    status = _get_source_phase(source, name, location.cluster_id)
+    if status.phase != "moved":
+        raise ConflictError(f"federation {name!r} was resumed in the source, and is in the destination too")
     if status.is_pending or status.location != location:
-        source.changes.log_event(
-            name, "move", replace(status, origin_id=destination.get_phase(name).origin_id)
-        )
         _copy_change_log(source, destination, name)
-        with suppress(RolledBackError):
-            destination.changes.check_federation(name, registers=True)
-        source.change_phase(name, PhaseChange(status.generation, "moved", location))
+        destination.changes.log_move_arrival(name)
+        source.change_phase(name, status.create_change("moved", location))
     return MoveResult(summary, pause_s)
 
 
-def cancel_move(source: AdminClient, destination: AdminClient, name: str) -> PhaseStatus:
+def cancel_move(source: AdminClient, destination: AdminClient, name: str) -> PhaseStatus | None:
     """Delete the destination's import, and let the source serve again. Return the source's new phase.
 
     If the destination may have served before it was deleted, the source is suspended, as after a restore.
+    The result is None if the source's federation is deleted.
     """
+    import_id = _find_import_id(source.get_cluster_id(), destination.find_phase(name))
+    if import_id and not source.find_phase(name):
+        destination.abandon_import(name, import_id)
+        return None
     status = _get_source_phase(source, name, destination.get_cluster_id())
     if not status.history_id:
         raise ConflictError(
             f"federation {name!r} was deleted in the source, so its move can only be finished"
         )
+    if import_id and import_id != status.history_id:  # The source was restored since that move began.
+        destination.abandon_import(name, import_id)
     has_never_served = destination.abandon_import(name, status.history_id)
     if status.phase == "active":
         return status
     if status.phase == "paused" or (has_never_served and status.is_pending):
-        return source.change_phase(name, PhaseChange(status.generation, "active"))
+        status = source.change_phase(name, status.create_change("active"))
+        source.changes.check_federation(name)
+        return status
     if not has_never_served and (target := destination.find_phase(name)):
         raise ConflictError(f"federation {name!r} is {target.phase} in the destination: move it back instead")
     _copy_change_log(destination, source, name)
-    return source.change_phase(name, PhaseChange(status.generation, "suspended"))
+    return source.change_phase(name, status.create_change("suspended"))
+
+
+def _find_import_id(source_cluster_id: str, target: PhaseStatus | None) -> str | None:
+    """Return the `source_id` of `target` if it was moved from that cluster."""
+    source_id = (target.source_id if target else None) or ""
+    return source_id if is_move_source(source_id) and get_cluster_id(source_id) == source_cluster_id else None
+
+
+def _log_move(source: AdminClient, destination: AdminClient, name: str, status: PhaseStatus) -> None:
+    """From now on, the source's log may lack changes. A deleted source has no origin and no branches."""
+    if not status.history_id:
+        target = destination.get_phase(name)
+        status = replace(status, origin_id=target.origin_id, branches=target.branches)
+    source.changes.log_event(name, "move", replace(status, change_logs=[]))
 
 
 def _get_source_phase(source: AdminClient, name: str, destination_id: str) -> PhaseStatus:
@@ -136,24 +159,30 @@ def _recover_import(
     name: str,
     status: PhaseStatus,
     on_progress: ProgressCallback,
-) -> bool:
-    """After the hand-over, complete the destination's import. Return False if it has ended already."""
+) -> str | None:
+    """After the hand-over, complete the import. Return its history id, or None if it has ended."""
     target = destination.find_phase(name)
-    source_pattern = rf"{re.escape(status.cluster_id)}-\d+-[\d.]+"  # A backup's id has one more part.
-    if not (target and re.fullmatch(source_pattern, target.source_id or "")):
+    if not _find_import_id(status.cluster_id, target):
         target = None
     if target and target.phase != "importing":
-        return False
+        return None
+    if target and not status.is_pending:
+        raise ConflictError(
+            f"the move of federation {name!r} was finished, but the destination has an unfinished import, so "
+            "it was rolled back: restore a backup there, or run 'fedkin federation suspend' and 'resume' on "
+            "one of the clusters"
+        )
     source_id = status.history_id if status.is_pending else ""
     if source_id and (
         target.source_id == source_id if target else destination.abandon_import(name, source_id)
     ):
         export, importer = _start_copy(source, destination, name, on_progress)
         importer.copy_changes(export)
-    elif not (target and target.is_import_complete):
+        return importer.status.history_id
+    if not (target and target.is_import_complete):
         remedy = "run 'move --cancel' first" if status.history_id else "restore a backup"
         raise ConflictError(f"federation {name!r} was handed over, but the destination lacks it: {remedy}")
-    return True
+    return target.create_change("active").history_id
 
 
 def _copy_change_log(sender: AdminClient, receiver: AdminClient, name: str) -> None:
@@ -168,8 +197,8 @@ def _hand_over(
     importer: ImportStream,
     location: Location,
     on_progress: ProgressCallback,
-) -> tuple[ExportSummary, float]:
-    """Return the last page's summary, and the monotonic time at which the pause began."""
+) -> tuple[ExportSummary, float, PhaseStatus]:
+    """Return the last page's summary, the monotonic time at which the pause began, and the new phase."""
     name = export.definition.name
     for _ in range(_MAX_PAUSE_COUNT):
         for _ in range(_MAX_CATCH_UP_PAGE_COUNT):
@@ -179,15 +208,19 @@ def _hand_over(
                 break
         on_progress("Pausing the source")
         status, paused_at = source.get_phase(name), time.monotonic()
+        if status.history_id != export.definition.source_id:
+            raise ConflictError(
+                f"federation {name!r} was restored in the source meanwhile: run 'move --cancel'"
+            )
         if status.phase != "paused":
-            status = source.change_phase(name, PhaseChange(status.generation, "paused"))
+            status = source.change_phase(name, status.create_change("paused"))
         try:
             on_progress("Copying the last changes")
             summary = importer.copy_changes(export)
             on_progress("Handing over")
             with suppress(ConflictError):  # The pause has timed out, and the source has taken uploads since.
-                source.change_phase(name, PhaseChange(status.generation, "moved", location, is_pending=True))
-                return summary, paused_at
+                change = status.create_change("moved", location, is_pending=True)
+                return summary, paused_at, source.change_phase(name, change)
         except BaseException:
             _end_pause(source, name, status)
             raise
@@ -197,4 +230,4 @@ def _hand_over(
 def _end_pause(source: AdminClient, name: str, status: PhaseStatus) -> None:
     """If this fails, the hand-over has committed, or the pause ends by its timeout."""
     with suppress(FedkinError):
-        source.change_phase(name, PhaseChange(status.generation, "active"))
+        source.change_phase(name, status.create_change("active"))

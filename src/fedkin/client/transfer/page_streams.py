@@ -6,11 +6,11 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TypeAlias, TypeVar
-from urllib.parse import urlencode
 
 from msgspec.structs import replace
 
 from fedkin.client.admin import AdminClient
+from fedkin.client.admin.api import add_query
 from fedkin.client.transfer.backup_file import Frame
 from fedkin.protocol.messages import Receipt
 from fedkin.protocol.transfer import (
@@ -24,6 +24,8 @@ from fedkin.protocol.transfer import (
     ExportSummary,
     ImportStatus,
     PageRows,
+    PhaseChange,
+    TargetPhase,
     UploadBatch,
 )
 
@@ -91,7 +93,7 @@ class ImportStream:
     ) -> None:
         self._admin = admin
         self._name = definition.name
-        route = f"import?{urlencode({'replaces': replaced_history_id})}" if replaced_history_id else "import"
+        route = add_query("import", replaces=replaced_history_id or None)
         self.status = admin.send_transfer_message("PUT", self._name, route, definition, ImportStatus)
 
     def copy_changes(self, export: ExportStream) -> ExportSummary:
@@ -106,14 +108,21 @@ class ImportStream:
             for frame in _map_concurrently(self._write_batch, enumerate(group)):
                 if isinstance(frame, PageRows):
                     rows = frame
-                    self._admin.send_transfer_message("POST", self._name, "import/rows", rows, type(None))
+                    self._send_message("import/rows", rows)
         return rows
+
+    def end_import(self, phase: TargetPhase) -> None:
+        self._admin.change_phase(self._name, PhaseChange(0, phase, history_id=self.status.history_id))
 
     def _write_batch(self, item: tuple[int, Frame]) -> Frame:
         index, frame = item
         if isinstance(frame, UploadBatch) and frame.uploads[-1].upload_id > self.status.last_upload_id:
-            self._admin.send_transfer_message("POST", self._name, "import/uploads", frame, type(None), index)
+            self._send_message("import/uploads", frame, index)
         return frame
+
+    def _send_message(self, route: str, frame: Frame, endpoint_offset: int = 0) -> None:
+        route = add_query(route, history_id=self.status.history_id or None)
+        self._admin.send_transfer_message("POST", self._name, route, frame, type(None), endpoint_offset)
 
 
 def describe_lost_upload(receipt: Receipt) -> str:

@@ -20,6 +20,7 @@ from fedkin.ledger.state import (
     LedgerState,
 )
 from fedkin.protocol.schema import compute_digest
+from fedkin.protocol.transfer import ChangeLogInfo
 
 _CHANGE_LOG_LIFETIME_MS = 90 * 86_400_000
 """A restore does not ask for a change log that has been unused for this long."""
@@ -51,6 +52,7 @@ def apply_creation(state: LedgerState, changes: Changes, record: FederationRecor
     if record.source_id:
         imports.start_import(state, changes, federation, record.source_id)
     federation.lifecycle.origin_id, federation.lifecycle.history_start_ms = record.origin_id, record.time_ms
+    federation.lifecycle.branches = record.branches
     changes.federation_names.add(record.name)
     return Verdict.APPLIED
 
@@ -92,13 +94,17 @@ def apply_credentials(state: LedgerState, changes: Changes, record: CredentialRe
         if change.logged_time_ms is not None:
             client.credential_time_ms = change.logged_time_ms
             federation.advance_credential_time(change.logged_time_ms)
+        elif record.history and federation.lifecycle.phase == "suspended":
+            federation.lifecycle.overriding_client_ids.append(client.client_id)
         client.credential_generation += 1
         changes.mark_client_changed(federation, client, state.cluster.position)
     changes.federation_names.add(federation.name)
     return Verdict.APPLIED
 
 
-def apply_change_log(state: LedgerState, changes: Changes, record: ChangeLogRecord) -> Verdict:
+def apply_change_log(
+    state: LedgerState, changes: Changes, record: ChangeLogRecord, format_version: int
+) -> Verdict:
     if not (federation := state.federations.get(record.federation)):
         return Verdict.UNKNOWN_TARGET
     if not lifecycle.accepts_changes(federation):
@@ -114,6 +120,9 @@ def apply_change_log(state: LedgerState, changes: Changes, record: ChangeLogReco
         and each.cluster_id == log.cluster_id
         and each.time_ms > log.time_ms - _CHANGE_LOG_LIFETIME_MS
     ]
+    if format_version >= 4 and len(others) >= _MAX_CHANGE_LOG_COUNT:
+        # A restore must learn that the list is incomplete.
+        others[:2] = [ChangeLogInfo("", "", log.cluster_id, max(each.time_ms for each in others[:2]))]
     federation.lifecycle.change_logs = [*others, log][-_MAX_CHANGE_LOG_COUNT:]
     changes.federation_names.add(federation.name)
     return Verdict.APPLIED
@@ -135,8 +144,9 @@ def apply_deletion(state: LedgerState, record: DeletionRecord) -> Verdict:
         return Verdict.PREDECESSOR_CHANGED
     del state.federations[record.federation]
     cluster = state.cluster
-    if record.expected_phase == "importing" and federation.lifecycle.imported:
-        cluster.abandoned_imports[record.federation] = federation.lifecycle.imported.source_id
+    progress = federation.lifecycle.imported
+    if record.expected_phase == "importing" and progress and not progress.is_copied:
+        cluster.abandoned_imports[record.federation] = progress.source_id
     cluster.deleted_federations.append(record.federation)
     cluster.upload_counts.pop(record.federation, None)
     cluster.expiry_scans.pop(record.federation, None)

@@ -4,11 +4,11 @@ from msgspec.structs import replace
 
 from fedkin.ledger.outcomes import Changes, Outcome, Verdict
 from fedkin.ledger.placement.durability import get_quorum_size
-from fedkin.ledger.records import CopiedDiskRecord, PhaseRecord, get_start_position
+from fedkin.ledger.records import CopiedDiskRecord, PhaseRecord, Record, get_start_position
 from fedkin.ledger.rules.validation import check_counters
 from fedkin.ledger.state import Client, ClusterState, Federation, LedgerState, RestoreMark
 from fedkin.protocol.messages import Phase
-from fedkin.protocol.transfer import PAUSE_TIMEOUT_S
+from fedkin.protocol.transfer import PAUSE_TIMEOUT_S, HandOver
 
 _NEXT_PHASES: dict[Phase, tuple[Phase, ...]] = {
     "active": ("paused", "suspended"),
@@ -30,7 +30,15 @@ def accepts_attempt(federation: Federation, attempt_id: bytes) -> bool:
     return lifecycle.phase == "active" and get_start_position(attempt_id) >= lifecycle.changed_position
 
 
-def apply_phase(state: LedgerState, changes: Changes, record: PhaseRecord) -> Outcome:
+def has_other_history(state: LedgerState, record: Record) -> bool:
+    """Whether the federation was imported or restored since the record's sender read it."""
+    if not (history := getattr(record, "history", None)):
+        return False
+    federation = state.federations.get(getattr(record, "federation", ""))
+    return federation is not None and federation.lifecycle.history_key != history
+
+
+def apply_phase(state: LedgerState, changes: Changes, record: PhaseRecord, format_version: int) -> Outcome:
     cluster = state.cluster
     if not (federation := state.federations.get(record.federation)):
         # The redirect outlasts a deletion, and so does the need to correct or confirm it.
@@ -54,6 +62,8 @@ def apply_phase(state: LedgerState, changes: Changes, record: PhaseRecord) -> Ou
     elif record.phase == "suspended":
         lifecycle.history_start_ms = record.counter_floor
         _restore_in_place(state, changes, federation, record.counter_floor)
+    if format_version >= 4:
+        _update_restore_state(state, changes, federation, record)
     if record.phase == "paused":
         lifecycle.paused_until_s = cluster.clock_s + PAUSE_TIMEOUT_S
     _set_location(cluster, record)
@@ -61,11 +71,36 @@ def apply_phase(state: LedgerState, changes: Changes, record: PhaseRecord) -> Ou
     return Outcome(Verdict.APPLIED, needs_reset=ends_import)
 
 
+def _update_restore_state(
+    state: LedgerState, changes: Changes, federation: Federation, record: PhaseRecord
+) -> None:
+    """Call it before the phase and the location change."""
+    lifecycle = federation.lifecycle
+    lifecycle.overriding_client_ids = []
+    if "suspended" in (lifecycle.phase, record.phase):
+        lifecycle.counter_floor = max(lifecycle.counter_floor, record.counter_floor)
+    if record.phase == "active":
+        lifecycle.hand_over = None
+    elif lifecycle.phase == "paused" and record.location:
+        round_id = federation.get_round_id(lifecycle.changed_position)
+        lifecycle.hand_over = HandOver(record.location.cluster_id, round_id)
+    elif location := state.cluster.locations.get(federation.name):  # An earlier release handed it over.
+        lifecycle.hand_over = lifecycle.hand_over or HandOver(location.cluster_id, 0)
+    if lifecycle.phase == "suspended":  # Another copy may have served while this one waited.
+        for client in federation.clients_by_index:
+            mark = client.restore_mark
+            raise_counters(state, changes, federation, client, lifecycle.counter_floor)
+            if mark:
+                client.restore_mark = replace(mark, sequence_floor=lifecycle.counter_floor)
+
+
 def _end_import(state: LedgerState, changes: Changes, federation: Federation, record: PhaseRecord) -> bool:
-    """Return False if the import is not complete."""
+    """Return False if the import is not complete, or may have served before and is not to be suspended."""
     lifecycle = federation.lifecycle
     progress = lifecycle.imported
     if not (progress and progress.is_complete and (summary := progress.summary)):
+        return False
+    if progress.is_copied and record.phase != "suspended":
         return False
     for client in federation.clients_by_index:  # Release 0.2.0 checkpointed imported clients unchecked.
         check_counters(version=client.version, credential_generation=client.credential_generation)
@@ -73,7 +108,8 @@ def _end_import(state: LedgerState, changes: Changes, federation: Federation, re
     state.cluster.abandoned_imports.pop(federation.name, None)
     lifecycle.round_offset = max(0, summary.round_id + 1 - state.cluster.position)
     lifecycle.restore_point, lifecycle.change_logs = summary.restore_point, summary.change_logs
-    lifecycle.backup_time_s = summary.backup_time_s
+    lifecycle.backup_time_s, lifecycle.counter_floor = summary.backup_time_s, summary.counter_floor
+    lifecycle.branches = record.branches or lifecycle.branches
     if record.phase == "suspended":
         lifecycle.restore_point, lifecycle.backup_time_s = (summary.round_id, summary.time_s), summary.time_s
         for client in federation.clients_by_index:
@@ -98,7 +134,9 @@ def end_expired_pauses(state: LedgerState, changes: Changes) -> None:
             _set_phase(state, changes, federation, "active")
 
 
-def apply_copied_disk(state: LedgerState, changes: Changes, record: CopiedDiskRecord) -> Verdict:
+def apply_copied_disk(
+    state: LedgerState, changes: Changes, record: CopiedDiskRecord, format_version: int
+) -> Verdict:
     """The cluster is restored if a quorum reports copies, and no other node reports progress meanwhile."""
     cluster = state.cluster
     if record.expected_restore_count != cluster.restore_count:
@@ -111,8 +149,16 @@ def apply_copied_disk(state: LedgerState, changes: Changes, record: CopiedDiskRe
     for federation in state.federations.values():
         if federation.lifecycle.phase not in ("importing", "moved"):
             federation.lifecycle.history_start_ms = record.time_ms
+            federation.lifecycle.overriding_client_ids = []
             _restore_in_place(state, changes, federation, record.counter_floor)
             _set_phase(state, changes, federation, "suspended")
+        elif (
+            format_version >= 4
+            and federation.lifecycle.phase == "importing"
+            and federation.lifecycle.imported
+        ):
+            federation.lifecycle.imported.is_copied = True
+            changes.federation_names.add(federation.name)
     return Verdict.APPLIED
 
 

@@ -22,11 +22,12 @@ from fedkin.server.http.client_routes import CLIENT_PATH
 from fedkin.server.http.exchange import SAFETENSORS_TYPE, Request, Response, create_json_response, decode_json
 from fedkin.server.http.routing import route
 from fedkin.server.node import Node
+from fedkin.server.operations.preconditions import Precondition
 
 FEDERATION_PATH = "/v1/federations/{federation}"
 MAX_FEDERATION_BODY_BYTES = MAX_PAYLOAD_BYTES + 4 * 2**20
 MAX_SETTINGS_BYTES = 16 * 2**10
-MAX_CREDENTIALS_BYTES = 256 * MAX_CREDENTIAL_COUNT
+MAX_CREDENTIALS_BYTES = 384 * MAX_CREDENTIAL_COUNT
 MAX_REPORT_COUNT = 1000
 MAX_SHARD_COUNT = 256
 
@@ -64,17 +65,24 @@ class AdminRoutes:
         body = await self._node.admin.get_initial_parameters(request.get_name("federation"))
         return Response(body, SAFETENSORS_TYPE)
 
-    @route("DELETE", FEDERATION_PATH, "admin", None, query=("confirm",))
+    @route("DELETE", FEDERATION_PATH, "admin", None, query=("confirm", "history_id", "generation"))
     async def delete_federation(self, request: Request) -> Response:
         """Delete a federation with its clients, uploads and history. Only a restore can reuse its name."""
         name = request.get_name("federation")
         if request.parameters.get("confirm") != name:
             raise InvalidRequestError(f"confirm must be the federation's name, {name!r}")
-        await self._node.admin.delete_federation(name)
+        await self._node.admin.delete_federation(name, get_precondition(request))
         _logger.info("federation_deleted", federation=name)
         return Response(b"", status=204)
 
-    @route("PATCH", FEDERATION_PATH + "/settings", "admin", FederationInfo, FederationSettings)
+    @route(
+        "PATCH",
+        FEDERATION_PATH + "/settings",
+        "admin",
+        FederationInfo,
+        FederationSettings,
+        query=("history_id", "generation"),
+    )
     async def update_settings(self, request: Request) -> Response:
         """Change the settings that the body names. A new `weighting_rule` resets `rule_parameters`."""
         name = request.get_name("federation")
@@ -86,11 +94,11 @@ class AdminRoutes:
                 current["rule_parameters"] = {}
             return decode_json("body", msgspec.json.encode(current | changes), FederationSettings)
 
-        federation = await self._node.admin.update_settings(name, apply_changes)
+        federation = await self._node.admin.update_settings(name, apply_changes, get_precondition(request))
         _logger.info("settings_updated", federation=name, settings=msgspec.to_builtins(federation.settings))
         return create_json_response(federation)
 
-    @route("POST", FEDERATION_PATH + "/credentials", "admin", None, CredentialsUpdate)
+    @route("POST", FEDERATION_PATH + "/credentials", "admin", None, CredentialsUpdate, query=("history_id",))
     async def set_credentials(self, request: Request) -> Response:
         """Enroll clients, or with `replace` rotate their tokens. Repeating the request changes nothing."""
         name = request.get_name("federation")
@@ -99,7 +107,7 @@ class AdminRoutes:
         )
         for client_id in update.token_hashes:
             validate_name("client_id", client_id)
-        await self._node.credentials.set_credentials(name, update.token_hashes, update.replace)
+        await self._node.credentials.set_credentials(name, update, get_precondition(request))
         client_ids = list(update.token_hashes)
         _logger.info(
             "credentials_set",
@@ -115,7 +123,7 @@ class AdminRoutes:
         FEDERATION_PATH + "/clients",
         "admin",
         list[ClientSummary],
-        query=("offset", "limit", "min_time_ms"),
+        query=("offset", "limit", "min_time_ms", "client_id"),
     )
     async def list_clients(self, request: Request) -> Response:
         """List up to `limit` clients (default and maximum 2,000) in the order of their enrollment."""
@@ -127,13 +135,21 @@ class AdminRoutes:
         min_time_ms = request.get_integer("min_time_ms")
         federation = await self._node.admin.read_federation(name)
         clients = federation.clients_by_index
+        if (client_id := request.parameters.get("client_id")) is not None:
+            clients = [federation.clients[client_id]] if client_id in federation.clients else []
+        overriding_ids = set(federation.lifecycle.overriding_client_ids)
         if min_time_ms:
             clients = [client for client in clients if client.credential_time_ms >= min_time_ms]
         return create_json_response(
-            [_summarize_client(federation, each) for each in clients[offset : offset + limit]]
+            [
+                _summarize_client(federation, each, each.client_id in overriding_ids)
+                for each in clients[offset : offset + limit]
+            ]
         )
 
-    @route("POST", FEDERATION_PATH + "/logged-changes", "admin", list[str], LoggedChanges)
+    @route(
+        "POST", FEDERATION_PATH + "/logged-changes", "admin", list[str], LoggedChanges, query=("history_id",)
+    )
     async def repeat_changes(self, request: Request) -> Response:
         """Repeat the credential changes and erasures that a suspended federation lacks.
 
@@ -141,19 +157,21 @@ class AdminRoutes:
         """
         name = request.get_name("federation")
         changes = decode_json("body", await request.receive_body(None, MAX_CREDENTIALS_BYTES), LoggedChanges)
-        dependent_ids = await self._node.credentials.repeat_changes(name, changes.states)
+        dependent_ids = await self._node.credentials.repeat_changes(
+            name, changes.states, get_precondition(request)
+        )
         _logger.info("changes_repeated", federation=name, client_count=len(changes.states))
         return create_json_response(dependent_ids)
 
-    @route("DELETE", CLIENT_PATH + "/credential", "admin", None)
+    @route("DELETE", CLIENT_PATH + "/credential", "admin", None, query=("history_id", "generation"))
     async def revoke_client(self, request: Request) -> Response:
         """Revoke a client's token and stop blending its upload into new models."""
         federation, client_id = request.get_name("federation"), request.get_name("client_id")
-        await self._node.credentials.revoke_client(federation, client_id)
+        await self._node.credentials.revoke_client(federation, client_id, get_precondition(request))
         _logger.info("client_revoked", federation=federation, client_id=client_id)
         return Response(b"", status=204)
 
-    @route("DELETE", CLIENT_PATH + "/data", "admin", list[str], query=("confirm",))
+    @route("DELETE", CLIENT_PATH + "/data", "admin", list[str], query=("confirm", "history_id", "generation"))
     async def erase_client(self, request: Request) -> Response:
         """Revoke a client, and erase its uploads, profile and models.
 
@@ -162,7 +180,9 @@ class AdminRoutes:
         federation, client_id = request.get_name("federation"), request.get_name("client_id")
         if request.parameters.get("confirm") != client_id:
             raise InvalidRequestError(f"confirm must be the client_id, {client_id!r}")
-        dependent_ids = await self._node.credentials.erase_client(federation, client_id)
+        dependent_ids = await self._node.credentials.erase_client(
+            federation, client_id, get_precondition(request)
+        )
         _logger.info("client_erased", federation=federation, client_id=client_id)
         return create_json_response(dependent_ids)
 
@@ -197,9 +217,16 @@ class AdminRoutes:
         return create_json_response(await self._node.verify_uploads(after_upload_id, limit, shard))
 
 
-def _summarize_client(federation: Federation, client: Client) -> ClientSummary:
-    upload, imported = client.upload, federation.lifecycle.imported
-    summary = imported.summary if imported else None
+def get_precondition(request: Request) -> Precondition:
+    generation = request.get_integer("generation") if "generation" in request.parameters else None
+    return Precondition(request.is_abandoned, request.parameters.get("history_id", ""), generation)
+
+
+def _summarize_client(federation: Federation, client: Client, is_overriding: bool) -> ClientSummary:
+    upload, lifecycle = client.upload, federation.lifecycle
+    start_round_ids = [lifecycle.restore_point[0]] if lifecycle.restore_point else []
+    if lifecycle.imported and lifecycle.imported.summary:
+        start_round_ids.append(lifecycle.imported.summary.round_id)
     return ClientSummary(
         client.client_id,
         client.token_hash,
@@ -209,5 +236,7 @@ def _summarize_client(federation: Federation, client: Client) -> ClientSummary:
         client.credential_time_ms,
         client.credential_generation,
         client.erased_time_ms,
-        not summary or bool(upload and upload.round_id > summary.round_id),
+        not start_round_ids or bool(upload and upload.round_id > max(start_round_ids)),
+        client.erased_sequence,
+        is_overriding,
     )

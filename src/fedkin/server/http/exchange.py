@@ -120,6 +120,9 @@ class Request:
             raise AuthenticationError("request lacks the header 'Authorization: Bearer TOKEN'")
         return token.strip()
 
+    def is_abandoned(self) -> bool:
+        return self._connection.is_closed_by_peer()
+
     def has_preference(self, name: str) -> bool:
         return name in self.headers.get("prefer", "").replace(",", " ").split()
 

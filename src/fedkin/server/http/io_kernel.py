@@ -275,10 +275,13 @@ def _receive_commands(thread: Any, incoming: Any) -> int:
     return int(count)
 
 
-@numba.njit((numba.from_dtype(THREAD_DTYPE)[::1], types.uint8[:, ::1]), nogil=True, cache=IS_CACHE_WRITABLE)
-def serve_connections(threads: Any, heads: Any) -> None:
-    """Run until the channel is shut down. `threads` has one row, and `heads` one for each connection."""
-    connections = np.zeros(len(heads), CONNECTION_DTYPE)
+@numba.njit(
+    (numba.from_dtype(THREAD_DTYPE)[::1], numba.from_dtype(CONNECTION_DTYPE)[::1], types.uint8[:, ::1]),
+    nogil=True,
+    cache=IS_CACHE_WRITABLE,
+)
+def serve_connections(threads: Any, connections: Any, heads: Any) -> None:
+    """Run until the channel is shut down. `threads` has one row, and the others one for each connection."""
     commands: Any = np.zeros(len(heads), COMMAND_DTYPE)
     thread, event, incoming, scan_time = threads[0], np.zeros(4, np.int32), commands.copy(), 0.0
     _watch_descriptor(thread, thread.channel, select.EPOLLIN, _CHANNEL_KEY)

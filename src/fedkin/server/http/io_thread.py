@@ -27,6 +27,7 @@ class IoThread(asyncio.Protocol):
 
     def __init__(self, connection_count: int, on_request: Callable[["Connection", bytes], None]) -> None:
         self.status = np.zeros(1, kernel.THREAD_DTYPE)
+        self.connections = np.zeros(connection_count, kernel.CONNECTION_DTYPE)
         memory = mmap.mmap(-1, connection_count * kernel.BUFFER_BYTES, mmap.MAP_PRIVATE)
         with contextlib.suppress(OSError):  # In a huge page, a head of one byte would occupy its whole row.
             memory.madvise(mmap.MADV_NOHUGEPAGE)
@@ -48,7 +49,9 @@ class IoThread(asyncio.Protocol):
             descriptors = epoll.fileno(), listener.fileno(), channel.fileno()
             self.status[0] = (*descriptors, context.pointer if context else 0, False, 0, timeout_s, 0, 0)
             try:
-                await loop.run_in_executor(executor, kernel.serve_connections, self.status, self._heads)
+                await loop.run_in_executor(
+                    executor, kernel.serve_connections, self.status, self.connections, self._heads
+                )
             finally:
                 channel.shutdown(socket.SHUT_RDWR)
                 self._transport.abort()
@@ -85,6 +88,12 @@ class Connection:
         """Send `interim`, and return the size received. It is less at the deadline or the stream's end."""
         fields = self.index, kernel.READING_BODY, self.deadline, True, min_size_bytes
         return self.thread.run_command(fields, interim, b"", b"", buffer)
+
+    def is_closed_by_peer(self) -> bool:
+        """Call it before `send_response`. Until then the thread keeps the descriptor open."""
+        poll = select.poll()
+        poll.register(int(self.thread.connections["descriptor"][self.index]), select.POLLRDHUP)
+        return bool(poll.poll(0))
 
     def abort_receiving(self) -> None:
         self.deadline = 0.0

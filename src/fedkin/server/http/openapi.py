@@ -32,6 +32,8 @@ _PARAMETERS: dict[str, tuple[str, dict[str, Any]]] = {
     "min_time_ms": ("Select the clients whose credential_time_ms is at least this.", _COUNTER),
     "source_id": ("The history_id of the federation that is being imported.", {"type": "string"}),
     "replaces": ("The history_id of a federation to delete for the import.", {"type": "string"}),
+    "history_id": ("The expected history_id, from `/phase`. Any other is a conflict.", {"type": "string"}),
+    "generation": ("The expected generation of the credential, the settings or the phase.", _COUNTER),
     "file_name": ("Name of the file.", {"type": "string"}),
     "limit": ("Largest number of items to return.", {"type": "integer", "minimum": 1}),
     "max_version": ("Highest version to return.", _COUNTER),

@@ -22,10 +22,11 @@ from fedkin.protocol.transfer import (
     PhaseStatus,
     UploadBatch,
 )
-from fedkin.server.http.admin_routes import FEDERATION_PATH
+from fedkin.server.http.admin_routes import FEDERATION_PATH, get_precondition
 from fedkin.server.http.exchange import Request, Response, create_json_response, decode_json
 from fedkin.server.http.routing import route
 from fedkin.server.node import Node
+from fedkin.server.operations.preconditions import Precondition
 from fedkin.server.transfer.exporter import Exporter
 from fedkin.server.transfer.importer import Importer
 from fedkin.server.transfer.lifecycle import LifecycleService
@@ -58,7 +59,9 @@ class TransferRoutes:
         """Pause, suspend, resume or hand over a federation, or end its import."""
         name = request.get_name("federation")
         change = decode_json("body", await request.receive_body(None, MAX_MESSAGE_BYTES), PhaseChange)
-        status = await self._lifecycle.change_phase(name, change)
+        status = await self._lifecycle.change_phase(
+            name, change, Precondition(request.is_abandoned, change.history_id)
+        )
         _logger.info("phase_changed", federation=name, phase=status.phase)
         return create_json_response(status)
 
@@ -67,7 +70,7 @@ class TransferRoutes:
         """Record that an administrator's change log is in use, so that a restore asks for it."""
         name = request.get_name("federation")
         change_log = decode_json("body", await request.receive_body(None, MAX_MESSAGE_BYTES), ChangeLogInfo)
-        await self._lifecycle.register_change_log(name, change_log)
+        await self._lifecycle.register_change_log(name, change_log, get_precondition(request))
         return Response(b"", status=204)
 
     @route("POST", FEDERATION_PATH + "/backups", "admin", None, BackupNotice)
@@ -110,28 +113,32 @@ class TransferRoutes:
         if definition.name != name or not definition.source_id:
             raise InvalidRequestError(f"the export must have a source_id and the name {name!r}")
         replaced_history_id = request.parameters.get("replaces", "")
-        return _create_response(await self._importer.start_import(definition, replaced_history_id))
+        return _create_response(
+            await self._importer.start_import(definition, replaced_history_id, get_precondition(request))
+        )
 
     @route("DELETE", FEDERATION_PATH + "/import", "admin", bool, query=("source_id",))
     async def abandon_import(self, request: Request) -> Response:
         """Delete an import unless it has ended. The response is whether it was deleted before it served."""
         name, source_id = request.get_name("federation"), request.parameters.get("source_id", "")
-        return create_json_response(await self._lifecycle.abandon_import(name, source_id))
+        return create_json_response(
+            await self._lifecycle.abandon_import(name, source_id, get_precondition(request))
+        )
 
-    @route("POST", FEDERATION_PATH + "/import/uploads", "admin", None, MSGPACK_TYPE)
+    @route("POST", FEDERATION_PATH + "/import/uploads", "admin", None, MSGPACK_TYPE, query=("history_id",))
     async def import_uploads(self, request: Request) -> Response:
         """Import a batch of a page's uploads, with their bytes."""
         name = request.get_name("federation")
         batch = await _receive_message(request, MAX_PAYLOAD_BYTES + MAX_BATCH_PAYLOAD_BYTES, UploadBatch)
-        await self._importer.import_uploads(name, batch)
+        await self._importer.import_uploads(name, batch, get_precondition(request))
         return Response(b"", status=204)
 
-    @route("POST", FEDERATION_PATH + "/import/rows", "admin", None, MSGPACK_TYPE)
+    @route("POST", FEDERATION_PATH + "/import/rows", "admin", None, MSGPACK_TYPE, query=("history_id",))
     async def import_rows(self, request: Request) -> Response:
         """Import a page's lineages and clients, after its uploads."""
         name = request.get_name("federation")
         await self._importer.import_rows(
-            name, await _receive_message(request, MAX_IMPORT_BODY_BYTES, PageRows)
+            name, await _receive_message(request, MAX_IMPORT_BODY_BYTES, PageRows), get_precondition(request)
         )
         return Response(b"", status=204)
 

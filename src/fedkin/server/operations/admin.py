@@ -20,6 +20,8 @@ from fedkin.protocol.int8 import create_schema
 from fedkin.protocol.messages import MAX_CATALOG_FINGERPRINT_COUNT, FederationInfo, FederationSettings
 from fedkin.protocol.names import validate_name
 from fedkin.protocol.schema import Buffer, Bytes, Schema, compute_digest, load_parameters
+from fedkin.protocol.transfer import Branch
+from fedkin.server.operations.preconditions import Precondition, check_generation
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.phases import check_not_moved, get_time_ms
 
@@ -60,6 +62,7 @@ class AdminService:
         origin_id: str,
         source_id: str | None = None,
         deletions: Sequence[DeletionRecord] = (),
+        branches: Sequence[Branch] = (),
     ) -> None:
         """`deletions` share the creation's entry, so that no client finds the name deleted in between."""
         context = self._context
@@ -80,6 +83,7 @@ class AdminService:
             source_id,
             origin_id,
             get_time_ms(),
+            list(branches),
         )
         *_, outcome = await context.ledger.commit_all([*deletions, record])
         if outcome.verdict is Verdict.LIMIT_REACHED:
@@ -87,12 +91,16 @@ class AdminService:
         if name not in context.state.federations:
             raise UnavailableError(f"the ledger rejected the federation: {outcome.verdict.value}")
 
-    async def delete_federation(self, name: str) -> None:
+    async def delete_federation(self, name: str, precondition: Precondition) -> None:
         """Delete a federation with all of its data, unless it is deleted already."""
         await self.wait_until_current()
         if name not in self._context.state.cluster.deleted_federations:
-            lifecycle = self._context.registry.get_runtime(name).federation.lifecycle
-            await self.commit_record(DeletionRecord(name, lifecycle.import_position, lifecycle.phase))
+            federation = self._context.registry.get_runtime(name).federation
+            precondition.check_history(self._context, federation)
+            check_generation(
+                f"the phase of federation {name!r}", federation.lifecycle.generation, precondition.generation
+            )
+            await self.commit_record(create_deletion_record(federation))
 
     async def list_federations(self) -> list[FederationInfo]:
         await self.wait_until_current()
@@ -110,10 +118,13 @@ class AdminService:
         return Schema(definition.tensors).header + definition.initial_payload
 
     async def update_settings(
-        self, name: str, change: Callable[[FederationSettings], FederationSettings]
+        self,
+        name: str,
+        change: Callable[[FederationSettings], FederationSettings],
+        precondition: Precondition,
     ) -> FederationInfo:
         """Apply `change` to the current settings. The ledger rejects the result if they change meanwhile."""
-        federation = await self.read_changeable_federation(name)
+        federation = await self.read_changeable_federation(name, precondition)
         settings = change(federation.settings)
         validate_settings(settings)
         if settings.encoding != federation.settings.encoding:
@@ -122,15 +133,21 @@ class AdminService:
                 f"Create another federation to use {settings.encoding!r}"
             )
         _check_catalog_extension(federation.settings, settings)
-        await self.commit_record(SettingsRecord(name, federation.settings_generation, settings))
+        generation = federation.settings_generation
+        if settings != federation.settings or precondition.generation in (None, generation):
+            check_generation(f"a setting of federation {name!r}", generation, precondition.generation)
+            await self.commit_record(
+                SettingsRecord(name, generation, settings, federation.lifecycle.history_key)
+            )
         return _describe_federation(federation)
 
-    async def read_changeable_federation(self, name: str) -> Federation:
+    async def read_changeable_federation(self, name: str, precondition: Precondition) -> Federation:
         """A pause is short, so it is left to the ledger's retryable verdict."""
         federation = await self.read_federation(name)
         check_not_moved(self._context.state, name)
         if federation.lifecycle.phase == "importing":
             raise ConflictError(f"federation {name!r} cannot be changed until its import is complete")
+        precondition.check_history(self._context, federation)
         return federation
 
     async def wait_until_current(self) -> None:
@@ -141,10 +158,16 @@ class AdminService:
         await self.wait_until_current()
         return self._context.registry.get_runtime(name).federation
 
-    async def commit_record(self, record: Record) -> None:
-        verdict = (await self._context.ledger.commit(record)).verdict
-        if verdict is not Verdict.APPLIED:
-            raise UnavailableError(f"the ledger rejected the change: {verdict.value}")
+    async def commit_record(self, *records: Record) -> None:
+        """Commit `records` in one entry."""
+        for outcome in await self._context.ledger.commit_all(records):
+            if outcome.verdict is not Verdict.APPLIED:
+                raise UnavailableError(f"the ledger rejected the change: {outcome.verdict.value}")
+
+
+def create_deletion_record(federation: Federation) -> DeletionRecord:
+    lifecycle = federation.lifecycle
+    return DeletionRecord(federation.name, lifecycle.import_position, lifecycle.phase, lifecycle.history_key)
 
 
 def _create_federation_limit_error() -> InvalidRequestError:

@@ -4,22 +4,28 @@ import asyncio
 import re
 from collections.abc import Mapping
 
+from msgspec.structs import replace
+
 from fedkin.ledger.records import (
     CredentialChange,
     CredentialRecord,
     ErasureRecord,
+    HistoryKey,
+    Record,
 )
 from fedkin.ledger.rules.erasure import find_current_inputs
 from fedkin.ledger.state import Client, Federation
-from fedkin.protocol.admin import CredentialState
-from fedkin.protocol.errors import ConflictError, InvalidRequestError, NotFoundError, UnavailableError
+from fedkin.protocol.admin import CredentialState, CredentialsUpdate
+from fedkin.protocol.errors import ConflictError, InvalidRequestError, NotFoundError
 from fedkin.protocol.names import validate_name
 from fedkin.server.operations.admin import AdminService
+from fedkin.server.operations.preconditions import Precondition, check_generation, report_partial_change
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.phases import compute_counter_floor, get_time_ms, was_restored
 
 MAX_CLIENTS_PER_FEDERATION = 1_000_000
-_CHANGES_PER_RECORD = 2000
+_EARLIEST_TIME_MS = 0
+"""Of an enrollment during a suspension. It must not replace a credential that the backup merely lacks."""
 _RECENT_ERASED_UPLOAD_COUNT = 256
 _TOKEN_HASH_PATTERN = re.compile(r"[0-9a-f]{64}")
 
@@ -29,95 +35,155 @@ class CredentialService:
         self._context = context
         self._admin = admin
 
-    async def set_credentials(self, name: str, token_hashes: Mapping[str, str], replace: bool) -> None:
+    async def set_credentials(self, name: str, update: CredentialsUpdate, precondition: Precondition) -> None:
         """Enroll clients. A client that already has another credential is a conflict, unless `replace`."""
-        federation = await self._admin.read_changeable_federation(name)
-        changes = []
-        for client_id, token_hash in token_hashes.items():
+        federation = await self._admin.read_changeable_federation(name, precondition)
+        is_suspended, changes = federation.lifecycle.phase == "suspended", []
+        for client_id, token_hash in update.token_hashes.items():
             _validate_credential(client_id, token_hash)
-            client = federation.clients.get(client_id)
-            if client and client.token_hash == token_hash:
+            client, expected = federation.clients.get(client_id), update.expected_generations.get(client_id)
+            generation = client.credential_generation if client else 0
+            # During a suspension even the same token is a change, which outranks the logged ones.
+            is_override = is_suspended and update.replace and expected in (None, generation)
+            if client and client.token_hash == token_hash and not is_override:
                 continue
-            if client and not replace:
+            if client and not update.replace:
                 raise ConflictError(
                     f"client {client_id!r} is already enrolled; rotate its credential to replace it"
                 )
-            changes.append(
-                CredentialChange(client_id, client.credential_generation if client else 0, token_hash)
-            )
-        if len(federation.clients.keys() | token_hashes.keys()) > MAX_CLIENTS_PER_FEDERATION:
+            check_generation(f"the credential of client {client_id!r}", generation, expected)
+            time_ms = _EARLIEST_TIME_MS if is_suspended and not update.replace else None
+            changes.append(CredentialChange(client_id, generation, token_hash, time_ms))
+        if len(federation.clients.keys() | update.token_hashes.keys()) > MAX_CLIENTS_PER_FEDERATION:
             raise InvalidRequestError(f"a federation has at most {MAX_CLIENTS_PER_FEDERATION} clients")
-        await self._commit_credentials(federation, changes)
+        await self._commit_credentials(federation, federation.lifecycle.history_key, changes)
 
-    async def revoke_client(self, name: str, client_id: str) -> None:
+    async def revoke_client(self, name: str, client_id: str, precondition: Precondition) -> None:
         """Invalidate the client's token, and exclude its upload from new models."""
-        federation = await self._admin.read_changeable_federation(name)
-        if not (client := federation.clients.get(client_id)):
-            raise NotFoundError(f"client {client_id!r} is not enrolled in federation {name!r}")
-        if client.token_hash:
-            change = CredentialChange(client_id, client.credential_generation, None)
-            await self._commit_credentials(federation, [change])
+        federation, client = await self._read_client(name, client_id, precondition)
+        if client.token_hash or precondition.generation in (None, client.credential_generation):
+            await self._commit_revocation(federation, client, precondition)
 
-    async def erase_client(self, name: str, client_id: str) -> list[str]:
+    async def erase_client(self, name: str, client_id: str, precondition: Precondition) -> list[str]:
         """Revoke the client and erase its data. Return the clients whose models have an erased input."""
-        await self.revoke_client(name, client_id)
-        federation = await self._admin.read_federation(name)
-        if (client := federation.clients[client_id]).token_hash:
-            raise UnavailableError(f"client {client_id!r} was readmitted during its erasure")
-        await self._commit_erasure(federation, client, get_time_ms(), is_repeated=False)
+        federation, client = await self._read_client(name, client_id, precondition)
+        history, generation = federation.lifecycle.history_key, client.credential_generation
+        change_count = 0 if precondition.generation is None else generation - precondition.generation
+        is_erased = 0 < client.erased_time_ms == client.credential_time_ms
+        # An earlier attempt of the same request may have committed the revocation, or both steps.
+        if change_count > 1 and is_erased and not client.token_hash:
+            return self._list_dependent_ids(name)
+        if change_count != 1 or client.token_hash:
+            await self._commit_revocation(federation, client, precondition)
+            generation += 1
+        with report_partial_change():
+            upload_ids = await self._list_input_ids(federation, client)
+            await self._admin.commit_record(
+                ErasureRecord(name, client_id, generation, upload_ids, get_time_ms(), False, history)
+            )
         return self._list_dependent_ids(name)
 
-    async def repeat_changes(self, name: str, states: Mapping[str, CredentialState]) -> list[str]:
+    async def repeat_changes(
+        self, name: str, states: Mapping[str, CredentialState], precondition: Precondition
+    ) -> list[str]:
         """Apply those of `states` that are later than a suspended federation's. Return as `erase_client`.
 
         They keep their times, so an interruption changes no result, and logs can be applied in any order.
         """
         federation = await self._admin.read_federation(name)
-        if federation.lifecycle.phase != "suspended":
-            raise ConflictError(f"federation {name!r} is {federation.lifecycle.phase}, expected suspended")
+        precondition.check_history(self._context, federation)
+        lifecycle = federation.lifecycle
+        if lifecycle.phase != "suspended":
+            raise ConflictError(f"federation {name!r} is {lifecycle.phase}, expected suspended")
+        history, overriding_ids = lifecycle.history_key, set(lifecycle.overriding_client_ids)
+        changes, erasures = [], []
         for client_id, state in states.items():
             _validate_credential(client_id, state.token_hash)
-        # A revoked client that the backup lacks is added too, or an enrollment would readmit its old file.
-        new_ids = [client_id for client_id in states if client_id not in federation.clients]
-        await self._commit_credentials(federation, [CredentialChange(each, 0, None, 0) for each in new_ids])
-        changes = []
-        for client_id, state in states.items():
-            client = federation.clients[client_id]
-            latest = state.merge(client.get_credential())
-            if latest.erased_time_ms > client.erased_time_ms:
-                await self._commit_erasure(federation, client, latest.erased_time_ms, is_repeated=True)
-            if (latest.token_hash, latest.time_ms) != (client.token_hash, client.credential_time_ms):
-                generation = client.credential_generation
-                changes.append(CredentialChange(client_id, generation, latest.token_hash, latest.time_ms))
-        await self._commit_credentials(federation, changes)
+            client = federation.clients.get(client_id)
+            current = client.get_credential() if client else CredentialState(0, 0, None, 0)
+            latest = current.add_logged_state(state, client_id in overriding_ids)
+            change = CredentialChange(client_id, current.generation, latest.token_hash, latest.time_ms)
+            if latest.erased_time_ms > current.erased_time_ms:
+                erasures.append((change, latest.erased_time_ms))
+            # A revoked client that the backup lacks is added too, or an enrollment would readmit its file.
+            elif not client or (latest.token_hash, latest.time_ms) != (current.token_hash, current.time_ms):
+                changes.append(change)
+        with report_partial_change():
+            await self._commit_credentials(federation, history, changes)
+            for change, time_ms in erasures:
+                await self._repeat_erasure(federation, history, change, time_ms)
         return self._list_dependent_ids(name)
 
-    async def _commit_credentials(self, federation: Federation, changes: list[CredentialChange]) -> None:
-        floor = compute_counter_floor() if was_restored(federation) else 0
-        for start in range(0, len(changes), _CHANGES_PER_RECORD):
-            group = changes[start : start + _CHANGES_PER_RECORD]
-            await self._admin.commit_record(
-                CredentialRecord(federation.name, group, MAX_CLIENTS_PER_FEDERATION, get_time_ms(), floor)
-            )
+    async def _read_client(
+        self, name: str, client_id: str, precondition: Precondition
+    ) -> tuple[Federation, Client]:
+        federation = await self._admin.read_changeable_federation(name, precondition)
+        if not (client := federation.clients.get(client_id)):
+            raise NotFoundError(f"client {client_id!r} is not enrolled in federation {name!r}")
+        return federation, client
 
-    async def _commit_erasure(
-        self, federation: Federation, client: Client, time_ms: int, is_repeated: bool
+    async def _commit_revocation(
+        self, federation: Federation, client: Client, precondition: Precondition
     ) -> None:
-        name, client_id, replica = federation.name, client.client_id, self._context.replica
-        generation, upload_ids = client.credential_generation, []
+        """Even that of a revoked client is a change: it excludes a readmission that is late or logged."""
+        generation = client.credential_generation
+        check_generation(
+            f"the credential of client {client.client_id!r}", generation, precondition.generation
+        )
+        change = CredentialChange(client.client_id, generation, None)
+        await self._commit_credentials(federation, federation.lifecycle.history_key, [change])
+
+    async def _commit_credentials(
+        self, federation: Federation, history: HistoryKey, changes: list[CredentialChange]
+    ) -> None:
+        if changes:
+            await self._admin.commit_record(_create_credential_record(federation, history, changes))
+
+    async def _repeat_erasure(
+        self, federation: Federation, history: HistoryKey, change: CredentialChange, time_ms: int
+    ) -> None:
+        """One entry erases the client and sets its later credential, so no interruption separates them."""
+        records: list[Record] = []
+        generation, upload_ids = change.expected_generation, []
+        if generation:
+            upload_ids = await self._list_input_ids(federation, federation.clients[change.client_id])
+        else:
+            records.append(_create_credential_record(federation, history, [replace(change, token_hash=None)]))
+            generation = 1
+        records += [
+            ErasureRecord(federation.name, change.client_id, generation, upload_ids, time_ms, True, history),
+            _create_credential_record(
+                federation, history, [replace(change, expected_generation=generation + 1)]
+            ),
+        ]
+        await self._admin.commit_record(*records)
+
+    async def _list_input_ids(self, federation: Federation, client: Client) -> list[int]:
+        """Return the `upload_ids` of the client's `ErasureRecord`."""
+        replica, upload_ids = self._context.replica, []
         if client.highest_sequence > client.erased_sequence:
             await replica.sync_history()
-            upload_ids = await asyncio.to_thread(replica.database.list_retained_ids, name, client_id)
+            upload_ids = await asyncio.to_thread(
+                replica.database.list_retained_ids, federation.name, client.client_id
+            )
         # A new model takes only latest uploads as neighbors, so older ones matter only if in use.
         recent_ids = upload_ids[-_RECENT_ERASED_UPLOAD_COUNT:]
-        input_ids = find_current_inputs(federation, upload_ids[:-_RECENT_ERASED_UPLOAD_COUNT])
-        await self._admin.commit_record(
-            ErasureRecord(name, client_id, generation, input_ids + recent_ids, time_ms, is_repeated)
-        )
+        return find_current_inputs(federation, upload_ids[:-_RECENT_ERASED_UPLOAD_COUNT]) + recent_ids
 
     def _list_dependent_ids(self, name: str) -> list[str]:
         federation = self._context.registry.get_runtime(name).federation
         return [each.client_id for each in federation.clients_by_index if each.has_erased_input]
+
+
+def _create_credential_record(
+    federation: Federation, history: HistoryKey, changes: list[CredentialChange]
+) -> CredentialRecord:
+    floor = (
+        max(compute_counter_floor(), federation.lifecycle.counter_floor) if was_restored(federation) else 0
+    )
+    return CredentialRecord(
+        federation.name, changes, MAX_CLIENTS_PER_FEDERATION, get_time_ms(), floor, history
+    )
 
 
 def _validate_credential(client_id: str, token_hash: str | None) -> None:

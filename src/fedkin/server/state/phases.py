@@ -2,8 +2,10 @@
 
 import time
 
+from fedkin.cluster.config import NodeConfig
 from fedkin.ledger.state import Federation, LedgerState
 from fedkin.protocol.errors import FederationMovedError, OverloadedError, UploadRefusedError
+from fedkin.protocol.transfer import Branch, get_cluster_id, is_move_source
 
 
 def get_time_ms() -> int:
@@ -30,6 +32,18 @@ def get_history_id(cluster_id: str, state: LedgerState, federation: Federation) 
     lifecycle = federation.lifecycle
     suffix = f".{lifecycle.history_start_ms}" if lifecycle.history_start_ms else ""
     return f"{cluster_id}-{state.cluster.restore_count}-{lifecycle.import_position}{suffix}"
+
+
+def list_branches(config: NodeConfig, federation: Federation) -> list[Branch]:
+    """A federation without stored branches is named by the clusters in which it is known to have been."""
+    lifecycle = federation.lifecycle
+    if lifecycle.branches:
+        return lifecycle.branches
+    source_id = lifecycle.imported.source_id if lifecycle.imported else config.cluster_id
+    if (source_cluster_id := get_cluster_id(source_id)[:128]) == config.cluster_id:
+        return [Branch(config.cluster_id, True)]
+    is_replacement = config.replaces_cluster or is_move_source(source_id)
+    return [Branch(source_cluster_id, False), Branch(config.cluster_id, is_replacement)]
 
 
 def check_not_moved(state: LedgerState, name: str) -> None:

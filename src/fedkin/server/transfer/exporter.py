@@ -19,7 +19,7 @@ from fedkin.protocol.transfer import (
 )
 from fedkin.server.holder.reader import UploadLostError
 from fedkin.server.node import Node
-from fedkin.server.state.phases import check_not_moved, get_history_id
+from fedkin.server.state.phases import check_not_moved, get_history_id, list_branches
 
 ROWS_PER_PAGE = 4096
 """The limit for each of uploads, models and clients."""
@@ -37,7 +37,14 @@ class Exporter:
         source_id = get_history_id(self._context.config.cluster_id, self._context.state, federation)
         definition, origin_id = federation.definition, federation.lifecycle.origin_id
         return ExportDefinition(
-            1, source_id, name, definition.tensors, definition.initial_payload, federation.settings, origin_id
+            1,
+            source_id,
+            name,
+            definition.tensors,
+            definition.initial_payload,
+            federation.settings,
+            origin_id,
+            list_branches(self._context.config, federation),
         )
 
     async def read_page(self, name: str, cursor: ExportCursor) -> ExportPage:
@@ -52,15 +59,18 @@ class Exporter:
             cluster.erasure_count,
             federation.lifecycle,
         )
+        # A suspended federation has what its backup had, so a later restore lacks all changes since then.
+        restore_point = lifecycle.restore_point if lifecycle.phase == "suspended" else None
         summary = ExportSummary(
             federation.get_round_id(position),
-            time.time(),
+            restore_point[1] if restore_point else time.time(),
             federation.settings,
             cluster.upload_counts.get(name, 0),
             len(federation.clients),
             lifecycle.restore_point,
             lifecycle.change_logs,
             lifecycle.backup_time_s,
+            lifecycle.counter_floor,
         )
         clients, client_cursor = _select_clients(federation, cursor, summary.round_id)
 

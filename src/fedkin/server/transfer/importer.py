@@ -8,7 +8,7 @@ import msgspec
 
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import (
-    DeletionRecord,
+    HistoryKey,
     ImportedUpload,
     ImportPageRecord,
     ImportRowsRecord,
@@ -19,11 +19,13 @@ from fedkin.ledger.records import (
 from fedkin.ledger.rules.export_checks import check_batch, check_export_definition, decode_rows
 from fedkin.ledger.rules.imports import check_rows
 from fedkin.ledger.rules.validation import VALIDATION_ERRORS
-from fedkin.ledger.state import ImportProgress
+from fedkin.ledger.state import Federation, ImportProgress
 from fedkin.protocol.errors import ConflictError, InvalidRequestError, UnavailableError
 from fedkin.protocol.schema import view_bytes
 from fedkin.protocol.transfer import ExportDefinition, ExportedUpload, ImportStatus, PageRows, UploadBatch
 from fedkin.server.node import Node
+from fedkin.server.operations.admin import create_deletion_record
+from fedkin.server.operations.preconditions import Precondition
 from fedkin.server.state.phases import get_history_id
 from fedkin.server.transfer.conversion import check_required_uploads, convert_rows
 
@@ -36,28 +38,43 @@ class Importer:
         self._node = node
         self._context = node.context
 
-    async def start_import(self, definition: ExportDefinition, replaced_history_id: str) -> ImportStatus:
+    async def start_import(
+        self, definition: ExportDefinition, replaced_history_id: str, precondition: Precondition
+    ) -> ImportStatus:
         """Create the federation in the phase `importing`, or return the progress of the same import."""
         with _reject_invalid():
             schema = await asyncio.to_thread(check_export_definition, definition)
         await self._node.admin.wait_until_current()
         name, source_id, state = definition.name, definition.source_id, self._context.state
         old, deletions = state.federations.get(name), []
-        if old and get_history_id(self._context.config.cluster_id, state, old) == replaced_history_id:
-            deletions = [DeletionRecord(name, old.lifecycle.import_position, old.lifecycle.phase)]
+        precondition.check_history(self._context, old)
+        if old and self._get_history_id(old) == replaced_history_id:
+            deletions = [create_deletion_record(old)]
         if deletions or not old:
             payload, settings = view_bytes(definition.initial_payload), definition.settings
             await self._node.admin.commit_creation(
-                name, schema.declared, payload, settings, definition.origin_id, source_id, deletions
+                name,
+                schema.declared,
+                payload,
+                settings,
+                definition.origin_id,
+                source_id,
+                deletions,
+                definition.branches,
             )
-        if (progress := self._get_progress(name)).source_id != source_id:
-            raise ConflictError(f"federation {name!r} already exists in this cluster, from another source")
-        return ImportStatus(source_id, progress.last_source_upload_id, progress.cursor)
+        federation = self._context.registry.get_runtime(name).federation
+        if (progress := self._get_progress(name, federation.lifecycle.history_key)).source_id != source_id:
+            raise ConflictError(
+                f"federation {name!r} already exists in this cluster, as an unfinished import from another "
+                "source: finish it, or end it with 'move --cancel' or 'fedkin federation delete' here"
+            )
+        history_id = self._get_history_id(federation)
+        return ImportStatus(source_id, progress.last_source_upload_id, progress.cursor, history_id)
 
-    async def import_uploads(self, name: str, batch: UploadBatch) -> None:
+    async def import_uploads(self, name: str, batch: UploadBatch, precondition: Precondition) -> None:
         """Concurrent batches store their payloads in parallel, and then commit in order."""
-        await self._node.admin.read_federation(name)
-        last_id = self._get_progress(name).last_source_upload_id
+        history = (await self._read_federation(name, precondition)).lifecycle.history_key
+        last_id = self._get_progress(name, history).last_source_upload_id
         uploads = [upload for upload in batch.uploads if upload.upload_id > last_id]
         runtime = self._context.registry.get_runtime(name)
         with _reject_invalid():
@@ -67,17 +84,18 @@ class Importer:
         stored = await self._node.coordinator.store_payloads(runtime, list(payloads.values()))
         for upload_id, each in zip(payloads, stored, strict=True):
             records[upload_id] = msgspec.structs.replace(records[upload_id], **each)
-        await self._wait_for_upload(name, batch.after_upload_id)
+        await self._wait_for_upload(name, history, batch.after_upload_id)
         imported = [
             ImportedUpload(key, each.receipt.round_id, each.ordinal, record, batch.is_lost(each))
             for each, (key, record) in zip(uploads, records.items(), strict=True)
         ]
-        await self._commit_record(ImportUploadsRecord(name, batch.after_upload_id, imported))
+        await self._commit_record(ImportUploadsRecord(name, batch.after_upload_id, imported, history))
 
-    async def import_rows(self, name: str, rows: PageRows) -> None:
+    async def import_rows(self, name: str, rows: PageRows, precondition: Precondition) -> None:
         """A page counts as complete, which permits the import's end, only if every model can be served."""
-        federation = await self._node.admin.read_federation(name)
-        replica, progress = self._context.replica, self._get_progress(name)
+        federation = await self._read_federation(name, precondition)
+        history = federation.lifecycle.history_key
+        replica, progress = self._context.replica, self._get_progress(name, history)
         with _reject_invalid():
             models, clients = await asyncio.to_thread(decode_rows, name, federation.settings, rows)
             await replica.sync_history()
@@ -86,12 +104,14 @@ class Importer:
             )
             check_rows(federation, [], clients)
         for group in _encode_rows(models):
-            await self._commit_record(ImportRowsRecord(name, group, []))
+            await self._commit_record(ImportRowsRecord(name, group, [], history))
         for group in _encode_rows(clients):
-            await self._commit_record(ImportRowsRecord(name, [], group))
+            await self._commit_record(ImportRowsRecord(name, [], group, history))
         if rows.is_complete:
             await self._check_complete(name, rows.summary.client_count)
-        await self._commit_record(ImportPageRecord(name, rows.summary, rows.next_cursor, rows.is_complete))
+        await self._commit_record(
+            ImportPageRecord(name, rows.summary, rows.next_cursor, rows.is_complete, history)
+        )
 
     async def _check_complete(self, name: str, client_count: int) -> None:
         replica = self._context.replica
@@ -102,18 +122,28 @@ class Importer:
                 raise ValueError(f"it has {len(clients)} clients, expected {client_count}")
             await asyncio.to_thread(check_required_uploads, replica.database, name, clients)
 
-    def _get_progress(self, name: str) -> ImportProgress:
+    async def _read_federation(self, name: str, precondition: Precondition) -> Federation:
+        federation = await self._node.admin.read_federation(name)
+        precondition.check_history(self._context, federation)
+        return federation
+
+    def _get_history_id(self, federation: Federation) -> str:
+        return get_history_id(self._context.config.cluster_id, self._context.state, federation)
+
+    def _get_progress(self, name: str, history: HistoryKey) -> ImportProgress:
         lifecycle = self._context.registry.get_runtime(name).federation.lifecycle
+        if lifecycle.history_key != history:
+            raise ConflictError(f"the import of federation {name!r} was replaced meanwhile")
         if lifecycle.phase != "importing" or not lifecycle.imported:
             raise ConflictError(
                 f"federation {name!r} already exists in this cluster, and is {lifecycle.phase}"
             )
         return lifecycle.imported
 
-    async def _wait_for_upload(self, name: str, source_upload_id: int) -> None:
+    async def _wait_for_upload(self, name: str, history: HistoryKey, source_upload_id: int) -> None:
         try:
             async with asyncio.timeout(_PREDECESSOR_TIMEOUT_S):
-                while self._get_progress(name).last_source_upload_id < source_upload_id:
+                while self._get_progress(name, history).last_source_upload_id < source_upload_id:
                     await self._context.ledger.wait_for_position(self._context.state.cluster.position + 1)
         except TimeoutError:
             raise UnavailableError(

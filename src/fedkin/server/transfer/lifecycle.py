@@ -1,16 +1,17 @@
 """A federation's phase, and what its backups, restores and moves record. Each operation can be retried."""
 
-import msgspec
+from msgspec.structs import replace
 
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import BackupRecord, ChangeLogRecord, DeletionRecord, PhaseRecord
 from fedkin.ledger.sequences import list_gaps
-from fedkin.ledger.state import Client
+from fedkin.ledger.state import Client, Federation
 from fedkin.protocol.admin import RestoreGap, RestoreReport
 from fedkin.protocol.errors import ConflictError, InvalidRequestError, UnavailableError
-from fedkin.protocol.transfer import ChangeLogInfo, PhaseChange, PhaseStatus
+from fedkin.protocol.transfer import Branch, ChangeLogInfo, PhaseChange, PhaseStatus, get_cluster_id
 from fedkin.server.node import Node
-from fedkin.server.state.phases import compute_counter_floor, get_history_id
+from fedkin.server.operations.preconditions import Precondition, report_partial_change
+from fedkin.server.state.phases import compute_counter_floor, get_history_id, list_branches
 
 
 class LifecycleService:
@@ -40,42 +41,79 @@ class LifecycleService:
             lifecycle.credential_time_ms,
             lifecycle.change_logs,
             federation.settings,
+            federation.settings_generation,
+            list_branches(self._context.config, federation),
+            lifecycle.hand_over,
+            lifecycle.counter_floor,
         )
 
-    async def change_phase(self, name: str, change: PhaseChange) -> PhaseStatus:
+    async def change_phase(self, name: str, change: PhaseChange, precondition: Precondition) -> PhaseStatus:
         """Raises `ConflictError` if another change came first, or if the current phase does not permit it."""
         if (change.phase == "moved") != (change.location is not None):
             raise InvalidRequestError("location is required for the phase 'moved', and for no other")
-        await self.get_phase(name)
-        generation, floor = change.expected_generation, compute_counter_floor()
-        await self._context.ledger.commit(
-            PhaseRecord(name, generation, change.phase, change.location, floor, change.is_pending)
-        )
-        status = await self.get_phase(name)
+        status, generation = await self.get_phase(name), change.expected_generation
+        federation = self._context.state.federations.get(name)
+        # A suspension in place starts a history, so its repetition finds another one, of the same import.
+        import_id = _get_import_id(status.history_id)
+        is_suspended = change.phase == status.phase == "suspended" and status.generation == generation + 1
+        if is_suspended and _get_import_id(change.history_id) == import_id:
+            return status
+        precondition.check_history(self._context, federation)
+        floor = max(compute_counter_floor(), change.min_counter_floor)
+        record = PhaseRecord(name, generation, change.phase, change.location, floor, change.is_pending)
+        await self._context.ledger.commit(self._complete_record(record, federation) if federation else record)
+        with report_partial_change():
+            status = await self.get_phase(name)
         expected = (change.phase, generation + 1 if status.history_id else 0, change.location)
-        if (status.phase, status.generation, status.location) != expected:
+        is_replaced = _get_import_id(status.history_id) != import_id
+        if is_replaced or (status.phase, status.generation, status.location) != expected:
             raise ConflictError(
                 f"federation {name!r} is {status.phase} in generation {status.generation}, and cannot become "
                 f"{change.phase} from generation {generation}"
             )
         return status
 
-    async def abandon_import(self, name: str, source_id: str) -> bool:
+    def _complete_record(self, record: PhaseRecord, federation: Federation) -> PhaseRecord:
+        config, lifecycle = self._context.config, federation.lifecycle
+        # The floor of a restore in place also names the new history.
+        floor = max(record.counter_floor, lifecycle.history_start_ms + 1)
+        record = replace(record, counter_floor=floor, history=lifecycle.history_key)
+        if lifecycle.phase != "importing" or not (progress := lifecycle.imported):
+            return record
+        if progress.is_copied and record.phase == "active":
+            raise ConflictError(
+                f"this cluster started from copies of an unfinished import of {federation.name!r}, "
+                "which may have served since: run 'fedkin federation suspend' and 'resume' on it"
+            )
+        source_cluster_id = get_cluster_id(progress.source_id)[:128]
+        branches = lifecycle.branches or [Branch(source_cluster_id, False)]
+        if record.phase == "suspended":
+            is_replacement = config.replaces_cluster or source_cluster_id == config.cluster_id
+            history_id = get_history_id(config.cluster_id, self._context.state, federation)
+            branches = [*branches, Branch(history_id, is_replacement)]
+        return replace(record, branches=branches)
+
+    async def abandon_import(self, name: str, source_id: str, precondition: Precondition) -> bool:
         """Delete the import from `source_id` unless it has ended. Return whether it never served here."""
         await self._admin.wait_until_current()
         if federation := self._context.state.federations.get(name):
             lifecycle = federation.lifecycle
             if lifecycle.imported and lifecycle.imported.source_id == source_id:
+                precondition.check_history(self._context, federation)
                 await self._context.ledger.commit(
                     DeletionRecord(name, lifecycle.import_position, "importing")
                 )
         return self._context.state.cluster.abandoned_imports.get(name) == source_id
 
-    async def register_change_log(self, name: str, change_log: ChangeLogInfo) -> None:
-        if (await self._admin.read_changeable_federation(name)).lifecycle.phase == "suspended":
+    async def register_change_log(
+        self, name: str, change_log: ChangeLogInfo, precondition: Precondition
+    ) -> None:
+        lifecycle = (await self._admin.read_changeable_federation(name, precondition)).lifecycle
+        if lifecycle.phase == "suspended":
             return  # The list names the logs that its restore still needs.
-        change_log = msgspec.structs.replace(change_log, cluster_id=self._context.config.cluster_id)
-        verdict = (await self._context.ledger.commit(ChangeLogRecord(name, change_log))).verdict
+        change_log = replace(change_log, cluster_id=self._context.config.cluster_id)
+        record = ChangeLogRecord(name, change_log, lifecycle.history_key)
+        verdict = (await self._context.ledger.commit(record)).verdict
         if verdict not in (Verdict.APPLIED, Verdict.DUPLICATE):
             raise UnavailableError(f"the ledger rejected the change: {verdict.value}")
 
@@ -89,6 +127,11 @@ class LifecycleService:
             return None
         gaps = filter(None, map(_describe_restore_gap, federation.clients_by_index))
         return RestoreReport(*restore_point, list(gaps))
+
+
+def _get_import_id(history_id: str) -> str:
+    """Return the part that a suspension in place keeps."""
+    return history_id.partition(".")[0]
 
 
 def _describe_restore_gap(client: Client) -> RestoreGap | None:

@@ -1,0 +1,103 @@
+"""Selects the log entries whose changes belong to a federation. A log can also have a rehearsal's.
+
+The clusters assign the branches. Clocks never order changes here: they can only withdraw a proof.
+"""
+
+import math
+from dataclasses import dataclass
+
+from fedkin.client.admin.change_log import Entry, LogContent, Version2Entry, find_last_event
+from fedkin.protocol.transfer import PhaseStatus, get_cluster_id
+
+
+@dataclass
+class Selection:
+    proven: list[Entry]
+    """Of the federation's own branch, its predecessors, and the branches that replaced them."""
+    unproven: list[Entry]
+    """Of copies that may be rehearsals, or unrelated federations of the same name."""
+
+
+def select_entries(log: LogContent, status: PhaseStatus, backup_time_s: float) -> Selection:
+    """Select for a suspended federation."""
+    entries, own_ids = log.list_current_entries(), [branch.branch_id for branch in status.branches]
+    start_times_s: dict[str, float] = {}
+    for entry in entries:
+        if entry.event == "state" or entry.branch_id not in own_ids:
+            start_times_s[entry.branch_id] = min(entry.time_s, start_times_s.get(entry.branch_id, math.inf))
+
+    discarded_ids = _list_discarded_histories(entries)
+
+    def is_own(entry: Entry) -> bool:
+        """A predecessor that is seen after its successor began has served beside it."""
+        if entry.branch_id not in own_ids or entry.history_id in discarded_ids:
+            return False
+        later_ids = own_ids[own_ids.index(entry.branch_id) + 1 :]
+        return all(entry.time_s <= start_times_s.get(each, math.inf) for each in later_ids)
+
+    own_entries = list(filter(is_own, entries))
+    seen_at_s = max([backup_time_s, *(entry.time_s for entry in own_entries if entry.event == "state")])
+    home_id = get_cluster_id(status.source_id or status.cluster_id)
+    # A rehearsal may be declared as a replacement too. It is then deleted, or the original serves on.
+    replacement_ids = {entry.branch_id for entry in entries if entry.list_branches()[-1].is_replacement} - {
+        entry.branch_id for entry in entries if entry.event == "delete" and entry.cluster_id != home_id
+    }
+    successor_ids = {
+        entry.branch_id
+        for entry in entries
+        if is_related(entry, status)
+        and all(
+            each.branch_id in own_ids
+            or (each.branch_id in replacement_ids and start_times_s[each.branch_id] >= seen_at_s)
+            for each in entry.list_branches()
+        )
+    } - set(own_ids)
+    proven = [entry for entry in entries if entry.branch_id in successor_ids or is_own(entry)]
+    dismissed = {item for entry in proven for item in entry.dismissed_times_ms.items()}
+    unproven = [
+        entry
+        for entry in entries
+        if not (entry.branch_id in successor_ids or is_own(entry))
+        and not any(
+            each == entry.branch_id and entry.credential_time_ms <= time_ms for each, time_ms in dismissed
+        )
+    ]
+    return Selection(proven, unproven)
+
+
+def list_rollback_entries(log: LogContent, status: PhaseStatus) -> list[Entry]:
+    """Return the entries of which a serving federation has every change, unless it was rolled back.
+
+    Those are its own branch's, and those of the histories that this cluster began after the present one.
+    """
+    start_ms = get_start_time_ms(status.history_id)
+    later_entries = [
+        entry
+        for entry in log.list_current_entries()
+        if entry.cluster_id == status.cluster_id
+        and get_start_time_ms(entry.history_id) > start_ms
+        and is_related(entry, status)
+    ]
+    entries = log.list_branch_entries(status.branches)
+    discarded_ids = _list_discarded_histories(entries) - {status.history_id}
+    return [entry for entry in entries if entry.history_id not in discarded_ids] + later_entries
+
+
+def is_related(entry: Entry, status: PhaseStatus) -> bool:
+    own_ids = {branch.branch_id for branch in status.branches}
+    return any(branch.branch_id in own_ids for branch in entry.list_branches())
+
+
+def _list_discarded_histories(entries: list[Entry]) -> set[str]:
+    """Release 0.3.0 gave a deleted rehearsal the same branch as the federation that followed it."""
+    last = find_last_event(entries)
+    return {
+        entry.history_id
+        for entry in entries
+        if isinstance(entry, Version2Entry) and entry.event == "delete" and entry is not last
+    }
+
+
+def get_start_time_ms(history_id: str) -> int:
+    suffix = history_id.partition(".")[2]
+    return int(suffix) if suffix.isdecimal() else 0
