@@ -183,7 +183,8 @@ def test_inspect_shows_the_units_by_a_column_that_it_cannot_judge(write_export):
     path = write_export(
         "Date,SKU,Qty,Tila,Ryhma|18,A,5,Valmis,X|18,A,4,Peruttu,X|18,B,1,Valmis,Y|19,B,1,Valmis,Y"
     )
-    lines = inspect_file(path).output.splitlines()
+    assert check_answers(path) == [7, 3, 11]
+    lines = inspect_file(path, "--count-unknown Tila").output.splitlines()
     assert [line for line in lines if "in the file" in line] == [
         "units in the file by 'Tila': 'Valmis' 7, 'Peruttu' 4"
     ]

@@ -20,7 +20,7 @@ COLUMN_ALIASES = {
     "quantity sold, qty, qty sold, sold qty, sold quantity, items sold, sales qty, sales quantity, "
     "sales units, item quantity, item qty, lineitem quantity, billed quantity, invoiced quantity, "
     "quantity invoiced, qty invoiced, menge, anzahl, absatz, verkaufsmenge, quantite, qte, cantidad, "
-    "unidades, quantidade, quantita, aantal, antal; sold, quantity ordered, qty ordered, order quantity, "
+    "unidades, quantidade, quantita, aantal, antal, sold; quantity ordered, qty ordered, order quantity, "
     "order qty, quantity purchased, total quantity, sum of quantity, sum of qty, sum of units, stuck; sales",
     "price": "unit price, price per unit, einzelpreis, prix unitaire, precio unitario; "
     "price, preis, prix, precio, prijs, preco, prezzo; "

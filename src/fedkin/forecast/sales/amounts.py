@@ -31,7 +31,7 @@ def find_amount_column(rows: pl.DataFrame, columns: Sequence[str]) -> str | None
             stable=((unit_value / _get_usual(unit_value) - 1).abs() < _PRICE_TOLERANCE)
             .fill_null(False)
             .mean()
-            > 0.6,
+            >= 0.6,
             cents=(pl.col("value") % 1 != 0).any(),
             total=pl.col("value").abs().sum(),
         ).row(0)
@@ -54,7 +54,10 @@ def find_weight_column(rows: pl.DataFrame, columns: Sequence[str]) -> str | None
         # A discount factor stays below 1, and a tax factor near it.
         if (weights.filter(is_weighed) > 1.3).any() and not (sample["price"].filter(is_weighed) == 1).all():
             others = (other.filter(is_weighed) for name, other in values.items() if name != column)
-            if any(((other - amounts).abs() < 0.011).sum() > 0.8 * len(amounts) for other in others):
+            if any(
+                ((other - amounts).abs() < 0.011 + amounts / 1000).sum() > 0.8 * len(amounts)
+                for other in others
+            ):
                 return column
     return None
 
@@ -73,7 +76,7 @@ def is_proportional(rows: pl.DataFrame, column: str) -> bool | None:
 def compute_price_ratios(rows: pl.DataFrame, amount_column: str | None) -> pl.Series:
     """Return the money per unit as a multiple of the product's median: 0 for none, null if unknown.
 
-    It is near -1 where the sign of the money is opposite to that of the units.
+    It is negative where the sign of the money is opposite to that of the units.
     """
     if amount_column is not None:
         prices = parse_other_numbers(rows[amount_column]) / rows["units"]
@@ -83,13 +86,11 @@ def compute_price_ratios(rows: pl.DataFrame, amount_column: str | None) -> pl.Se
         return pl.repeat(None, rows.height, dtype=pl.Float32, eager=True)
     frame = rows.select("product", price=prices.cast(pl.Float32).fill_null(0))
     price = pl.col("price")
-    # Ties go to the positive price, since a refund repeats the price of its sale.
-    usual = pl.when(price.is_finite() & (price != 0)).then(price).quantile(0.5, "higher").over("product")
+    # A ledger may credit every sale. Otherwise a negative amount is a refund, whatever its size.
+    sign = -1 if (frame["price"] < 0).sum() > 2 * (frame["price"] > 0).sum() else 1
+    sizes = pl.when(price.is_finite() & (price != 0)).then(price.abs())
+    usual = sign * sizes.quantile(0.5, "higher").over("product")
     return frame.select(pl.when(price.is_finite()).then(price / usual)).to_series()
-
-
-def is_reversed_price(price_ratio: pl.Expr) -> pl.Expr:
-    return ((price_ratio + 1).abs() < _PRICE_TOLERANCE).fill_null(False)
 
 
 def _get_usual(values: pl.Expr) -> pl.Expr:

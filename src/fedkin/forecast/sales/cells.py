@@ -8,7 +8,7 @@ import polars as pl
 from fedkin.forecast.sales.column_choice import Columns
 from fedkin.forecast.sales.dates import name_numbered_weeks
 from fedkin.forecast.sales.headers import is_week_header, normalize_header
-from fedkin.forecast.sales.numbers import is_numeric
+from fedkin.forecast.sales.numbers import is_numeric, parse_other_numbers
 from fedkin.forecast.sales.options import (
     KIND_COLUMNS,
     OPTIONAL_COLUMNS,
@@ -104,6 +104,16 @@ def _list_pivot_values(table: Table, warnings: list[str]) -> dict[str, str]:
 
 
 def _check_date_columns(cells: pl.DataFrame, table: Table, columns: Columns) -> None:
+    def get_shape(index: int) -> str:
+        return re.sub(r"\d+", "0", re.sub(r"[^\W\d]+\.?", "a", table.header.cells[index]))
+
+    shapes = set(map(get_shape, table.header.pivot_indexes))
+    for index in columns.number_indexes:
+        if get_shape(index) in shapes and "total" not in (header := table.header.cells[index]).lower():
+            raise ConfigurationError(
+                f"the header {header!r} of a column of units is no date: write it as YYYY-MM-DD, or pass "
+                + SalesOptions(ignored_headers=(header,)).format_arguments()
+            )
     if "" in table.header.cells[table.header.pivot_indexes[0] : table.header.pivot_indexes[-1]]:
         raise ConfigurationError(SEVERAL_COLUMNS_MESSAGE)
     products = cells.filter(
@@ -182,18 +192,36 @@ def _fill_stores(cells: pl.DataFrame, indexes: dict[str, int]) -> pl.DataFrame:
 def _fill_groups(cells: pl.DataFrame, group_column: str, member_column: str) -> pl.DataFrame:
     """Repeat a value that a grouped report, or a merged cell, states only at the start of its group.
 
-    A subtotal row repeats the previous row's member or has none, so it is not filled.
+    A subtotal row has no member, or repeats the previous row's and sums earlier rows. It is not filled.
     """
     if cells[group_column].null_count() < _MIN_GROUPED_FRACTION * cells.height:
         return cells
     group, member = pl.col(group_column), pl.col(member_column)
     is_member = group.is_null() & member.is_not_null() & member.ne_missing(member.shift())
+    is_member &= group.is_not_null().cum_max()
     starts = cells.filter(group.is_not_null()).select("store", group_column)
     if (
         cells.select(is_member.mean()).item() < _MIN_GROUPED_FRACTION
         or starts.n_unique() < _MIN_DISTINCT_FRACTION * starts.height
     ):
         return cells
+    cells = cells.with_columns(
+        value=parse_other_numbers(cells["units"]),
+        group_index=group.is_not_null().cum_sum(),
+        is_repeated=group.is_null() & member.is_not_null() & ~is_member,
+    )
+    value = pl.col("value")
+    earlier_sums = (
+        (value.cum_sum() - value).over(keys) for keys in (["group_index"], ["group_index", member_column])
+    )
+    is_sum = pl.any_horizontal((each - value).abs() < 1e-6 for each in earlier_sums)
+    # In a list of single units, many rows equal the one above.
+    has_subtotals = cells.select(
+        (is_sum.filter("is_repeated").all()) & (value.filter("is_repeated") > 1).any()
+    ).item()
+    cells = cells.drop("value", "group_index", "is_repeated")
+    if not has_subtotals:
+        is_member = group.is_null() & member.is_not_null()
     is_heading = member.is_null() & pl.col("units").is_null()
     filled = pl.when(is_member).then(group.forward_fill()).otherwise(group)
     return cells.with_columns(filled.alias(group_column)).filter(~is_heading)

@@ -7,7 +7,13 @@ from dataclasses import dataclass
 
 import polars as pl
 
-from fedkin.forecast.sales.column_inference import infer_product, infer_units, list_column_answers
+from fedkin.forecast.sales.column_inference import (
+    check_units_against_amounts,
+    infer_product,
+    infer_units,
+    list_column_answers,
+)
+from fedkin.forecast.sales.flag_columns import FLAG_PATTERN, check_unused_flags
 from fedkin.forecast.sales.headers import is_receipt_log, normalize_header
 from fedkin.forecast.sales.kind_words import find_kind
 from fedkin.forecast.sales.numbers import MONEY_PATTERN, is_numeric
@@ -20,7 +26,6 @@ from fedkin.protocol.errors import ConfigurationError
 MAX_MISSING_CODE_FRACTION = 0.1
 _FIRST_MATCH_COLUMNS = ("receipt", "time", "weight", "returned_units")
 _TEXT_PATTERNS = {"units": r"\d", "price": r"\d", "weight": r"\d", "returned_units": r"\d"}
-_FLAG_PATTERN = r"(?i)^(true|false|yes|no|[ynx01])$"
 
 
 @dataclass(frozen=True)
@@ -54,6 +59,8 @@ def choose_columns(table: Table, options: SalesOptions, accepts_money: bool) -> 
     ]
     kinds |= {index: column for index in unused if (column := _find_flag_column(table, index, options))}
     unused = [index for index in unused if index not in kinds]
+    for index in unused:
+        check_unused_flags(table.get_column(index), header.cells[index], options)
     numbers = [index for index in unused if is_numeric(table.get_column(index))]
     if header.pivot_column is None:
         if "product" not in indexes:
@@ -63,6 +70,7 @@ def choose_columns(table: Table, options: SalesOptions, accepts_money: bool) -> 
             indexes = infer_units(table, indexes["product"], numbers) | indexes
         elif "units" in indexes and "units" not in options.headers and not accepts_money:
             _check_not_money(table, indexes["units"], numbers)
+            check_units_against_amounts(table, indexes, numbers)
         if "product" not in options.headers:
             _check_missing_codes(table, indexes)
     texts = [index for index in unused if index not in numbers and index not in indexes.values()]
@@ -96,7 +104,7 @@ def _find_flag_column(table: Table, index: int, options: SalesOptions) -> str | 
         return None
     texts = list_distinct(table.get_column(index))
     # The ones under 'Returns' may be units.
-    is_flag = texts.str.contains(_FLAG_PATTERN).all() and (column == "voided" or "1" not in texts)
+    is_flag = texts.str.contains(FLAG_PATTERN).all() and (column == "voided" or "1" not in texts)
     return column if is_flag else None
 
 

@@ -129,6 +129,31 @@ def infer_units(table: Table, product_index: int, numbers: Sequence[int]) -> dic
     raise Question(_describe_missing_header(table, "units"), answers)
 
 
+def check_units_against_amounts(table: Table, indexes: dict[str, int], numbers: Sequence[int]) -> None:
+    """Ask if amount = units x price holds for another column of whole numbers, and not for the units."""
+    if "price" not in indexes or len(numbers) < 2:
+        return
+    cells = sample_products(table.cells, str(indexes["product"]))
+    units, prices = (parse_other_numbers(cells[str(indexes[column])]) for column in ("units", "price"))
+    values = {index: parse_other_numbers(cells[str(index)]) for index in numbers[:_MAX_FACTOR_COLUMN_COUNT]}
+
+    def explains_amount(factors: pl.Series, index: int) -> bool:
+        errors = ((factors * prices - each).abs() for other, each in values.items() if other != index)
+        return any((each < 0.011).sum() > 0.7 * cells.height for each in errors)
+
+    rivals = [
+        index
+        for index, factors in values.items()
+        if ((factors % 1 == 0) & (factors > 1)).sum() > 0.3 * cells.height and explains_amount(factors, index)
+    ]
+    if rivals and not explains_amount(units, indexes["units"]):
+        header, rival = (table.header.cells[index] for index in (indexes["units"], rivals[0]))
+        raise Question(
+            f"the amounts are the price times {rival!r}, and not times {header!r}. Which has the units sold?",
+            list_column_answers(table, "units", [*rivals, indexes["units"]]),
+        )
+
+
 def create_encoding_question(cause: str) -> Question:
     return Question(
         f"{cause}. Windows uses cp1252 in Western Europe and the Americas, and cp1250 in Central Europe. Any "

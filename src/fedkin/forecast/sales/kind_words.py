@@ -1,5 +1,6 @@
 """The words for rows that look like sales in every number, such as a cancelled order."""
 
+import itertools
 import re
 import unicodedata
 from typing import Literal, TypeAlias
@@ -23,6 +24,12 @@ _PATTERNS: dict[Kind, str] = {
     r"|authori[sz]ed|captured|pending|settled|confirmed|processing|ok|valid|normal|regular|actual|active"
     r"|inactive|discontinued|rechnung|bezahlt|abgeschlossen",
 }
+_PREPOSITIONS = ("by", "at", "in", "to", "via", "due", "after")
+_NEUTRAL_WORDS = (
+    "order", "payment", "sale", "sales", "invoice", "transaction", "receipt", "ticket", "item", "line",
+    "customer", "retail", "pos", "cash", "card", "full", "fully", "post", "auto", "onaccount",
+)  # fmt: skip
+"""In a phrase, these name only what has the status."""
 ROW_WORD_PATTERN = (
     rf"(?i)^(?:{_PATTERNS['void']}|{_PATTERNS['other']}|{_PATTERNS['return']})$|{TOTAL_PATTERN}"
 )
@@ -33,15 +40,27 @@ def find_kind(text: str, allows_other_words: bool) -> Kind | None:
     """Return the kind that `text` names, with `allows_other_words` also in 'Shipped - Delivered'."""
     if re.search(TOTAL_PATTERN, text):
         return "total"
+    words = _split_words(text)
+    if (kind := _match_kind(" ".join(words)) or _match_kind("".join(words))) or not allows_other_words:
+        return kind
+    # Any other word can reverse the meaning, as in 'Refund requested' and 'Refund declined'.
+    words = list(itertools.takewhile(lambda word: word not in _PREPOSITIONS, words))
+    kinds = {_match_kind(word) for word in words if word not in _NEUTRAL_WORDS and not word.isdigit()}
+    kinds = kinds or set(map(_match_kind, words)) - {None}
+    return kinds.pop() if len(kinds) == 1 else None
+
+
+def list_word_kinds(text: str) -> set[Kind | None]:
+    """Return the kinds of the single words of `text`."""
+    return set(map(_match_kind, _split_words(re.sub(r"(?<=[a-z])(?=[A-Z])", " ", text))))
+
+
+def _split_words(text: str) -> list[str]:
     letters = "".join(
         each for each in unicodedata.normalize("NFKD", text[:200]) if not unicodedata.combining(each)
     )
-    words = " ".join(re.findall(r"[^\W_]+", letters.casefold())).removeprefix("wc ")  # From WooCommerce.
-    for kind, pattern in _PATTERNS.items():
-        if re.fullmatch(pattern, words) or re.fullmatch(pattern, words.replace(" ", "")):
-            return kind
-    if not allows_other_words or re.search(r"\b(no|not|non|nicht|partial|partly)", words):
-        return None
-    return next(
-        (kind for kind, pattern in _PATTERNS.items() if re.search(rf"\b(?:{pattern})\b", words)), None
-    )
+    return " ".join(re.findall(r"[^\W_]+", letters.casefold())).removeprefix("wc ").split()  # WooCommerce's.
+
+
+def _match_kind(words: str) -> Kind | None:
+    return next((kind for kind, pattern in _PATTERNS.items() if re.fullmatch(pattern, words)), None)

@@ -18,6 +18,7 @@ from fedkin.forecast.sales.labels import (
     create_label_question,
     describe_labels,
     find_doubtful_labels,
+    find_minority_labels,
 )
 from fedkin.forecast.sales.options import RowFilter, SalesOptions
 from fedkin.forecast.sales.questions import Question
@@ -114,6 +115,8 @@ def _find_labels(
     if free_texts is None:
         labels = evidence.summarize_labels(column.name, allows_other_words=bool(column.purpose))
         doubtful = find_doubtful_labels(labels, column.purpose, column.is_numeric)
+        if labels and not (doubtful or column.purpose or column.is_numeric or is_store_header(column.header)):
+            doubtful = find_minority_labels(column.header, labels)
     else:
         words = free_texts.filter(free_texts.str.contains(ROW_WORD_PATTERN)).to_list()
         labels = evidence.summarize_labels(column.name, False, words) if words else []

@@ -8,6 +8,7 @@ import polars as pl
 
 from fedkin.forecast.sales.amounts import sample_products
 from fedkin.forecast.sales.kind_words import Kind, find_kind
+from fedkin.forecast.sales.numbers import parse_flags
 from fedkin.forecast.sales.options import SalesOptions
 from fedkin.forecast.sales.questions import MAX_ANSWER_COUNT, Question
 from fedkin.forecast.sales.result import format_number
@@ -23,6 +24,14 @@ _MIN_UNPAID_FRACTION = 0.05
 _MAX_RETURN_FRACTION = 0.7
 _MIN_DOMINANT_FRACTION = 0.75
 _TENDER_PATTERN = re.compile(r"\b(cash|card)\b", re.IGNORECASE)
+_MIN_STATUS_FRACTION, _MAX_STATUS_COUNT = 0.6, 6
+_ATTRIBUTE_PATTERN = re.compile(
+    r"cashier|clerk|employee|staff|server|seller|user|operator|regist|till|terminal|device|lane|kass|caiss|caj[ae]"
+    r"|pay|tender|zahl|paiement|pago|channel|source|dining|customer|member|loyalty|kunde|client|name|categor"
+    r"|depart|brand|vendor|supplier|size|colou?r|variant|modifier|discount|tax|vat|currency|countr|city|day|weather",
+    re.IGNORECASE,
+)
+"""Headers of who sold, bought or paid how and what. Their rows are all sales."""
 
 
 @dataclass(frozen=True)
@@ -110,6 +119,27 @@ def _rank_label(label: Label) -> tuple[int, float, float, str]:
     # Slightly smaller negative rows are returns. Much smaller ones may be the sales of a ledger.
     size = label.usual_size_ratio * (_MIN_DELIVERY_SIZE_RATIO - 0.1 if label.units < 0 else 1)
     return -label.row_count, size, -label.units, label.text
+
+
+def find_minority_labels(header: str, labels: Sequence[Label]) -> list[Label]:
+    """Return the rarer values of a column that is distributed as a status is: a few words, mostly one.
+
+    No number tells a cancelled sale from a paid one, so only a question can.
+    """
+    main, *others = labels
+    is_dominated = main.row_count >= _MIN_STATUS_FRACTION * sum(label.row_count for label in labels)
+    has_words = all(
+        not re.search(r"\d", label.text) and not _TENDER_PATTERN.search(label.text) for label in labels
+    )
+    if not (main.text and is_dominated and has_words) or len(labels) > _MAX_STATUS_COUNT:
+        return []
+    if _ATTRIBUTE_PATTERN.search(header) or parse_flags(pl.Series([main.text]), None).count():
+        return []
+    return [
+        label
+        for label in others
+        if label.text and label.kind is None and label.open_units and not _is_reversal(label, labels)
+    ]
 
 
 def find_doubtful_labels(labels: Sequence[Label], purpose: str | None, is_numeric: bool) -> list[Label]:

@@ -23,6 +23,7 @@ MONEY_PATTERN = r"\p{Sc}|\b(EUR|USD|GBP|CHF|CAD|AUD|PLN|SEK|NOK|DKK|CZK|kr|z\u01
 _MISSING_FLAGS = (
     "null",
     "nan",
+    "nat",
     "na",
     "n/a",
     "#n/a",
@@ -38,7 +39,12 @@ _FALSE_FLAG_PATTERN = (
     r"^(false|f|n|off|nil|falsch|faux|falso|onwaar|nein|nee|nej|nie|n\u00e3o"
     r"|(regular|normal|standard|full|base|list)([ _-]?pric(e|ing)| sale)?"
     r"|(no|not|non|none|kein|keine|nicht|ohne|without|sans|pas|aucune?|sin|sem|geen)([ _-]\D.*|promo.*)?"
-    r"|out[ _-]?of[ _-]?stock|out|oos|sold[ _-]?out|unavailable|\(none\))$"
+    r"|out[ _-]?of[ _-]?stock|out|oos|sold[ _-]?out|unavailable|\(none\)|0000-00-00.*|00[./]00[./]0000.*)$"
+)
+TRUE_FLAG_PATTERN = r"y|yes|t|true|x|on|j|ja|wahr|oui|vrai|s[i\u00ed]|sim"
+_IN_STOCK_PATTERN = r"^((low|limited|in)[ _-]?stock|low|in|stocked|available)$"
+_OUT_OF_STOCK_PATTERN = (
+    r"out[ _-]?of[ _-]?stock|^out$|^oos$|sold[ _-]?out|(un|not )available|^no(t in)? stock"
 )
 
 
@@ -52,7 +58,8 @@ def parse_numbers(
     """Return `columns` as floats, null where a cell is not a finite number. All but `price` are quantities.
 
     A value such as '1,234' follows the other values of its column, else those of `columns`, else
-    `default_mark`, else the values of `other_columns`. If these do not decide it, it is a question.
+    `default_mark`, else the values of `other_columns`. If these do not decide it, or only
+    suggest thousands, it is a question.
     """
     readings = {column: _read_numbers(list_distinct(cells[column]), column == "price") for column in columns}
     evidence = {column: _find_marks(reading) for column, reading in readings.items()}
@@ -64,6 +71,9 @@ def parse_numbers(
         if not marks and ambiguous.height:
             others = (_read_numbers(list_distinct(cells[name]), is_money=True) for name in other_columns)
             marks = set().union(*map(_find_marks, others))
+        is_borrowed = len(marks) == 1 and not (decimal_mark or evidence[column])
+        if is_borrowed and _is_grouping_doubtful(reading, min(marks), list(readings.values())):
+            marks = set()
         if len(marks) != 1 and ambiguous.height:
             text, as_point, as_comma = ambiguous.row(0)
             raise Question(
@@ -94,18 +104,43 @@ def get_unit_divisor(header: str) -> float:
     return _UNIT_DIVISORS.get(re.split(r"\W+", header.lower().rstrip(")]. "))[-1], 1)
 
 
-def parse_flags(cells: pl.Series) -> pl.Series:
-    """Return 0 for a negation ('no', 'No promo'), a number limited to -1 to 1, and 1 for other text ('BOGO').
+def parse_flags(cells: pl.Series, other_value: float | None = 1) -> pl.Series:
+    """Return 0 for a negation ('no', 'No promo'), 1 for 'yes', and a number limited to -1 to 1.
 
-    A placeholder such as 'n/a' gives null.
+    A placeholder such as 'n/a' gives null, and other text ('BOGO') gives `other_value`.
     """
     text = pl.col("text").str.to_lowercase()
     number = text.str.replace(",", ".").str.strip_chars("%$\u20ac\u00a3 ").cast(pl.Float64, strict=False)
     flag = (
-        pl.when(text.str.contains(_FALSE_FLAG_PATTERN)).then(0.0).otherwise(number.clip(-1, 1).fill_null(1))
+        pl.when(text.str.contains(_FALSE_FLAG_PATTERN))
+        .then(0.0)
+        .when(text.str.contains(f"^({TRUE_FLAG_PATTERN})$"))
+        .then(1.0)
+        .otherwise(pl.coalesce(number.clip(-1, 1), pl.lit(other_value, pl.Float64)))
     )
     flag = pl.when(~text.is_in(_MISSING_FLAGS)).then(flag.cast(pl.Float32))
     return map_distinct(cells, lambda texts: texts.to_frame("text").select(flag).to_series())
+
+
+def list_unknown_flags(cells: pl.Series) -> list[str]:
+    texts = list_distinct(cells)
+    return texts.filter(parse_flags(texts, None).is_null() & parse_flags(texts).is_not_null()).to_list()
+
+
+def parse_stock(cells: pl.Series, is_negated: bool) -> pl.Series:
+    """Return whether a product is in stock, or null for an unknown word, which leaves that to the sales."""
+
+    def parse_texts(texts: pl.Series) -> pl.Series:
+        text, flags = texts.str.to_lowercase(), parse_flags(texts, None)
+        return pl.select(
+            pl.when(text.str.contains(_OUT_OF_STOCK_PATTERN))
+            .then(False)
+            .when(text.str.contains(_IN_STOCK_PATTERN))
+            .then(True)
+            .otherwise(flags == 0 if is_negated else flags > 0)
+        ).to_series()
+
+    return map_distinct(cells, parse_texts)
 
 
 def _convert_cells(cells: pl.Series, marks: set[DecimalMark], is_money: bool) -> pl.Series:
@@ -139,6 +174,19 @@ def _read_numbers(texts: pl.Series, is_money: bool) -> pl.DataFrame:
         value = plain_text.cast(pl.Float64, strict=False)
         values.append(pl.when(is_well_formed & value.is_finite()).then(value).alias(name))
     return texts.to_frame("text").with_columns(values)
+
+
+def _is_grouping_doubtful(reading: pl.DataFrame, mark: DecimalMark, others: Sequence[pl.DataFrame]) -> bool:
+    """Return whether `mark` makes thousands of ambiguous values, without hundreds beside them.
+
+    A value such as '1,099.99' in `others` shows that the file groups its digits.
+    """
+    value = pl.col(mark).abs()
+    is_grouped = value > pl.min_horizontal(pl.col(*_MARKS).abs())
+    shows_grouping = value.is_not_null() & pl.col("text").str.contains(r"\d[.,]\d{3}[.,]\d")
+    if any(other.select(shows_grouping.any()).item() for other in others):
+        return False
+    return bool(reading.select(is_grouped.any() & ~(value.filter(~is_grouped) >= 100).any()).item())
 
 
 def _find_marks(reading: pl.DataFrame) -> set[DecimalMark]:

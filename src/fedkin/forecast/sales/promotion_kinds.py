@@ -6,13 +6,13 @@ import zlib
 import polars as pl
 
 from fedkin.forecast.history import PROMOTION_KIND_COUNT
-from fedkin.forecast.sales.numbers import parse_flags
+from fedkin.forecast.sales.numbers import TRUE_FLAG_PATTERN, parse_flags
 from fedkin.forecast.sales.text_columns import map_distinct
 
 # More names identify single campaigns, and not kinds that recur.
 _MAX_NAME_COUNT = 64
 # After normalization: a number, or a word that says only that there is a promotion.
-_UNNAMED_PATTERN = re.compile(r"[\d.,]*|y|yes|t|true|x|on|j|ja|wahr|oui|vrai|si|sim|promo|promotion")
+_UNNAMED_PATTERN = re.compile(rf"[\d.,]*|{TRUE_FLAG_PATTERN}|promo|promotion")
 
 
 def parse_promotion_kinds(cells: pl.Series) -> list[pl.Series]:

@@ -8,7 +8,7 @@ import polars as pl
 
 from fedkin.forecast.sales.amounts import is_proportional
 from fedkin.forecast.sales.headers import normalize_header
-from fedkin.forecast.sales.kind_words import find_kind
+from fedkin.forecast.sales.kind_words import list_word_kinds
 from fedkin.forecast.sales.numbers import COUNT_UNITS, get_unit_divisor, parse_other_numbers
 from fedkin.forecast.sales.options import SalesOptions
 from fedkin.forecast.sales.questions import Question
@@ -43,17 +43,18 @@ def apply_weights(
         del headers["weight"]
         return rows
     warnings.append(f"{weighed_count} rows count by {headers['weight']!r}. --column weight= prevents that")
+    is_converted, returned = has_weight & is_weighed, pl.col("returned_units")
     return rows.with_columns(
-        units=pl.when(has_weight & is_weighed).then(weight * units.sign()).otherwise(units)
+        units=pl.when(is_converted).then(weight * units.sign()).otherwise(units),
+        returned_units=pl.when(is_converted).then(weight * returned / units.abs()).otherwise(returned),
     )
 
 
-def subtract_returned_units(
-    rows: pl.DataFrame, headers: dict[str, str], number_columns: list[str], warnings: list[str]
-) -> pl.DataFrame:
-    """Subtract the column of returned units, unless the units are net already."""
+def drop_net_returns(rows: pl.DataFrame, headers: dict[str, str], number_columns: list[str]) -> pl.DataFrame:
+    """Clear `returned_units`, and its entry in `headers`, if the units are net already."""
+    no_returns = rows.with_columns(returned_units=pl.lit(None, pl.Float32))
     if "returned_units" not in headers:
-        return rows
+        return no_returns
     returned, units = pl.col("returned_units").abs().fill_null(0), pl.col("units")
     returns = rows.filter(returned > 0)
     is_net = (
@@ -68,10 +69,35 @@ def subtract_returned_units(
     )
     if is_net:
         del headers["returned_units"]
-        return rows
-    total = format_number(returns.select(returned.sum()).item())
+    return no_returns if is_net else rows
+
+
+def subtract_returned_units(
+    rows: pl.DataFrame, headers: Mapping[str, str], options: SalesOptions, warnings: list[str]
+) -> pl.DataFrame:
+    """Subtract `returned_units` from the result of `classify_rows`, so that each return counts once."""
+    if "returned_units" not in headers:
+        return rows.drop("returned_units")
+    header, units = headers["returned_units"], pl.col("units").fill_null(0)
+    # On a return's own row, the column repeats the units.
+    returned = pl.when(units >= 0, ~pl.col("is_void")).then(pl.col("returned_units").abs()).fill_null(0)
+    has_return_row = ((units < 0) & ~pl.col("is_void")).any().over("store", "product")
+    if (
+        "returned_units" not in options.headers
+        and rows.select(((returned > 0) & has_return_row).any()).item()
+    ):
+        raise Question(
+            f"a product has both rows with returns and units under {header!r}. Are they the same returns?",
+            [SalesOptions(headers={"returned_units": name}) for name in ("", header)],
+        )
+    total = format_number(rows.select(returned.sum()).item())
     warnings.append(f"{total} returned units are subtracted. --column returned_units= prevents that")
-    return rows.with_columns(units=pl.when(returned > 0).then(units.fill_null(0) - returned).otherwise(units))
+    # Beside the units that were returned, the status of their order only repeats them.
+    order = pl.col("receipt") if rows["receipt"].count() else pl.col("row")
+    return rows.with_columns(
+        units=pl.when(returned > 0).then(units - returned).otherwise("units"),
+        is_refunded=pl.col("is_refunded") & ~(returned > 0).any().over("store", order),
+    ).drop("returned_units")
 
 
 def describe_unused_returns(
@@ -84,7 +110,7 @@ def describe_unused_returns(
         f"{header!r} is not subtracted from the units. If it holds units, pass "
         + SalesOptions(headers={"returned_units": header}).format_arguments()
         for name, header in number_headers.items()
-        if find_kind(header, allows_other_words=True) in ("return", "refunded")
+        if not {"return", "refunded"}.isdisjoint(list_word_kinds(header))
         and (texts := list_distinct(rows[name])).str.contains(r"^-?\d+$").all()
         and (texts != "0").any()
     ]
@@ -104,14 +130,14 @@ def convert_line_totals(rows: pl.DataFrame, headers: Mapping[str, str], warnings
 def apply_unit_factors(rows: pl.DataFrame, unit_factors: Mapping[str, float]) -> pl.DataFrame:
     if not unit_factors:
         return rows
-    factors = {name.strip().lower(): factor for name, factor in unit_factors.items()}
+    factors = {name.strip().lower(): float(factor) for name, factor in unit_factors.items()}
     measures = rows["unit_of_measure"]
     row_factors = map_distinct(
         measures,
         lambda texts: texts.str.to_lowercase().replace_strict(factors, default=None, return_dtype=pl.Float64),
     )
     return rows.with_columns(
-        pl.col("units") * row_factors.fill_null(1),
+        pl.col("units", "returned_units") * row_factors.fill_null(1),
         pl.col("price") / row_factors.fill_null(1),
         pl.when(row_factors.is_null()).then(measures).alias("unit_of_measure"),
     )

@@ -22,6 +22,7 @@ from fedkin.forecast.sales.options import (
 )
 from fedkin.forecast.sales.quantities import (
     check_units_of_measure,
+    subtract_returned_units,
 )
 from fedkin.forecast.sales.questions import resolve_questions
 from fedkin.forecast.sales.result import SalesTable, describe_rows
@@ -99,14 +100,15 @@ class _SalesFile:
         rows = complete_units(rows, table, columns, headers, options, warnings)
         label_columns = list_label_columns(rows, columns, table.header.cells)
         breakdowns = check_label_columns(rows, label_columns, options, warnings)
-        rows = classify_rows(rows, columns, label_columns)
+        rows = classify_rows(rows, columns, label_columns, table.header.cells, options)
         rows = rows.drop(pl.selectors.digit())
+        rows = subtract_returned_units(rows, headers, options, warnings)
         rows, void = remove_void_rows(rows)
         excluded += void
         check_any_rows(rows, excluded)
         check_signs(rows, headers, options, warnings)
         rows = add_stock(rows.drop("receipt", "kind_text"))
-        rows, left_out = remove_invalid_rows(rows)
+        rows, left_out = remove_invalid_rows(rows, headers["product"], options)
         check_units_of_measure(rows, headers)
         is_unreadable = (
             rows["price_text"].is_not_null() & rows["price"].is_null() & (rows["units"] != 0).fill_null(True)

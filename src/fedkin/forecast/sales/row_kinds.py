@@ -4,22 +4,27 @@ from collections.abc import Sequence
 
 import polars as pl
 
-from fedkin.forecast.sales.amounts import is_reversed_price
 from fedkin.forecast.sales.column_choice import Columns
+from fedkin.forecast.sales.flag_columns import find_flagged_rows
 from fedkin.forecast.sales.kind_words import Kind, find_kind
 from fedkin.forecast.sales.label_columns import LabelColumn
-from fedkin.forecast.sales.numbers import parse_flags
 from fedkin.forecast.sales.options import SalesOptions
 from fedkin.forecast.sales.questions import Question
-from fedkin.forecast.sales.reversals import get_link_keys, pair_rows
+from fedkin.forecast.sales.reversals import get_link_keys, pair_rows, separate_repeated_receipts
 from fedkin.forecast.sales.text_columns import create_constant_column, list_distinct
 
-_AMOUNT_PATTERN = r"^\W*([2-9]|\d\d+|\d+[.,]\d*[1-9])([.,]\d+)?\W*$"
 _MIN_REPEATED_FRACTION = 0.9
 
 
-def classify_rows(rows: pl.DataFrame, columns: Columns, label_columns: Sequence[LabelColumn]) -> pl.DataFrame:
-    """Add `is_void`, `is_refunded` and their `kind_text`, and make the units of returns negative."""
+def classify_rows(
+    rows: pl.DataFrame,
+    columns: Columns,
+    label_columns: Sequence[LabelColumn],
+    headers: Sequence[str],
+    options: SalesOptions,
+) -> pl.DataFrame:
+    """Add `is_void`, `is_refunded`, their `kind_text` and `is_return`, and give returns negative units."""
+    void_events = []
     # The cells that make a row void, refunded or a return. All others are null.
     cells: dict[Kind, list[pl.Series]] = {"void": [], "refunded": [], "return": []}
     for column in (each for each in label_columns if each.purpose):
@@ -30,25 +35,30 @@ def classify_rows(rows: pl.DataFrame, columns: Columns, label_columns: Sequence[
             is_kind = labels.is_in([value for value in kinds if kinds[value] == kind])
             cells[kind].append(_keep_cells(labels, is_kind))
             if kind == "void" and column.purpose == "transaction_type":
-                rows = _negate_void_events(rows, cells[kind][-1], column.header)
+                void_events.append((cells[kind][-1], column.header))
     for index, purpose in columns.kinds.items():
-        flags = rows[str(index)]
-        if purpose == "returned":
-            cells["return"].append(_keep_cells(flags, parse_flags(flags) > 0))
-        # Numbers above 1 under such a header are the day's voided units or money, beside its sales.
-        elif purpose == "voided" and not list_distinct(flags).str.contains(_AMOUNT_PATTERN).any():
-            cells["void"].append(_keep_cells(flags, parse_flags(flags) != 0))
+        if purpose in ("returned", "voided"):
+            is_flagged = find_flagged_rows(rows, str(index), headers[index], purpose, options)
+            cells["void" if purpose == "voided" else "return"].append(
+                _keep_cells(rows[str(index)], is_flagged)
+            )
     is_void, is_refunded, is_return = (
         pl.any_horizontal(False, *(each.is_not_null() for each in kind_cells))
         for kind_cells in cells.values()
     )
     units, is_subtracted = pl.col("units"), pl.col("is_subtracted")
-    is_negative = is_return | is_subtracted | is_reversed_price(pl.col("price_ratio"))
+    is_negative = is_return | is_subtracted | (pl.col("price_ratio") < 0).fill_null(False)
+    if cells["void"] or cells["refunded"]:
+        is_sale = rows.with_columns(is_sale=(units > 0) & ~is_void & ~is_negative)["is_sale"]
+        rows = separate_repeated_receipts(rows, is_sale)
+    for void_cells, header in void_events:
+        rows = _negate_void_events(rows, void_cells, header)
     texts = cells["void"] + cells["refunded"] or [create_constant_column(None, rows.height)]
     return rows.with_columns(
         units=pl.when(is_negative).then(-units.abs()).otherwise(units),
         is_void=is_void & ~is_subtracted,
         is_refunded=is_refunded & ~is_void & ~is_subtracted,
+        is_return=is_return,
         kind_text=texts[0] if len(texts) == 1 else pl.coalesce(each.cast(pl.String) for each in texts),
     )
 

@@ -3,7 +3,7 @@
 import polars as pl
 
 from fedkin.forecast.sales.column_choice import Columns
-from fedkin.forecast.sales.kind_words import find_kind
+from fedkin.forecast.sales.kind_words import find_kind, list_word_kinds
 from fedkin.forecast.sales.options import (
     SalesOptions,
 )
@@ -39,7 +39,9 @@ def describe_dropped_reversals(
         values = set(list_distinct(rows[str(index)].filter(is_negative & ~rows["is_selected"])))
         values -= set(list_distinct(rows[str(index)].filter(rows["is_selected"])))
         if values := {
-            value for value in values if find_kind(value, allows_other_words=True) in ("void", "return")
+            value
+            for value in values
+            if not {"void", "return"}.isdisjoint((find_kind(value, False), *list_word_kinds(value)))
         }:
             warnings.append(
                 f"--where drops the negative rows of {sorted(values)}, so the sales that they reverse count"

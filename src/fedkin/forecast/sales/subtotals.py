@@ -4,6 +4,8 @@ import re
 
 import polars as pl
 
+from fedkin.forecast.sales.options import SalesOptions
+from fedkin.forecast.sales.questions import Question
 from fedkin.forecast.sales.text_columns import list_distinct, match_pattern
 
 _TOTAL_WORDS = (
@@ -17,21 +19,26 @@ _NAMED_TOTAL_PATTERN = rf"(?i)^(?:{_TOTAL_WORDS})[ :]+|[ :-]+(?:{_TOTAL_WORDS}):
 _MIN_DISTINCT_SUM_COUNT = 3
 """A product can equal the sum of its neighbors by chance, but hardly for this many different sums."""
 _TOLERANCE = 1e-6
+_SAMPLE_ROW_COUNT = 100_000
 
 
-def find_subtotals(rows: pl.DataFrame) -> pl.Series:
+def find_subtotals(rows: pl.DataFrame, product_header: str, options: SalesOptions) -> pl.Series:
     """Return whether each of `rows`, with `store`, `date`, `product` and `units`, sums others."""
     rows = rows.select("store", "date", "product", "units")
     is_total = pl.repeat(False, rows.height, eager=True)
     for column in ("product", "store"):
         if rows[column].drop_nulls().n_unique() > 1:
             is_total |= match_pattern(rows[column], TOTAL_PATTERN)
-    is_total |= _find_named_subtotals(rows, is_total)
-    day_totals = _find_day_totals(rows.filter(~is_total & rows["product"].is_not_null()).drop_nulls("date"))
-    return is_total | rows["product"].is_in(day_totals).fill_null(False)
+    if product_header in options.accepted_headers:
+        return is_total
+    is_total |= _find_named_subtotals(rows, is_total, product_header)
+    products = rows.filter(~is_total & rows["product"].is_not_null()).drop_nulls("date")
+    sample = products.head(_SAMPLE_ROW_COUNT).drop_nulls("units")
+    names = [*_find_day_totals(products), *_find_group_totals(sample), *_find_group_totals(sample.reverse())]
+    return is_total | rows["product"].is_in(names).fill_null(False)
 
 
-def _find_named_subtotals(rows: pl.DataFrame, is_label: pl.Series) -> pl.Series:
+def _find_named_subtotals(rows: pl.DataFrame, is_label: pl.Series, product_header: str) -> pl.Series:
     """'Bakery Total' and 'Toothpaste Total' differ only in whether the units sum the adjacent rows."""
     is_named = match_pattern(rows["product"], _NAMED_TOTAL_PATTERN) & ~is_label
     if not is_named.any():
@@ -57,7 +64,45 @@ def _find_named_subtotals(rows: pl.DataFrame, is_label: pl.Series) -> pl.Series:
     is_covering = named["units"].sum() > float(rows["summand"].sum()) - _TOLERANCE
     if not (len(totals) and is_covering) and totals.n_unique() < _MIN_DISTINCT_SUM_COUNT:
         names = [name for name in names if is_covering and re.sub(_NAMED_TOTAL_PATTERN, "", name) in codes]
+    elif len(names) == 1 and not is_label.any() and totals.n_unique() < _MIN_DISTINCT_SUM_COUNT:
+        raise Question(
+            f"{names[0]!r} equals the sum of the adjacent rows. Is it a subtotal or a product?",
+            [
+                SalesOptions(filters=(f"{product_header}!={names[0]}",)),
+                SalesOptions(accepted_headers=(product_header,)),
+            ],
+        )
     return rows["product"].is_in(names).fill_null(False)
+
+
+def _find_group_totals(rows: pl.DataFrame) -> list[str]:
+    """Return the products, such as 'Bakery', of which each row sums those since the last such product."""
+    units, is_total = pl.col("units"), pl.col("is_total")
+    # A sum of the rows above it is the difference of two running totals. The sample may cut its edge groups.
+    running = (units.cum_sum() - units).round(6)
+    is_edge = pl.col("date").is_in(pl.col("date").gather([0, -1]).implode()) & (
+        pl.len() > _SAMPLE_ROW_COUNT / 2
+    )
+    if rows.is_empty():
+        return []
+    rows = rows.filter(~is_edge).with_columns(
+        is_sum=(running - units).round(6).is_in(running.implode()), is_larger=units > units.shift()
+    )
+    rows = rows.with_columns(is_total=(pl.col("is_sum").all() & pl.col("is_larger").any()).over("product"))
+    summands, keys = pl.when(~is_total).then(units), ["group", "store", "date"]
+    totals = (
+        rows.with_columns(group=is_total.shift(fill_value=False).cum_sum())
+        .with_columns(
+            is_sum=(summands.sum().over(keys) - units).abs() < _TOLERANCE, count=summands.count().over(keys)
+        )
+        .filter(is_total)
+        .filter(pl.col("is_sum").all().over("product"))
+    )
+    is_covering = float(totals["units"].sum()) > 0.4 * float(rows["units"].sum())
+    has_sums = totals.filter(pl.col("count") > 1)["units"].n_unique() >= _MIN_DISTINCT_SUM_COUNT
+    names = list_distinct(totals["product"]).to_list()
+    # A single one is the total of a day, which needs more evidence.
+    return names if is_covering and has_sums and len(names) > 1 else []
 
 
 def _find_day_totals(rows: pl.DataFrame) -> list[str]:

@@ -24,10 +24,17 @@ from fedkin.forecast.sales.csv_text import (
     read_batches,
     split_row,
 )
+from fedkin.forecast.sales.dates import is_date
 from fedkin.forecast.sales.headers import Header, TableLayout, find_cells
 from fedkin.forecast.sales.options import RowFilter, SalesOptions
 from fedkin.forecast.sales.questions import Question
-from fedkin.forecast.sales.text_columns import ColumnEncoder, list_distinct, match_pattern, match_values
+from fedkin.forecast.sales.text_columns import (
+    MAX_DISTINCT_COUNT,
+    ColumnEncoder,
+    list_distinct,
+    match_pattern,
+    match_values,
+)
 from fedkin.forecast.sales.workbooks import END_MARKER, split_workbook
 from fedkin.protocol.errors import ConfigurationError
 
@@ -103,10 +110,32 @@ class Table:
             pl.col(name) == text if _can_hold(self.cells[name], text) else False
             for name, text in texts.items()
         )
+        self._check_repeated_headers(texts)
         is_dropped = self.cells.select(is_empty | (is_header.fill_null(False) & self.header.is_in_file))
         if not is_dropped.to_series().any():
             return self
         return dataclasses.replace(self, cells=self.cells.filter(~is_dropped.to_series()))
+
+    def _check_repeated_headers(self, texts: dict[str, str]) -> None:
+        """Refuse a later header with other columns, since the rows below it would be misread."""
+        texts = {name: text for name, text in texts.items() if isinstance(self.cells[name].dtype, pl.Enum)}
+        if not self.header.is_in_file or len(texts) < 2:
+            return
+        cells = texts.values() if self.header.pivot_column else self.header.cells
+        names = [cell for cell in cells if cell and not cell.isdigit()]
+        counts = pl.sum_horizontal(match_values(self.cells[name], names).cast(pl.UInt16) for name in texts)
+        candidates = self.cells.select("row", *texts).filter(
+            counts >= (1 if self.header.pivot_column == "date" else 2)
+        )
+        for row, *row_cells in candidates.head(1000).iter_rows():
+            if any(
+                cell and cell.lower() != text.lower()
+                for cell, text in zip(row_cells, texts.values(), strict=True)
+            ):
+                raise ConfigurationError(
+                    f"row {row} is a header with other columns than row {self.header.row_index + 1}: give "
+                    "all rows the same columns"
+                )
 
     def apply_layout(self, layout: TableLayout, options: SalesOptions) -> "Table | None":
         """Return what `read_table` would for the same sheet and encoding, or None if it must read again."""
@@ -117,6 +146,9 @@ class Table:
         hashed = {name for name, dtype in self.cells.schema.items() if dtype == pl.UInt64}
         if hashed != {str(receipt_index)} - {"None"} or set(map(str, text_indexes)) - {*self.cells.columns}:
             return None
+        added_indexes = text_indexes - {*itertools.chain(*self.header.candidates.values())}
+        if any(self.get_column(index).n_unique() > MAX_DISTINCT_COUNT for index in added_indexes):
+            return None  # Its amounts are rounded.
         return dataclasses.replace(self, header=header, layout=layout)
 
 
@@ -306,4 +338,14 @@ def _choose_sheet(
             raise Question(f"{text}.", [SalesOptions(sheet=name) for name in headers])
         raise ConfigurationError(f"{text}: keep one, or choose one with {layout.option_prefix}sheet")
     ((name, header),) = headers.items()
+    for index in header.candidates.get("date", [])[:1]:
+        for other_name, rows in first_rows.items():
+            has_same_width = other_name != name and sheets[other_name].width == sheets[name].width
+            first_row = next(filter(any, rows), None)
+            if has_same_width and first_row and is_date(first_row[index] or "", allows_time=True):
+                raise ConfigurationError(
+                    f"the sheet {other_name!r} has no header, and seems to continue {name!r}: export all "
+                    "rows to one sheet or as CSV, or to leave it out pass "
+                    + SalesOptions(sheet=name).format_arguments()
+                )
     return name, header, sheets[name]

@@ -19,12 +19,13 @@ class ColumnEncoder:
     """Builds a stripped column from batches.
 
     Beyond `MAX_DISTINCT_COUNT` values, the times in a required column are rounded down to quarters of an
-    hour, and any other column is dropped.
+    hour. In any other column, amounts are rounded to four digits, and other values are dropped.
     """
 
     def __init__(self, is_required: bool) -> None:
         self.is_dropped = False
         self._is_required = is_required
+        self._has_amounts = False
         self._values = pl.Series(dtype=pl.String)
         """The texts that `_batches` has indexes of. They are distinct up to `MAX_DISTINCT_COUNT`."""
         self._batches = [pl.Series(dtype=pl.UInt8)]
@@ -37,14 +38,16 @@ class ColumnEncoder:
             self._append_values(distinct.filter(~distinct.is_in(self._values.implode())))
             indexes = texts.cast(pl.Enum(self._values)).to_physical()
         else:
-            texts = _round_times(texts)
+            texts = _round_amounts(texts) if self._has_amounts else _round_times(texts)
             added = texts.unique().drop_nulls()
             indexes = texts.cast(pl.Enum(added)).to_physical().cast(pl.UInt32) + len(self._values)
             self._append_values(added)
         is_large = (
             len(self._values) > MAX_DISTINCT_COUNT or self._values.str.len_bytes().sum() > MAX_DISTINCT_BYTES
         )
-        self.is_dropped = is_large and not self._is_required
+        if is_large and not (self._is_required or self._has_amounts):
+            self._has_amounts = _are_amounts(self._values)
+            self.is_dropped = not self._has_amounts
         if self.is_dropped:
             self._values, self._batches = self._values.clear(), []
         else:
@@ -114,6 +117,18 @@ def clean_codes(codes: pl.Series) -> pl.Series:
 def decode_texts(cells: pl.Series) -> pl.Series:
     """Return `cells` as a `String` column, whose rows share the bytes of each distinct value."""
     return map_distinct(cells, lambda texts: texts)
+
+
+def _are_amounts(texts: pl.Series) -> bool:
+    """Unlike the numbers of lines or customers, amounts have decimals or signs."""
+    numbers = texts.filter(texts.str.contains(r"^\D{0,5}\d[\d.,' \u00a0]*\D{0,5}$"))
+    is_code = numbers.str.contains(r"^\p{L}*[^-(.,]*$|^\p{L}+-\d+$")
+    return len(numbers) > 0.9 * len(texts) and not is_code.all()
+
+
+def _round_amounts(texts: pl.Series) -> pl.Series:
+    head = texts.str.extract(r"^([^1-9]*(?:\d\D*){0,4})")
+    return head + texts.str.strip_prefix(head).str.replace_all(r"\d", "0")
 
 
 def _round_times(texts: pl.Series) -> pl.Series:

@@ -7,8 +7,15 @@ import polars as pl
 from fedkin.forecast.sales.amounts import compute_price_ratios, find_amount_column, find_weight_column
 from fedkin.forecast.sales.cells import SEVERAL_COLUMNS_MESSAGE
 from fedkin.forecast.sales.column_choice import Columns
+from fedkin.forecast.sales.column_inference import create_encoding_question
 from fedkin.forecast.sales.headers import normalize_header
-from fedkin.forecast.sales.numbers import parse_flags, parse_numbers, parse_other_numbers
+from fedkin.forecast.sales.numbers import (
+    list_unknown_flags,
+    parse_flags,
+    parse_numbers,
+    parse_other_numbers,
+    parse_stock,
+)
 from fedkin.forecast.sales.options import (
     DecimalMark,
     SalesOptions,
@@ -19,11 +26,14 @@ from fedkin.forecast.sales.quantities import (
     apply_weights,
     convert_line_totals,
     describe_unused_returns,
-    subtract_returned_units,
+    drop_net_returns,
 )
 from fedkin.forecast.sales.tables import Table
+from fedkin.forecast.sales.text_columns import match_pattern
 from fedkin.forecast.sales.timestamps import is_utc_zone, parse_dates
 from fedkin.protocol.errors import ConfigurationError
+
+_MARGIN_PATTERN = r"(?i)profit|marg[ei]|gewinn|ertrag"
 
 
 def parse_cells(
@@ -38,6 +48,9 @@ def parse_cells(
     names = ["units", "price", *(name for name in ("weight", "returned_units") if name in headers)]
     default_mark: DecimalMark | None = "point" if table.has_typed_numbers else None
     others = list(map(str, columns.number_indexes))
+    if options.encoding is None and (is_damaged := match_pattern(rows["units"], r"\d\ufffd+\d")).any():
+        index = is_damaged.arg_true()[0]
+        raise create_encoding_question(f"{rows['units'][index]!r} in row {rows['row'][index]} is not UTF-8")
     numbers = parse_numbers(rows, names, options.decimal_mark, default_mark, others)
     is_utc = is_utc_zone(rows["time_zone"]) or any(
         "utc" in headers.get(name, "").lower() for name in ("date", "time")
@@ -59,13 +72,20 @@ def parse_cells(
         headers.pop("time_zone", None)
     if table.header.pivot_column == "date" and rows.select("row", dates).drop_nulls().is_duplicated().any():
         raise ConfigurationError(SEVERAL_COLUMNS_MESSAGE)
+    for column in sorted(headers.keys() & {"in_stock", "out_of_stock"}):
+        texts = pl.Series(list_unknown_flags(rows[column]), dtype=pl.String)
+        if words := texts.filter(parse_stock(texts, False).is_null()).to_list():
+            warnings.append(
+                f"it is unknown whether {words[:5]} under {headers[column]!r} mean in stock, so the "
+                "sales decide"
+            )
     rows = rows.drop("time", "time_zone", "year", "month", "is_selected").with_columns(
         *parse_promotion_kinds(rows["promotion"]),
         pl.col("date", "units", "price").name.suffix("_text"),
         *numbers,
         date=dates,
         promotion=parse_flags(rows["promotion"]).abs(),
-        in_stock=(parse_flags(rows["in_stock"]) > 0).fill_null(parse_flags(rows["out_of_stock"]) == 0),
+        in_stock=parse_stock(rows["in_stock"], False).fill_null(parse_stock(rows["out_of_stock"], True)),
     )
     return rows.with_columns(units=-pl.col("units")) if options.negates_units else rows
 
@@ -83,6 +103,7 @@ def complete_units(
     warnings += describe_unused_returns(
         rows, {name: table.header.cells[int(name)] for name in others}, headers
     )
+    rows = drop_net_returns(rows, headers, others)
     if "weight" not in (*headers, *options.headers) and (name := find_weight_column(rows, others)):
         rows, headers["weight"] = (
             rows.with_columns(weight=parse_other_numbers(rows[name])),
@@ -90,9 +111,10 @@ def complete_units(
         )
     rows = convert_line_totals(apply_weights(rows, headers, options, warnings), headers, warnings)
     rows = apply_unit_factors(rows, options.unit_factors)
-    price_ratios = compute_price_ratios(rows, find_amount_column(rows, others))
-    rows = rows.with_columns(pl.col("price").abs(), price_ratio=price_ratios)
-    return subtract_returned_units(rows, headers, others, warnings)
+    # A negative margin is no refund.
+    amounts = [name for name in others if not re.search(_MARGIN_PATTERN, table.header.cells[int(name)])]
+    price_ratios = compute_price_ratios(rows, find_amount_column(rows, amounts))
+    return rows.with_columns(pl.col("price").abs(), price_ratio=price_ratios)
 
 
 def add_stock(rows: pl.DataFrame) -> pl.DataFrame:

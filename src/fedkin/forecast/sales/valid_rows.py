@@ -4,6 +4,7 @@ import datetime
 
 import polars as pl
 
+from fedkin.forecast.sales.options import SalesOptions
 from fedkin.forecast.sales.result import RowIssue, remove_rows
 from fedkin.forecast.sales.subtotals import find_subtotals
 from fedkin.forecast.sales.text_columns import match_pattern
@@ -15,9 +16,13 @@ MIN_OUTLIER_UNITS = 10_000
 MIN_OUTLIER_RATIO = 1000
 """From `MIN_OUTLIER_UNITS`, this multiple of the product's median is a shorter barcode or an item code."""
 MAX_LEFT_OUT_FRACTION = 0.5
+MAX_UNREADABLE_FRACTION, MAX_UNREADABLE_ROW_COUNT = 0.02, 2
+"""A file in which more sales than both are unreadable would give too small an order. A footer has fewer."""
 
 
-def remove_invalid_rows(all_rows: pl.DataFrame) -> tuple[pl.DataFrame, list[RowIssue]]:
+def remove_invalid_rows(
+    all_rows: pl.DataFrame, product_header: str, options: SalesOptions
+) -> tuple[pl.DataFrame, list[RowIssue]]:
     date, units = pl.col("date"), pl.col("units")
     today, day = datetime.date.today(), datetime.timedelta(days=1)
     tomorrow = today + day  # The export's time zone may be ahead.
@@ -26,7 +31,7 @@ def remove_invalid_rows(all_rows: pl.DataFrame) -> tuple[pl.DataFrame, list[RowI
     is_running = (date >= pl.min_horizontal(last_sale_date, today)) & (date >= today - 7 * day)
     is_plan = (date > last_sale_date) | is_running
     is_rounded = match_pattern(all_rows["product"], r"^\d[.,]\d+[eE]\+\d+$")
-    is_subtotal = find_subtotals(all_rows)
+    is_subtotal = find_subtotals(all_rows, product_header, options)
     checks = (
         ("no date", "date_text", pl.col("date_text").is_null()),
         ("an unreadable date", "date_text", date.is_null()),
@@ -38,12 +43,21 @@ def remove_invalid_rows(all_rows: pl.DataFrame) -> tuple[pl.DataFrame, list[RowI
         (f"over {MIN_OUTLIER_RATIO:,} times the usual units", "units_text", _find_outliers(all_rows)),
         ("sales in the future", "date_text", (units != 0) & (date > tomorrow)),
     )
-    all_count = all_rows.height
+    is_sale = pl.col("product").is_not_null() & pl.col("units_text").is_not_null() & ~is_subtotal
+    # A row without any date may be a product's total.
+    is_unreadable = (date.is_null() & match_pattern(all_rows["date_text"], r"\d")) | is_rounded
+    is_unreadable |= date.is_not_null() & units.is_null() & match_pattern(all_rows["units_text"], r"\d")
+    is_unreadable &= ~match_pattern(all_rows["date_text"], r"(?i)total")
+    unreadable_count, all_count = all_rows.select((is_sale & is_unreadable).sum()).item(), all_rows.height
     rows, left_out = remove_rows(all_rows, checks)
     rows, empty = remove_rows(rows, [("no units", "units_text", units.is_null() & ~is_plan.fill_null(False))])
     left_out += empty
     row_count = all_count - int(is_subtotal.sum())
-    if rows["units"].count() == 0 or rows.height < (1 - MAX_LEFT_OUT_FRACTION) * row_count:
+    if (
+        rows["units"].count() == 0
+        or rows.height < (1 - MAX_LEFT_OUT_FRACTION) * row_count
+        or unreadable_count > max(MAX_UNREADABLE_ROW_COUNT, MAX_UNREADABLE_FRACTION * row_count)
+    ):
         causes = "; ".join(map(str, left_out))
         raise ConfigurationError(
             f"only {rows['units'].count()} of {all_count} rows are usable sales: {causes}"
