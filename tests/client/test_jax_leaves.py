@@ -1,5 +1,7 @@
 """JAX leaves that need more than a blend: running statistics, 64 bits, counters and random keys."""
 
+import dataclasses
+
 import jax
 import jax.numpy as jnp
 import numpy as np
@@ -56,3 +58,18 @@ def test_counters_and_keys_never_leave_and_survive_a_restart(single_node, create
     assert initial.keys() <= {"kernel", "sample_count"}
     for tree in (synced, JaxAdapter(federation.create_client(), create_tree(0)).get_parameters()):
         assert tree["sample_count"] == 48213 and tree["rng"] == jax.random.key(48213)
+
+
+@jax.tree_util.register_dataclass
+@dataclasses.dataclass
+class Layer:
+    kernel: jax.Array
+    rate: float = dataclasses.field(metadata={"static": True})
+
+
+def test_static_field_keeps_its_value(single_node, create_federation):
+    template = Layer(jnp.zeros(4), 1.0)
+    adapter = JaxAdapter(
+        create_federation(single_node, export_parameters(template)).create_client(), template
+    )
+    assert adapter.sync(Layer(jnp.ones(4), 0.5)).rate == 0.5

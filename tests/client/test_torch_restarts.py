@@ -316,3 +316,44 @@ def test_float_mask_is_not_replaced_by_its_blend(single_node, create_federation)
     other_adapter.sync()
     assert TorchAdapter(federation.create_client(), create_module()).sync().parameters["product_mask"][0] < 1
     assert restart(federation, create_module()).product_mask.tolist() == [1, 0.5]
+
+
+@pytest.mark.parametrize(
+    "create_head",
+    [
+        lambda: nn.Sequential(nn.LazyBatchNorm1d(), nn.LazyLinear(1)),
+        lambda: nn.utils.parametrizations.orthogonal(nn.Linear(6, 6)),
+    ],
+    ids=["lazy", "random_buffer"],
+)
+def test_head_that_has_other_values_at_each_start_is_restored(federation, create_head):
+    module, restarted = Network(), Network()
+    module.head, restarted.head = create_head(), create_head()
+    adapter = TorchAdapter(federation.create_client(), module)
+    module(torch.randn(16, 4))
+    train_module(module)
+    adapter.sync()
+    assert_state(restart(federation, restarted), copy_state(module))
+
+
+def test_buffers_that_training_creates_or_resizes_are_restored(federation):
+    def create_module(table_size):
+        (module := Network()).register_buffer("prototypes", None)
+        module.register_buffer("memory", torch.zeros(1))
+        module.register_buffer("table", torch.ones(table_size))
+        return module
+
+    adapter = TorchAdapter(federation.create_client(), module := create_module(2))
+    module.prototypes, module.memory = torch.randn(3), torch.randn(5)
+    adapter.sync()
+    assert_state(restart(federation, create_module(4)), copy_state(module) | {"table": torch.ones(4)})
+
+
+def test_saved_layer_that_the_module_lacks_is_refused(federation):
+    adapter = TorchAdapter(federation.create_client(), module := Network())
+    module.second_head = nn.Linear(6, 1, bias=False)
+    adapter.sync()
+    with pytest.raises(
+        ConfigurationError, match=r"'second_head\.weight' is saved, but missing in the module"
+    ):
+        restart(federation)

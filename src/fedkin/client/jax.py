@@ -88,7 +88,10 @@ class JaxAdapter(Generic[Tree]):
     def sync(self, tree: Tree) -> Tree:
         """Upload `tree` and return the blended model."""
         arrays = {name: _convert_to_array(leaf) for name, leaf in _name_leaves(tree).items()}
-        local_arrays = {name: arrays.pop(name) for name in self._initial_local_arrays if name in arrays}
+        names, treedef = list(arrays), jax.tree.structure(tree)
+        if differing_names := sorted(arrays.keys() ^ self._descriptions.keys()):
+            raise InvalidUploadError(f"only one of tree and template has the leaves {differing_names[:10]}")
+        local_arrays = {name: arrays.pop(name) for name in self._initial_local_arrays}
         specs = {spec.name: spec for spec in self._client.directory.state.tensors}
         if not hasattr(self, "model") and (not specs or specs.keys() & local_arrays.keys()):
             self.get_parameters()
@@ -108,9 +111,13 @@ class JaxAdapter(Generic[Tree]):
             content = schema.header + schema.pack(local_arrays).tobytes()
             self._local_file.stage(sequence, acknowledged_sequence, lambda file: file.write(content))
 
-        return self._client.sync_and_apply(
-            uploaded, self._convert_model, stage_file if local_arrays else None
-        )
+        def convert_model(model: Model) -> Tree:
+            """The static fields are those of `tree`, which may differ from the template's."""
+            leaves = _name_leaves(self._convert_model(model))
+            result: Tree = jax.tree.unflatten(treedef, [leaves[name] for name in names])
+            return result
+
+        return self._client.sync_and_apply(uploaded, convert_model, stage_file if local_arrays else None)
 
     def _get_cloud_name(self, name: str, cloud_names: Container[str]) -> str:
         """A federation that an earlier release has exported lacks the prefix."""

@@ -8,6 +8,7 @@ from fedkin.client.client import Client
 from fedkin.client.model import Model
 from fedkin.client.pytorch.checkpoints import CheckpointLog, install_checkpoint_hooks
 from fedkin.client.pytorch.conversion import convert_to_parameters, convert_to_state_dict
+from fedkin.client.pytorch.digests import is_readable
 from fedkin.client.pytorch.local_tensors import LocalTensors, select_local_tensors
 from fedkin.client.pytorch.proximal import compute_proximal_term
 from fedkin.client.pytorch.structure import ModuleStructure, is_binary, read_state_dict
@@ -44,7 +45,7 @@ class TorchAdapter:
         self._set_model(client.get_model(), structure)
         self._local = LocalTensors(client.directory.path, self._select_local_tensors(structure))
         self._restore_tensors(structure, keep_module, keep_unsaved_tensors)
-        self._install_hooks(structure)
+        self._install_hooks(ModuleStructure(module))
 
     def compute_proximal_loss(self) -> torch.Tensor:
         """Return FedAMP's term: `proximal_weight` / 2 times the squared distance from the cloud model."""
@@ -56,7 +57,7 @@ class TorchAdapter:
         """Upload the module's tensors and load the blended model into it. On an error it is unchanged."""
         structure = ModuleStructure(self._module)
         self._set_model(self.model, structure)
-        stage_file = self._local.prepare_staging(self._select_local_tensors(structure))
+        stage_file = self._local.prepare_staging(structure, self._select_local_tensors(structure))
         self._install_hooks(structure)
         # A federation may have a counter. It gets the value that the cluster already has.
         uploaded = {
@@ -128,7 +129,7 @@ class TorchAdapter:
         saved = self._local.read(sequence)
         if keep_module:
             return
-        local_tensors = self._select_local_tensors(structure)
+        local_tensors = select_local_tensors(structure, self._list_loaded_keys(structure), include_lazy=True)
         local_keys = structure.find_keys(list(local_tensors))
         parameters = {
             name: tensor
@@ -141,6 +142,9 @@ class TorchAdapter:
         tensors = {structure.names[key]: structure.tensors[key] for key in self._keys.values()}
         tensors |= {name: local_tensors[name] for name in (*saved_names, *mismatches)}
         newer_names = self._checkpoints.find_recorded_names(sequence, tensors, [shared_names, saved_names])
+        slots = structure.list_buffer_slots()
+        unknown_names = saved.tensors.keys() - {*structure.names.values(), *slots, *saved.constant_names}
+        mismatches |= dict.fromkeys(sorted(unknown_names), "is saved, but missing in the module")
         causes = [f"{name!r} {cause}" for name, cause in mismatches.items() if name not in newer_names]
         if causes and not keep_unsaved_tensors:
             raise ConfigurationError(
@@ -156,6 +160,16 @@ class TorchAdapter:
         }
         restored |= {local_keys[name]: saved.tensors[name] for name in saved_names if name not in mismatches}
         newer_ids = {id(tensors[name]) for name in newer_names}
+        for name in saved.tensors.keys() & slots.keys() - newer_names:
+            (layer, attribute), tensor = slots[name], saved.tensors[name]
+            buffer = getattr(layer, attribute)
+            if buffer is not None and (torch.nn.parameter.is_lazy(buffer) or buffer.shape == tensor.shape):
+                continue
+            if name in saved.constant_names:  # The program has changed it.
+                restored.pop(local_keys.get(name, ""), None)
+            elif buffer is None or name in local_keys:  # Training has created or resized it.
+                device = (next(self._module.parameters(), tensor) if buffer is None else buffer).device
+                setattr(layer, attribute, tensor.to(device))
         self._load_tensors(
             {key: tensor for key, tensor in restored.items() if id(structure.tensors[key]) not in newer_ids}
         )
@@ -164,7 +178,8 @@ class TorchAdapter:
         state_dict = read_state_dict(self._module)
         # A conversion under `inference_mode` leaves tensors that can be written only in that mode.
         has_inference_tensor = any(
-            isinstance(value, torch.Tensor) and value.is_inference() for value in state_dict.values()
+            isinstance(value, torch.Tensor) and is_readable(value) and value.is_inference()
+            for value in state_dict.values()
         )
         state_dict.update(tensors)
         try:

@@ -45,7 +45,7 @@ def export_parameters(
             is_exported = (
                 include_buffers
                 and _is_shareable_buffer(structure, key)
-                and (include_frozen or not _is_in_frozen_layer(structure, key))
+                and (include_frozen or not structure.is_in_frozen_layer(key))
             )
         else:
             is_exported = tensor.requires_grad or include_frozen
@@ -71,14 +71,6 @@ def _is_shareable_buffer(structure: ModuleStructure, key: str) -> bool:
         and tensor.numel() > 0
         and bool(tensor.isfinite().all())
     )
-
-
-def _is_in_frozen_layer(structure: ModuleStructure, key: str) -> bool:
-    """Whether the closest layer around a buffer that has parameters has only frozen ones."""
-    for layer in structure.list_enclosing_layers(key):
-        if flags := [parameter.requires_grad for parameter in layer.parameters()]:
-            return not any(flags)
-    return False
 
 
 def _match_keys(structure: ModuleStructure, exclusion: Exclusion) -> list[str]:

@@ -21,6 +21,8 @@ class SavedTensors(NamedTuple):
     tensors: dict[str, torch.Tensor]
     frozen_digests: dict[str, str]
     """Of the frozen parameters that the program loads itself, and that the file therefore omits."""
+    constant_names: list[str]
+    """The saved buffers that training has not changed."""
 
 
 class LocalTensors:
@@ -41,8 +43,21 @@ class LocalTensors:
         }
         self._file = StagedFile(self.path)
 
-    def prepare_staging(self, tensors: Mapping[str, torch.Tensor]) -> StageCallback | None:
-        """Copy the tensors that are trainable or have changed. A frozen backbone is neither."""
+    def prepare_staging(
+        self, structure: ModuleStructure, tensors: Mapping[str, torch.Tensor]
+    ) -> StageCallback | None:
+        """Copy the tensors of trainable layers, and those that have changed. A backbone has neither."""
+        # A constant buffer may be random, as the base of an orthogonal weight is.
+        buffer_names = {
+            name
+            for name, key in structure.find_keys(list(tensors)).items()
+            if structure.is_buffer(key) and not structure.is_in_frozen_layer(key)
+        }
+        constant_names = [
+            name
+            for name in buffer_names
+            if compute_tensor_digest([tensors[name]]) == self.initial_digests.get(name)
+        ]
         changed_names = {
             name
             for name, tensor in tensors.items()
@@ -53,17 +68,27 @@ class LocalTensors:
         parameter_names = {name for name, tensor in tensors.items() if isinstance(tensor, torch.nn.Parameter)}
         # A layer with a changed parameter is trained between the syncs, so it is no part of a backbone.
         trained_paths = {name.rpartition(".")[0] for name in changed_names & parameter_names}
-        self.names |= changed_names | {
-            name
-            for name, tensor in tensors.items()
-            if tensor.requires_grad or (name in parameter_names and name.rpartition(".")[0] in trained_paths)
-        }
+        self.names |= (
+            changed_names
+            | buffer_names
+            | {
+                name
+                for name, tensor in tensors.items()
+                if tensor.requires_grad
+                or (name in parameter_names and name.rpartition(".")[0] in trained_paths)
+            }
+        )
         copies = {name: copy_tensor(tensors[name]) for name in self.names & tensors.keys()}
         for name in parameter_names & copies.keys():
             if copies[name].isnan().any():
                 raise InvalidUploadError(f"the local tensor {name!r} contains NaN")
         frozen_digests = {name: self.initial_digests[name] for name in parameter_names - self.names}
-        content = {"format_version": FORMAT_VERSION, "tensors": copies, "frozen_digests": frozen_digests}
+        content = {
+            "format_version": FORMAT_VERSION,
+            "tensors": copies,
+            "frozen_digests": frozen_digests,
+            "constant_names": constant_names,
+        }
 
         def stage_file(sequence: int, acknowledged_sequence: int) -> None:
             try:
@@ -86,7 +111,9 @@ class LocalTensors:
                 path.replace(self._file.get_staged_path(_read_file(path)["model_sequence"] + 1))
         self.commit(model_sequence)
         content = _read_file(self.path) if self.path.exists() else {}
-        saved = SavedTensors(content.get("tensors", {}), content.get("frozen_digests", {}))
+        saved = SavedTensors(
+            content.get("tensors", {}), content.get("frozen_digests", {}), content.get("constant_names", [])
+        )
         self.names = set(saved.tensors)
         return saved
 
@@ -97,7 +124,8 @@ class LocalTensors:
         causes = {}
         for name, tensor in parameters.items():
             if name in saved.tensors:
-                if (shape := saved.tensors[name].shape) != tensor.shape:
+                shape = saved.tensors[name].shape
+                if not torch.nn.parameter.is_lazy(tensor) and shape != tensor.shape:
                     causes[name] = f"has the shape {tuple(tensor.shape)}, but is saved with {tuple(shape)}"
             elif name in saved.frozen_digests:
                 digest = self.initial_digests.get(name) or compute_tensor_digest([tensor])
@@ -109,14 +137,15 @@ class LocalTensors:
 
 
 def select_local_tensors(
-    structure: ModuleStructure, blended_keys: Collection[str]
+    structure: ModuleStructure, blended_keys: Collection[str], include_lazy: bool = False
 ) -> dict[str, torch.Tensor]:
     """Return, by name, the tensors that are neither in `blended_keys` nor tied to one that is."""
     blended_ids = {id(structure.tensors[key]) for key in blended_keys}
     return {
         structure.names[key]: tensor
         for key, tensor in structure.tensors.items()
-        if id(tensor) not in blended_ids and is_readable(tensor)
+        if id(tensor) not in blended_ids
+        and (is_readable(tensor) or (include_lazy and torch.nn.parameter.is_lazy(tensor)))
     }
 
 

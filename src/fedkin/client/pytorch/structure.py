@@ -72,6 +72,27 @@ class ModuleStructure:
             return False
         return is_counter(key, not tensor.is_floating_point(), tensor.numel())
 
+    def is_in_frozen_layer(self, key: str) -> bool:
+        """Whether the closest layer around a buffer that has parameters has only frozen ones."""
+        for layer in self.list_enclosing_layers(key):
+            if flags := [parameter.requires_grad for parameter in layer.parameters()]:
+                return not any(flags)
+        return False
+
+    def list_buffer_slots(self) -> dict[str, tuple[torch.nn.Module, str]]:
+        """Return the layer and attribute of each buffer by name, also of one that is still `None`."""
+        slots = {
+            self._remove_wrappers(f"{path}.{attribute}".lstrip(".")): (layer, attribute)
+            for path, layer in self.layers.items()
+            for attribute, buffer in layer._buffers.items()
+            if buffer is None
+        }
+        return slots | {
+            self.names[key]: (self.layers[path], attribute)
+            for key, (path, attribute) in self._owners.items()
+            if self.is_buffer(key)
+        }
+
     def get_attribute_name(self, key: str) -> str | None:
         """Return the tensor's name in its innermost layer, or None if `state_dict()` has created it."""
         return self._owners[key][1] if key in self._owners else None
