@@ -125,7 +125,7 @@ def test_a_missing_or_corrupt_state_file_means_an_empty_disk(configs):
     assert StateFile(configs[0]).state.phase == "replace"
 
 
-async def test_a_state_file_of_format_version_1_is_saved_as_version_2(configs):
+async def test_a_state_file_of_format_version_1_is_saved_as_version_3(configs):
     write_bootstrap_marker(configs[0])
     path = configs[0].data_path / "etcd" / "membership"
     fields = json.loads(path.read_bytes().partition(b" ")[2])
@@ -134,7 +134,7 @@ async def test_a_state_file_of_format_version_1_is_saved_as_version_2(configs):
     path.write_bytes(b"%08x %s" % (zlib.crc32(body), body))
     await StateFile(configs[0]).save()
     fields = json.loads(path.read_bytes().partition(b" ")[2])
-    assert (fields["format_version"], fields["etcd_versions"]) == (2, {"0": [3, 4, 0]})
+    assert (fields["format_version"], fields["etcd_versions"]) == (3, {"0": [3, 4, 0]})
 
 
 def test_the_disk_of_another_node_is_refused(configs):

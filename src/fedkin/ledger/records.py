@@ -217,12 +217,13 @@ class ImportPageRecord(_Record, frozen=True):
 
 
 class CopiedDiskRecord(_Record, frozen=True):
-    """A node has started on a copy of its data directory."""
+    """A quorum has started on copies of its data directories. Without `history_id`, only one node has."""
 
     node_index: int
     expected_restore_count: int
     counter_floor: int
     time_ms: int = 0
+    history_id: str = ""
 
 
 class IncarnationRecord(_Record, frozen=True):

@@ -279,7 +279,9 @@ class ClusterState(msgspec.Struct):
     restore_count: int = 0
     """How often the cluster has started from copied data directories."""
     copied_node_indexes: list[int] = []
-    """The nodes that have started on a copy and wait for a node that has not."""
+    """Only entries up to version 3 use it: the nodes on a copy that wait for a node that has none."""
+    restored_history_id: str = ""
+    """The history that began with the last start from copied data directories."""
     pending_moves: list[str] = []
     """The federations in `locations` whose destination is not known to serve them yet."""
     abandoned_imports: dict[str, str] = {}

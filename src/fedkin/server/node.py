@@ -114,7 +114,7 @@ class Node:
                 tasks.create_task(self._membership.run())
                 tasks.create_task(context.ledger.run())
                 tasks.create_task(write_checkpoints(context))
-                await confirm_disk(context)
+                await confirm_disk(context, self._membership)
                 await self._apply_log(self._membership.incarnation)
                 _logger.info("node_serving", position=context.state.cluster.position)
                 tasks.create_task(report_progress(context))

@@ -90,13 +90,14 @@ class EarlyElection:
                     _logger.info("etcd_election_requested", successor_index=index)
                     await self.request_election(index, statuses[index])
 
-    async def request_election(self, index: int, status: Any) -> None:
+    async def request_election(self, index: int, status: Any, min_term: int = 0) -> None:
         """etcd's API can move leadership only through the leader, so this uses its members' own protocol.
 
         The message names the term, so the member ignores those of other nodes once an election has begun.
         """
         member, member_id = self._config.members[index], status.header.member_id
-        message = RaftMessage(type=_TIMEOUT_NOW, receiver=member_id, sender=member_id, term=status.raft_term)
+        term = max(status.raft_term, min_term)
+        message = RaftMessage(type=_TIMEOUT_NOW, receiver=member_id, sender=member_id, term=term)
         body = message.SerializeToString()
         head = (
             f"POST /raft HTTP/1.1\r\nHost: {member.get_address(member.etcd_peer_port)}\r\n"

@@ -5,7 +5,7 @@ import os
 import zlib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 import structlog
@@ -21,15 +21,38 @@ DiskVersion = tuple[int, int]
 """(generation, counter). The generation is the Raft index at which the member was added. The counter
 rises at every start and every second. A disk whose version is below what a peer saw was rolled back."""
 
+Phase = Literal["bootstrap", "member", "replace"]
+
 _logger = structlog.get_logger()
 
 
+class Founder(NamedTuple):
+    """A copied disk with which a history began."""
+
+    copy_id: str
+    disk_version: DiskVersion
+
+
+class History(msgspec.Struct, frozen=True):
+    """A run of the cluster that begins with a bootstrap, or with a quorum of copied disks."""
+
+    id: str
+    """Empty if the history began before release 0.4.0."""
+    parent_id: str | None = None
+    """The history in which the copies were taken. None after a bootstrap."""
+    founders: dict[int, Founder] = {}
+    """By node index."""
+    min_term: int = 0
+    """A Raft term that no member of the parent history can have reached: the Unix time in milliseconds."""
+
+
 class MembershipState(msgspec.Struct, kw_only=True):
-    format_version: Literal[1, 2] = 2
-    """Version 1 has no `protocol_version`, and no patch numbers in `etcd_versions`."""
+    format_version: Literal[1, 2, 3] = 3
+    """Version 1 has no `protocol_version`, and no patch numbers in `etcd_versions`. Version 2 has no
+    `history`."""
     cluster_id: str
     node_index: int
-    phase: Literal["bootstrap", "member", "replace"]
+    phase: Phase
     """`bootstrap`: may found the cluster.
 
     `member`: etcd's data is in use. `replace`: it must never be used.
@@ -43,6 +66,10 @@ class MembershipState(msgspec.Struct, kw_only=True):
     """By node index, the release that was last started on that version of the node's disk, if it is known."""
     protocol_version: int = 0
     """That of the node that wrote this file, or 0 for a release before 0.3.0."""
+    history: History | None = None
+    """None until an empty disk has founded or adopted one."""
+    may_resume_member: bool = False
+    """Whether the phase is `replace` by the decision of a release that needed no quorum for it."""
 
 
 def get_etcd_directory(config: NodeConfig) -> Path:
@@ -105,6 +132,9 @@ class StateFile:
                 f"data_directory {config.data_path} belongs to another node: its "
                 f"(cluster_id, node_index, node count) is {found}, expected {expected}"
             )
+        if self.state.format_version < 3 and self.state.disk_versions[config.node_index] > (1, 0):
+            self.state.history = History("")
+            self.state.may_resume_member = self.state.phase == "replace"
 
     async def save(self) -> None:
         """Sync the current state to disk. Raises `OSError`."""
@@ -133,7 +163,7 @@ def _create_empty_state(config: NodeConfig) -> MembershipState:
 
 def _encode_state(state: MembershipState) -> bytes:
     body = msgspec.json.encode(
-        msgspec.structs.replace(state, format_version=2, protocol_version=PROTOCOL_VERSION)
+        msgspec.structs.replace(state, format_version=3, protocol_version=PROTOCOL_VERSION)
     )
     return b"%08x %s" % (zlib.crc32(body), body)
 

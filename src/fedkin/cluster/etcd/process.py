@@ -96,9 +96,14 @@ async def resolve_bind_address(config: NodeConfig) -> str:
 
 
 async def start_etcd(
-    config: NodeConfig, program: EtcdProgram, peer_urls: Mapping[str, Sequence[str]], *, is_new_cluster: bool
+    config: NodeConfig,
+    program: EtcdProgram,
+    peer_urls: Mapping[str, Sequence[str]],
+    *,
+    is_new_cluster: bool,
+    history_id: str = "",
 ) -> EtcdProcess:
-    """Start the local member. etcd reads `peer_urls` (by member name) only if it has no data yet."""
+    """Start the local member. etcd reads `peer_urls` (by member name) and `history_id` only without data."""
     member, scheme = config.member, config.etcd_url_scheme
     bind_address = await resolve_bind_address(config)
     flags: dict[str, object] = {
@@ -107,10 +112,11 @@ async def start_etcd(
         "listen-client-urls": f"{scheme}://{format_address(bind_address, member.etcd_client_port)}",
         "listen-peer-urls": f"{scheme}://{format_address(bind_address, member.etcd_peer_port)}",
         "advertise-client-urls": f"{scheme}://{member.get_address(member.etcd_client_port)}",
-        "initial-advertise-peer-urls": config.get_etcd_peer_url(config.node_index),
+        "initial-advertise-peer-urls": ",".join(peer_urls[get_member_name(config.node_index)]),
         "initial-cluster": ",".join(f"{name}={url}" for name, urls in peer_urls.items() for url in urls),
         "initial-cluster-state": "new" if is_new_cluster else "existing",
-        "initial-cluster-token": config.cluster_id,
+        # Members with different tokens reject each other's messages.
+        "initial-cluster-token": config.cluster_id + history_id,
         "heartbeat-interval": config.election_timeout_ms // 5,
         "election-timeout": config.election_timeout_ms,
         "pre-vote": "true",

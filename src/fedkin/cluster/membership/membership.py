@@ -5,7 +5,6 @@ import contextlib
 
 from fedkin.cluster import upgrade_check
 from fedkin.cluster.config import NodeConfig
-from fedkin.cluster.etcd.election import EarlyElection
 from fedkin.cluster.etcd.member_state import StateFile, get_etcd_directory, lock_data_directory
 from fedkin.cluster.etcd.version import find_etcd
 from fedkin.cluster.membership.supervisor import EtcdSupervisor
@@ -38,6 +37,16 @@ class Membership:
         return self._state_file.state.incarnation
 
     @property
+    def restored_history_id(self) -> str:
+        """After `join`, the id of the node's history if it began with copied disks, and otherwise empty."""
+        history = self._state_file.state.history
+        return history.id if history and history.founders else ""
+
+    @property
+    def was_copied(self) -> bool:
+        return self._witness.was_copied
+
+    @property
     def is_voting(self) -> bool:
         """Whether the local member is a voter and its process answers."""
         return self._supervisor.is_voting if self._supervisor else self._config.node_count == 1
@@ -51,8 +60,7 @@ class Membership:
             self._supervisor = EtcdSupervisor(self._config, self._peers, self._state_file, self._witness)
             self._resources.push_async_callback(self._supervisor.close)
             await self._supervisor.wait_until_joined()
-            connections = self._supervisor.connections
-            election = EarlyElection(self._config, connections, self._peers.get_status)
+            connections, election = self._supervisor.connections, self._supervisor.election
             log = EtcdLog(connections, self._config.node_index, election.replace_silent_leader)
         self._resources.push_async_callback(log.close)
         return log
@@ -73,6 +81,7 @@ class Membership:
                 "recover from: restore a backup, or for a new cluster empty the directory and run "
                 "'fedkin cluster bootstrap'"
             )
+        await self._witness.verify_history()
         log = await asyncio.to_thread(EmbeddedLog, path)
         state.phase = "member"
         await self._state_file.save()

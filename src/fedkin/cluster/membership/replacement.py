@@ -7,25 +7,37 @@ count stays at N or N - 1, and a quorum therefore always spans f + 1 nodes. See 
 
 import asyncio
 import itertools
+import secrets
 import time
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any, Literal
+from urllib.parse import urlsplit
 
+import msgspec
 import structlog
 
 from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.etcd.process import get_member_name
-from fedkin.cluster.network.peers import Peers
+from fedkin.cluster.network.peers import PeerError, Peers
 from fedkin.ledger.etcd.connection import EtcdConnection, EtcdError
+from fedkin.protocol.errors import ConfigurationError
 
 _RETIRED_URL_PREFIX = "unix://retired-"
 _RETRY_INTERVAL_S = 0.1
+_CALL_TIMEOUT_S = 1.0
 # A node that waits to add its learner removes another node's after this time, by that node's liveness.
 _DEAD_LEARNER_TIMEOUT_S = 3.0
 _LIVE_LEARNER_TIMEOUT_S = 120.0
 
 _logger = structlog.get_logger()
+
+
+class GetProcessId(msgspec.Struct, frozen=True):
+    """Asks a peer which process it reaches under `node_index`."""
+
+    node_index: int
 
 
 @dataclass(frozen=True)
@@ -73,6 +85,23 @@ def get_retired_url(member_id: int) -> str:
     return f"{_RETIRED_URL_PREFIX}{member_id:x}:0"
 
 
+def create_learner_url(peer_url: str) -> str:
+    """Return a URL that reaches `peer_url`, and that no member has had.
+
+    When etcd 3.6 replays its log, it skips the retirement of a member that was removed later. It then rejects
+    the addition of a learner with that member's URL, and panics at every start.
+    """
+    return peer_url.replace("://", f"://learner-{secrets.token_hex(4)}@", 1)
+
+
+def get_address(peer_url: str) -> str:
+    return urlsplit(peer_url).netloc.rpartition("@")[2]
+
+
+def _get_plain_url(peer_url: str) -> str:
+    return urlsplit(peer_url)._replace(netloc=get_address(peer_url)).geturl()
+
+
 class MemberReplacement:
     """Carries out the plans through the other nodes' members. Every step may be interrupted and repeated."""
 
@@ -83,6 +112,10 @@ class MemberReplacement:
         self._timeouts = self._local.timeouts
         self._remotes = itertools.cycle([other for other in connections if other is not self._local])
         self._remote = next(self._remotes)
+        self._name = get_member_name(config.node_index)
+        self._peer_url = config.get_etcd_peer_url(config.node_index)
+        self._process_id = secrets.token_hex(8)
+        peers.register(GetProcessId, self._handle_process_id_request)
 
     async def has_remote_quorum(self) -> bool:
         for _ in range(self._config.node_count - 1):
@@ -93,17 +126,24 @@ class MemberReplacement:
                 await self._handle_error(error)
         return False
 
-    async def add_learner(self) -> tuple[dict[str, list[str]], int]:
-        """Return the peer URLs by member name with which etcd must start, and the new member's generation."""
-        name = get_member_name(self._config.node_index)
-        peer_url = self._config.get_etcd_peer_url(self._config.node_index)
+    async def add_learner(self, last_peer_url: str) -> tuple[dict[str, list[str]], int]:
+        """Return the peer URLs by member name with which etcd must start, and the new member's generation.
+
+        `last_peer_url` is that of the disk's last member. Raises `ConfigurationError` if another machine has
+        taken over this node.
+        """
+        name, peer_url = self._name, self._peer_url
         learner_id, wait_start_time = 0, 0.0
         while True:
             try:
                 members = await self._list_members()
                 step = plan_addition(members, name, peer_url)
+                if step.action != "wait":
+                    await self._check_not_superseded(members, last_peer_url)
                 if step.action == "add":
-                    added = await self._change_membership("MemberAdd", peer_urls=[peer_url], is_learner=True)
+                    added = await self._change_membership(
+                        "MemberAdd", peer_urls=[create_learner_url(peer_url)], is_learner=True
+                    )
                     status = await self._remote.call("Maintenance/Status", self._timeouts.response_s)
                     peer_urls = {
                         name if member.id == added.member.id else f"{member.id:x}": list(member.peer_urls)
@@ -151,13 +191,49 @@ class MemberReplacement:
             except EtcdError as error:
                 await self._handle_error(error)
 
-    async def set_peer_url(self, member_id: int, peer_url: str) -> None:
+    async def update_peer_url(self) -> bool:
+        """Give the node's member the configured URL. Returns False if the member was removed or retired."""
         while True:
             try:
-                await self._change_membership("MemberUpdate", id=member_id, peer_urls=[peer_url])
-                return
+                if not (member := self._find_own_member(await self._list_members())):
+                    return False
+                await self._change_membership("MemberUpdate", id=member.id, peer_urls=[self._peer_url])
+                return True
             except EtcdError as error:
                 await self._handle_error(error)
+
+    def _find_own_member(self, members: Sequence[EtcdMember]) -> EtcdMember | None:
+        return next((each for each in members if each.name == self._name and not each.is_retired), None)
+
+    async def _check_not_superseded(self, members: Sequence[EtcdMember], last_peer_url: str) -> None:
+        """If the disk last ran at this address and the member has another, the node has moved away."""
+        address, member = get_address(self._peer_url), self._find_own_member(members)
+        has_moved_away = member and get_address(member.peer_url) != address == get_address(last_peer_url)
+        indexes = filter(self._peers.is_alive, range(self._config.node_count))
+        process_ids = await asyncio.gather(
+            *(self._get_process_id(index, self._config.node_index) for index in indexes)
+        )
+        if has_moved_away or set(process_ids) - {None, self._process_id}:
+            raise ConfigurationError(
+                f"another machine has taken over node {self._config.node_index}"
+                + (f", whose etcd member is at {get_address(member.peer_url)}" if member else "")
+                + f". The cluster is unchanged. To move the node to {address}, stop that machine, run "
+                "'fedkin cluster move', and start this one on an empty data directory"
+            )
+
+    async def _get_process_id(self, peer_index: int, node_index: int) -> str | None:
+        with suppress(PeerError):
+            request = GetProcessId(node_index)
+            process_id, _ = await self._peers.call(peer_index, request, str, timeout_s=_CALL_TIMEOUT_S)
+            return process_id or None
+        return None
+
+    async def _handle_process_id_request(
+        self, request: GetProcessId, buffers: Sequence[object]
+    ) -> tuple[str, Sequence[bytes]]:
+        if (index := request.node_index) == self._config.node_index:
+            return self._process_id, ()
+        return (self._peers.is_alive(index) and await self._get_process_id(index, index)) or "", ()
 
     async def _get_revision(self) -> int:
         return await self._remote.get_committed_revision(self._timeouts.commit_s)
@@ -167,7 +243,8 @@ class MemberReplacement:
         await self._get_revision()
         response = await self._remote.call("Cluster/MemberList", self._timeouts.response_s)
         return [
-            EtcdMember(item.id, item.name, item.peer_urls[0], item.is_learner) for item in response.members
+            EtcdMember(item.id, item.name, _get_plain_url(item.peer_urls[0]), item.is_learner)
+            for item in response.members
         ]
 
     async def _change_membership(self, method: str, **fields: Any) -> Any:

@@ -6,11 +6,11 @@ import shutil
 import signal
 import time
 from typing import Any
-from urllib.parse import urlsplit
 
 import structlog
 
 from fedkin.cluster.config import NodeConfig
+from fedkin.cluster.etcd.election import EarlyElection
 from fedkin.cluster.etcd.leadership import Leadership
 from fedkin.cluster.etcd.maintenance import EtcdMaintenance
 from fedkin.cluster.etcd.member_state import StateFile
@@ -22,8 +22,9 @@ from fedkin.cluster.etcd.process import (
 )
 from fedkin.cluster.etcd.version import EtcdProgram, find_etcd
 from fedkin.cluster.membership.diagnosis import find_environment_fault
-from fedkin.cluster.membership.replacement import MemberReplacement
-from fedkin.cluster.membership.witness import DiskWitness
+from fedkin.cluster.membership.member_check import verify_member
+from fedkin.cluster.membership.replacement import MemberReplacement, get_address
+from fedkin.cluster.membership.witness import DiskWitness, log_rejoin
 from fedkin.cluster.network.peers import Peers
 from fedkin.ledger.etcd.connection import EtcdError
 from fedkin.protocol.errors import ConfigurationError
@@ -48,6 +49,7 @@ class EtcdSupervisor:
         self._witness = witness
         self._peer_url = config.get_etcd_peer_url(config.node_index)
         self._replacement = MemberReplacement(config, peers, self.connections)
+        self.election = EarlyElection(config, self.connections, peers.get_status)
         self._leadership = Leadership(self.connections, peers, witness.commit_delays)
         self._maintenance = EtcdMaintenance(config, self.connections[config.node_index], self._leadership)
         self._is_verified = False
@@ -79,8 +81,6 @@ class EtcdSupervisor:
                 return_code = await self._run_member(program)
                 if time.monotonic() - start_time > _STABLE_RUN_S:
                     backoff_s, crash_count = _MIN_BACKOFF_S, 0
-                if return_code is None:
-                    await self._abandon_member("the cluster has removed the member")
                 crash_count = crash_count + 1 if await self._is_data_suspect(program, return_code) else 0
                 # Without a quorum of the other members, only this data can restore the cluster.
                 if crash_count >= _MAX_CRASH_COUNT and await self._replacement.has_remote_quorum():
@@ -113,14 +113,18 @@ class EtcdSupervisor:
         """Runs once per process: a disk is not rolled back below a running node."""
         if self._is_verified:
             return
+        await self._witness.verify_history()
+        if self._state.may_resume_member:
+            if get_member_directory(self._config).exists() and await self._witness.should_resume_member():
+                _logger.warning("etcd_member_resumed")
+                self._state.phase, self._state.incarnation = "member", 0
+            self._state.may_resume_member = False
         if self._state.phase == "replace":
             # Such a disk is not checked, so it counts as old.
             self._state.incarnation = 0
         elif not await self._witness.verify_disk():
             self._state.incarnation = 0
             await self._abandon_member("the disk is older than the peers remember")
-        elif urlsplit(self._state.etcd_peer_url).netloc != urlsplit(self._peer_url).netloc:
-            await self._abandon_member("the node's address has changed")
         else:
             await self._witness.record_start()
         self._is_verified = True
@@ -131,17 +135,14 @@ class EtcdSupervisor:
         await self._state_file.save()
 
     async def _run_member(self, program: EtcdProgram) -> int | None:
-        """Run etcd until it exits, and return its exit code. Return None if the cluster has removed it."""
+        """Run etcd until it exits, and return its exit code. Return None if the member is abandoned."""
         config, generation = self._config, 0
         if self._state.phase == "replace":
-            _logger.warning(
-                "rejoining_cluster",
-                hint="needs a quorum of the other nodes; for a new cluster run 'fedkin cluster bootstrap'",
-            )
+            log_rejoin()
             await self._state_file.save()
         await self._admit_version(program)
         if self._state.phase == "replace":
-            peer_urls, generation = await self._replacement.add_learner()
+            peer_urls, generation = await self._replacement.add_learner(self._state.etcd_peer_url)
             await asyncio.to_thread(self._delete_member_directory)
         elif self._state.phase == "bootstrap":
             peer_urls = {get_member_name(i): [config.get_etcd_peer_url(i)] for i in range(config.node_count)}
@@ -149,37 +150,50 @@ class EtcdSupervisor:
             # With no peer to ask, an etcd whose data has disappeared exits instead of voting with an
             # empty log.
             peer_urls = {get_member_name(config.node_index): [self._peer_url]}
+        assert self._state.history
         process = await start_etcd(
-            config, program, peer_urls, is_new_cluster=self._state.phase == "bootstrap"
+            config,
+            program,
+            peer_urls,
+            is_new_cluster=self._state.phase == "bootstrap",
+            history_id=self._state.history.id,
         )
+        peer_url = peer_urls[get_member_name(config.node_index)][0]
         try:
             return_code: int | None = await _wait_for_first(
-                process.wait(), self._operate_member(program, generation)
+                process.wait(), self._operate_member(program, peer_url, generation)
             )
             return return_code
         finally:
             self._is_voter = False
             await process.kill()
 
-    async def _operate_member(self, program: EtcdProgram, generation: int) -> None:
-        """Make a running etcd a voter and maintain it. Returns only if the cluster has removed it."""
+    async def _operate_member(self, program: EtcdProgram, peer_url: str, generation: int) -> None:
+        """Make a running etcd a voter and maintain it. Returns only if the member is abandoned."""
         if self._state.phase == "replace":
             await self._replacement.wait_until_caught_up()
             # Saved before the promotion, because a voter's data must survive a restart of the node.
-            self._state.phase, self._state.etcd_peer_url = "member", self._peer_url
+            self._state.phase, self._state.etcd_peer_url = "member", peer_url
             self._state.incarnation = self._state.incarnation or generation
             await self._witness.record_start(generation)
+        # The leader cannot send a Raft snapshot to a moved member, whose client port then stays closed.
+        has_moved = get_address(self._state.etcd_peer_url) != get_address(self._peer_url)
+        if has_moved and not await self._update_peer_url():
+            return await self._abandon_member("the cluster has removed the member")
         status = await self._wait_for_status()
         if status.is_learner and not await self._replacement.promote_learner(status.header.member_id):
-            return
-        if self._state.phase == "bootstrap":
+            return await self._abandon_member("the cluster has removed the member")
+        if self._state.phase == "bootstrap" or not self._state.incarnation:
             self._state.phase = "member"
+            self._state.incarnation = self._state.incarnation or status.raft_index
             await self._state_file.save()
-        if self._state.etcd_peer_url != self._peer_url:
-            # After a conversion to TLS, an http:// URL would let any process on that port pose as the member.
-            await self._replacement.set_peer_url(status.header.member_id, self._peer_url)
-            self._state.etcd_peer_url = self._peer_url
-            await self._state_file.save()
+        # After a conversion to TLS, an http:// URL would let any process on that port pose as the member.
+        if self._state.etcd_peer_url != self._peer_url and not await self._update_peer_url():
+            return await self._abandon_member("the cluster has removed the member")
+        await self._raise_term(status)
+        if not await verify_member(self.connections, self._config.node_index):
+            _logger.error("etcd_member_corrupt", error="its log differs from that of a quorum")
+            return await self._abandon_member("its log differs from that of a quorum")
         # The patch release counts only now, since it repairs the data at its start.
         if self._state.etcd_versions[self._config.node_index] != program.version:
             self._state.etcd_versions[self._config.node_index] = program.version
@@ -189,6 +203,24 @@ class EtcdSupervisor:
         _logger.info("etcd_member_voting", member_id=f"{status.header.member_id:x}")
         await _wait_for_first(self._maintenance.run(), self._witness.announce_versions())
         raise AssertionError("maintenance and announcements run until cancelled")
+
+    async def _update_peer_url(self) -> bool:
+        """`etcd_peer_url` is empty while it is unknown which URL the member has."""
+        self._state.etcd_peer_url = ""
+        await self._state_file.save()
+        if is_updated := await self._replacement.update_peer_url():
+            self._state.etcd_peer_url = self._peer_url
+            await self._state_file.save()
+        return is_updated
+
+    async def _raise_term(self, status: Any) -> None:
+        """Keep a member of the parent history from winning an election, if it has been running all along."""
+        assert self._state.history
+        while status.raft_term < (min_term := self._state.history.min_term):
+            with contextlib.suppress(OSError):
+                await self.election.request_election(self._config.node_index, status, min_term)
+            await asyncio.sleep(self._config.election_timeout_ms / 1000)
+            status = await self._wait_for_status()
 
     async def _wait_for_status(self) -> Any:
         """etcd opens its client port once it has applied an entry of its own, which needs a quorum."""

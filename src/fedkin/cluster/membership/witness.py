@@ -1,23 +1,26 @@
 """Detects a rolled-back disk: every node remembers the highest version of every other node's disk.
 
 The exchange uses the peer transport and not etcd, so it also works while no member is running. For that
-reason it also carries each node's etcd version.
+reason it also carries each node's history and etcd version.
 """
 
 import asyncio
 import contextlib
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import msgspec
 import structlog
 
 from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.etcd.leadership import CommitDelays
-from fedkin.cluster.etcd.member_state import DiskVersion, StateFile
+from fedkin.cluster.etcd.member_state import StateFile
 from fedkin.cluster.etcd.version import EtcdVersion, check_version
+from fedkin.cluster.membership.disk_marker import read_copy_id, write_marker
+from fedkin.cluster.membership.history import DiskReport, choose_history, find_other_history, is_founder
 from fedkin.cluster.network.peers import PeerError, Peers
 from fedkin.ledger.placement.durability import get_fault_tolerance
+from fedkin.protocol.errors import ConfigurationError
 
 _ANNOUNCE_INTERVAL_S = 1.0
 _CALL_TIMEOUT_S = 1.0
@@ -30,17 +33,13 @@ _logger = structlog.get_logger()
 
 
 class ExchangeDiskVersions(msgspec.Struct, frozen=True):
-    disk_versions: list[DiskVersion]
-    etcd_versions: dict[int, EtcdVersion]
+    report: DiskReport
     should_save: bool
 
 
 class DiskVersionsReply(msgspec.Struct, frozen=True):
-    disk_versions: list[DiskVersion]
-    etcd_versions: dict[int, EtcdVersion]
+    report: DiskReport
     installed_etcd_version: EtcdVersion | None
-    is_witness: bool
-    """False if the peer's own disk is known to be empty or old."""
     commit_delay_s: float
 
 
@@ -66,28 +65,87 @@ class DiskWitness:
         # Peers only ever see a version that is on this disk.
         self._saved_version = self._state.disk_versions[config.node_index]
         self._installed_etcd_versions = {config.node_index: etcd_version}
+        self._first_exchange_time: float | None = None
+        self._copy_id = read_copy_id(config.data_path)
+        self.was_copied = bool(self._copy_id)
+        if self._state.phase != "member" or is_founder(self._get_report(), self._state.history):
+            self._copy_id = ""
         self.commit_delays = CommitDelays()
         peers.register(ExchangeDiskVersions, self._handle_exchange)
 
+    async def verify_history(self) -> None:
+        """Wait until the node's history is known, and set the phase `replace` if its member is not in it.
+
+        Raises `ConfigurationError` if the disk may have entries that the history lacks.
+        """
+        warning_time = time.monotonic()
+        has_logged_rejoin = False
+        while True:
+            reports = _get_reports(await self._exchange_with_peers(should_save=False))
+            is_waiting_over = (
+                len(reports) == self._config.node_count - 1 or self._get_elapsed_s() >= WITNESS_TIMEOUT_S
+            )
+            action, history = choose_history(self._get_report(), reports, is_waiting_over=is_waiting_over)
+            if action == "refuse":
+                raise ConfigurationError(
+                    f"data_directory {self._config.data_path} belongs to an earlier history: a majority of "
+                    "the nodes has since been bootstrapped again or has started from copies. It is "
+                    "unchanged, and may hold acknowledged uploads that the others lack. Move it away, and "
+                    "start this node on an empty data directory"
+                )
+            if action != "wait":
+                break
+            if not has_logged_rejoin and (self._state.phase == "replace" or self._is_disk_old(reports)):
+                has_logged_rejoin = True
+                log_rejoin()
+            if time.monotonic() - warning_time > _WARNING_INTERVAL_S:
+                warning_time = time.monotonic()
+                _logger.warning("waiting_for_peers", replied=sorted(reports), is_copy=bool(self._copy_id))
+            await asyncio.sleep(_RETRY_INTERVAL_S)
+        if action == "replace":
+            if self._state.phase != "replace":
+                _logger.warning("old_disk_detected", is_copy=bool(self._copy_id))
+            self._state.phase, self._state.may_resume_member = "replace", False
+        self._state.history, self._copy_id = history, ""
+        await self._state_file.save()
+        try:
+            await asyncio.to_thread(write_marker, self._config.data_path)
+        except OSError as error:  # A node with a full disk still serves reads.
+            _logger.warning("disk_marker_not_saved", error=str(error))
+
     async def verify_disk(self) -> bool:
         """Wait for enough witnesses, and return whether none has seen a later version of this disk."""
-        replies = await self._collect_replies(should_save=False)
-        seen_version = max(reply.disk_versions[self._config.node_index] for reply in replies)
-        if seen_version > self._saved_version:
-            _logger.warning("old_disk_detected", disk_version=self._saved_version, seen_version=seen_version)
-        return seen_version <= self._saved_version
+        reports = await self._collect_reports(should_save=False)
+        if is_old := self._is_disk_old(reports):
+            _logger.warning("old_disk_detected", disk_version=self._saved_version)
+        return not is_old
+
+    async def should_resume_member(self) -> bool:
+        """Return whether a member that an earlier release has abandoned is needed for a quorum, and current.
+
+        The cause of the abandonment is unknown, so every node must confirm that the disk is not old.
+        """
+        node_count = self._config.node_count
+        while True:
+            reports = _get_reports(await self._exchange_with_peers(should_save=False))
+            witness_count = sum(report.is_witness_of(self._state.history) for report in reports.values())
+            if witness_count > get_fault_tolerance(node_count) or self._is_disk_old(reports):
+                return False
+            if len(reports) == node_count - 1:
+                return True
+            await asyncio.sleep(_RETRY_INTERVAL_S)
 
     async def record_start(self, generation: int = 0) -> None:
         """Advance the disk's version and have the peers sync it, so that every earlier copy is detected."""
         await self._advance_version(generation)
-        await self._collect_replies(should_save=True, is_minority_enough=True)
+        await self._collect_reports(should_save=True, is_minority_enough=True)
 
     async def check_etcd_version(self, version: EtcdVersion, *, uses_data: bool) -> None:
         """Raise `ConfigurationError` unless `version` can run beside the peers' and, if used, on the data.
 
         Without `uses_data` this node is to get a new member, so it cannot be the one with the lowest version.
         """
-        await self._collect_replies(should_save=False, is_minority_enough=True)
+        await self._collect_reports(should_save=False, is_minority_enough=True)
         index = self._config.node_index
         others = {other: item for other, item in self._state.etcd_versions.items() if other != index}
         installed = self._installed_etcd_versions
@@ -115,6 +173,7 @@ class DiskWitness:
                 _logger.warning("membership_state_not_saved", error=str(error))
             arrival_times: list[float] = []
             replies = await self._exchange_with_peers(should_save=False, arrival_times=arrival_times)
+            self._check_history(_get_reports(replies))
             if len(replies) >= minority:
                 peer_delays_s = {index: reply.commit_delay_s for index, reply in replies.items()}
                 self.commit_delays.add_sample(arrival_times[minority - 1] - start_time, peer_delays_s)
@@ -126,26 +185,45 @@ class DiskWitness:
         await self._state_file.save()
         self._saved_version = max(self._saved_version, version)
 
-    async def _collect_replies(
+    def _is_disk_old(self, reports: Mapping[int, DiskReport]) -> bool:
+        return any(
+            report.disk_versions[self._config.node_index] > self._saved_version
+            for report in reports.values()
+            if report.history == self._state.history
+        )
+
+    def _get_elapsed_s(self) -> float:
+        self._first_exchange_time = self._first_exchange_time or time.monotonic()
+        return time.monotonic() - self._first_exchange_time
+
+    def _check_history(self, reports: Mapping[int, DiskReport]) -> None:
+        if find_other_history(self._get_report(), reports):
+            raise ConfigurationError(
+                "a majority of the nodes has been bootstrapped again or has started from copies while this "
+                "node was running. Its data is unchanged. Start it again to learn whether it can join them"
+            )
+
+    async def _collect_reports(
         self, *, should_save: bool, is_minority_enough: bool = False
-    ) -> list[DiskVersionsReply]:
-        replies: dict[int, DiskVersionsReply] = {}
-        start_time = warning_time = time.monotonic()
+    ) -> dict[int, DiskReport]:
+        reports: dict[int, DiskReport] = {}
+        warning_time = time.monotonic()
         while True:
-            replies |= await self._exchange_with_peers(should_save=should_save)
-            witness_count = sum(reply.is_witness for reply in replies.values())
-            elapsed_s = WITNESS_TIMEOUT_S if is_minority_enough else time.monotonic() - start_time
-            if has_enough_witnesses(self._config.node_count, len(replies), witness_count, elapsed_s):
-                return list(replies.values())
+            reports |= _get_reports(await self._exchange_with_peers(should_save=should_save))
+            self._check_history(reports)
+            witness_count = sum(report.is_witness_of(self._state.history) for report in reports.values())
+            elapsed_s = WITNESS_TIMEOUT_S if is_minority_enough else self._get_elapsed_s()
+            if has_enough_witnesses(self._config.node_count, len(reports), witness_count, elapsed_s):
+                return reports
             if time.monotonic() - warning_time > _WARNING_INTERVAL_S:
                 warning_time = time.monotonic()
-                _logger.warning("waiting_for_peers", replied=sorted(replies), witness_count=witness_count)
+                _logger.warning("waiting_for_peers", replied=sorted(reports), witness_count=witness_count)
             await asyncio.sleep(_RETRY_INTERVAL_S)
 
     async def _exchange_with_peers(
         self, *, should_save: bool, arrival_times: list[float] | None = None
     ) -> dict[int, DiskVersionsReply]:
-        request = ExchangeDiskVersions(self._get_public_versions(), self._state.etcd_versions, should_save)
+        request = ExchangeDiskVersions(self._get_report(), should_save)
         replies = {}
 
         async def call_peer(index: int) -> None:
@@ -153,7 +231,7 @@ class DiskWitness:
                 reply, _ = await self._peers.call(
                     index, request, DiskVersionsReply, timeout_s=_CALL_TIMEOUT_S
                 )
-                self._merge_versions(reply)
+                self._merge_versions(reply.report)
                 self._installed_etcd_versions[index] = reply.installed_etcd_version
                 replies[index] = reply
                 if arrival_times is not None:
@@ -166,29 +244,39 @@ class DiskWitness:
     async def _handle_exchange(
         self, request: ExchangeDiskVersions, buffers: Sequence[object]
     ) -> tuple[DiskVersionsReply, Sequence[bytes]]:
-        self._merge_versions(request)
+        self._merge_versions(request.report)
         if request.should_save:
             # A full or slow disk here must not keep the peer from starting. The version is then only in
             # memory.
             with contextlib.suppress(OSError):
                 await asyncio.wait_for(asyncio.shield(self._state_file.save()), _CALL_TIMEOUT_S / 2)
-        reply = DiskVersionsReply(
-            self._get_public_versions(),
-            self._state.etcd_versions,
-            self._installed_etcd_versions[self._config.node_index],
-            is_witness=self._state.phase != "replace",
-            commit_delay_s=self.commit_delays.worst_s,
+        installed_version = self._installed_etcd_versions[self._config.node_index]
+        return DiskVersionsReply(self._get_report(), installed_version, self.commit_delays.worst_s), ()
+
+    def _get_report(self) -> DiskReport:
+        state, versions = self._state, list(self._state.disk_versions)
+        versions[state.node_index] = self._saved_version
+        return DiskReport(
+            state.node_index, state.phase, state.history, self._copy_id, versions, state.etcd_versions
         )
-        return reply, ()
 
-    def _get_public_versions(self) -> list[DiskVersion]:
-        versions = list(self._state.disk_versions)
-        versions[self._config.node_index] = self._saved_version
-        return versions
-
-    def _merge_versions(self, message: ExchangeDiskVersions | DiskVersionsReply) -> None:
-        for index, version in enumerate(message.disk_versions):
+    def _merge_versions(self, report: DiskReport) -> None:
+        """A copy keeps the versions of its own time, with which it may found a history."""
+        if report.history != self._state.history or self._copy_id:
+            return
+        for index, version in enumerate(report.disk_versions):
             if index != self._config.node_index and version >= self._state.disk_versions[index]:
                 self._state.disk_versions[index] = version
-                if index in message.etcd_versions:
-                    self._state.etcd_versions[index] = message.etcd_versions[index]
+                if index in report.etcd_versions:
+                    self._state.etcd_versions[index] = report.etcd_versions[index]
+
+
+def log_rejoin() -> None:
+    _logger.warning(
+        "rejoining_cluster",
+        hint="needs a quorum of the other nodes; for a new cluster run 'fedkin cluster bootstrap'",
+    )
+
+
+def _get_reports(replies: Mapping[int, DiskVersionsReply]) -> dict[int, DiskReport]:
+    return {index: reply.report for index, reply in replies.items()}

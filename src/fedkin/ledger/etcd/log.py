@@ -109,6 +109,20 @@ async def is_trimmed(connection: EtcdConnection, position: int, timeout_s: float
     return False
 
 
+async def is_same_log(first: EtcdConnection, second: EtcdConnection) -> bool:
+    """Return whether two members have the last entry at the same position. Raises `EtcdError`."""
+    timeout_s = first.timeouts.commit_s
+    revisions = [await member.get_committed_revision(timeout_s) for member in (second, first, second)]
+    if revisions != sorted(revisions):
+        return False
+    # Concurrent appends hide a small offset from the comparison above.
+    first_response, second_response = [
+        await member.call("KV/Range", timeout_s, key=_LOG_KEY, revision=revisions[1], serializable=True)
+        for member in (first, second)
+    ]
+    return [each.value for each in first_response.kvs] == [each.value for each in second_response.kvs]
+
+
 async def _read_entries(watch: EtcdWatch, after_position: int) -> list[bytes] | None:
     """Return the entries of the next response, or None if the watch has to be opened again."""
     response = await watch.read_response()

@@ -16,6 +16,7 @@ _MESSAGES: dict[str, dict[str, tuple[int, str]]] = {
     "ResponseHeader": {"cluster_id": (1, "uint64"), "member_id": (2, "uint64"), "revision": (3, "int64")},
     "Response": _HEADER,
     "RangeRequest": {"key": (1, "bytes"), "revision": (4, "int64"), "serializable": (7, "bool")},
+    "RangeResponse": {**_HEADER, "kvs": (2, "repeated KeyValue")},
     "PutRequest": {"key": (1, "bytes"), "value": (2, "bytes")},
     "DeleteRangeRequest": {"key": (1, "bytes")},
     "CompactionRequest": {"revision": (1, "int64")},
@@ -64,7 +65,7 @@ _MESSAGES: dict[str, dict[str, tuple[int, str]]] = {
 
 # service/method: (request, response)
 _METHODS = {
-    "KV/Range": ("RangeRequest", "Response"),
+    "KV/Range": ("RangeRequest", "RangeResponse"),
     "KV/Put": ("PutRequest", "Response"),
     "KV/DeleteRange": ("DeleteRangeRequest", "Response"),
     "KV/Compact": ("CompactionRequest", "Response"),

@@ -137,14 +137,16 @@ def end_expired_pauses(state: LedgerState, changes: Changes) -> None:
 def apply_copied_disk(
     state: LedgerState, changes: Changes, record: CopiedDiskRecord, format_version: int
 ) -> Verdict:
-    """The cluster is restored if a quorum reports copies, and no other node reports progress meanwhile."""
+    """Without `history_id`, a quorum must report copies, and no other node may report progress meanwhile."""
     cluster = state.cluster
     if record.expected_restore_count != cluster.restore_count:
         return Verdict.PREDECESSOR_CHANGED
+    if record.history_id and record.history_id == cluster.restored_history_id:
+        return Verdict.DUPLICATE
     cluster.copied_node_indexes = sorted({*cluster.copied_node_indexes, record.node_index})
-    if len(cluster.copied_node_indexes) < get_quorum_size(len(cluster.nodes)):
+    if not record.history_id and len(cluster.copied_node_indexes) < get_quorum_size(len(cluster.nodes)):
         return Verdict.APPLIED
-    cluster.copied_node_indexes = []
+    cluster.copied_node_indexes, cluster.restored_history_id = [], record.history_id
     cluster.restore_count += 1
     for federation in state.federations.values():
         if federation.lifecycle.phase not in ("importing", "moved"):

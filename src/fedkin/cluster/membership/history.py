@@ -1,0 +1,121 @@
+"""Pure decisions on the history in which a starting node takes part. See journal/bugs/histories.md.
+
+A history begins with a bootstrap, or when a quorum starts from copies of its disks. Raft cannot tell two
+histories apart, because their members have the same ids and their entries the same indexes.
+"""
+
+import secrets
+import time
+from collections.abc import Mapping
+from typing import Literal, NamedTuple
+
+import msgspec
+
+from fedkin.cluster.etcd.member_state import DiskVersion, Founder, History, Phase
+from fedkin.cluster.etcd.version import EtcdVersion
+from fedkin.ledger.placement.durability import get_fault_tolerance, get_quorum_size
+
+
+class DiskReport(msgspec.Struct, frozen=True):
+    """What a node tells its peers about its disk."""
+
+    node_index: int
+    phase: Phase
+    history: History | None
+    copy_id: str
+    """Set while the disk is a copy that has neither founded a history nor been taken for an old disk."""
+    disk_versions: list[DiskVersion]
+    etcd_versions: dict[int, EtcdVersion]
+
+    @property
+    def disk_version(self) -> DiskVersion:
+        return self.disk_versions[self.node_index]
+
+    def is_witness_of(self, history: History | None) -> bool:
+        """Whether the disk is in `history`, and is not known to be empty, old or a copy."""
+        return self.history == history and self.phase != "replace" and not self.copy_id
+
+
+class Decision(NamedTuple):
+    action: Literal["wait", "keep", "replace", "refuse"]
+    """`keep`: the disk check follows. `replace`: the node needs a new member and a new incarnation."""
+    history: History | None = None
+
+
+def choose_history(own: DiskReport, peers: Mapping[int, DiskReport], *, is_waiting_over: bool) -> Decision:
+    """Decide from the reports of the reachable `peers`. No history is founded before `is_waiting_over`."""
+    node_count = len(own.disk_versions)
+    if other := find_other_history(own, peers):
+        if is_founder(own, other) or (own.history is None and own.phase == "bootstrap"):
+            return Decision("keep", other)
+        return Decision("replace" if _is_contained(own, other) else "refuse", other)
+    if own.copy_id:
+        return _choose_for_copy(own, peers, is_waiting_over)
+    if own.history:
+        peer_count = sum(peer.history == own.history and not peer.copy_id for peer in peers.values())
+        return Decision("keep" if peer_count >= get_fault_tolerance(node_count) else "wait", own.history)
+    if own.phase != "bootstrap":
+        return Decision("wait")
+    if histories := _list_histories(peers):
+        return Decision("keep", max(histories, key=histories.count))
+    candidates = [own, *(peer for peer in peers.values() if peer.phase == "bootstrap")]
+    if is_waiting_over and _is_proposer(own, candidates):
+        return Decision("keep", History(secrets.token_hex(8)))
+    return Decision("wait")
+
+
+def find_other_history(own: DiskReport, peers: Mapping[int, DiskReport]) -> History | None:
+    """Return the history of a quorum of `peers`, unless it is the node's own."""
+    histories, quorum_size = _list_histories(peers), get_quorum_size(len(own.disk_versions))
+    return next(
+        (each for each in histories if each != own.history and histories.count(each) >= quorum_size), None
+    )
+
+
+def is_founder(report: DiskReport, history: History | None) -> bool:
+    """Whether `history` was founded with this very copy."""
+    founder = history and history.founders.get(report.node_index)
+    return bool(founder and founder.copy_id == report.copy_id)
+
+
+def _choose_for_copy(own: DiskReport, peers: Mapping[int, DiskReport], is_waiting_over: bool) -> Decision:
+    """A copy may lack the entries of its last second, so it votes only in a history that begins with it."""
+    assert own.history
+    if history := next((each for each in _list_histories(peers) if is_founder(own, each)), None):
+        return Decision("keep", history)
+    if sum(peer.is_witness_of(own.history) for peer in peers.values()) >= get_quorum_size(
+        len(own.disk_versions)
+    ):
+        return Decision("replace", own.history)
+    copies = [own, *(peer for peer in peers.values() if peer.copy_id and peer.history == own.history)]
+    candidates = [
+        copy
+        for copy in copies
+        if all(other.disk_versions[copy.node_index] <= copy.disk_version for other in copies)
+    ]
+    if not (is_waiting_over and _is_proposer(own, candidates)):
+        return Decision("wait")
+    founders = {each.node_index: Founder(each.copy_id, each.disk_version) for each in candidates}
+    return Decision("keep", History(secrets.token_hex(8), own.history.id, founders, time.time_ns() // 10**6))
+
+
+def _is_proposer(own: DiskReport, candidates: list[DiskReport]) -> bool:
+    """The candidate with the lowest index chooses the id. The others adopt it."""
+    indexes = [each.node_index for each in candidates]
+    return len(indexes) >= get_quorum_size(len(own.disk_versions)) and own.node_index == min(indexes)
+
+
+def _is_contained(own: DiskReport, history: History) -> bool:
+    """Whether `history` has everything that the disk has.
+
+    Every quorum includes a founder, so a disk that ran on after the copies has seen a later version of one.
+    """
+    if own.history is None or own.phase == "bootstrap":
+        return True
+    return history.parent_id == own.history.id and all(
+        own.disk_versions[index] <= founder.disk_version for index, founder in history.founders.items()
+    )
+
+
+def _list_histories(peers: Mapping[int, DiskReport]) -> list[History]:
+    return [peer.history for peer in peers.values() if peer.history and not peer.copy_id]

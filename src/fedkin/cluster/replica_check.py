@@ -1,0 +1,116 @@
+"""Compares this node's ledger with its peers', before it answers or exports and then every second."""
+
+import asyncio
+from collections.abc import Sequence
+from contextlib import suppress
+from typing import Literal
+
+import msgspec
+import structlog
+
+from fedkin.cluster.network.peers import PeerError, Peers
+from fedkin.ledger.ledger import Ledger
+from fedkin.ledger.placement.durability import get_fault_tolerance
+from fedkin.ledger.replica import Replica
+from fedkin.protocol.errors import UnavailableError
+
+_CHECK_INTERVAL_S = 1.0
+_RETRY_INTERVAL_S = 0.1
+_CATCH_UP_TIMEOUT_S = 0.2
+_CALL_TIMEOUT_S = 3.0
+_END_OF_LOG = b"end"
+"""Stands for the digest at a position that the log has not reached."""
+
+_logger = structlog.get_logger()
+
+
+class GetDigest(msgspec.Struct, frozen=True):
+    position: int
+
+
+class DigestReply(msgspec.Struct, frozen=True):
+    digest: bytes | None
+    """None if the peer does not know it."""
+
+
+def classify_digest(
+    digest: bytes, peer_digests: Sequence[bytes], node_count: int
+) -> Literal["confirmed", "diverged", "disputed", "unknown"]:
+    """`confirmed`: a quorum has `digest`. `diverged`: a quorum has one other. `disputed`: a peer has another."""
+    minority = get_fault_tolerance(node_count)
+    if peer_digests.count(digest) >= minority:
+        return "confirmed"
+    if any(peer_digests.count(other) > minority for other in peer_digests):
+        return "diverged"
+    return "disputed" if set(peer_digests) - {digest} else "unknown"
+
+
+class ReplicaCheck:
+    def __init__(self, peers: Peers, replica: Replica) -> None:
+        self.can_export = False
+        """It needs no confirmation, because the only peer that could give one may need the export first."""
+        self._peers = peers
+        self._replica = replica
+        self._ledger: Ledger | None = None
+        self._is_confirmed = asyncio.Event()
+        peers.register(GetDigest, self._handle_request)
+
+    async def wait_until_confirmed(self) -> None:
+        await self._is_confirmed.wait()
+
+    async def run(self, ledger: Ledger) -> None:
+        """Raises `DamagedDatabaseError` if the state differs from a quorum's. The next start replaces it."""
+        self._ledger = ledger
+        while True:
+            with suppress(UnavailableError):
+                await ledger.wait_until_current()
+                break
+        while True:
+            position, digest = self._replica.state.cluster.position, self._replica.state.cluster.digest
+            verdict = classify_digest(digest, await self._collect_digests(position, digest), self._peers.node_count)
+            if verdict == "confirmed":
+                ledger.is_disputed = False
+                self._is_confirmed.set()
+            elif verdict != "unknown":
+                if not ledger.is_disputed:
+                    _logger.error("ledger_differs_from_peers", position=position)
+                ledger.is_disputed = True
+            self.can_export = verdict == "confirmed" or (verdict == "unknown" and not ledger.is_disputed)
+            if verdict == "diverged":
+                raise self._replica.database.mark_damaged(f"its state at position {position} differs from a quorum's")
+            is_settled = self._is_confirmed.is_set() and not ledger.is_disputed
+            await asyncio.sleep(_CHECK_INTERVAL_S if is_settled else _RETRY_INTERVAL_S)
+
+    async def _collect_digests(self, position: int, own_digest: bytes) -> list[bytes]:
+        """Return the peers' digests at `position`, without waiting for more than a confirmation needs."""
+        peers, digests = self._peers, []
+        indexes = set(filter(peers.is_alive, range(peers.node_count))) - {peers.node_index}
+        calls = [peers.start_call(index, GetDigest(position), DigestReply) for index in indexes]
+        try:
+            for call in asyncio.as_completed(calls, timeout=_CALL_TIMEOUT_S):
+                with suppress(PeerError, TimeoutError):
+                    reply, _ = await call
+                    digests += [] if reply.digest is None else [reply.digest]
+                if classify_digest(own_digest, digests, peers.node_count) == "confirmed":
+                    break
+        finally:
+            for call in calls:
+                call.cancel()
+        return digests
+
+    async def _handle_request(
+        self, request: GetDigest, buffers: Sequence[object]
+    ) -> tuple[DigestReply, Sequence[bytes]]:
+        if not (ledger := self._ledger) or ledger.is_restoring:
+            return DigestReply(None), ()
+        try:
+            await asyncio.wait_for(ledger.wait_for_position(request.position), _CATCH_UP_TIMEOUT_S)
+        except TimeoutError:
+            try:
+                await ledger.wait_until_current()
+            except UnavailableError:
+                return DigestReply(None), ()
+        cluster = self._replica.state.cluster
+        if cluster.position < request.position:
+            return DigestReply(_END_OF_LOG), ()
+        return DigestReply(ledger.recent_digests.get_digest(cluster, request.position)), ()

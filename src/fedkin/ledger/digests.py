@@ -1,0 +1,48 @@
+"""The running digest of the applied entries and their outcomes, by which nodes compare their states."""
+
+from collections import OrderedDict
+from collections.abc import Sequence
+
+import blake3
+import msgspec
+
+from fedkin.ledger.outcomes import Outcome, Verdict
+from fedkin.ledger.records import Entry
+from fedkin.ledger.state import ClusterState
+
+_FIRST_FORMAT_VERSION = 4
+"""No release without digests can apply such an entry, so every node begins at the same position."""
+_DIGEST_BYTES = 16
+_MAX_RECENT_COUNT = 16_384
+
+
+class RecentDigests:
+    """The digests at the last positions, for peers that are slightly behind."""
+
+    def __init__(self) -> None:
+        self._by_position: OrderedDict[int, bytes] = OrderedDict()
+
+    def add_entry(self, cluster: ClusterState, entry: Entry, outcomes: Sequence[Outcome]) -> None:
+        """Advance `cluster.digest` past `entry`, which was just applied.
+
+        It covers what clients can observe and later entries depend on. A change to this list needs a new
+        version of the log entries.
+        """
+        if entry.format_version >= _FIRST_FORMAT_VERSION:
+            results = [
+                (
+                    verdict is Verdict.APPLIED,
+                    upload and (upload.upload_id, upload.round_id, upload.ordinal),
+                    model and model.version,
+                )
+                for verdict, upload, model, *_ in outcomes
+            ]
+            counters = (cluster.position, cluster.last_upload_id, cluster.attempt_horizon)
+            data = msgspec.msgpack.encode((cluster.digest, entry.batch_id, counters, results))
+            cluster.digest = blake3.blake3(data).digest(_DIGEST_BYTES)
+        self._by_position[cluster.position] = cluster.digest
+        if len(self._by_position) > _MAX_RECENT_COUNT:
+            self._by_position.popitem(last=False)
+
+    def get_digest(self, cluster: ClusterState, position: int) -> bytes | None:
+        return cluster.digest if position == cluster.position else self._by_position.get(position)
