@@ -3,12 +3,14 @@
 import asyncio
 from collections.abc import Sequence
 from contextlib import suppress
+from pathlib import Path
 from typing import Literal
 
 import msgspec
 import structlog
 
 from fedkin.cluster.network.peers import PeerError, Peers
+from fedkin.ledger.database.damage import DamagedDatabaseError, get_marker_path
 from fedkin.ledger.ledger import Ledger
 from fedkin.ledger.placement.durability import get_fault_tolerance
 from fedkin.ledger.replica import Replica
@@ -36,7 +38,7 @@ class DigestReply(msgspec.Struct, frozen=True):
 def classify_digest(
     digest: bytes, peer_digests: Sequence[bytes], node_count: int
 ) -> Literal["confirmed", "diverged", "disputed", "unknown"]:
-    """`confirmed`: a quorum has `digest`. `diverged`: a quorum has one other. `disputed`: a peer has another."""
+    """`confirmed`: a quorum has `digest`. `diverged`: a quorum has another. `disputed`: a peer does."""
     minority = get_fault_tolerance(node_count)
     if peer_digests.count(digest) >= minority:
         return "confirmed"
@@ -46,11 +48,12 @@ def classify_digest(
 
 
 class ReplicaCheck:
-    def __init__(self, peers: Peers, replica: Replica) -> None:
+    def __init__(self, peers: Peers, replica: Replica, database_path: Path) -> None:
         self.can_export = False
         """It needs no confirmation, because the only peer that could give one may need the export first."""
         self._peers = peers
         self._replica = replica
+        self._database_path = database_path
         self._ledger: Ledger | None = None
         self._is_confirmed = asyncio.Event()
         peers.register(GetDigest, self._handle_request)
@@ -67,7 +70,9 @@ class ReplicaCheck:
                 break
         while True:
             position, digest = self._replica.state.cluster.position, self._replica.state.cluster.digest
-            verdict = classify_digest(digest, await self._collect_digests(position, digest), self._peers.node_count)
+            verdict = classify_digest(
+                digest, await self._collect_digests(position, digest), self._peers.node_count
+            )
             if verdict == "confirmed":
                 ledger.is_disputed = False
                 self._is_confirmed.set()
@@ -77,7 +82,12 @@ class ReplicaCheck:
                 ledger.is_disputed = True
             self.can_export = verdict == "confirmed" or (verdict == "unknown" and not ledger.is_disputed)
             if verdict == "diverged":
-                raise self._replica.database.mark_damaged(f"its state at position {position} differs from a quorum's")
+                with suppress(OSError):
+                    get_marker_path(self._database_path).touch()
+                raise DamagedDatabaseError(
+                    f"{self._database_path} differs from a quorum's ledger at position {position}; "
+                    "the next start copies it from a peer"
+                )
             is_settled = self._is_confirmed.is_set() and not ledger.is_disputed
             await asyncio.sleep(_CHECK_INTERVAL_S if is_settled else _RETRY_INTERVAL_S)
 

@@ -71,7 +71,10 @@ def choose_snapshot_senders(statuses: dict[int, PeerStatus], min_position: int) 
 
 
 class SnapshotExchange:
-    def __init__(self, peers: Peers, replica: Replica, directory: Path) -> None:
+    def __init__(
+        self, peers: Peers, replica: Replica, directory: Path, can_export: Callable[[], bool] = lambda: True
+    ) -> None:
+        self._can_export = can_export
         self._peers = peers
         self._replica = replica
         self._directory = directory
@@ -201,6 +204,8 @@ class SnapshotExchange:
 
     async def _create_export(self, node_index: int, write_file: Callable[[Path], None]) -> SnapshotInfo:
         """At most one export is kept for each requesting node."""
+        if not self._can_export():
+            raise PeerError("this node's ledger has not been compared with its peers', or differs")
         self._directory.mkdir(exist_ok=True)
         if previous_path := self._exports.get(node_index):
             previous_path.unlink(missing_ok=True)

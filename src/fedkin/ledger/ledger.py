@@ -9,6 +9,7 @@ from typing import Protocol
 
 import structlog
 
+from fedkin.ledger.digests import RecentDigests
 from fedkin.ledger.log.appender import Appender
 from fedkin.ledger.log.barrier import ReadBarrier
 from fedkin.ledger.log.interface import Log, LogTrimmedError
@@ -45,6 +46,9 @@ class Ledger:
         self.log = log
         self.appender = Appender(log)
         self.is_restoring = False
+        self.is_disputed = False
+        """Whether a peer has another state, and no quorum has confirmed this one since."""
+        self.recent_digests = RecentDigests()
         self.confirmed_at = -math.inf
         """The monotonic time at which the last successful commit began. The state is at least that new."""
         self.applied_at = -math.inf
@@ -115,6 +119,7 @@ class Ledger:
             if outcome.needs_reset:
                 self._listener.handle_reset()
             outcomes.append(outcome)
+        self.recent_digests.add_entry(self._replica.state.cluster, entry, outcomes)
         self._listener.handle_entry_end()
         self.appender.resolve_batch(entry.batch_id, outcomes)
         self._notify_position()

@@ -280,6 +280,8 @@ class ClusterState(msgspec.Struct):
     """How often the cluster has started from copied data directories."""
     copied_node_indexes: list[int] = []
     """Only entries up to version 3 use it: the nodes on a copy that wait for a node that has none."""
+    digest: bytes = b""
+    """See `fedkin.ledger.digests`."""
     restored_history_id: str = ""
     """The history that began with the last start from copied data directories."""
     pending_moves: list[str] = []

@@ -12,6 +12,7 @@ from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.membership.membership import Membership
 from fedkin.cluster.network.peers import DEAD_TICK_COUNT, HEARTBEAT_INTERVAL_S, Peers, PeerStatus
 from fedkin.cluster.network.slow_nodes import list_slow_nodes
+from fedkin.cluster.replica_check import ReplicaCheck
 from fedkin.cluster.snapshots import SnapshotExchange
 from fedkin.ledger.ledger import Ledger
 from fedkin.ledger.outcomes import Outcome
@@ -19,7 +20,7 @@ from fedkin.ledger.placement.durability import get_quorum_size
 from fedkin.ledger.records import IncarnationRecord, Record
 from fedkin.ledger.replica import open_replica
 from fedkin.protocol.admin import Shard
-from fedkin.protocol.errors import OutcomeUnknownError, UnavailableError
+from fedkin.protocol.errors import ConfigurationError, OutcomeUnknownError, UnavailableError
 from fedkin.protocol.messages import ClusterStatus, FragmentReport, NodeStatus
 from fedkin.server.holder.caches import SliceCaches
 from fedkin.server.holder.catch_up import CatchUp
@@ -67,7 +68,10 @@ class Node:
             on_fatal_error=self._handle_fatal_error,
         )
         context = self.context = NodeContext(config, peers, replica, FederationRegistry(replica), fragments)
-        self._snapshots = SnapshotExchange(peers, replica, config.data_path / "snapshots")
+        self._replica_check = ReplicaCheck(peers, replica, config.data_path / "ledger.sqlite")
+        self._snapshots = SnapshotExchange(
+            peers, replica, config.data_path / "snapshots", lambda: self._replica_check.can_export
+        )
         self.reader = UploadReader(context, ChainLayout)
         self.caches = SliceCaches(context)
         self._catch_up = CatchUp(context, self.reader, self.caches)
@@ -114,6 +118,8 @@ class Node:
                 tasks.create_task(self._membership.run())
                 tasks.create_task(context.ledger.run())
                 tasks.create_task(write_checkpoints(context))
+                tasks.create_task(self._replica_check.run(context.ledger))
+                await self._replica_check.wait_until_confirmed()
                 await confirm_disk(context, self._membership)
                 await self._apply_log(self._membership.incarnation)
                 _logger.info("node_serving", position=context.state.cluster.position)
@@ -136,6 +142,8 @@ class Node:
 
     def handle_applied(self, record: Record, outcome: Outcome) -> None:
         self.context.registry.handle_applied(record)
+        if isinstance(record, IncarnationRecord):
+            self._check_incarnation()
         if outcome.upload:
             self._catch_up.handle_upload(outcome.upload)
 
@@ -143,6 +151,7 @@ class Node:
         self.context.registry.index_changed_clients()
 
     def handle_reset(self) -> None:
+        self._check_incarnation()
         self.context.registry.rebuild_runtimes()
         self.caches.needs_warming = True
         self._catch_up.handle_reset()
@@ -188,6 +197,14 @@ class Node:
                     context.incarnation = incarnation
                 else:
                     await context.ledger.commit(IncarnationRecord(node_index, registered, incarnation))
+
+    def _check_incarnation(self) -> None:
+        """The fragments of a superseded incarnation make no upload durable."""
+        context, node_index = self.context, self.config.node_index
+        if context.incarnation not in (0, context.state.cluster.nodes[node_index].incarnation):
+            raise ConfigurationError(
+                f"another machine has registered its disk as node {node_index}: stop one of the two"
+            )
 
     async def _publish_status(self) -> None:
         while True:

@@ -112,7 +112,7 @@ async def start_etcd(
         "listen-client-urls": f"{scheme}://{format_address(bind_address, member.etcd_client_port)}",
         "listen-peer-urls": f"{scheme}://{format_address(bind_address, member.etcd_peer_port)}",
         "advertise-client-urls": f"{scheme}://{member.get_address(member.etcd_client_port)}",
-        "initial-advertise-peer-urls": ",".join(peer_urls[get_member_name(config.node_index)]),
+        "initial-advertise-peer-urls": ",".join(peer_urls.get(get_member_name(config.node_index), ())),
         "initial-cluster": ",".join(f"{name}={url}" for name, urls in peer_urls.items() for url in urls),
         "initial-cluster-state": "new" if is_new_cluster else "existing",
         # Members with different tokens reject each other's messages.

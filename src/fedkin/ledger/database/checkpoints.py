@@ -131,7 +131,34 @@ def read_state(reader: sqlite3.Connection, path: Path, node_count: int) -> Ledge
             federation.add_client(client)
     if _count_clients(state) != client_counts:
         raise InvalidRowError("a row of table cluster, federations or clients is missing")
+    if _has_later_rows(reader, state):
+        raise InvalidRowError(f"it has rows from after its checkpoint at position {state.cluster.position}")
     return state
+
+
+def _has_later_rows(reader: sqlite3.Connection, state: LedgerState) -> bool:
+    """SQLite drops its write-ahead log from a damaged frame on, and lays the rest over newer pages.
+
+    Every checkpoint writes the cluster's row, so that row is then the oldest.
+    """
+    cluster = state.cluster
+    ((last_upload_id,),) = reader.execute("SELECT coalesce(max(upload_id), 0) FROM uploads").fetchall()
+    if last_upload_id > cluster.last_upload_id:
+        return True
+    for federation in state.federations.values():
+        lifecycle = federation.lifecycle
+        if (
+            lifecycle.changed_position > cluster.position
+            or federation.retention.expired_at_s > cluster.clock_s
+        ):
+            return True
+        # An imported client keeps the round id of its source.
+        round_ids = (
+            () if lifecycle.imported else (each.changed_round_id for each in federation.clients_by_index)
+        )
+        if max(round_ids, default=0) > federation.get_round_id(cluster.position):
+            return True
+    return False
 
 
 def _encode_federation(federation: Federation) -> bytes:

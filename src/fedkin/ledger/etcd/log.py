@@ -23,7 +23,7 @@ _logger = structlog.get_logger()
 
 
 class _CorruptEntryError(Exception):
-    """A member delivered an entry with a wrong checksum, or skipped one."""
+    """A member delivered an entry with a wrong checksum or at a wrong position."""
 
 
 class EtcdLog:
@@ -37,6 +37,7 @@ class EtcdLog:
     ) -> None:
         self._timeouts = connections[local_index].timeouts
         self._watches: set[EtcdWatch] = set()
+        self._delivered_position = 0
         self._selector = MemberSelector(connections, local_index, self._cancel_watches, replace_leader)
 
     async def append(self, entry: bytes, timeout_s: float) -> None:
@@ -46,18 +47,26 @@ class EtcdLog:
             raise (LogUnavailableError if error.is_rejected else LogTimeoutError)(str(error)) from error
 
     async def subscribe(self, after_position: int) -> AsyncGenerator[tuple[int, bytes], None]:
+        """A new watch repeats the last entry, which shows whether its member has the same positions."""
+        last_entry: bytes | None = None
         while True:
             connection = await self._selector.get_connection(None)
-            if not (watch := connection.open_watch(_LOG_KEY, after_position + 1 + _EMPTY_REVISION)):
+            position = after_position if last_entry is None else after_position - 1
+            if not (watch := connection.open_watch(_LOG_KEY, position + 1 + _EMPTY_REVISION)):
                 self._selector.report_failure(connection)
                 continue
             self._watches.add(watch)
             try:
-                while (entries := await _read_entries(watch, after_position)) is not None:
+                while (entries := await _read_entries(watch, position)) is not None:
                     self._selector.report_activity()
                     for entry in entries:
-                        after_position += 1
-                        yield after_position, entry
+                        position += 1
+                        if position > after_position:
+                            after_position, last_entry = position, entry
+                            self._delivered_position = max(self._delivered_position, position)
+                            yield position, entry
+                        elif entry != last_entry:
+                            raise _CorruptEntryError(f"another entry was read at position {position} before")
                 if not watch.is_cancelled:
                     self._selector.report_failure(connection)
             except _CorruptEntryError as error:
@@ -68,8 +77,18 @@ class EtcdLog:
                 watch.cancel()
 
     async def get_committed_position(self, timeout_s: float) -> int:
+        min_revision = self._delivered_position + _EMPTY_REVISION
+
+        async def get_revision(connection: EtcdConnection, remaining_s: float) -> int:
+            if (revision := await connection.get_committed_revision(remaining_s)) < min_revision:
+                details = f"its log ends at revision {revision}, but {min_revision} was read before"
+                _logger.error("etcd_member_corrupt", target=connection.target, error=details)
+                self._selector.exclude_member(connection)
+                raise EtcdError(connection.target, "read", details, was_sent=True)
+            return revision
+
         try:
-            revision = await self._selector.send_request(EtcdConnection.get_committed_revision, timeout_s)
+            revision = await self._selector.send_request(get_revision, timeout_s)
         except EtcdError as error:
             raise LogUnavailableError(str(error)) from error
         return revision - _EMPTY_REVISION

@@ -36,7 +36,7 @@ class NodeContext:
 
     @property
     def is_serving(self) -> bool:
-        return self.incarnation != 0 and not self.ledger.is_restoring
+        return self.incarnation != 0 and not (self.ledger.is_restoring or self.ledger.is_disputed)
 
     @property
     def is_restoring(self) -> bool:
