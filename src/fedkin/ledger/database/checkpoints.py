@@ -142,8 +142,9 @@ def _has_later_rows(reader: sqlite3.Connection, state: LedgerState) -> bool:
     Every checkpoint writes the cluster's row, so that row is then the oldest.
     """
     cluster = state.cluster
-    ((last_upload_id,),) = reader.execute("SELECT coalesce(max(upload_id), 0) FROM uploads").fetchall()
-    if last_upload_id > cluster.last_upload_id:
+    if reader.execute(
+        "SELECT 1 FROM uploads WHERE upload_id > ? LIMIT 1", (cluster.last_upload_id,)
+    ).fetchall():
         return True
     for federation in state.federations.values():
         lifecycle = federation.lifecycle
