@@ -132,7 +132,8 @@ class StateFile:
                 f"data_directory {config.data_path} belongs to another node: its "
                 f"(cluster_id, node_index, node count) is {found}, expected {expected}"
             )
-        if self.state.format_version < 3 and self.state.disk_versions[config.node_index] > (1, 0):
+        has_run = self.state.phase == "member" or self.state.disk_versions[config.node_index] > (1, 0)
+        if self.state.format_version < 3 and has_run:
             self.state.history = History("")
             self.state.may_resume_member = self.state.phase == "replace"
 
