@@ -1,5 +1,7 @@
 """Runs the `fedkin` command in this process."""
 
+import shutil
+
 from click.testing import CliRunner
 
 from fedkin.cli import main
@@ -15,13 +17,13 @@ def run_command(cluster, *arguments, exit_code=0, input_text=None):
     return result.output
 
 
-def get_status(cluster, exit_code=0):
+def get_status(cluster, *options, exit_code=0):
     """A node scans its disk after an import, and is not ready meanwhile."""
     cluster.wait_until_ready()
     wait_until(
         lambda: all(node.state == "ready" for node in cluster.admin.get_cluster_status().nodes), "it is ready"
     )
-    return run_command(cluster, "cluster", "status", exit_code=exit_code)
+    return run_command(cluster, "cluster", "status", *options, exit_code=exit_code)
 
 
 def restart_nodes(cluster):
@@ -30,3 +32,27 @@ def restart_nodes(cluster):
     for index in range(cluster.node_count):
         cluster.start_node(index, wait=False)
     cluster.wait_until_ready()
+
+
+def resume_federation(cluster, name, *options, exit_code=0):
+    return run_command(
+        cluster, "federation", "resume", name, "--confirm", name, *options, exit_code=exit_code
+    )
+
+
+def suspend_federation(cluster, name):
+    run_command(cluster, "federation", "suspend", name, "--confirm", name)
+
+
+def get_client_states(cluster, name):
+    """Return each client's token hash, and whether it has an upload."""
+    clients = cluster.admin.list_clients(name)
+    return {each.client_id: (each.token_hash, bool(each.last_upload_time_s)) for each in clients}
+
+
+def copy_data_directory(cluster, source, destination):
+    """One of the two paths is the data directory of the single node."""
+    cluster.stop_node(0)
+    shutil.rmtree(destination, ignore_errors=True)
+    shutil.copytree(source, destination)
+    cluster.start_node(0)

@@ -61,3 +61,24 @@ def move_until(source, destination, source_trigger, destination_trigger, name="c
         transfer.move_federation(
             source_admin, destination_admin, name, destination.endpoints, destination.ca_certificate
         )
+
+
+class StallingAdmin(AdminClient):
+    """Calls `on_stall` once, before the first request that contains `trigger`, and keeps that request."""
+
+    def __init__(self, cluster, trigger, on_stall=lambda: None):
+        super().__init__(
+            cluster.endpoints, cluster.admin_token, change_log_path=cluster.admin.change_log_path
+        )
+        self.trigger, self.on_stall, self.stalled_request = trigger, on_stall, None
+
+    def repeat_request(self):
+        """Deliver the request again, as an attempt that was delayed."""
+        return self._fetch_response(self.stalled_request)
+
+    def _send_request(self, request, parse):
+        text = f"{request.method} {request.path}".encode() + b"".join(request.body)[:100]
+        if not self.stalled_request and self.trigger in text:
+            self.stalled_request = request
+            self.on_stall()
+        return super()._send_request(request, parse)

@@ -2,10 +2,12 @@
 
 import json
 
-from fedkin.client.admin.change_log import read_change_log
+import pytest
+
+from fedkin.client.admin.change_log import LogContent, read_change_log
 from fedkin.client.admin.missing_changes import find_missing_changes
 from fedkin.protocol.admin import ClientSummary
-from fedkin.protocol.transfer import PhaseStatus
+from fedkin.protocol.transfer import Branch, PhaseStatus
 
 
 def test_log_of_release_0_2_0_does_not_undo_a_rotation_that_the_backup_has(tmp_path):
@@ -35,3 +37,103 @@ def test_log_of_release_0_2_0_does_not_undo_a_rotation_that_the_backup_has(tmp_p
     missing = find_missing_changes(read_change_log(path, "f", ""), status, clients, 1000)
     assert (missing.token_hashes, missing.revoked_ids) == ({"slow-clock": "2", "later": "2"}, ["revoked"])
     assert missing.erased_ids == missing.unknown_causes == []
+
+
+def write_log(path, changes):
+    """Each change has a time, an action, and the client a's token hash, or is an entry of release 0.3.0."""
+    entries = [
+        change
+        if isinstance(change, dict)
+        else {"format_version": 1, "time_s": change[0], "action": change[1], "token_hashes": {"a": change[2]}}
+        for change in changes
+    ]
+    path.write_text("\n".join(json.dumps(entry | {"federation": "f"}) for entry in entries))
+    return path
+
+
+def create_reported_entry(time_s, state, origin_id="", event="state", history_id="cluster-0-0"):
+    entry = {"format_version": 2, "time_s": time_s, "origin_id": origin_id, "event": event}
+    return entry | {"credentials": {"a": state}, "history_id": history_id}
+
+
+def compare_logs(tmp_path, logs, client, origin_id=""):
+    """Return the client's token after the resume, whether it is erased, and whether the resume refuses."""
+    log = LogContent()
+    for index, changes in enumerate(logs):
+        log.add_content(read_change_log(write_log(tmp_path / str(index), changes), "f", origin_id))
+    branches = [Branch("cluster", True), Branch("new-0-5.1", False)]
+    status = PhaseStatus(
+        "new", "suspended", 1, "cluster-0-0-file", None, origin_id=origin_id, branches=branches
+    )
+    missing = find_missing_changes(log, status, [client], 1000)
+    token_hash = None if missing.revoked_ids else missing.token_hashes.get("a", client.token_hash)
+    return token_hash, bool(missing.erased_ids), bool(missing.unknown_causes)
+
+
+def create_client(token_hash, erased_sequence=0):
+    return ClientSummary("a", token_hash, 2, 2, 1.0, 0, 1, erased_sequence=erased_sequence)
+
+
+ENROLLMENT = 100, "enroll", "1"
+CASES = {
+    "erasure after the backup's token": (
+        [[ENROLLMENT, (1100, "erase", None)]],
+        create_client("1"),
+        (None, True, False),
+    ),
+    "second log that precedes the backup's token": (
+        [[ENROLLMENT, (990, "set_credentials", "3")], [(970, "set_credentials", "2"), (980, "erase", None)]],
+        create_client("3", 1),
+        ("3", False, False),
+    ),
+    "the same in one file, as 0.3.0 merged it": (
+        [[ENROLLMENT, (990, "set_credentials", "3"), (970, "set_credentials", "2"), (980, "erase", None)]],
+        create_client("3", 1),
+        ("3", False, True),
+    ),
+    "erasure that the backup has": (
+        [[ENROLLMENT, (970, "erase", None), (980, "set_credentials", "2"), (990, "set_credentials", None)]],
+        create_client(None, 1),
+        (None, False, False),
+    ),
+    "second log whose order is unknown": (
+        [[ENROLLMENT], [(1100, "erase", None)]],
+        create_client("1"),
+        ("1", False, True),
+    ),
+    "readmission whose order is unknown": (
+        [[ENROLLMENT, (200, "set_credentials", None), (1100, "set_credentials", "2")]],
+        create_client(None),
+        (None, False, True),
+    ),
+    "log of two federations": (
+        [[ENROLLMENT, (200, "enroll", "staging"), (1100, "erase", None)]],
+        create_client("1"),
+        ("1", False, True),
+    ),
+    "revocation that a cluster reported later": (
+        [[ENROLLMENT, (1100, "set_credentials", "2"), create_reported_entry(1200, [0, 3, None, 0])]],
+        create_client("1"),
+        (None, False, False),
+    ),
+}
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_changes_of_release_0_2_0_are_repeated_only_if_their_order_is_proven(case, tmp_path):
+    logs, client, expected = CASES[case]
+    assert compare_logs(tmp_path, logs, client) == expected
+
+
+def test_changes_of_an_old_workstation_are_not_ignored(tmp_path):
+    changes = [create_reported_entry(900, [5, 1, "1", 0], "origin"), (1100, "erase", None)]
+    assert compare_logs(tmp_path, [changes], create_client("1"), "origin") == ("1", False, True)
+
+
+def test_deleted_rehearsal_of_release_0_3_0_is_not_repeated(tmp_path):
+    changes = [
+        create_reported_entry(500, [400, 3, None, 400], history_id="cluster-0-7.300"),
+        create_reported_entry(600, [400, 3, None, 400], event="delete", history_id="cluster-0-7.300"),
+        create_reported_entry(900, [0, 1, "1", 0], history_id="cluster-0-9.800"),
+    ]
+    assert compare_logs(tmp_path, [changes], create_client("1")) == ("1", False, True)

@@ -263,13 +263,15 @@ def _describe_summary(name: str, summary: ExportSummary) -> str:
 
 
 def _describe_gap(gap: RestoreGap) -> str:
-    first, parts = gap.restored_sequence + 1, [_describe_range(*each) for each in gap.skipped_ranges]
+    first = gap.restored_sequence + 1
+    parts = [_describe_range(*each) for each in gap.skipped_ranges if each[0] < first]
     if gap.next_sequence is None:
         parts.append(f"any from {first}; it has not uploaded since")
     elif gap.next_sequence == 0:
         parts.append(f"any from {first}; it did not continue its sequence")
     elif gap.next_sequence > first:
         parts.append(_describe_range(first, gap.next_sequence - 1))
+    parts += [_describe_range(*each) for each in gap.skipped_ranges if each[0] >= first]
     return ", ".join(parts) or "none"
 
 

@@ -98,6 +98,8 @@ class FederationRecord(_Record, frozen=True):
     origin_id: str = ""
     time_ms: int = 0
     branches: list[Branch] = []
+    tensor_list_bytes: int = 0
+    """If set, the chunks start with `tensors` in MessagePack, which can exceed the size of a record."""
 
 
 class DeletionRecord(_Record, frozen=True):

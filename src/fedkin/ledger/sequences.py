@@ -31,3 +31,11 @@ def add_sequence(boundaries: tuple[int, ...], sequence: int) -> tuple[int, ...]:
     if len(result) > 2 * MAX_RANGE_COUNT:
         del result[1:3]
     return tuple(result)
+
+
+def find_closed_gap(boundaries: tuple[int, ...], sequence: int) -> tuple[int, int] | None:
+    """Return the first and the last sequence of the gap that `add_sequence` would count as used, if any."""
+    if len(boundaries) < 2 * MAX_RANGE_COUNT:
+        return None
+    result = sorted(set(boundaries) ^ {sequence, sequence + 1})
+    return (result[1], result[2] - 1) if len(result) > 2 * MAX_RANGE_COUNT else None

@@ -58,6 +58,8 @@ class RestoreMark(msgspec.Struct, frozen=True, array_like=True, gc=False):
     version: int
     sequence_floor: int
     next_sequence: int | None = None
+    closed_ranges: tuple[tuple[int, int], ...] = ()
+    """The gaps that `used_sequences` has dropped since. The last one covers all beyond the limit."""
 
 
 class Client(msgspec.Struct, array_like=True, gc=False):

@@ -55,7 +55,7 @@ class StateMachine:
         state, changes = self.state, self.changes
         match record:
             case UploadRecord():
-                return uploads.apply_upload(state, changes, record)
+                return uploads.apply_upload(state, changes, record, format_version)
             case ModelRecord():
                 return uploads.apply_model(state, changes, record)
             case ProgressRecord():

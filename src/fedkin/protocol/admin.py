@@ -85,8 +85,8 @@ class RestoreGap(Struct, frozen=True):
     """The client's first sequence after the restore: the backup lacks the uploads in between. None if the
     client has not uploaded since, and 0 if it did so without its previous state."""
     skipped_ranges: tuple[tuple[int, int], ...] = ()
-    """The first and last of each range of unused sequences below `restored_sequence`. A client that uploads
-    out of order may have used them after the backup."""
+    """The first and last of each range of unused sequences below `restored_sequence` or above
+    `next_sequence`. A client that uploads out of order may have used them after the backup."""
 
 
 class RestoreReport(Struct, frozen=True):

@@ -74,6 +74,12 @@ class ExportCursor(Struct, frozen=True):
     client_index: Counter = 0
     pass_round_id: Counter = 0
     """The round at which the current pass began."""
+    model_key: tuple[Annotated[str, Meta(max_length=64)], Counter] | None = None
+    """The client_id and version of the last model that was read at the position after `model_position`.
+    None asks for whole rounds, although a restore writes the models of all clients in one."""
+
+
+FIRST_MODEL_KEY = ("", 0)
 
 
 class ExportedUpload(Struct, frozen=True, array_like=True, gc=False):

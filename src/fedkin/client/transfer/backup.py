@@ -48,6 +48,7 @@ def back_up_federation(
         checker.add_frame(frame)
         yield frame
         while not (isinstance(frame, PageRows) and frame.is_complete):
+            export.backlog.check_progress()
             for frame in export.read_page():
                 if isinstance(frame, PageRows):
                     frame = replace(frame, file_position=checker.file_position)

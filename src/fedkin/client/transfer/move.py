@@ -10,7 +10,9 @@ import msgspec
 from msgspec.structs import replace
 
 from fedkin.client.admin import AdminClient
+from fedkin.client.admin.change_log import find_last_event
 from fedkin.client.sync.following import check_tls_kept
+from fedkin.client.transfer.backlog import BacklogError
 from fedkin.client.transfer.move_checks import check_location
 from fedkin.client.transfer.page_streams import (
     ExportStream,
@@ -20,6 +22,7 @@ from fedkin.client.transfer.page_streams import (
 from fedkin.protocol.errors import ConflictError, FedkinError
 from fedkin.protocol.messages import Location
 from fedkin.protocol.transfer import (
+    PAUSE_TIMEOUT_S,
     ExportSummary,
     PhaseChange,
     PhaseStatus,
@@ -31,6 +34,7 @@ from fedkin.protocol.transfer import (
 _SHORT_PAGE_S = 1.0
 _MAX_CATCH_UP_PAGE_COUNT = 10
 _MAX_PAUSE_COUNT = 3
+_MAX_STALL_COUNT = 2
 
 
 class MoveResult(msgspec.Struct, frozen=True):
@@ -125,7 +129,10 @@ def _log_move(source: AdminClient, destination: AdminClient, name: str, status: 
     if not status.history_id:
         target = destination.get_phase(name)
         status = replace(status, origin_id=target.origin_id, branches=target.branches)
-    source.changes.log_event(name, "move", replace(status, change_logs=[]))
+    entries = source.changes.read_log(name, status).list_current_entries()
+    last = find_last_event(each for each in entries if each.cluster_id in (status.cluster_id, ""))
+    if not (last and last.event == "move"):  # A second entry would outdate those of the destination.
+        source.changes.log_event(name, "move", replace(status, change_logs=[]))
 
 
 def _get_source_phase(source: AdminClient, name: str, destination_id: str) -> PhaseStatus:
@@ -201,11 +208,7 @@ def _hand_over(
     """Return the last page's summary, the monotonic time at which the pause began, and the new phase."""
     name = export.definition.name
     for _ in range(_MAX_PAUSE_COUNT):
-        for _ in range(_MAX_CATCH_UP_PAGE_COUNT):
-            started_at = time.monotonic()
-            importer.copy_changes(export)
-            if time.monotonic() - started_at < _SHORT_PAGE_S:
-                break
+        _catch_up(export, importer)
         on_progress("Pausing the source")
         status, paused_at = source.get_phase(name), time.monotonic()
         if status.history_id != export.definition.source_id:
@@ -225,6 +228,19 @@ def _hand_over(
             _end_pause(source, name, status)
             raise
     raise ConflictError(f"federation {name!r} resumed {_MAX_PAUSE_COUNT} times before its hand-over")
+
+
+def _catch_up(export: ExportStream, importer: ImportStream) -> None:
+    """Copy until the rest is small, or no longer shrinks and fits in a pause."""
+    try:
+        for _ in range(_MAX_CATCH_UP_PAGE_COUNT):
+            started_at = time.monotonic()
+            importer.copy_changes(export, _MAX_STALL_COUNT)
+            if time.monotonic() - started_at < _SHORT_PAGE_S:
+                return
+    except BacklogError:
+        if export.backlog.remaining_s > PAUSE_TIMEOUT_S / 2:
+            raise
 
 
 def _end_pause(source: AdminClient, name: str, status: PhaseStatus) -> None:

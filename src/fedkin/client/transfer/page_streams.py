@@ -11,9 +11,11 @@ from msgspec.structs import replace
 
 from fedkin.client.admin import AdminClient
 from fedkin.client.admin.api import add_query
+from fedkin.client.transfer.backlog import MAX_STALL_COUNT, Backlog
 from fedkin.client.transfer.backup_file import Frame
 from fedkin.protocol.messages import Receipt
 from fedkin.protocol.transfer import (
+    FIRST_MODEL_KEY,
     MAX_BATCH_PAYLOAD_BYTES,
     MAX_BATCH_PAYLOAD_COUNT,
     MAX_BATCH_UPLOAD_COUNT,
@@ -42,14 +44,16 @@ class ExportStream:
         self.definition = admin.send_transfer_message("GET", name, "export", None, ExportDefinition)
         self.cursor = ExportCursor()
         self.last_upload_id = 0
+        self.backlog = Backlog()
         self._admin = admin
         self._on_progress = on_progress
         self._next_report_time = 0.0
 
     def read_page(self) -> Iterator[UploadBatch | PageRows]:
         """Yield the next page's batches, then its rows."""
+        cursor = replace(self.cursor, model_key=self.cursor.model_key or FIRST_MODEL_KEY)
         page = self._admin.send_transfer_message(
-            "POST", self.definition.name, "export/pages", self.cursor, ExportPage
+            "POST", self.definition.name, "export/pages", cursor, ExportPage
         )
         is_complete = page.rows.is_complete
         for batch in _map_concurrently(self._read_payloads, enumerate(self._split_page(page))):
@@ -63,6 +67,7 @@ class ExportStream:
             self._on_progress(
                 f"Read {page.uploads[-1].ordinal:,} of {page.rows.summary.upload_count:,} uploads"
             )
+        self.backlog.add_page(cursor, page)
         self.cursor = page.rows.next_cursor
         yield replace(page.rows, is_complete=is_complete)
 
@@ -96,10 +101,11 @@ class ImportStream:
         route = add_query("import", replaces=replaced_history_id or None)
         self.status = admin.send_transfer_message("PUT", self._name, route, definition, ImportStatus)
 
-    def copy_changes(self, export: ExportStream) -> ExportSummary:
-        """Import the pages up to a complete one."""
+    def copy_changes(self, export: ExportStream, max_stall_count: int = MAX_STALL_COUNT) -> ExportSummary:
+        """Import the pages up to a complete one. Raises `BacklogError` if they do not catch up."""
+        export.backlog = Backlog()
         while not (rows := self.write_frames(export.read_page())).is_complete:
-            pass
+            export.backlog.check_progress(max_stall_count)
         return rows.summary
 
     def write_frames(self, frames: Iterable[Frame]) -> PageRows:

@@ -173,16 +173,18 @@ class Database:
             return msgspec.json.decode(found, type=set[int])
 
     def list_model_rows(
-        self, federation: str, after_position: int, last_position: int, limit: int
-    ) -> tuple[list[bytes], int]:
-        """Return the encoded models of whole rounds, about `limit` of them, and the last position read."""
-        query = "FROM models WHERE federation = ? AND round_id > ? AND round_id <= ? ORDER BY round_id"
+        self, federation: str, after: tuple[int, str, int], last_position: int, limit: int
+    ) -> list[tuple[tuple[int, str, int], bytes]]:
+        """Return the next `limit` encoded models, each with its key: its position, client_id and version."""
+        key = "round_id, client_id, version"
+        query = (
+            f"SELECT {key}, data FROM models WHERE rowid IN ("
+            "SELECT rowid FROM models INDEXED BY models_by_round WHERE federation = ? "
+            f"AND round_id BETWEEN ? AND ? AND ({key}) > (?, ?, ?) ORDER BY {key} LIMIT ?)"
+        )
         with self._detect_damage():
-            reader, arguments = self._get_reader(), (federation, after_position, last_position)
-            rows = reader.execute(f"SELECT round_id {query} LIMIT 1 OFFSET {limit:d}", arguments).fetchall()
-            position = rows[0][0] if rows else last_position
-            rows = reader.execute(f"SELECT data {query}", (federation, after_position, position)).fetchall()
-            return [bytes(verify_row("models", data)) for (data,) in rows], position
+            rows = self._get_reader().execute(query, (federation, after[0], last_position, *after, limit))
+            return sorted((row[:3], bytes(verify_row("models", row[3]))) for row in rows.fetchall())
 
     def purge_deleted_bytes(self) -> bool:
         """Remove all copies of deleted sketches and parameters. Return False if a reader prevents it."""

@@ -1,5 +1,7 @@
 """The rules for a federation's creation, settings, credentials, backups and deletion."""
 
+import msgspec
+
 from fedkin.ledger.outcomes import Changes, Verdict
 from fedkin.ledger.records import (
     BackupRecord,
@@ -19,7 +21,7 @@ from fedkin.ledger.state import (
     InitialChunks,
     LedgerState,
 )
-from fedkin.protocol.schema import compute_digest
+from fedkin.protocol.schema import TensorSpec, compute_digest
 from fedkin.protocol.transfer import ChangeLogInfo
 
 _CHANGE_LOG_LIFETIME_MS = 90 * 86_400_000
@@ -43,11 +45,13 @@ def apply_creation(state: LedgerState, changes: Changes, record: FederationRecor
         return Verdict.DUPLICATE
     if record.max_federation_count and len(state.federations) >= record.max_federation_count:
         return Verdict.LIMIT_REACHED
-    payload = b"".join(chunks[offset] for offset in sorted(chunks))
+    content = b"".join(chunks[offset] for offset in sorted(chunks))
+    tensor_list, payload = content[: record.tensor_list_bytes], content[record.tensor_list_bytes :]
     if compute_digest(payload) != record.initial_digest:
         return Verdict.ATTEMPT_EXPIRED
-    check_definition(record.tensors, payload, record.settings)
-    definition = FederationDefinition(record.name, record.tensors, record.initial_digest, payload)
+    tensors = msgspec.msgpack.decode(tensor_list, type=list[TensorSpec]) if tensor_list else record.tensors
+    check_definition(tensors, payload, record.settings)
+    definition = FederationDefinition(record.name, tensors, record.initial_digest, payload)
     federation = state.federations[record.name] = Federation(definition, record.settings)
     if record.source_id:
         imports.start_import(state, changes, federation, record.source_id)

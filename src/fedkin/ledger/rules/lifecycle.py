@@ -6,6 +6,7 @@ from fedkin.ledger.outcomes import Changes, Outcome, Verdict
 from fedkin.ledger.placement.durability import get_quorum_size
 from fedkin.ledger.records import CopiedDiskRecord, PhaseRecord, Record, get_start_position
 from fedkin.ledger.rules.validation import check_counters
+from fedkin.ledger.sequences import MAX_RANGE_COUNT, find_closed_gap
 from fedkin.ledger.state import Client, ClusterState, Federation, LedgerState, RestoreMark
 from fedkin.protocol.messages import Phase
 from fedkin.protocol.transfer import PAUSE_TIMEOUT_S, HandOver
@@ -178,6 +179,15 @@ def _restore_in_place(state: LedgerState, changes: Changes, federation: Federati
     federation.lifecycle.restore_point = (round_id, max(times_s, default=0.0))
     for client in federation.clients_by_index:
         raise_counters(state, changes, federation, client, floor)
+
+
+def record_closed_gap(client: Client, sequence: int) -> None:
+    """Keep the gap that `sequence` is about to close for the restore report."""
+    if (mark := client.restore_mark) and (gap := find_closed_gap(client.used_sequences, sequence)):
+        ranges = mark.closed_ranges
+        if len(ranges) == MAX_RANGE_COUNT:
+            ranges, gap = ranges[:-1], (ranges[-1][0], gap[1])
+        client.restore_mark = replace(mark, closed_ranges=(*ranges, gap))
 
 
 def raise_counters(

@@ -24,7 +24,7 @@ from fedkin.protocol.transfer import MAX_COUNTER
 _ARRAY_ITEM_BYTES = 8
 
 
-def apply_upload(state: LedgerState, changes: Changes, record: UploadRecord) -> Outcome:
+def apply_upload(state: LedgerState, changes: Changes, record: UploadRecord, format_version: int) -> Outcome:
     cluster = state.cluster
     federation = state.federations.get(record.federation)
     if not federation or not (client := federation.clients.get(record.client_id)):
@@ -44,6 +44,8 @@ def apply_upload(state: LedgerState, changes: Changes, record: UploadRecord) -> 
     upload = add_upload(
         state, changes, record, federation.get_round_id(cluster.position), ordinal, holder_mask
     )
+    if format_version >= 4:
+        lifecycle.record_closed_gap(client, record.sequence)
     client.used_sequences = add_sequence(client.used_sequences, record.sequence)
     if (mark := client.restore_mark) and mark.next_sequence is None and record.sequence > mark.sequence:
         client.restore_mark = replace(mark, next_sequence=record.sequence)

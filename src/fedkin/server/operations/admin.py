@@ -4,6 +4,8 @@ import asyncio
 import secrets
 from collections.abc import Callable, Sequence
 
+import msgspec
+
 from fedkin.attention import validate_settings
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import (
@@ -70,13 +72,15 @@ class AdminService:
             raise _create_federation_limit_error()
         digest = await asyncio.to_thread(compute_digest, payload)
         attempt_id = create_attempt_id(context.state.cluster.position)
-        for offset in range(0, len(payload), _CHUNK_BYTES):
-            chunk = payload[offset : offset + _CHUNK_BYTES].tobytes()
+        tensor_list = msgspec.msgpack.encode(schema.tensors)
+        content = b"".join([tensor_list, payload.data])
+        for offset in range(0, len(content), _CHUNK_BYTES):
+            chunk = content[offset : offset + _CHUNK_BYTES]
             await self.commit_record(InitialChunkRecord(attempt_id, offset, chunk))
         record = FederationRecord(
             attempt_id,
             name,
-            schema.tensors,
+            [],
             digest,
             settings,
             MAX_FEDERATION_COUNT,
@@ -84,6 +88,7 @@ class AdminService:
             origin_id,
             get_time_ms(),
             list(branches),
+            len(tensor_list),
         )
         *_, outcome = await context.ledger.commit_all([*deletions, record])
         if outcome.verdict is Verdict.LIMIT_REACHED:

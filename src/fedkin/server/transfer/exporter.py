@@ -6,10 +6,13 @@ import time
 
 import msgspec
 
+from fedkin.ledger.database import Database
 from fedkin.ledger.state import Federation, Upload
 from fedkin.protocol.errors import ConflictError, InvalidRequestError, UnavailableError
 from fedkin.protocol.transfer import (
+    FIRST_MODEL_KEY,
     MAX_BATCH_PAYLOAD_BYTES,
+    MAX_COUNTER,
     ExportCursor,
     ExportDefinition,
     ExportedUpload,
@@ -86,12 +89,12 @@ class Exporter:
         if last_id < last_upload_id:
             rows = PageRows([], [], summary, msgspec.structs.replace(cursor, upload_id=last_id), False)
         else:
-            models, model_position = await asyncio.to_thread(
-                replica.database.list_model_rows, name, cursor.model_position, position, ROWS_PER_PAGE
+            models, model_position, model_key = await asyncio.to_thread(
+                _read_models, replica.database, name, cursor, position
             )
             has_all_clients = cursor.client_index == client_cursor.client_index == 0
             next_cursor = msgspec.structs.replace(
-                client_cursor, upload_id=last_id, model_position=model_position
+                client_cursor, upload_id=last_id, model_position=model_position, model_key=model_key
             )
             rows = PageRows(
                 models, clients, summary, next_cursor, has_all_clients and model_position == position
@@ -157,6 +160,23 @@ class Exporter:
         return ExportedUpload(
             upload.upload_id, upload.get_receipt(), upload.ordinal, upload.received_at_s, is_retained
         )
+
+
+def _read_models(
+    database: Database, name: str, cursor: ExportCursor, position: int
+) -> tuple[list[bytes], int, tuple[str, int] | None]:
+    """Return the next models up to `position`, and the next cursor's `model_position` and `model_key`."""
+    after = (cursor.model_position + 1, *(cursor.model_key or FIRST_MODEL_KEY))
+    rows = database.list_model_rows(name, after, position, ROWS_PER_PAGE)
+    model_key = cursor.model_key and FIRST_MODEL_KEY
+    if len(rows) == ROWS_PER_PAGE:
+        last_key = rows[-1][0]
+        if cursor.model_key:
+            position, model_key = last_key[0] - 1, last_key[1:]
+        else:
+            position = last_key[0]
+            rows += database.list_model_rows(name, last_key, position, MAX_COUNTER)
+    return [row for _, row in rows], position, model_key
 
 
 def _select_clients(

@@ -138,7 +138,12 @@ def _describe_restore_gap(client: Client) -> RestoreGap | None:
     if not (mark := client.restore_mark):
         return None
     next_sequence = 0 if (mark.next_sequence or 0) > mark.sequence_floor else mark.next_sequence
-    skipped_ranges = tuple(each for each in list_gaps(client.used_sequences) if each[1] < mark.sequence)
+    # The first upload may be a retry, so later gaps count too. `next_sequence` describes the one before it.
+    skipped_ranges = tuple(
+        (first, last)
+        for first, last in sorted([*mark.closed_ranges, *list_gaps(client.used_sequences)])
+        if last < mark.sequence or (mark.next_sequence or 0) < first <= last < mark.sequence_floor
+    )
     return RestoreGap(
         client.client_id, bool(client.token_hash), mark.sequence, mark.version, next_sequence, skipped_ranges
     )
