@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import json
 import shutil
 import threading
@@ -13,12 +14,14 @@ from fedkin import (
     AsyncClient,
     Client,
     ConfigurationError,
+    ExpiredError,
     ModelPendingError,
     OutcomeUnknownError,
     UnavailableError,
 )
 from fedkin.client import client as client_module
 from fedkin.client.sync import state
+from fedkin.protocol.int8 import Int8Schema
 from fedkin.protocol.schema import compute_digest
 from fedkin.testing import LocalCluster
 from tests.client.fixtures import PARAMETER_COUNT, create_parameters
@@ -32,7 +35,7 @@ def create_random_parameters(seed):
 
 
 def lose_outcome(federation, parameters, faults=("lose_response",)):
-    """Fail a sync. With the fault "cut" as its last, the node does not get the upload."""
+    """Fail a sync whose upload the node applies."""
     proxy = federation.create_proxy()
     proxy.upload_faults, proxy.refuses_after_fault = list(faults), True
     with pytest.raises(OutcomeUnknownError):
@@ -40,12 +43,17 @@ def lose_outcome(federation, parameters, faults=("lose_response",)):
 
 
 def leave_unsent_upload(federation, parameters):
-    """Leave `parameters` in the outbox, as a kill before the request does."""
+    """Leave `parameters` in the outbox, as a link that fails on the way to the node does."""
     client = federation.create_client()
     client.get_model()
-    payload = client.directory.load_schema().encode(parameters, "a", 0)
-    digest = compute_digest(payload)
-    asyncio.run(client.directory.add_pending_upload(payload, digest, digest))
+
+    async def lose_request(request, *arguments, **options):
+        request.may_be_applied = True
+        raise OutcomeUnknownError("the request is lost")
+
+    client.transport.send = lose_request
+    with pytest.raises(OutcomeUnknownError):
+        client.sync(parameters)
 
 
 def assert_applied_once(federation, model, sequence):
@@ -131,6 +139,23 @@ async def test_saved_upload_is_not_reported_as_refused(federation):
         assert await restarted.upload(create_parameters(1)) == second.value.receipt == first.value.receipt
 
 
+def test_upload_whose_model_has_expired_is_not_sent_under_another_sequence(federation):
+    client = federation.create_client()
+    client.get_model()
+    send_request = client.transport.send
+
+    async def expire_models(request, *arguments, **options):
+        result = await send_request(request, *arguments, **options)
+        if "model" in request.path:
+            raise ExpiredError("an input is lost")
+        return result
+
+    client.transport.send = expire_models
+    with pytest.raises(ModelPendingError, match="upload 1 is saved"):
+        client.sync(create_parameters(1))
+    assert federation.get_status().highest_sequence == 1
+
+
 def test_read_completes_the_pending_upload_when_the_link_returns_late(federation):
     leave_unsent_upload(federation, create_parameters(1))
     proxy = federation.create_proxy()
@@ -162,9 +187,13 @@ def downgrade_state(directory, **changes):
 
 
 @ENCODINGS
-def test_pending_upload_of_an_earlier_release_is_retried(single_node, create_federation, encoding):
+def test_pending_upload_of_an_earlier_release_is_retried(
+    single_node, create_federation, encoding, monkeypatch
+):
     federation = create_federation(single_node, encoding=encoding)
-    lose_outcome(federation, create_random_parameters(1))
+    with monkeypatch.context() as patch:
+        patch.setattr(Int8Schema, "encode", functools.partialmethod(Int8Schema.encode, is_legacy=True))
+        lose_outcome(federation, create_random_parameters(1))
     downgrade_state(federation.directory / "a")
     federation.create_client().get_model()
     assert_applied_once(federation, federation.create_client().sync(create_random_parameters(1)), 1)

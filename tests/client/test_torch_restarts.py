@@ -1,5 +1,6 @@
 """What a PyTorch program has after a restart: its local tensors, and its own checkpoint if that is newer."""
 
+import copy
 import io
 
 import pytest
@@ -254,6 +255,21 @@ def test_checkpoint_during_a_refused_sync_is_kept(federation):
     with pytest.raises(UploadRefusedError):
         adapter.sync()
     assert_state(restart(federation, load_checkpoint(checkpoints[0])), dict(checkpoints[0]))
+
+
+def test_checkpoint_is_kept_after_a_refused_sync_has_changed_the_set_of_local_tensors(federation):
+    proxy = federation.create_proxy()
+    client, module = federation.create_client(proxies=[proxy]), Network()
+    module.extra = nn.Linear(1, 1).requires_grad_(False)
+    resumed = copy.deepcopy(module)
+    adapter = train_and_sync(client, module)
+    module.extra.requires_grad_(True).bias.data += 1
+    client.transport.timeout_s, proxy.is_refusing = 0.2, True
+    with pytest.raises(UploadRefusedError):
+        adapter.sync()
+    train_module(module)
+    resumed.load_state_dict(create_checkpoint(module))
+    assert_state(restart(federation, resumed), copy_state(module))
 
 
 def test_files_of_format_1_are_restored(federation):

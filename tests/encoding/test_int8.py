@@ -198,6 +198,18 @@ def test_unchanged_parameters_do_not_drift(dtype_name):
     assert (parameters[dtype_name] != first[dtype_name]).mean() < 0.02
 
 
+@pytest.mark.parametrize(("change", "minimum"), [(0.1, 0), (1e-4, -np.inf)], ids=["clipped", "small"])
+def test_unchanged_values_are_exact(change, minimum):
+    generator = np.random.default_rng(0)
+    initial = np.maximum(generator.standard_normal(100_000, np.float32), np.float32(minimum))
+    trained = initial + np.float32(change) * generator.standard_normal(100_000, np.float32)
+    trained = np.maximum(trained, np.float32(minimum))
+    schema = create_schema({"w": initial})
+    first = round_trip(schema, {"w": trained})
+    for sequence in range(20):
+        np.testing.assert_array_equal(round_trip(schema, first, sequence)["w"], first["w"])
+
+
 def test_rounding_depends_only_on_client_and_sequence():
     generator = np.random.default_rng(0)
     initial, parameters = (draw_parameters(generator, {"w": 500}) for _ in range(2))

@@ -137,8 +137,13 @@ class Int8Schema(Schema):
             )
         super().check_finite(data)
 
-    def encode(self, parameters: Mapping[str, ArrayLike], client_id: str, sequence: int) -> Bytes:
-        """Round stochastically, with a dither that depends only on `client_id` and `sequence`."""
+    def encode(
+        self, parameters: Mapping[str, ArrayLike], client_id: str, sequence: int, *, is_legacy: bool = False
+    ) -> Bytes:
+        """Round stochastically, with a dither that depends only on `client_id` and `sequence`.
+
+        `is_legacy` gives the bytes of releases up to 0.3.0, by which their pending uploads are recognized.
+        """
         arrays = self._declared.check_parameters(parameters)
         payload = np.empty(self.size_bytes, np.uint8)
         targets = self.unpack(payload)
@@ -172,7 +177,10 @@ class Int8Schema(Schema):
             values = arrays[tensor.spec.name].reshape(-1)
             if values[:VALUES_PER_BLOCK].min() >= 0 and values.min() >= 0:
                 blocks[tensor.blocks, 1] |= NON_NEGATIVE_FLAG
-            if values.itemsize == 2:
+                if not is_legacy:  # The level below a 0 is clamped to it.
+                    scaled = differences.reshape(-1)[tensor.values][values == 0]
+                    levels.reshape(-1)[tensor.values][values == 0] = np.floor(scaled / 2**DITHER_BITS)
+            if values.itemsize == 2 or not is_legacy:
                 self._keep_exact_levels(tensor, values, differences, blocks, levels)
         blocks[:, BLOCK_HEADER_BYTES:].view(np.int8)[...] = levels
         super().check_finite(payload)
@@ -236,11 +244,12 @@ class Int8Schema(Schema):
         blocks: Bytes,
         levels: NDArray[np.int32],
     ) -> None:
-        """Use the nearest level where it decodes to the value. 16-bit floats are rounded off the grid."""
+        """Use the nearest level where it decodes to the value. A sum is rounded off the grid to its dtype."""
         nearest = np.rint(scaled_differences[tensor.blocks] / 2**DITHER_BITS)
-        differences = nearest.astype(np.float64) * _STEPS[blocks[tensor.blocks, 0]][:, None]
+        steps = _STEPS[blocks[tensor.blocks, 0]][:, None]
+        differences = (nearest if steps.max() < 2.0**119 else nearest.astype(np.float64)) * steps
         is_exact = self._add_initial(tensor, differences.reshape(-1)[: len(values)], blocks) == values
-        levels.reshape(-1)[tensor.values][is_exact] = nearest.reshape(-1)[: len(values)][is_exact]
+        np.copyto(levels.reshape(-1)[tensor.values], nearest.reshape(-1)[: len(values)], "unsafe", is_exact)
 
     @functools.cached_property
     def _random_numbers(self) -> NDArray[np.uint16]:

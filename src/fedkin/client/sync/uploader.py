@@ -24,6 +24,7 @@ from fedkin.protocol.errors import (
     UnavailableError,
     UploadRefusedError,
 )
+from fedkin.protocol.int8 import Int8Schema
 from fedkin.protocol.messages import Receipt
 from fedkin.protocol.schema import Bytes, Parameters, Schema, compute_digest
 
@@ -95,20 +96,19 @@ class Uploader:
             await self.complete_pending_upload()
         state = directory.state
         sequence = entry.sequence if entry else state.highest_sequence + 1
-        seed = entry.rounding_seed if entry else sequence
-        payload = schema.encode(parameters, state.client_id, seed)
-        digest = compute_digest(payload)
         if stage_files and (entry is None or entry == state.uploads[-1]):
             await directory.run_write(lambda: stage_files(sequence, state.acknowledged_sequence))
         if entry:
-            if digest != entry.digest:  # Format 2 did not record the seed.
-                payload = schema.encode(parameters, state.client_id, seed - 1)
+            payload = _encode_again(schema, parameters, state.client_id, entry)
+            assert payload is not None
             return await self._send_until_unused(entry, payload, returns_model, is_retry=True)
+        payload = schema.encode(parameters, state.client_id, sequence)
+        digest = compute_digest(payload)
         await self._own_rows.stage_upload(parameters, sequence, digest)
         parameter_digest = (
             digest if schema is schema.declared else _compute_parameter_digest(schema, parameters)
         )
-        entry = await directory.add_pending_upload(payload, digest, parameter_digest, seed)
+        entry = await directory.add_pending_upload(payload, digest, parameter_digest, sequence)
         return await self._send_until_unused(entry, payload, returns_model, is_retry=False)
 
     def _find_earlier_upload(self, parameters: Parameters) -> UploadEntry | None:
@@ -121,10 +121,9 @@ class Uploader:
         for entry in reversed(entries):
             if entry.parameter_digest == parameter_digest:
                 return entry
-            if entry.parameter_digest is None and schema:
-                for seed in (entry.rounding_seed, entry.rounding_seed - 1):
-                    if compute_digest(schema.encode(parameters, state.client_id, seed)) == entry.digest:
-                        return entry
+            is_legacy = entry.parameter_digest is None
+            if is_legacy and schema and _encode_again(schema, parameters, state.client_id, entry) is not None:
+                return entry
         return None
 
     async def _send_until_unused(
@@ -168,8 +167,14 @@ class Uploader:
             receipt, received = await self._reader.transport.send(request, parse_response)
         except ModelPendingError as error:
             receipt, received = check_receipt(self._directory, entry, error.receipt), None
-        except (SequenceConflictError, ExpiredError):
+        except SequenceConflictError:
             raise
+        except ExpiredError:
+            if not returns_model:
+                raise
+            # The error may concern only the model, so the upload's own outcome is asked for.
+            request = dataclasses.replace(request, path=request.path.partition("?")[0], may_be_applied=True)
+            (receipt, _), received = await self._send_request(entry, request, returns_model=False), None
         except FedkinError as error:
             if not request.may_be_applied or (isinstance(error, InvalidUploadError) and not entry.round_id):
                 await self._remove_upload(entry)
@@ -188,7 +193,7 @@ class Uploader:
                     Request("GET", f"{self._reader.path}/model"),
                     lambda response: self._parse_model(entry, response),
                 )
-            except UnavailableError as error:
+            except (UnavailableError, ExpiredError) as error:
                 raise _create_model_pending_error(receipt, error) from error
         # Another copy of this client may have uploaded a higher sequence.
         changes = self._list_changes(entry, receipt, received.model.get_upload_sequence())
@@ -247,6 +252,16 @@ class Uploader:
         if model.get_upload_sequence() < entry.sequence:
             raise UnavailableError(f"model version {model.version} is older than upload {entry.sequence}")
         return ReceivedModel(model, schema, response.body)
+
+
+def _encode_again(schema: Schema, parameters: Parameters, client_id: str, entry: UploadEntry) -> Bytes | None:
+    """Return the payload of `entry`, or None if it is not that of `parameters`."""
+    if entry.parameter_digest is None and isinstance(schema, Int8Schema):
+        seeds = (entry.rounding_seed, entry.rounding_seed - 1)  # Format 2 did not record the seed.
+        payloads = [schema.encode(parameters, client_id, seed, is_legacy=True) for seed in seeds]
+    else:
+        payloads = [schema.encode(parameters, client_id, entry.rounding_seed)]
+    return next((payload for payload in payloads if compute_digest(payload) == entry.digest), None)
 
 
 def _compute_parameter_digest(schema: Schema, parameters: Parameters) -> str:

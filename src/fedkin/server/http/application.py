@@ -1,6 +1,7 @@
 """Dispatches a request: route, authorize, handle, turn errors into responses, and count."""
 
 import asyncio
+import hmac
 import math
 import random
 import time
@@ -8,6 +9,7 @@ import time
 import structlog
 
 from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S
+from fedkin.ledger.sequences import contains_sequence
 from fedkin.protocol.errors import (
     AuthenticationError,
     FederationMovedError,
@@ -19,6 +21,7 @@ from fedkin.protocol.errors import (
     UploadRefusedError,
 )
 from fedkin.protocol.messages import ErrorBody
+from fedkin.protocol.names import hash_token
 from fedkin.server.http.admin_routes import AdminRoutes
 from fedkin.server.http.admission import Admission, QueueFullError
 from fedkin.server.http.client_routes import ClientRoutes
@@ -117,6 +120,8 @@ class Application:
         else:
             federation, client_id = request.parameters["federation"], request.parameters["client_id"]
             token, is_serving = request.token, self._node.is_serving
+            if not is_serving and request.has_preference("failover") and self._is_known_retry(request):
+                raise OutcomeUnknownError(f"node {self._config.node_index} has no quorum to confirm a retry")
             if request.has_preference("redirect") and (request.method == "PUT" or not is_serving):
                 self._redirect_if_busy(request)
             if not is_serving and request.has_preference("failover"):
@@ -125,6 +130,18 @@ class Application:
                 self._node.context, federation, client_id, token, allow_admin=access == "client_or_admin"
             )
         request.is_authorized = True
+
+    def _is_known_retry(self, request: Request) -> bool:
+        """Whether this node has applied the upload's sequence. A load balancer may repeat a request."""
+        parameters = request.parameters
+        runtime = self._node.context.registry.runtimes.get(parameters["federation"])
+        client = runtime.federation.clients.get(parameters["client_id"]) if runtime else None
+        return (
+            request.method == "PUT"
+            and client is not None
+            and hmac.compare_digest(hash_token(request.token), client.token_hash or "")
+            and contains_sequence(client.used_sequences, request.get_integer("sequence", minimum=1))
+        )
 
     def _redirect_if_busy(self, request: Request) -> None:
         """A node that cannot serve has an endless queue, and so names one that can."""

@@ -1,0 +1,138 @@
+"""Known issues of the client library. Each test asserts the right behavior."""
+
+import contextlib
+import shutil
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+from fedkin import ConfigurationError
+from fedkin.client.credentials import save_credentials
+from fedkin.client.jax import JaxAdapter
+from fedkin.client.sync.state import StateDirectory
+from fedkin.ledger.sequences import add_sequence, contains_sequence
+from fedkin.protocol.schema import Schema
+from fedkin.testing import LocalCluster
+from fedkin.testing.node_process import wait_until
+from tests.client.fixtures import create_federation, federation, single_node
+from tests.http import raw_client
+
+__all__ = ["create_federation", "federation", "single_node"]
+
+DIE_AT_THE_RETURN = """
+import os, fedkin
+client = fedkin.Client.from_credentials("a.toml", state_directory="a", timeout_s=60)
+set_delivered = client.directory.set_delivered
+client.directory.set_delivered = lambda receipt: (set_delivered(receipt), os._exit(0))
+client.sync(client.get_model().parameters)
+"""
+
+
+def expect_failure(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@expect_failure("no record of a delivery can be atomic with the return to the caller")
+def test_retry_after_a_kill_at_the_return_of_a_sync_is_applied_once(federation):
+    federation.directory.mkdir()
+    save_credentials(federation.get_credentials(), federation.directory / "a.toml")
+    subprocess.run([sys.executable, "-c", DIE_AT_THE_RETURN], cwd=federation.directory, check=True)
+    client = federation.create_client()
+    assert client.sync(client.get_model().parameters).receipt.sequence == 1
+
+
+@expect_failure("the ledger keeps only the newest 63 gaps of a client's sequences")
+def test_old_gap_in_the_sequences_stays_unused():
+    boundaries = ()
+    for sequence in range(1, 132, 2):
+        boundaries = add_sequence(boundaries, sequence)
+    assert not contains_sequence(boundaries, 2)
+
+
+@expect_failure("the names of running statistics are part of the format of int8")
+def test_running_variance_under_another_name_does_not_count_toward_similarity():
+    schema = Schema.from_parameters({name: np.ones(4, np.float32) for name in ("kernel", "norm.var")})
+    assert [tensor.name for tensor in schema.list_trained_tensors()] == ["kernel"]
+
+
+@expect_failure("an existing federation keeps its tensor names, and with them its encoding")
+def test_variance_is_exact_in_an_int8_federation_of_an_earlier_export(single_node, create_federation):
+    tree = {name: np.ones(32, np.float32) for name in ("scale", "mean", "var")}
+    adapter = JaxAdapter(create_federation(single_node, tree, encoding="int8").create_client(), tree)
+    np.testing.assert_array_equal(adapter.sync(tree | {"var": tree["var"] / 400})["var"], tree["var"] / 400)
+
+
+@expect_failure("values that no state_dict() has read cannot be told from those of a new module")
+def test_checkpoint_from_named_parameters_is_kept_or_refused(single_node, create_federation):
+    torch = pytest.importorskip("torch")
+    from fedkin.client.pytorch import TorchAdapter, export_parameters
+
+    module, restarted = torch.nn.Linear(4, 1), torch.nn.Linear(4, 1)
+    client = create_federation(single_node, export_parameters(module)).create_client()
+    TorchAdapter(client, module).sync()
+    module.bias.data += 1
+    restarted.load_state_dict(dict(module.named_parameters()))
+    with contextlib.suppress(ConfigurationError):
+        TorchAdapter(client, restarted)
+    assert restarted.bias == module.bias
+
+
+@expect_failure("local-tensors.pt holds only the tensors of a state_dict, not the objects in it")
+def test_extra_state_of_a_module_survives_a_restart(single_node, create_federation):
+    torch = pytest.importorskip("torch")
+    from fedkin.client.pytorch import TorchAdapter, export_parameters
+
+    class Layer(torch.nn.Linear):
+        threshold = 0.0
+
+        def get_extra_state(self):
+            return {"threshold": torch.tensor(self.threshold)}
+
+        def set_extra_state(self, state):
+            self.threshold = state["threshold"].item()
+
+    client = create_federation(single_node, export_parameters(Layer(4, 1))).create_client()
+    adapter = TorchAdapter(client, module := Layer(4, 1))
+    module.threshold = 0.5
+    adapter.sync()
+    TorchAdapter(client, restarted := Layer(4, 1))
+    assert restarted.threshold == 0.5
+
+
+@expect_failure("a rolled-back file system keeps the inodes and change times by which a copy is noticed")
+async def test_rolled_back_state_directory_states_no_version_floor(tmp_path):
+    """Renaming the directory stands in for a snapshot, since it keeps both too."""
+    directory = StateDirectory(tmp_path / "state", "f", "a")
+    async with directory.lock(5):
+        await directory.update(version=1)
+        directory.confirm()
+    shutil.move(tmp_path / "state", tmp_path / "snapshot")
+    shutil.copytree(tmp_path / "snapshot", tmp_path / "state")
+    async with directory.lock(5):
+        await directory.update(version=3)
+    shutil.rmtree(tmp_path / "state")
+    shutil.move(tmp_path / "snapshot", tmp_path / "state")
+    async with directory.lock(5):
+        assert not directory.is_confirmed
+
+
+@expect_failure("a node without a quorum that has missed an upload cannot know that it is applied")
+def test_lagging_node_does_not_refuse_the_repetition_of_an_applied_upload():
+    body, headers = raw_client.create_body(1.0, size=4), {"Prefer": "failover"}
+    with LocalCluster(3) as cluster:
+        cluster.create_federation("f", raw_client.create_parameters(size=4))
+        client = raw_client.RawClient.enroll(cluster, "f")
+        cluster.kill_node(2)
+        wait_until(lambda: client.send("PUT", "/uploads/1", body).status == 200, "the upload is applied")
+        cluster.kill_node(0)
+        cluster.kill_node(1)
+        cluster.start_node(2, wait=False)
+
+        def get_status_code():
+            with contextlib.suppress(OSError):
+                return client.select_node(2).send("PUT", "/uploads/1", body, headers).status
+
+        wait_until(get_status_code, "node 2 answers", 120)
+        assert get_status_code() in (200, 504)
