@@ -257,16 +257,18 @@ def test_checkpoint_during_a_refused_sync_is_kept(federation):
     assert_state(restart(federation, load_checkpoint(checkpoints[0])), dict(checkpoints[0]))
 
 
-def test_checkpoint_is_kept_after_a_refused_sync_has_changed_the_set_of_local_tensors(federation):
+@pytest.mark.parametrize("has_refused_sync", [False, True])
+def test_checkpoint_is_kept_after_a_layer_was_unfrozen(federation, has_refused_sync):
     proxy = federation.create_proxy()
     client, module = federation.create_client(proxies=[proxy]), Network()
     module.extra = nn.Linear(1, 1).requires_grad_(False)
     resumed = copy.deepcopy(module)
     adapter = train_and_sync(client, module)
     module.extra.requires_grad_(True).bias.data += 1
-    client.transport.timeout_s, proxy.is_refusing = 0.2, True
-    with pytest.raises(UploadRefusedError):
-        adapter.sync()
+    if has_refused_sync:
+        client.transport.timeout_s, proxy.is_refusing = 0.2, True
+        with pytest.raises(UploadRefusedError):
+            adapter.sync()
     train_module(module)
     resumed.load_state_dict(create_checkpoint(module))
     assert_state(restart(federation, resumed), copy_state(module))

@@ -189,15 +189,20 @@ class TorchAdapter:
             raise ConfigurationError(f"the module does not accept its tensors: {error}") from error
 
     def _install_hooks(self, structure: ModuleStructure) -> None:
-        """A frozen backbone gets none, since its digests would take long and nothing replaces it."""
+        """Frozen layers get hooks too, since the program may train them before its next sync."""
+        self._tracked_names = {structure.names[key] for key in self._cloud_tensors} | self._local.names
         keys = [
             key
-            for key, tensor in structure.tensors.items()
-            if key in self._cloud_tensors or tensor.requires_grad or structure.names[key] in self._local.names
+            for key, name in structure.names.items()
+            if name in self._tracked_names or not structure.is_buffer(key)
         ]
         install_checkpoint_hooks(self._module, structure, keys, self._record_checkpoint)
 
     def _record_checkpoint(self, tensors: dict[str, torch.Tensor]) -> None:
+        """A frozen backbone is skipped, since its digests would take long and nothing replaces it."""
+        tensors = {
+            name: item for name, item in tensors.items() if name in self._tracked_names or item.requires_grad
+        }
         sequence = self._sequence_before_sync
         self._checkpoints.add_tensors(
             self._client.directory.state.highest_sequence if sequence is None else sequence, tensors
