@@ -11,6 +11,7 @@ import pytest
 
 from fedkin.cluster.snapshots import CreateSnapshot, SnapshotExchange
 from fedkin.ledger.database import Database
+from fedkin.ledger.database.damage import DamagedDatabaseError
 from fedkin.ledger.replica import Replica
 from fedkin.protocol.errors import FedkinError
 from fedkin.testing import LocalCluster
@@ -63,8 +64,11 @@ async def test_flipped_bit_is_detected_or_changes_no_state_and_no_row(tmp_path):
 @pytest.mark.parametrize("table", ["cluster", "definitions", "federations", "clients", "uploads"])
 async def test_snapshot_with_a_damaged_row_is_refused(tmp_path, table):
     sender, receiver = await create_replica(tmp_path / "sender", 3), open_replica(tmp_path / "receiver")
-    flip_last_bit(tmp_path / "sender", table)
     sender.database.export_snapshot(tmp_path / "snapshot", 0)
+    flip_last_bit(tmp_path / "snapshot", table)
+    flip_last_bit(tmp_path / "sender", table)
+    with pytest.raises(DamagedDatabaseError, match=f"table {table}"):
+        sender.database.export_snapshot(tmp_path / "refused", 0)
     with pytest.raises(sqlite3.DatabaseError, match=f"table {table}"):
         await receiver.install_snapshot(tmp_path / "snapshot")
     assert await receiver.write_checkpoint()

@@ -11,7 +11,7 @@ from tests.ledger.test_replica import add_syncs, copy_history_page, list_retaine
 
 @pytest.fixture(autouse=True)
 def delete_two_rows_per_checkpoint(monkeypatch):
-    monkeypatch.setattr("fedkin.ledger.database.deletion._DELETED_ROWS_PER_CHECKPOINT", 2)
+    monkeypatch.setattr("fedkin.ledger.database.cleanup._DELETED_ROWS_PER_CHECKPOINT", 2)
 
 
 def count_rows(replica):

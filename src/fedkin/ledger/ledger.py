@@ -16,7 +16,7 @@ from fedkin.ledger.log.interface import Log, LogTrimmedError
 from fedkin.ledger.outcomes import Outcome, Verdict
 from fedkin.ledger.records import Record, decode_entry
 from fedkin.ledger.replica import Replica
-from fedkin.protocol.errors import UnavailableError
+from fedkin.protocol.errors import ConfigurationError, UnavailableError
 
 READ_TIMEOUT_S = 2.0
 _ENTRIES_PER_YIELD = 256
@@ -110,7 +110,13 @@ class Ledger:
 
     def _apply_entry(self, position: int, data: bytes) -> None:
         self.applied_at = time.monotonic()
-        entry = decode_entry(data)
+        try:
+            entry = decode_entry(data)
+        except ValueError as error:  # Skipping it could lose uploads that another release has acknowledged.
+            raise ConfigurationError(
+                f"cannot decode the log entry at position {position}: {error}. If a later release has "
+                "written it, upgrade this node"
+            ) from None
         outcomes = []
         for record in entry.records:
             outcome = self._replica.machine.apply(position, record, entry.format_version)

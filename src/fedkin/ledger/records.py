@@ -299,7 +299,10 @@ def encode_entry(batch_id: bytes, encoded_records: list[bytes]) -> bytes:
 
 def decode_entry(data: bytes) -> Entry:
     """Raises `ValueError` for a corrupt entry or an unknown format version."""
-    return _ENTRY_DECODER.decode(data)
+    try:
+        return _ENTRY_DECODER.decode(data)
+    except RecursionError:
+        raise ValueError("the entry is nested too deeply") from None
 
 
 def create_attempt_id(start_position: int) -> bytes:

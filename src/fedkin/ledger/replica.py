@@ -8,7 +8,7 @@ from pathlib import Path
 import structlog
 
 from fedkin.ledger.database import Database, create_checkpoint
-from fedkin.ledger.database.damage import DamagedDatabaseError, quarantine_database
+from fedkin.ledger.database.damage import DamagedDatabaseError, is_disk_full, quarantine_database
 from fedkin.ledger.database.history import HistoryGap
 from fedkin.ledger.outcomes import Changes
 from fedkin.ledger.state import Client, LedgerState, Model, Upload
@@ -18,7 +18,6 @@ from fedkin.protocol.errors import UnavailableError
 
 MAX_UNSYNCED_UPLOADS = 200_000
 _PAGE_SIZE = 1024
-_DISK_FULL_CODES = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_SHMSIZE)
 
 _logger = structlog.get_logger()
 
@@ -66,8 +65,7 @@ class Replica:
             try:
                 await asyncio.to_thread(self.database.write_checkpoint, checkpoint)
             except sqlite3.OperationalError as error:
-                is_disk_full = error.sqlite_errorcode in _DISK_FULL_CODES
-                if not is_disk_full or len(self._unsynced.uploads) > MAX_UNSYNCED_UPLOADS:
+                if not is_disk_full(error) or len(self._unsynced.uploads) > MAX_UNSYNCED_UPLOADS:
                     raise
                 _logger.warning("checkpoint_failed", cause=str(error))
                 return False
@@ -134,6 +132,14 @@ class Replica:
             yield page
             after_upload_id = page[-1].upload_id
 
+    async def iterate_verified_uploads(self) -> AsyncIterator[list[Upload]]:
+        """Like `iterate_retained_uploads`, for a caller that deletes or omits what is not listed."""
+        upload_ids = await asyncio.to_thread(self.database.list_verified_ids)
+        for start in range(0, len(upload_ids), _PAGE_SIZE):
+            yield await asyncio.to_thread(
+                self.database.find_uploads, upload_ids[start:][:_PAGE_SIZE].tolist()
+            )
+
     def list_models(self, federation: str, client: Client, max_version: int, limit: int) -> list[Model]:
         """Return a client's models up to `max_version`, newest first. Raises `HistoryIncompleteError`."""
         if limit == 1 and client.model and client.version <= max_version:
@@ -167,10 +173,10 @@ class Replica:
         self.synced_attempt_horizon = state.cluster.attempt_horizon
 
 
-def open_replica(path: Path, node_count: int) -> Replica:
+def open_replica(path: Path, node_count: int, *, is_copy: bool = False) -> Replica:
     """Open the database at `path`. A node with peers replaces a damaged one by an empty one."""
     try:
-        return Replica(Database(path, node_count))
+        return Replica(Database(path, node_count, is_copy=is_copy))
     except DamagedDatabaseError as error:
         if node_count == 1:
             raise

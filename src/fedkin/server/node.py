@@ -60,7 +60,9 @@ class Node:
         self._old_segments = OldSegments(config)
         self._old_segments.check_disk_space(config.data_path / "segments")
         peers.register(ReadParts, self._old_segments.serve_parts)
-        replica = open_replica(config.data_path / "ledger.sqlite", config.node_count)
+        replica = open_replica(
+            config.data_path / "ledger.sqlite", config.node_count, is_copy=self._membership.was_copied
+        )
         fragments = FragmentStore(
             config.data_path / "segments",
             reserve_bytes=config.disk_reserve_bytes,

@@ -15,12 +15,13 @@ from fedkin.ledger.database.deletion import (
     delete_federation,
     describe_erasure,
     erase_history,
-    expire_history,
 )
 from fedkin.ledger.database.tables import (
     ROWS_PER_STATEMENT,
     ClusterRow,
     FederationRow,
+    encode_ids,
+    select_ids,
 )
 from fedkin.ledger.outcomes import Changes
 from fedkin.ledger.state import (
@@ -98,10 +99,17 @@ def write_checkpoint(writer: sqlite3.Connection, checkpoint: Checkpoint) -> None
                 f"INSERT INTO {table} VALUES {values} ON CONFLICT {conflict_clause}",
                 list(itertools.chain.from_iterable(group)),
             )
-    for name, retention in checkpoint.retentions.items():
-        expire_history(writer, name, retention, checkpoint.position)
     for erasure in checkpoint.erasures:
         erase_history(writer, erasure, checkpoint.position)
+
+
+def list_missing_latest_uploads(reader: sqlite3.Connection, state: LedgerState) -> list[tuple[Any, ...]]:
+    """Return the rows that a damaged index kept out of a snapshot of release 0.3.0 or earlier."""
+    clients = (client for each in state.federations.values() for client in each.clients_by_index)
+    uploads = {client.upload.upload_id: client.upload for client in clients if client.upload}
+    source = "uploads WHERE upload_id IN (SELECT value FROM json_each(?))"
+    missing_ids = uploads.keys() - set(select_ids(reader, source, encode_ids(list(uploads))).tolist())
+    return [_encode_upload(uploads[upload_id], state.cluster.position) for upload_id in missing_ids]
 
 
 def read_state(reader: sqlite3.Connection, path: Path, node_count: int) -> LedgerState:

@@ -76,6 +76,10 @@ def is_damage(error: sqlite3.DatabaseError) -> bool:
     return isinstance(error, InvalidRowError) or getattr(error, "sqlite_errorcode", 0) & 0xFF in _DAMAGE_CODES
 
 
+def is_disk_full(error: sqlite3.Error) -> bool:
+    return getattr(error, "sqlite_errorcode", 0) in (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_SHMSIZE)
+
+
 def get_marker_path(path: Path) -> Path:
     """Return the file that marks, for the next start-up, damage that was found while the node ran."""
     return path.with_name(f"{path.name}-damaged")

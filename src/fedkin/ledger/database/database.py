@@ -2,6 +2,7 @@
 
 import sqlite3
 import threading
+import time
 from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from operator import attrgetter
@@ -9,15 +10,20 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+import numpy as np
+import structlog
+from numpy.typing import NDArray
 
-from fedkin.ledger.database import checkpoints, deletion, snapshots
+from fedkin.ledger.database import checkpoints, deletion, integrity, snapshots
 from fedkin.ledger.database.checkpoints import Checkpoint
+from fedkin.ledger.database.cleanup import HistoryCleanup
 from fedkin.ledger.database.damage import (
     DamagedDatabaseError,
     InvalidRowError,
     decode_row,
     get_marker_path,
     is_damage,
+    is_disk_full,
     select_rows,
     verify_row,
 )
@@ -27,48 +33,92 @@ from fedkin.ledger.database.tables import FORMAT_VERSION, encode_ids, read_clust
 from fedkin.ledger.state import (
     LedgerState,
     Model,
+    Retention,
     Upload,
 )
 from fedkin.protocol.admin import Shard
+from fedkin.protocol.errors import ConfigurationError
+
+MAX_ROUTINE_CHECK_BYTES = 256 * 2**20
+"""A file up to this size is checked at every start. A larger one would delay each recovery from a crash."""
+_OPEN_TIMEOUT_S = 60.0
+_OPEN_RETRY_DELAY_S = 0.05
+
+_logger = structlog.get_logger()
 
 
 class Database:
     """Writes block until they are synced, so run them in a thread. Any thread may read."""
 
-    def __init__(self, path: Path, node_count: int) -> None:
+    def __init__(self, path: Path, node_count: int, *, is_copy: bool = False) -> None:
+        """The pages of a copy may date from different times, so it is checked in full."""
         self._path = path
         self._node_count = node_count
         self._thread_state = threading.local()
         self._write_lock = threading.Lock()
-        self._purged_federations: set[str] = set()
+        self._cleanup = HistoryCleanup(self._write_transaction)
         self.damage: DamagedDatabaseError | None = None
         """Set once damage is found, if the node has peers to recover from."""
         with self._detect_damage():
             if get_marker_path(path).exists():
                 raise InvalidRowError("the node found this before its last stop")
-            self._writer = self._open_connection()
-            self._writer.execute("PRAGMA cache_size = -65536")
-            self._writer.execute("PRAGMA secure_delete = ON")
-            (version,) = self._writer.execute("PRAGMA user_version").fetchone()
-            prepare_tables(self._writer, path, version)
+            if path.exists():
+                integrity.verify_header(path)
+            try:
+                self._writer = self._open_connection()
+            except sqlite3.OperationalError as error:
+                if is_disk_full(error):
+                    raise ConfigurationError(f"cannot open {path}, because its disk is full") from error
+                raise
+            try:
+                self._prepare_file(is_copy)
+            except BaseException:
+                self._writer.close()
+                raise
+
+    def _prepare_file(self, is_copy: bool) -> None:
+        writer = self._writer
+        writer.execute("PRAGMA cache_size = -65536")
+        writer.execute("PRAGMA secure_delete = ON")
+        (version,) = writer.execute("PRAGMA user_version").fetchone()
+        if 0 < version <= FORMAT_VERSION:
+            integrity.verify_schema(writer)
+            if is_copy or self._path.stat().st_size <= MAX_ROUTINE_CHECK_BYTES:
+                integrity.verify_pages(writer)
+        self._checkpoint_wal("TRUNCATE")  # A transaction that has filled the disk leaves a log of its size.
+        prepare_tables(writer, self._path, version)
+        self._get_reader()  # The event loop must not wait for a descriptor later.
 
     def close(self) -> None:
         with self._write_lock:
+            if reader := vars(self._thread_state).pop("reader", None):
+                reader.close()
             self._writer.close()
 
     def load_state(self) -> LedgerState:
         with self._detect_damage(), closing(self._open_connection()) as reader:
             reader.execute("BEGIN")
-            return checkpoints.read_state(reader, self._path, self._node_count)
+            state = checkpoints.read_state(reader, self._path, self._node_count)
+            if rows := checkpoints.list_missing_latest_uploads(reader, state):
+                _logger.warning("upload_rows_restored", count=len(rows))
+                with self._write_lock, self._write_transaction() as writer:
+                    writer.executemany("INSERT OR IGNORE INTO uploads VALUES (?, ?, ?, ?, ?, ?)", rows)
+            return state
+
+    def list_verified_ids(self) -> NDArray[np.int64]:
+        """Return the ids of all retained uploads. No single flipped bit can hide one."""
+        with self._detect_damage(), closing(self._open_connection()) as reader:
+            reader.execute("BEGIN")
+            return integrity.list_verified_ids(reader)
 
     def write_checkpoint(self, checkpoint: Checkpoint) -> None:
         with self._detect_damage(), self._write_lock:
             with self._write_transaction() as writer:
-                self._purged_federations.difference_update(checkpoint.imported_names)
+                self._cleanup.purged_names.difference_update(checkpoint.imported_names)
                 checkpoints.write_checkpoint(writer, checkpoint)
-                deleted_names = set(checkpoint.deleted_federations) - self._purged_federations
-                purged_names = deletion.purge_federations(writer, deleted_names)
-            self._purged_federations |= purged_names
+                for name in set(checkpoint.deleted_federations) - self._cleanup.purged_names:
+                    deletion.delete_federation_state(writer, name)
+            self._clean_history(checkpoint.retentions, checkpoint.position, checkpoint.deleted_federations)
 
     def load_history_gap(self) -> HistoryGap | None:
         with self._detect_damage(), closing(self._open_connection()) as reader:
@@ -91,7 +141,9 @@ class Database:
                     f"snapshot at {cluster.position} is not ahead of {after_position}"
                 )
             with self._detect_damage():
-                snapshots.import_state(writer, cluster, after_position, after_upload_id)
+                retentions = snapshots.import_state(writer, cluster, after_position, after_upload_id)
+        with self._detect_damage(), self._write_lock:
+            self._clean_history(retentions, cluster.position, cluster.deleted_federations)
 
     def export_history(self, path: Path, gap: HistoryGap, *, is_partial: bool = False) -> None:
         """Write the first page of `gap` to `path`.
@@ -128,7 +180,11 @@ class Database:
         condition = (
             "expired_position IS NULL AND upload_id > ? AND upload_id % ? = ? ORDER BY upload_id LIMIT ?"
         )
-        return self._select_uploads(condition, (after_upload_id, shard.count, shard.index, limit))
+        uploads = self._select_uploads(condition, (after_upload_id, shard.count, shard.index, limit))
+        with self._detect_damage():
+            if uploads and uploads[0].upload_id <= after_upload_id:  # The caller would never reach the end.
+                raise InvalidRowError("the index retained_uploads differs from the table uploads")
+        return uploads
 
     def list_models(self, federation: str, client_id: str, max_version: int, limit: int) -> list[Model]:
         """Return a client's newest models up to `max_version`, newest first."""
@@ -194,6 +250,23 @@ class Database:
             is_busy, *_ = self._writer.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()
             return not is_busy
 
+    def _clean_history(
+        self, retentions: dict[str, Retention], position: int, deleted_names: list[str]
+    ) -> None:
+        """The caller holds `_write_lock`, and has synced the state at `position`."""
+        self._cleanup.add_retentions(retentions, position)
+        try:
+            self._cleanup.run(deleted_names)
+        except sqlite3.OperationalError as error:
+            if not is_disk_full(error):
+                raise
+            _logger.warning("history_cleanup_failed", cause=str(error))
+
+    def _checkpoint_wal(self, mode: str) -> None:
+        """Let the next transaction reuse the write-ahead log. That can fail for lack of space."""
+        with suppress(sqlite3.OperationalError):
+            self._writer.execute(f"PRAGMA wal_checkpoint({mode})").fetchall()
+
     def _select_uploads(self, condition: str, parameters: Sequence[Any]) -> list[Upload]:
         """Return the uploads in the order of their ids."""
         with self._detect_damage():
@@ -203,9 +276,14 @@ class Database:
     @contextmanager
     def _write_transaction(self) -> Iterator[sqlite3.Connection]:
         """The caller holds `_write_lock`."""
-        with self._writer:
-            self._writer.execute("BEGIN IMMEDIATE")
-            yield self._writer
+        try:
+            with self._writer:
+                self._writer.execute("BEGIN IMMEDIATE")
+                yield self._writer
+        except sqlite3.OperationalError as error:
+            if is_disk_full(error):  # The log may never reach the size at which SQLite does this itself.
+                self._checkpoint_wal("PASSIVE")
+            raise
 
     @contextmanager
     def _open_export(self, path: Path) -> Iterator[sqlite3.Connection]:
@@ -222,7 +300,7 @@ class Database:
     def _open_import(self, path: Path, tables: Sequence[str]) -> Iterator[sqlite3.Connection]:
         """Yield the writer in a transaction, with `path` attached as `snapshot` and its `tables` verified."""
         with self._write_lock:
-            self._purged_federations.clear()  # The sender may still have rows of them.
+            self._cleanup.purged_names.clear()  # The sender may still have rows of them.
             self._writer.execute("ATTACH ? AS snapshot", (str(path),))
             try:
                 snapshots.verify_snapshot(self._writer, tables)
@@ -235,8 +313,9 @@ class Database:
     def _detect_damage(self) -> Iterator[None]:
         try:
             yield
-        except sqlite3.DatabaseError as error:
-            if not is_damage(error):
+        except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
+            # Python decodes SQLite's message, which quotes the text of a damaged schema.
+            if isinstance(error, sqlite3.DatabaseError) and not is_damage(error):
                 raise
             description = f"{self._path} is damaged ({error})"
             if self._node_count == 1:
@@ -249,13 +328,25 @@ class Database:
             raise self.damage from error
 
     def _open_connection(self) -> sqlite3.Connection:
+        """Wait while the process has no free descriptor. SQLite does not tell that cause from others."""
+        deadline = time.monotonic() + _OPEN_TIMEOUT_S
+        while True:
+            try:
+                return self._connect_to_file()
+            except sqlite3.OperationalError as error:
+                is_temporary = error.sqlite_errorcode == sqlite3.SQLITE_CANTOPEN and hasattr(self, "_writer")
+                if not is_temporary or time.monotonic() > deadline:
+                    raise
+            time.sleep(_OPEN_RETRY_DELAY_S)
+
+    def _connect_to_file(self) -> sqlite3.Connection:
         connection = sqlite3.connect(self._path, timeout=30, isolation_level=None, check_same_thread=False)
         try:
             connection.executescript(
                 "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA journal_size_limit = 67108864;"
                 "PRAGMA temp_store = MEMORY;"  # Otherwise statement journals go to the system's TMPDIR.
             )
-        except sqlite3.Error:
+        except BaseException:
             connection.close()  # SQLite forbids renaming an open file, and a damaged one is renamed next.
             raise
         return connection

@@ -1,9 +1,10 @@
 """The statements that remove rows: expiry, the erasure of a client and the deletion of a federation."""
 
 import sqlite3
+from itertools import filterfalse, islice
 from typing import NamedTuple
 
-from fedkin.ledger.database.tables import encode_ids
+from fedkin.ledger.database.tables import encode_ids, select_ids
 from fedkin.ledger.state import (
     Client,
     Retention,
@@ -12,10 +13,8 @@ from fedkin.ledger.state import (
 # The column that holds the federation's name, by table.
 _STATE_COLUMNS = {"definitions": "name", "federations": "name", "clients": "federation"}
 _HISTORY_COLUMNS = {"uploads": "federation", "models": "federation"}
-# Encoding the ids holds the GIL, and so blocks the event loop.
+# A scan for expired uploads passes the pinned ones. Decoding their ids holds the GIL.
 _PINNED_IDS_PER_STATEMENT = 8192
-# A deleted federation can have 100 million rows, which one transaction would take minutes to delete.
-_DELETED_ROWS_PER_CHECKPOINT = 8192
 
 
 class Erasure(NamedTuple):
@@ -29,29 +28,44 @@ def describe_erasure(federation: str, client: Client) -> Erasure:
     return Erasure(federation, client.client_id, client.erased_sequence, client.base_version)
 
 
-def expire_history(writer: sqlite3.Connection, federation: str, retention: Retention, position: int) -> None:
-    """Mark expired uploads, and delete old history.
+def mark_expired_uploads(
+    writer: sqlite3.Connection,
+    federation: str,
+    retention: Retention,
+    position: int,
+    after_id: int,
+    limit: int,
+) -> tuple[int, int]:
+    """Mark up to `limit` uploads after `after_id`. Return their number, and the last id that is done."""
+    condition = "expired_position IS NULL AND upload_id > ? AND upload_id <= ? AND federation = ?"
+    parameters = after_id, retention.upload_horizon, federation
+    source = f"main.uploads WHERE {condition} ORDER BY upload_id LIMIT ?"
+    upload_ids = select_ids(writer, source, *parameters, _PINNED_IDS_PER_STATEMENT).tolist()
+    expired_ids = list(islice(filterfalse(retention.is_retained, upload_ids), limit))
+    if expired_ids:
+        writer.execute(
+            f"UPDATE main.uploads NOT INDEXED SET expired_position = ? WHERE {condition} "
+            "AND upload_id IN (SELECT value FROM json_each(?))",
+            (position, *parameters, encode_ids(expired_ids)),
+        )
+    if len(expired_ids) == limit:
+        return limit, max(after_id + 1, expired_ids[-1])
+    is_complete = len(upload_ids) < _PINNED_IDS_PER_STATEMENT
+    return len(expired_ids), retention.upload_horizon if is_complete else max(after_id + 1, upload_ids[-1])
 
-    A receipt is deleted by the position at which its upload expired. No later model can list that
-    upload, so every remaining lineage finds the receipts of its inputs.
+
+def delete_old_history(writer: sqlite3.Connection, federation: str, retention: Retention, limit: int) -> int:
+    """Delete up to `limit` rows, oldest first, and return their number.
+
+    A receipt is deleted by the position at which its upload was marked, and after the lineages. No later
+    model can list that upload, so every remaining lineage finds the receipts of its inputs.
     """
-    pinned_ids = memoryview(retention.pinned_upload_ids).cast("q")
-    after_id = 0
-    for start in range(0, len(pinned_ids) + 1, _PINNED_IDS_PER_STATEMENT):
-        group = pinned_ids[start : start + _PINNED_IDS_PER_STATEMENT].tolist()
-        last_id = group[-1] if len(group) == _PINNED_IDS_PER_STATEMENT else retention.upload_horizon
-        writer.execute(
-            "UPDATE main.uploads SET expired_position = ? WHERE expired_position IS NULL "
-            "AND upload_id > ? AND upload_id <= ? AND federation = ? "
-            "AND upload_id NOT IN (SELECT value FROM json_each(?))",
-            (position, after_id, last_id, federation, encode_ids(group)),
+    row_count = 0
+    for table, column in (("models", "round_id"), ("uploads", "expired_position")):
+        row_count += _delete_first_rows(
+            writer, table, federation, column, limit - row_count, f"{column} <= {retention.history_horizon:d}"
         )
-        after_id = last_id
-    for table, column in (("uploads", "expired_position"), ("models", "round_id")):
-        writer.execute(
-            f"DELETE FROM main.{table} WHERE {column} <= ? AND federation = ?",
-            (retention.history_horizon, federation),
-        )
+    return row_count
 
 
 def erase_history(writer: sqlite3.Connection, erasure: Erasure, position: int) -> None:
@@ -68,22 +82,17 @@ def erase_history(writer: sqlite3.Connection, erasure: Erasure, position: int) -
     )
 
 
-def purge_federations(writer: sqlite3.Connection, deleted_names: set[str]) -> set[str]:
-    """Delete their state and a part of their history. Return the names that have no rows left."""
-    purged_names = set()
-    remaining_count = _DELETED_ROWS_PER_CHECKPOINT
-    for name in deleted_names:
-        _delete_rows(writer, name, _STATE_COLUMNS)
-        # NULL sorts first, so the retained uploads, whose rows keep their fragments, are deleted first.
-        for table, column in (("uploads", "expired_position"), ("models", "round_id")):
-            remaining_count -= writer.execute(
-                f"DELETE FROM main.{table} WHERE rowid IN "
-                f"(SELECT rowid FROM main.{table} WHERE federation = ? ORDER BY {column} LIMIT ?)",
-                (name, remaining_count),
-            ).rowcount
-        if remaining_count:
-            purged_names.add(name)
-    return purged_names
+def delete_federation_state(writer: sqlite3.Connection, name: str) -> None:
+    _delete_rows(writer, name, _STATE_COLUMNS)
+
+
+def delete_federation_history(writer: sqlite3.Connection, name: str, limit: int) -> int:
+    """Delete up to `limit` rows of a deleted federation, and return their number."""
+    row_count = 0
+    # NULL sorts first, so the retained uploads, whose rows keep their fragments, are deleted first.
+    for table, column in (("uploads", "expired_position"), ("models", "round_id")):
+        row_count += _delete_first_rows(writer, table, name, column, limit - row_count)
+    return row_count
 
 
 def delete_federation(writer: sqlite3.Connection, name: str) -> None:
@@ -98,6 +107,18 @@ def rewrite_state_tables(writer: sqlite3.Connection) -> None:
         writer.execute(f"DELETE FROM {table}")
         writer.execute(f"INSERT INTO {table} SELECT * FROM rewritten")
         writer.execute("DROP TABLE rewritten")
+
+
+def _delete_first_rows(
+    writer: sqlite3.Connection, table: str, federation: str, column: str, limit: int, condition: str = "TRUE"
+) -> int:
+    """The condition is repeated on the rows, so that a damaged index cannot select others."""
+    condition = f"federation = ?1 AND {condition}"
+    return writer.execute(
+        f"DELETE FROM main.{table} NOT INDEXED WHERE {condition} AND rowid IN "
+        f"(SELECT rowid FROM main.{table} WHERE {condition} ORDER BY {column} LIMIT ?2)",
+        (federation, limit),
+    ).rowcount
 
 
 def _delete_rows(writer: sqlite3.Connection, name: str, columns: dict[str, str]) -> None:

@@ -42,9 +42,8 @@ def select_page(connection: sqlite3.Connection, gap: HistoryGap) -> tuple[dict[s
     if gap.after_upload_id < gap.last_upload_id:
         last_id = _find_last_upload_id(connection, gap)
         condition = f"upload_id > {gap.after_upload_id:d} AND upload_id <= {last_id:d}"
-        # The snapshot had the retained uploads, and the receiver may have deleted some of them since.
-        conditions = {"uploads": f"{condition} AND expired_position IS NOT NULL", "models": "FALSE"}
-        return conditions, replace(gap, after_upload_id=last_id)
+        # The snapshot's sender may have marked an upload as expired that this node has not marked yet.
+        return {"uploads": condition, "models": "FALSE"}, replace(gap, after_upload_id=last_id)
     position = _find_last_round_id(connection, gap)
     condition = f"round_id > {gap.after_position:d} AND round_id <= {position:d}"
     conditions = {

@@ -15,22 +15,24 @@ from fedkin.ledger.database.damage import (
 )
 from fedkin.ledger.database.deletion import (
     delete_federation,
+    delete_federation_state,
     describe_erasure,
     erase_history,
-    expire_history,
-    purge_federations,
 )
 from fedkin.ledger.database.history import HistoryGap, read_gap, select_page, write_gap
+from fedkin.ledger.database.integrity import list_verified_ids, verify_upload_keys
 from fedkin.ledger.database.tables import (
     FORMAT_VERSION,
     ROWS_PER_STATEMENT,
     STATE_TABLES,
     FederationRow,
+    encode_ids,
     read_cluster_state,
 )
 from fedkin.ledger.state import (
     Client,
     ClusterState,
+    Retention,
 )
 from fedkin.protocol.errors import ConfigurationError
 
@@ -39,17 +41,25 @@ HISTORY_PAGE_TABLES = ("uploads", "models", "history_gap")
 
 
 def export_state(connection: sqlite3.Connection, after_upload_id: int) -> None:
+    """Raises `InvalidRowError` if this node's own rows are damaged."""
+    upload_ids = list_verified_ids(connection)
     _export_rows(connection, dict.fromkeys(STATE_TABLES, "TRUE"))
     connection.execute(
-        "CREATE TABLE snapshot.uploads AS SELECT * FROM main.uploads INDEXED BY retained_uploads "
-        f"WHERE expired_position IS NULL AND upload_id > {after_upload_id:d}"
+        "CREATE TABLE snapshot.uploads AS SELECT * FROM main.uploads "
+        "WHERE upload_id IN (SELECT value FROM json_each(?))",
+        (encode_ids(upload_ids[upload_ids > after_upload_id].tolist()),),
     )
+    verify_snapshot(connection, STATE_TABLES)
+    verify_upload_keys(connection)
 
 
 def import_state(
     writer: sqlite3.Connection, cluster: ClusterState, after_position: int, after_upload_id: int
-) -> None:
-    """Replace the state at `after_position` and `after_upload_id` by the snapshot's, which has `cluster`."""
+) -> dict[str, Retention]:
+    """Replace the state at `after_position` and `after_upload_id` by the snapshot's, which has `cluster`.
+
+    Return the federations' retentions, which the older rows do not reflect yet.
+    """
     gap = read_gap(writer, "main") or HistoryGap(after_upload_id, 0, after_position, 0)
     write_gap(writer, replace(gap, last_upload_id=cluster.last_upload_id, last_position=cluster.position))
     for name, data in writer.execute("SELECT * FROM snapshot.federations").fetchall():
@@ -58,14 +68,14 @@ def import_state(
             delete_federation(writer, name)
     for table in SNAPSHOT_TABLES:
         writer.execute(f"REPLACE INTO main.{table} SELECT * FROM snapshot.{table}")
-    purge_federations(writer, set(cluster.deleted_federations))
+    for name in cluster.deleted_federations:
+        delete_federation_state(writer, name)
     if cluster.erasure_count:
         for name, data in writer.execute("SELECT federation, data FROM main.clients").fetchall():
             if (client := decode_row("clients", data, Client)).erased_sequence:
                 erase_history(writer, describe_erasure(name, client), cluster.position)
-    for name, data in writer.execute("SELECT * FROM main.federations").fetchall():
-        retention = decode_row("federations", data, FederationRow).retention
-        expire_history(writer, name, retention, cluster.position)
+    rows = writer.execute("SELECT * FROM main.federations").fetchall()
+    return {name: decode_row("federations", data, FederationRow).retention for name, data in rows}
 
 
 def export_history_page(connection: sqlite3.Connection, gap: HistoryGap, is_partial: bool) -> None:

@@ -5,6 +5,8 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 from fedkin.ledger.database.damage import (
     decode_row,
@@ -64,6 +66,13 @@ def read_cluster_state(connection: sqlite3.Connection, schema: str) -> ClusterSt
     """Return a state at position 0 if there is no checkpoint."""
     row = connection.execute(f"SELECT data FROM {schema}.cluster").fetchone()
     return decode_row("cluster", row[0], ClusterRow).cluster if row else ClusterState([])
+
+
+def select_ids(connection: sqlite3.Connection, source: str, *parameters: object) -> NDArray[np.int64]:
+    """Return the column `upload_id` of `source`, which is the rest of a query after FROM."""
+    query = f"SELECT json_group_array(upload_id) FROM (SELECT upload_id FROM {source})"
+    ((text,),) = connection.execute(query, parameters).fetchall()
+    return np.array(msgspec.json.decode(text), np.int64)
 
 
 def encode_ids(upload_ids: Sequence[int]) -> str:

@@ -39,7 +39,7 @@ from fedkin.protocol.names import MAX_SEQUENCE, validate_name, validate_sequence
 from fedkin.protocol.schema import Schema, TensorSpec
 from fedkin.protocol.transfer import MAX_COUNTER
 
-VALIDATION_ERRORS = (InvalidRequestError, ValueError, msgspec.DecodeError)
+VALIDATION_ERRORS = (InvalidRequestError, ValueError, RecursionError, msgspec.DecodeError)
 """What the functions of this module raise."""
 _ATTEMPT_ID_BYTES = ATTEMPT_ID_DTYPE.itemsize
 

@@ -148,7 +148,7 @@ class CatchUp:
                 self._scanned_corrupt_count = corrupt_count
                 while not await context.replica.write_checkpoint():
                     await asyncio.sleep(FAILURE_TIMEOUT_S)
-                async for uploads in context.replica.iterate_retained_uploads():
+                async for uploads in context.replica.iterate_verified_uploads():
                     missing = await asyncio.to_thread(self._select_missing, uploads)
                     self._add_ids(self._scanned, (upload.upload_id for upload in missing))
                 self._is_scanning = False

@@ -59,7 +59,7 @@ async def find_garbage(context: NodeContext) -> Keys:
     # A deletion is final once it is in the log, and the rows of a large federation outlast it by minutes.
     deleted_names = set(context.replica.state.cluster.deleted_federations)
     retained_ids = bytearray()
-    async for uploads in context.replica.iterate_retained_uploads():
+    async for uploads in context.replica.iterate_verified_uploads():
         retained_ids += b"".join(each.attempt_id for each in uploads if each.federation not in deleted_names)
     return await asyncio.to_thread(_select_garbage, keys, retained_ids, attempt_horizon)
 
