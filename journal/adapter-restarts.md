@@ -1,0 +1,24 @@
+# Restoring a module
+
+At a restart each tensor has two candidates: the module's value and that of the last sync. Up to 0.3.0 the adapter decided for two groups of tensors, by one digest each.
+Any checkpoint that covered part of a group lost the whole group.
+
+Now a hook on each layer records a digest of each of its tensors at `state_dict()`, with the client's sequence. A tensor whose digest was recorded since the model's
+upload is kept, and any other gets the last sync's value. A local parameter that has neither is an error.
+
+A hook that recorded the whole module from every layer would take quadratic time. The log is not synced, since programs call `state_dict()` in every step for a
+moving average. So a power loss in the seconds after a checkpoint can still make it unrecognizable.
+
+`StagedFile` ties the local tensors, own rows and JAX's counters to an upload: each is written under the sequence before the request, and renamed once a model
+shows that sequence.
+
+## Checkpoints that no `state_dict()` has read
+
+Their values cannot be told from those of a new module, which must be replaced without a question. I considered two signals and built neither:
+
+| Signal | Why not |
+|---|---|
+| Correlation with the last sync's values | Pretrained and seeded modules correlate too, and small tensors do by chance |
+| The tensors' version counters, compared with those of the first start | `.data.copy_` does not raise them, and any change of the program's initialization does. Older checkpoints, which must be replaced, would need an unbounded log |
+
+`keep_module=True` keeps such a checkpoint.

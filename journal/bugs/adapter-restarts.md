@@ -1,0 +1,13 @@
+# `TorchAdapter` started with a module that was not the trained one
+
+**Found by** the project's own review, and reproduced by an independent tester (a model) who tested the clients.
+
+**Symptom.** A missing file or another head width gave a random head. Another frozen layer was accepted, and a checkpoint from `named_parameters()` replaced.
+
+**Cause.** The first two were warnings, and nothing recorded frozen layers.
+
+**Fix.** The first three raise `ConfigurationError`, unless `keep_unsaved_tensors=True`.
+
+**Still open.** The fourth: see [Restoring a module](../adapter-restarts.md) (`test_checkpoint_from_named_parameters_is_kept_or_refused`).
+
+**Test.** `test_changed_or_missing_head_and_a_damaged_file_are_refused`, `test_other_frozen_layer_is_refused`.
