@@ -321,3 +321,15 @@ def test_any_sequence_of_commands_keeps_the_credentials_and_uploads(first, secon
     for cluster in (first, second):
         if cluster.admin.find_phase(name):
             cluster.admin.delete_federation(name, confirm=name)
+
+
+def test_rehearsal_on_the_source_of_a_move_does_not_affect_the_move_back(first, second, name, path):
+    run_command(first, "federation", "move", name, "--to", second.admin_path)
+    expected = get_client_states(second, name)
+    suspend_federation(first, name)
+    resume_federation(first, name, "--trust-credentials")
+    first.admin.erase_client(name, "a", confirm="a")
+    first.admin.delete_federation(name, confirm=name)
+    run_command(second, "federation", "move", name, "--to", first.admin_path)
+    resume_federation(first, name)
+    assert get_client_states(first, name) == expected

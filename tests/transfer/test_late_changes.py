@@ -1,15 +1,22 @@
 """A request or command that is delayed changes no state that its sender never saw."""
 
 import json
+import sys
 from contextlib import suppress
+from dataclasses import replace
+from functools import partial
 
 import pytest
 
 from fedkin.client import transfer
+from fedkin.ledger import records
+from fedkin.ledger.outcomes import Verdict
 from fedkin.protocol.errors import ConflictError
+from fedkin.protocol.messages import FederationSettings
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.http.raw_client import RawClient, read_response
+from tests.ledger.records import LedgerDriver
 from tests.transfer.backups import create_history, sync_client
 from tests.transfer.commands import (
     copy_data_directory,
@@ -217,3 +224,68 @@ def test_source_of_an_unconfirmed_move_needs_the_log_of_its_destination(first, n
         assert "revoked: a" in resume_federation(
             first, name, "--change-log", destination.admin.change_log_path
         )
+
+
+def test_destination_of_a_cancelled_move_refuses_valid_tokens_retryably(first, second, name):
+    create_history(first, name, "a")
+    client = replace(RawClient.enroll(first, name, "a"), cluster=second)
+    move_until(first, second, b'"moved"', None, name)
+    run_command(first, "federation", "move", name, "--to", second.admin_path, "--cancel")
+    client.send("GET", "/model").assert_error(503, "upload_refused", "cancelled")
+
+
+def test_repeated_deletion_does_not_delete_a_later_restore(first, name, tmp_path):
+    create_history(first, name, "a")
+    run_command(first, "federation", "backup", name, tmp_path / "backup")
+    first.admin.delete_federation(name, confirm=name)
+    restore = partial(run_command, first, "federation", "restore", tmp_path / "backup")
+    with StallingAdmin(first, b"DELETE", restore) as admin, pytest.raises(ConflictError, match="meanwhile"):
+        admin.delete_federation(name, confirm=name)
+    resume_federation(first, name, "--undelete")
+
+
+def test_backup_does_not_mix_two_histories(first, name, tmp_path):
+    create_history(first, name, "a")
+    run_command(first, "federation", "backup", name, tmp_path / "backup")
+    restore = partial(run_command, first, "federation", "restore", tmp_path / "backup", "--replace")
+    with (
+        StallingAdmin(first, b"export/pages", restore) as admin,
+        pytest.raises(ConflictError, match="during its backup"),
+    ):
+        transfer.back_up_federation(admin, name, tmp_path / "mixed")
+    resume_federation(first, name)
+
+
+def test_erasure_that_fails_after_its_revocation_has_an_unknown_outcome():
+    script = """
+from fedkin.cli import main
+from fedkin.ledger.replica import Replica
+from fedkin.protocol.errors import UnavailableError
+async def fail(replica):
+    raise UnavailableError("no quorum")
+Replica.sync_history = fail
+main()
+"""
+    with LocalCluster(1, node_command=[sys.executable, "-c", script]) as cluster:
+        create_history(cluster, "chain", "a")
+        response = RawClient(cluster, cluster.admin_token).send(
+            "DELETE", "/v1/federations/chain/clients/a/data?confirm=a"
+        )
+        assert (response.status, get_client_states(cluster, "chain")) == (504, {"a": (None, True)})
+
+
+@pytest.mark.parametrize("history_offset", [0, 1])
+def test_state_machine_applies_a_record_only_in_its_history(history_offset):
+    """A node can be paused between its check and its append."""
+    driver = LedgerDriver(1)
+    position, start_ms = driver.machine.state.federations["f"].lifecycle.history_key
+    history = position, start_ms + history_offset
+    late_records = [
+        records.SettingsRecord("f", 1, FederationSettings(), history),
+        records.CredentialRecord("f", [records.CredentialChange("a", 1, None)], history=history),
+        records.ErasureRecord("f", "a", 2, [], 1, history=history),
+        records.PhaseRecord("f", 0, "paused", None, 0, history=history),
+        records.DeletionRecord("f", position, history=history),
+    ]
+    expected = Verdict.PREDECESSOR_CHANGED if history_offset else Verdict.APPLIED
+    assert [driver.apply(record).verdict for record in late_records] == [expected] * len(late_records)

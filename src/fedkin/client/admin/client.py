@@ -92,9 +92,10 @@ class AdminClient(AdminApi):
     def delete_federation(self, name: str, *, confirm: str) -> None:
         """Delete a federation and all of its data irreversibly. `confirm` must be `name` again."""
         status = self.find_phase(name)
-        path = add_query(get_path(name), confirm=confirm)
-        if status:
+        if status and (status.phase != "moved" or status.generation):
             path = _add_precondition(get_path(name), status, status.generation, confirm=confirm)
+        else:  # The request only confirms a deletion, so it names a history that no federation has.
+            path = add_query(get_path(name), confirm=confirm, history_id="deleted")
         with self.changes.track_end(name, "delete", status):
             self._fetch_response(Request("DELETE", path))
 

@@ -14,7 +14,7 @@ import msgspec
 
 from fedkin.client.admin.client import AdminClient
 from fedkin.client.credentials import Credentials, encode_credentials, load_credentials, save_credentials
-from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.errors import ConfigurationError, FedkinError
 from fedkin.protocol.file_lock import FileLock
 from fedkin.protocol.files import sync_directory
 from fedkin.protocol.names import hash_token
@@ -79,7 +79,12 @@ def rotate_into_directory(admin: AdminClient, credentials: Credentials, output_d
     path = _get_path(output_directory, credentials.client_id)
     pending_path = path.with_name(f"{path.name}.new")
     save_credentials(credentials, pending_path)
-    admin.register_credentials(credentials.federation, [credentials], replace=True)
+    try:
+        admin.register_credentials(credentials.federation, [credentials], replace=True)
+    except FedkinError as error:
+        if error.is_retryable or isinstance(error, ConfigurationError):
+            error.args = (f"{error}. The token in {pending_path} may be the valid one: repeat the rotation",)
+        raise
     os.replace(pending_path, path)
     sync_directory(output_directory)
     return path

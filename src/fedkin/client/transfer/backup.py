@@ -22,11 +22,12 @@ from fedkin.client.transfer.page_streams import (
     ProgressCallback,
     describe_lost_upload,
 )
-from fedkin.protocol.errors import FederationMovedError, NotFoundError
+from fedkin.protocol.errors import ConflictError, FederationMovedError, NotFoundError
 from fedkin.protocol.transfer import (
     ExportDefinition,
     ExportSummary,
     PageRows,
+    PhaseStatus,
     UploadBatch,
 )
 
@@ -55,7 +56,8 @@ def back_up_federation(
                 checker.add_frame(frame)
                 yield frame
         checker.check_complete()
-        _check_not_moved(admin, name)
+        if _check_not_moved(admin, name).history_id not in ("", export.definition.source_id):
+            raise ConflictError(f"federation {name!r} was restored during its backup: repeat the command")
         if kept_path := keep_if_needed(path, checker.supersedes_upload):
             on_progress(f"The previous backup has uploads that this one lacks, so it is kept as {kept_path}")
 
@@ -109,8 +111,9 @@ def restore_federation(
     return name
 
 
-def _check_not_moved(admin: AdminClient, name: str) -> None:
+def _check_not_moved(admin: AdminClient, name: str) -> PhaseStatus:
     if (status := admin.get_phase(name)).phase == "moved" and status.location:
         raise FederationMovedError(
             f"federation {name!r} has moved to {', '.join(status.location.endpoints)}: back it up there"
         )
+    return status

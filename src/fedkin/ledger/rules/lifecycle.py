@@ -77,7 +77,7 @@ def _update_restore_state(
 ) -> None:
     """Call it before the phase and the location change."""
     lifecycle = federation.lifecycle
-    lifecycle.overriding_client_ids = []
+    lifecycle.overriding_client_ids, lifecycle.branches = [], record.branches or lifecycle.branches
     if "suspended" in (lifecycle.phase, record.phase):
         lifecycle.counter_floor = max(lifecycle.counter_floor, record.counter_floor)
     if record.phase == "active":
@@ -110,7 +110,6 @@ def _end_import(state: LedgerState, changes: Changes, federation: Federation, re
     lifecycle.round_offset = max(0, summary.round_id + 1 - state.cluster.position)
     lifecycle.restore_point, lifecycle.change_logs = summary.restore_point, summary.change_logs
     lifecycle.backup_time_s, lifecycle.counter_floor = summary.backup_time_s, summary.counter_floor
-    lifecycle.branches = record.branches or lifecycle.branches
     if record.phase == "suspended":
         lifecycle.restore_point, lifecycle.backup_time_s = (summary.round_id, summary.time_s), summary.time_s
         for client in federation.clients_by_index:

@@ -78,6 +78,10 @@ class LifecycleService:
         # The floor of a restore in place also names the new history.
         floor = max(record.counter_floor, lifecycle.history_start_ms + 1)
         record = replace(record, counter_floor=floor, history=lifecycle.history_key)
+        history_id = get_history_id(config.cluster_id, self._context.state, federation)
+        if (lifecycle.phase, record.phase) == ("moved", "suspended"):  # The destination has the branch now.
+            branch = Branch(f"{history_id}.{floor}", True)
+            return replace(record, branches=[*list_branches(config, federation), branch])
         if lifecycle.phase != "importing" or not (progress := lifecycle.imported):
             return record
         if progress.is_copied and record.phase == "active":
@@ -89,7 +93,6 @@ class LifecycleService:
         branches = lifecycle.branches or [Branch(source_cluster_id, False)]
         if record.phase == "suspended":
             is_replacement = config.replaces_cluster or source_cluster_id == config.cluster_id
-            history_id = get_history_id(config.cluster_id, self._context.state, federation)
             branches = [*branches, Branch(history_id, is_replacement)]
         return replace(record, branches=branches)
 

@@ -1,0 +1,53 @@
+"""What a restore cannot know."""
+
+from contextlib import suppress
+
+import pytest
+
+from fedkin.client import transfer
+from fedkin.protocol.errors import ConflictError
+from fedkin.testing import LocalCluster
+from tests.http.raw_client import RawClient, create_body, create_parameters
+
+
+@pytest.fixture
+def cluster():
+    with LocalCluster(1) as cluster:
+        cluster.create_federation("chain", create_parameters(size=4))
+        yield cluster
+
+
+def send_checked_request(client, method, path, body=b""):
+    """A failure of the set-up must not count as the expected one."""
+    if (response := client.send(method, path, body)).status >= 300:
+        raise RuntimeError(f"{method} {path} got the status {response.status}")
+    return response
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing that survives has seen the revocation")
+def test_restore_keeps_a_revocation_that_no_change_log_has_seen(cluster, tmp_path):
+    client, admin = (
+        RawClient.enroll(cluster, "chain", "a"),
+        RawClient(cluster, cluster.admin_token, "/v1/federations/chain"),
+    )
+    transfer.back_up_federation(cluster.admin, "chain", tmp_path / "backup")
+    send_checked_request(admin, "DELETE", "/clients/a/credential")
+    send_checked_request(admin, "DELETE", "?confirm=chain")  # Like the cluster's loss, this logs nothing.
+    transfer.restore_federation(cluster.admin, tmp_path / "backup")
+    with suppress(ConflictError):
+        cluster.admin.resume_federation("chain", confirm="chain")
+    assert client.send("GET", "/model").status != 200
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an old retry looks like the client's next upload"
+)
+def test_status_stays_above_the_lost_sequences_after_an_old_retry(cluster, tmp_path):
+    client, body = RawClient.enroll(cluster, "chain", "a"), create_body(1.0, size=4)
+    transfer.back_up_federation(cluster.admin, "chain", tmp_path / "backup")
+    for sequence in (1, 2, 3):
+        send_checked_request(client, "PUT", f"/uploads/{sequence}", body)
+    transfer.restore_federation(cluster.admin, tmp_path / "backup", replaces=True)
+    cluster.admin.resume_federation("chain", confirm="chain")
+    send_checked_request(client, "PUT", "/uploads/1", body)
+    assert client.get_highest_sequence() >= 3
