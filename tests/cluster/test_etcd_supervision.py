@@ -191,3 +191,9 @@ def test_member_that_lost_acknowledged_entries_is_replaced():
         cluster.assert_consistent()
         assert cluster.get_member_id(index) != member_id
         assert not (directory / "probe").exists()
+
+
+def test_release_that_loses_writes_in_a_crash_is_refused(install_etcd):
+    install_etcd("3.5", patch=2)
+    with pytest.raises(ConfigurationError, match="can lose committed writes"):
+        LogCluster()

@@ -9,7 +9,13 @@ from urllib.parse import urlsplit
 import msgspec
 
 from fedkin.cluster.config import Host, Member, NodeConfig, load_config, read_config_file
-from fedkin.cluster.network.tls import KeyPair, create_authority, get_host_names, issue_certificate
+from fedkin.cluster.network.tls import (
+    KeyPair,
+    create_authority,
+    get_cluster_host_name,
+    get_host_names,
+    issue_certificate,
+)
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.files import create_directory, write_atomically
 from fedkin.protocol.names import generate_token, hash_token
@@ -85,7 +91,8 @@ class ClusterDirectory:
         for config in configs:
             self._write_config(config)
             if has_certificates:
-                self._write_certificate(config, extra_names)
+                cluster_names = [get_cluster_host_name(config)] if config.replaces_cluster else []
+                self._write_certificate(config, [*extra_names, *cluster_names])
         _write_secret(self.admin_path, msgspec.toml.encode(admin_fields))
 
     def update_settings(self, node_settings: Mapping[str, Any]) -> None:

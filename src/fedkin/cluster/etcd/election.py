@@ -14,8 +14,8 @@ from typing import Any
 import structlog
 
 from fedkin.cluster.config import NodeConfig
+from fedkin.cluster.etcd.raft_transport import RaftTransport
 from fedkin.cluster.network.peers import PeerStatus
-from fedkin.cluster.network.tls import create_client_context
 from fedkin.ledger.etcd.connection import EtcdConnection, EtcdError
 from fedkin.ledger.etcd.messages import RaftMessage
 from fedkin.ledger.placement.durability import get_quorum_size
@@ -53,7 +53,7 @@ class EarlyElection:
         self._config = config
         self._connections = connections
         self._timeout_s = connections[0].timeouts.election_s
-        self._ssl_context = create_client_context(config, alpn_protocols=["http/1.1"])
+        self._transport = RaftTransport(config)
 
     async def replace_silent_leader(self, min_silence_s: float) -> None:
         """The caller cancels this when any member commits, since the leader then works for the others."""
@@ -91,23 +91,15 @@ class EarlyElection:
                     await self.request_election(index, statuses[index])
 
     async def request_election(self, index: int, status: Any, min_term: int = 0) -> None:
-        """etcd's API can move leadership only through the leader, so this uses its members' own protocol.
+        """Make a member stand for election, in a term above `min_term`.
 
         The message names the term, so the member ignores those of other nodes once an election has begun.
         """
-        member, member_id = self._config.members[index], status.header.member_id
+        member_id = status.header.member_id
         term = max(status.raft_term, min_term)
         message = RaftMessage(type=_TIMEOUT_NOW, receiver=member_id, sender=member_id, term=term)
-        body = message.SerializeToString()
-        head = (
-            f"POST /raft HTTP/1.1\r\nHost: {member.get_address(member.etcd_peer_port)}\r\n"
-            f"X-Etcd-Cluster-ID: {status.header.cluster_id:x}\r\nX-Server-Version: {status.version}\r\n"
-            f"Content-Length: {len(body)}\r\nConnection: close\r\n\r\n"
-        )
-        reader, writer = await asyncio.open_connection(
-            member.host, member.etcd_peer_port, ssl=self._ssl_context
-        )
-        with contextlib.closing(writer):
-            writer.write(head.encode() + body)
-            if b" 204 " not in (status_line := await reader.readline()):
-                _logger.warning("etcd_election_refused", response=status_line.decode(errors="replace"))
+        cluster_id = f"{status.header.cluster_id:x}"
+        try:
+            await self._transport.post_message(index, message.SerializeToString(), cluster_id, status.version)
+        except OSError as error:
+            _logger.warning("etcd_election_refused", response=str(error))

@@ -13,7 +13,7 @@ import structlog
 from fedkin.cluster.config import NodeConfig, format_address
 from fedkin.cluster.etcd.member_state import get_etcd_directory
 from fedkin.cluster.etcd.version import EtcdProgram
-from fedkin.cluster.network.tls import create_client_context
+from fedkin.cluster.network.tls import create_client_context, get_cluster_host_name, get_host_names
 from fedkin.ledger.etcd.connection import EtcdConnection
 from fedkin.ledger.etcd.timeouts import EtcdTimeouts
 
@@ -140,7 +140,12 @@ async def start_etcd(
             flags[f"{prefix}key-file"] = files.key_file
             flags[f"{prefix}trusted-ca-file"] = files.ca_file
             flags[f"{prefix}client-cert-auth"] = "true"
-        # The CA signs only this cluster's nodes, and a node's source address may differ from its host.
+        cluster_name = get_cluster_host_name(config)
+        if config.replaces_cluster and cluster_name in get_host_names(
+            Path(files.certificate_file).read_text()
+        ):
+            flags["client-cert-allowed-hostname"] = flags["peer-cert-allowed-hostname"] = cluster_name
+        # A node's source address may differ from its host.
         # etcd 3.6 renamed this flag, and 3.7 removed the old name.
         prefix = "experimental-" if program.version < (3, 6) else ""
         flags[f"{prefix}peer-skip-client-san-verification"] = "true"

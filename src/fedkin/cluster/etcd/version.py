@@ -30,6 +30,8 @@ class EtcdVersion(NamedTuple):
 
 
 MIN_VERSION = EtcdVersion(3, 4)
+_FIRST_SAFE_3_5_VERSION = EtcdVersion(3, 5, 3)
+"""Earlier releases of 3.5 can lose committed writes when they are killed (etcd-io/etcd#13766)."""
 UPGRADE_PREREQUISITES = {EtcdVersion(3, 6): EtcdVersion(3, 5, 26), EtcdVersion(3, 7): EtcdVersion(3, 6, 11)}
 """From etcd's upgrade guides: the release that every member of the previous series must have run.
 
@@ -59,6 +61,11 @@ def find_etcd() -> EtcdProgram:
         raise _create_program_error(f"'{path} --version' prints no etcd version")
     if (version := EtcdVersion(*map(int, match.groups()))) < MIN_VERSION:
         raise _create_program_error(f"{path} is etcd {version}")
+    if _FIRST_SAFE_3_5_VERSION.series <= version < _FIRST_SAFE_3_5_VERSION:
+        raise ConfigurationError(
+            f"{path} is etcd {version}, which can lose committed writes in a crash: "
+            f"install etcd {_FIRST_SAFE_3_5_VERSION} or later {_INSTALL_HINT}"
+        )
     return EtcdProgram(os.path.abspath(path), version)
 
 

@@ -7,9 +7,10 @@ count stays at N or N - 1, and a quorum therefore always spans f + 1 nodes. See 
 
 import asyncio
 import itertools
+import math
 import secrets
 import time
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any, Literal
@@ -77,12 +78,22 @@ def plan_promotion(members: Sequence[EtcdMember], member_id: int, node_count: in
     voters = [member for member in members if not member.is_learner]
     if len(voters) < node_count:
         return Step("promote", member_id)
-    return Step("remove", min(member.id for member in voters if member.is_retired))
+    # Every node chooses the same one until it is gone, so the late removal of a paused node does nothing.
+    # The member of an unstamped URL may be running, so it comes last.
+    retired = [member for member in voters if member.is_retired]
+    return Step(
+        "remove", min(retired, key=lambda each: (_get_retirement_index(each) or math.inf, each.id)).id
+    )
 
 
-def get_retired_url(member_id: int) -> str:
-    """Return a unique URL that reaches nothing. It frees the node's real URL for the learner."""
-    return f"{_RETIRED_URL_PREFIX}{member_id:x}:0"
+def get_retired_url(member_id: int, raft_index: int = 0) -> str:
+    """Return a unique URL that reaches nothing, so that the learner gets no message for the old member."""
+    return f"{_RETIRED_URL_PREFIX}{member_id:x}:{raft_index}"
+
+
+def _get_retirement_index(member: EtcdMember) -> int:
+    """It is 0 before release 0.4.0."""
+    return int(member.peer_url.rpartition(":")[2])
 
 
 def create_learner_url(peer_url: str) -> str:
@@ -126,11 +137,13 @@ class MemberReplacement:
                 await self._handle_error(error)
         return False
 
-    async def add_learner(self, last_peer_url: str) -> tuple[dict[str, list[str]], int]:
+    async def add_learner(
+        self, last_peer_url: str, record_generation: Callable[[int], Awaitable[None]]
+    ) -> tuple[dict[str, list[str]], int]:
         """Return the peer URLs by member name with which etcd must start, and the new member's generation.
 
         `last_peer_url` is that of the disk's last member. Raises `ConfigurationError` if another machine has
-        taken over this node.
+        taken over this node. `record_generation` makes the peers take every earlier disk for old.
         """
         name, peer_url = self._name, self._peer_url
         learner_id, wait_start_time = 0, 0.0
@@ -144,12 +157,11 @@ class MemberReplacement:
                     added = await self._change_membership(
                         "MemberAdd", peer_urls=[create_learner_url(peer_url)], is_learner=True
                     )
-                    status = await self._remote.call("Maintenance/Status", self._timeouts.response_s)
                     peer_urls = {
                         name if member.id == added.member.id else f"{member.id:x}": list(member.peer_urls)
                         for member in added.members
                     }
-                    return peer_urls, status.raft_index
+                    return peer_urls, await self._get_raft_index()
                 if step.action == "wait":
                     if step.member_id != learner_id:
                         learner_id, wait_start_time = step.member_id, time.monotonic()
@@ -157,9 +169,10 @@ class MemberReplacement:
                         await self._change_membership("MemberRemove", id=learner_id)
                     await asyncio.sleep(_RETRY_INTERVAL_S)
                 elif step.action == "retire":
-                    await self._change_membership(
-                        "MemberUpdate", id=step.member_id, peer_urls=[get_retired_url(step.member_id)]
-                    )
+                    # The old member must never run again, since the next promotion removes it.
+                    await record_generation(await self._get_raft_index())
+                    retired_url = get_retired_url(step.member_id, await self._get_raft_index())
+                    await self._change_membership("MemberUpdate", id=step.member_id, peer_urls=[retired_url])
                 else:
                     await self._change_membership("MemberRemove", id=step.member_id)
             except EtcdError as error:
@@ -202,13 +215,31 @@ class MemberReplacement:
             except EtcdError as error:
                 await self._handle_error(error)
 
+    async def revert_retirement(self, member_id: int) -> None:
+        """Undo a replacement that a release before 0.4.0 began on another disk, and did not finish."""
+        while True:
+            try:
+                members = await self._list_members()
+                if not any(member.id == member_id and member.is_retired for member in members):
+                    return
+                for member in members:
+                    if member.is_learner and member.peer_url == self._peer_url:
+                        await self._change_membership("MemberRemove", id=member.id)
+                await self._change_membership("MemberUpdate", id=member_id, peer_urls=[self._peer_url])
+            except EtcdError as error:
+                await self._handle_error(error)
+
     def _find_own_member(self, members: Sequence[EtcdMember]) -> EtcdMember | None:
         return next((each for each in members if each.name == self._name and not each.is_retired), None)
 
     async def _check_not_superseded(self, members: Sequence[EtcdMember], last_peer_url: str) -> None:
         """If the disk last ran at this address and the member has another, the node has moved away."""
         address, member = get_address(self._peer_url), self._find_own_member(members)
-        has_moved_away = member and get_address(member.peer_url) != address == get_address(last_peer_url)
+        has_moved_away = (
+            member
+            and not member.is_learner
+            and get_address(member.peer_url) != address == get_address(last_peer_url)
+        )
         indexes = filter(self._peers.is_alive, range(self._config.node_count))
         process_ids = await asyncio.gather(
             *(self._get_process_id(index, self._config.node_index) for index in indexes)
@@ -234,6 +265,9 @@ class MemberReplacement:
         if (index := request.node_index) == self._config.node_index:
             return self._process_id, ()
         return (self._peers.is_alive(index) and await self._get_process_id(index, index)) or "", ()
+
+    async def _get_raft_index(self) -> int:
+        return int((await self._remote.call("Maintenance/Status", self._timeouts.response_s)).raft_index)
 
     async def _get_revision(self) -> int:
         return await self._remote.get_committed_revision(self._timeouts.commit_s)

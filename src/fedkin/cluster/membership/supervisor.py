@@ -20,6 +20,7 @@ from fedkin.cluster.etcd.process import (
     get_member_name,
     start_etcd,
 )
+from fedkin.cluster.etcd.raft_transport import RaftTransport
 from fedkin.cluster.etcd.version import EtcdProgram, find_etcd
 from fedkin.cluster.membership.diagnosis import find_environment_fault
 from fedkin.cluster.membership.member_check import verify_member
@@ -142,7 +143,9 @@ class EtcdSupervisor:
             await self._state_file.save()
         await self._admit_version(program)
         if self._state.phase == "replace":
-            peer_urls, generation = await self._replacement.add_learner(self._state.etcd_peer_url)
+            peer_urls, generation = await self._replacement.add_learner(
+                self._state.etcd_peer_url, self._witness.record_start
+            )
             await asyncio.to_thread(self._delete_member_directory)
         elif self._state.phase == "bootstrap":
             peer_urls = {get_member_name(i): [config.get_etcd_peer_url(i)] for i in range(config.node_count)}
@@ -176,11 +179,13 @@ class EtcdSupervisor:
             self._state.phase, self._state.etcd_peer_url = "member", peer_url
             self._state.incarnation = self._state.incarnation or generation
             await self._witness.record_start(generation)
-        # The leader cannot send a Raft snapshot to a moved member, whose client port then stays closed.
-        has_moved = get_address(self._state.etcd_peer_url) != get_address(self._peer_url)
-        if has_moved and not await self._update_peer_url():
-            return await self._abandon_member("the cluster has removed the member")
+        if get_address(self._state.etcd_peer_url) != get_address(self._peer_url):
+            relay = RaftTransport(self._config).relay_messages(program.version)
+            if not await _wait_for_first(self._move_member(), relay):
+                return await self._abandon_member("the cluster has removed the member")
         status = await self._wait_for_status()
+        for connection in self.connections:
+            connection.cluster_id = status.header.cluster_id
         if status.is_learner and not await self._replacement.promote_learner(status.header.member_id):
             return await self._abandon_member("the cluster has removed the member")
         if self._state.phase == "bootstrap" or not self._state.incarnation:
@@ -190,6 +195,7 @@ class EtcdSupervisor:
         # After a conversion to TLS, an http:// URL would let any process on that port pose as the member.
         if self._state.etcd_peer_url != self._peer_url and not await self._update_peer_url():
             return await self._abandon_member("the cluster has removed the member")
+        await self._replacement.revert_retirement(status.header.member_id)
         await self._raise_term(status)
         if not await verify_member(self.connections, self._config.node_index):
             _logger.error("etcd_member_corrupt", error="its log differs from that of a quorum")
@@ -204,6 +210,10 @@ class EtcdSupervisor:
         await _wait_for_first(self._maintenance.run(), self._witness.announce_versions())
         raise AssertionError("maintenance and announcements run until cancelled")
 
+    async def _move_member(self) -> bool:
+        """The URL comes first: a member that needs a Raft snapshot gets none at its old address."""
+        return await self._update_peer_url() and bool(await self._wait_for_status())
+
     async def _update_peer_url(self) -> bool:
         """`etcd_peer_url` is empty while it is unknown which URL the member has."""
         self._state.etcd_peer_url = ""
@@ -217,8 +227,7 @@ class EtcdSupervisor:
         """Keep a member of the parent history from winning an election, if it has been running all along."""
         assert self._state.history
         while status.raft_term < (min_term := self._state.history.min_term):
-            with contextlib.suppress(OSError):
-                await self.election.request_election(self._config.node_index, status, min_term)
+            await self.election.request_election(self._config.node_index, status, min_term)
             await asyncio.sleep(self._config.election_timeout_ms / 1000)
             status = await self._wait_for_status()
 

@@ -71,6 +71,11 @@ def get_host_names(certificate: str) -> list[str]:
     return [str(name.value) for name in extensions.get_extension_for_class(x509.SubjectAlternativeName).value]
 
 
+def get_cluster_host_name(config: NodeConfig) -> str:
+    """Return the name that tells a cluster's certificates from those of the cluster whose CA it took over."""
+    return f"cluster-{config.cluster_id}.invalid"
+
+
 def read_expiry_time(path: str) -> datetime:
     try:
         return x509.load_pem_x509_certificate(Path(path).read_bytes()).not_valid_after_utc

@@ -64,6 +64,8 @@ class EtcdConnection:
         timeouts: EtcdTimeouts | None = None,
     ) -> None:
         self.target = f"{host}:{port}"
+        self.cluster_id = 0
+        """Once it is set, a member of another etcd cluster at this address commits nothing for the node."""
         self.timeouts = timeouts or EtcdTimeouts()
         self._host, self._port, self._ssl_context = host, port, ssl_context
         self._protocol: GrpcProtocol | None = None
@@ -96,7 +98,10 @@ class EtcdConnection:
 
         etcd's own linearizable read can be stale after a process pause (etcd-io/etcd#20418).
         """
-        return int((await self.call("KV/DeleteRange", timeout_s, key=_ABSENT_KEY)).header.revision)
+        header = (await self.call("KV/DeleteRange", timeout_s, key=_ABSENT_KEY)).header
+        if self.cluster_id not in (0, header.cluster_id):
+            raise EtcdError(self.target, "read", "the member belongs to another cluster", was_sent=False)
+        return int(header.revision)
 
     async def probe(self, timeout_s: float, *, is_local_read: bool = False) -> int:
         """Return the member's ID if it is current, or with `is_local_read` if it just knows a leader."""

@@ -1,0 +1,162 @@
+"""Disks of different histories never mix, and a member with other positions is replaced."""
+
+import shutil
+import struct
+import time
+
+import pytest
+
+from fedkin.cluster.config import load_config
+from fedkin.cluster.etcd.member_state import write_bootstrap_marker
+from fedkin.ledger.log.interface import LogTimeoutError, LogUnavailableError
+from fedkin.testing.local_cluster import NodeStartError
+from fedkin.testing.node_process import wait_until
+from tests.cluster.log_cluster import LogCluster
+
+BBOLT_PAGE_BYTES = 4096
+
+
+def start_nodes(cluster, indexes):
+    for index in indexes:
+        cluster.start_node(index, wait=False)
+    cluster.wait_until_ready(indexes)
+
+
+def create_cold_copies(cluster):
+    for index in range(cluster.node_count):
+        cluster.kill_node(index)
+    return [cluster.copy_disk(index) for index in range(cluster.node_count)]
+
+
+def read_files(directory):
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+def replace_majority(cluster, copies, *, uses_bootstrap):
+    """Start nodes 0 and 1 in a new history, and return its entries."""
+    for index in (0, 1):
+        if uses_bootstrap:
+            cluster.wipe_node(index)
+            write_bootstrap_marker(cluster.configs[index])
+        else:
+            cluster.restore_disk(index, copies[index])
+    start_nodes(cluster, (0, 1))
+    cluster.commit_entries(0)
+    return cluster.read_entries(0)
+
+
+@pytest.mark.parametrize("uses_bootstrap", [False, True])
+def test_later_disk_is_refused_unchanged_by_a_new_history(uses_bootstrap):
+    with LogCluster() as cluster:
+        cluster.commit_entries(0)
+        copies = create_cold_copies(cluster)
+        start_nodes(cluster, range(3))
+        cluster.commit_entries(2, 30)
+        cluster.kill_node(2)
+        expected_files = read_files(cluster.get_data_directory(2))
+        expected_entries = replace_majority(cluster, copies, uses_bootstrap=uses_bootstrap)
+
+        cluster.start_node(2, wait=False)
+        with pytest.raises(NodeStartError, match="(?s)exited.*belongs to an earlier history"):
+            cluster.wait_until_ready([2], timeout_s=30)
+        assert read_files(cluster.get_data_directory(2)) == expected_files
+        cluster.wipe_node(2)
+        cluster.start_node(2)
+        assert [cluster.read_entries(index) for index in range(3)] == [expected_entries] * 3
+
+
+@pytest.mark.parametrize("uses_bootstrap", [False, True])
+def test_running_node_with_a_higher_term_overwrites_no_new_history(uses_bootstrap):
+    with LogCluster() as cluster:
+        copies = create_cold_copies(cluster)
+        start_nodes(cluster, range(3))
+        for _ in range(8):
+            leader_index = cluster.get_leader_index()
+            cluster.call_etcd(
+                leader_index, "Maintenance/MoveLeader", id=cluster.get_member_id(2 - bool(leader_index == 2))
+            )
+        cluster.commit_entries(2, 100)
+        cluster.pause_node(2)
+        expected_entries = replace_majority(cluster, copies, uses_bootstrap=uses_bootstrap)
+
+        cluster.resume_node(2)
+        wait_until(lambda: not cluster.is_node_running(2), "the node of the earlier history stops", 30)
+        cluster.commit_entries(0)
+        assert [cluster.read_entries(index)[: len(expected_entries)] for index in (0, 1)] == [
+            expected_entries
+        ] * 2
+
+
+@pytest.mark.parametrize("is_copy", [False, True])
+def test_disk_from_the_time_of_the_copies_joins_their_history_late(is_copy):
+    with LogCluster() as cluster:
+        cluster.commit_entries(0)
+        copies = create_cold_copies(cluster)
+        replace_majority(cluster, copies, uses_bootstrap=False)
+        if is_copy:
+            cluster.restore_disk(2, copies[2])
+        cluster.start_node(2)
+        cluster.assert_consistent()
+
+
+def test_copy_with_the_current_disk_version_does_not_vote():
+    """Node 2 lacks the last entries. So does the copy, which is from the last second of node 1."""
+    with LogCluster() as cluster:
+        cluster.kill_node(2)
+        cluster.commit_entries(0)
+        cluster.pause_node(1)
+        copy_path = cluster.copy_disk(1)
+        cluster.resume_node(1)
+        cluster.commit_entries(0)
+        for index in (1, 0):
+            cluster.kill_node(index)
+        shutil.copy(cluster.get_data_directory(1) / "etcd" / "membership", copy_path / "etcd")
+        cluster.restore_disk(1, copy_path)
+        for index in (1, 2):
+            cluster.start_node(index, wait=False)
+        wait_until(
+            lambda: "waiting_for_peers" in cluster.get_log_tail(1) or cluster.is_node_ready(1),
+            "node 1 has decided",
+        )
+        assert cluster.get_etcd_pid(1) is None
+        cluster.start_node(0, wait=False)
+        cluster.assert_consistent()
+
+
+def add_to_consistent_index(path, entry_count):
+    """The key is in the root page that the newer of bbolt's two meta pages names."""
+    data, key = bytearray(path.read_bytes()), b"consistent_index"
+    metas = [struct.unpack_from("<Q24xQ", data, start + 32) for start in (0, BBOLT_PAGE_BYTES)]
+    root_page, _ = max(metas, key=lambda meta: meta[1])
+    offset = data.index(key, root_page * BBOLT_PAGE_BYTES) + len(key)
+    data[offset : offset + 8] = (int.from_bytes(data[offset : offset + 8]) + entry_count).to_bytes(8)
+    path.write_bytes(data)
+
+
+def test_member_that_skips_entries_at_its_start_is_replaced():
+    with LogCluster() as cluster:
+        cluster.commit_entries(2)
+        member_id = cluster.get_member_id(2)
+        time.sleep(2)  # etcd commits its database once a second.
+        cluster.kill_node(2)
+        cluster.commit_entries(0, 100)
+        add_to_consistent_index(cluster.get_data_directory(2) / "etcd" / "member" / "snap" / "db", 50)
+        cluster.start_node(2)
+        assert cluster.get_member_id(2) != member_id
+        assert "etcd_member_corrupt" in cluster.get_log_path(2).read_text()
+        cluster.assert_consistent()
+
+
+def test_node_uses_no_member_of_another_cluster_at_the_address_of_a_peer():
+    """Both clusters have the same CA, as after `cluster init --replaces` in release 0.3.0."""
+    with LogCluster() as cluster:
+        cluster.commit_entries(0)
+        for index in (0, 1):
+            cluster.wipe_node(index)
+            config_path = cluster.directory / f"node-{index}" / "node.toml"
+            config_path.write_text(config_path.read_text().replace(cluster.configs[2].cluster_id, "other"))
+            write_bootstrap_marker(load_config(config_path))
+        start_nodes(cluster, (0, 1))
+        with pytest.raises((LogUnavailableError, LogTimeoutError)):
+            cluster.append_entry(2, "foreign", timeout_s=6)
+        assert cluster.read_entries(0) == []

@@ -1,0 +1,196 @@
+"""Moves and replacements never cost the cluster a member that it needs."""
+
+import asyncio
+import json
+import shutil
+import subprocess
+import sys
+import zlib
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from fedkin.cluster.etcd.member_state import write_bootstrap_marker
+from fedkin.cluster.etcd.version import find_etcd
+from fedkin.cluster.membership.replacement import EtcdMember, get_retired_url, plan_promotion
+from fedkin.cluster.network.tls import create_client_context
+from fedkin.cluster.provision import ClusterDirectory
+from fedkin.ledger.etcd.connection import EtcdConnection, EtcdError
+from fedkin.testing.node_process import wait_until
+from tests.cluster.log_cluster import LogCluster
+from tests.cluster.test_histories import start_nodes
+
+
+def move_nodes(cluster, indexes):
+    files = ClusterDirectory(cluster.directory)
+    for index in indexes:
+        files.move_node(index, cluster._reserve_member())
+    cluster.configs = files.load_configs()
+    cluster.endpoints = [config.get_endpoint(config.node_index) for config in cluster.configs]
+
+
+def write_abandoned_state(cluster, index):
+    """Write what release 0.3.0 has stored after two starts at a new address."""
+    path = cluster.get_data_directory(index) / "etcd" / "membership"
+    fields = json.loads(path.read_bytes().partition(b" ")[2])
+    fields = {name: value for name, value in fields.items() if name not in ("history", "may_resume_member")}
+    if index:
+        fields |= {"phase": "replace", "incarnation": 0}
+    body = json.dumps(fields | {"format_version": 2, "protocol_version": 3}).encode()
+    path.write_bytes(b"%08x %s" % (zlib.crc32(body), body))
+
+
+@pytest.mark.parametrize(("node_count", "moved_count"), [(3, 2), (3, 3), (5, 5)])
+def test_any_number_of_nodes_moves_at_once(node_count, moved_count):
+    with LogCluster(node_count) as cluster:
+        cluster.commit_entries(0)
+        member_ids = [cluster.get_member_id(index) for index in range(node_count)]
+        for index in range(node_count):
+            cluster.kill_node(index)
+        move_nodes(cluster, range(moved_count))
+        start_nodes(cluster, range(node_count))
+        cluster.commit_entries(0)
+        cluster.assert_consistent()
+        assert [cluster.get_member_id(index) for index in range(node_count)] == member_ids
+
+
+def test_node_moves_beside_a_lost_disk():
+    with LogCluster() as cluster:
+        cluster.commit_entries(0)
+        for index in range(3):
+            cluster.kill_node(index)
+        cluster.wipe_node(0)
+        move_nodes(cluster, [1])
+        start_nodes(cluster, range(3))
+        cluster.assert_consistent()
+
+
+def test_members_that_release_0_3_0_abandoned_without_a_quorum_are_resumed():
+    with LogCluster() as cluster:
+        cluster.commit_entries(0)
+        for index in range(3):
+            cluster.kill_node(index)
+            write_abandoned_state(cluster, index)
+        move_nodes(cluster, (1, 2))
+        start_nodes(cluster, range(3))
+        cluster.commit_entries(1)
+        cluster.assert_consistent()
+        assert all(cluster.get_incarnation(index) > 0 for index in range(3))
+
+
+@pytest.mark.parametrize(
+    ("has_old_disk", "is_successor_running"), [(True, True), (True, False), (False, True)]
+)
+def test_old_machine_of_a_moved_node_changes_nothing(has_old_disk, is_successor_running):
+    with LogCluster() as cluster:
+        cluster.commit_entries(0)
+        cluster.kill_node(2)
+        old_directory = cluster.directory / "old-machine"
+        shutil.copytree(cluster.directory / "node-2", old_directory, ignore=shutil.ignore_patterns("data"))
+        cluster.get_data_directory(2).rename(old_directory / ("data" if has_old_disk else "lost"))
+        move_nodes(cluster, [2])
+        cluster.start_node(2)
+        for index in (0, 1):
+            cluster.stop_node(index)
+            cluster.start_node(index)
+        expected = cluster.get_member_id(2), cluster.get_incarnation(2)
+        if not is_successor_running:
+            cluster.stop_node(2)
+
+        command = [
+            sys.executable,
+            str(Path(__file__).with_name("log_node.py")),
+            str(old_directory / "node.toml"),
+        ]
+        result = subprocess.run(command, capture_output=True, text=True, timeout=60)
+        assert "another machine has taken over node 2" in result.stderr
+        if not is_successor_running:
+            cluster.start_node(2)
+        assert (cluster.get_member_id(2), cluster.get_incarnation(2)) == expected
+        cluster.assert_consistent()
+
+
+def test_cluster_restarts_after_a_replacement_whose_learner_had_a_url_of_its_own():
+    """Only etcd 3.6 fails at the restart, so the test also checks the cause."""
+    with LogCluster() as cluster:
+        cluster.commit_entries(0)
+        cluster.wipe_node(1)
+        cluster.start_node(1)
+        (addition,) = (
+            line for line in cluster.get_log_path(1).read_text().splitlines() if "MemberAdd" in line
+        )
+        assert cluster.configs[1].get_etcd_peer_url(1) not in addition
+        cluster.commit_entries(1)
+        for index in range(3):
+            cluster.stop_node(index)
+        start_nodes(cluster, range(3))
+        cluster.assert_consistent()
+
+
+def test_disk_that_returns_after_a_start_on_an_empty_directory_gets_a_new_member(monkeypatch, tmp_path):
+    with LogCluster() as cluster:
+        cluster.commit_entries(0)
+        member_id = cluster.get_member_id(1)
+        cluster.stop_node(1)
+        volume = cluster.get_data_directory(1).rename(cluster.directory / "volume")
+        failing_etcd = tmp_path / "etcd"
+        failing_etcd.write_text(
+            f'#!/bin/sh\n[ "$1" = --version ] && exec {find_etcd().path} "$1"\nsleep 600\n'
+        )
+        failing_etcd.chmod(0o700)
+        with monkeypatch.context() as patch:
+            patch.setenv("FEDKIN_ETCD", str(failing_etcd))
+            cluster.start_node(1, wait=False)
+        wait_until(
+            lambda: len(cluster.call_etcd(0, "Cluster/MemberList").members) == 4, "the learner is added"
+        )
+        cluster.wipe_node(1)
+        volume.replace(cluster.get_data_directory(1))
+        cluster.start_node(1)
+        assert cluster.get_member_id(1) != member_id
+        cluster.assert_consistent()
+
+
+def test_running_member_that_release_0_3_0_left_retired_gets_its_url_back():
+    with LogCluster() as cluster:
+        member_id = cluster.get_member_id(1)
+        cluster.stop_node(1)
+        cluster.commit_entries(0)
+        cluster.call_etcd(0, "Cluster/MemberUpdate", id=member_id, peer_urls=[get_retired_url(member_id)])
+        peer_url = cluster.configs[0].get_etcd_peer_url(1)
+        cluster.call_etcd(0, "Cluster/MemberAdd", peer_urls=[peer_url], is_learner=True)
+        cluster.start_node(1)
+        cluster.assert_consistent()
+
+
+def test_late_removal_of_a_paused_node_names_the_member_that_its_successor_removes():
+    voters = [EtcdMember(index, f"node-{index}", f"url-{index}", False) for index in range(1, 6)]
+    voters[4] = EtcdMember(5, "node-5", "unix://retired-5:100", False)
+    late_step = plan_promotion([*voters, EtcdMember(6, "node-5", "url-5", True)], 6, 5)
+    voters[0] = EtcdMember(1, "node-1", "unix://retired-1:200", False)
+    assert plan_promotion([*voters, EtcdMember(7, "node-1", "url-1", True)], 7, 5) == late_step
+
+
+def test_etcd_of_a_replacement_cluster_rejects_the_certificates_of_the_replaced_one(tmp_path):
+    with closing(LogCluster(tls=True)) as old_cluster:
+        files = ClusterDirectory(tmp_path)
+        files.create(
+            [old_cluster._reserve_member() for _ in range(3)],
+            tls=True,
+            node_settings={"replaces_cluster": True},
+            authority=ClusterDirectory(old_cluster.directory).load_authority(),
+        )
+        files.renew_certificates()
+        for config in files.load_configs():
+            write_bootstrap_marker(config)
+
+        async def read_revision(config, member):
+            context = create_client_context(config, alpn_protocols=["h2"])
+            with closing(EtcdConnection(member.host, member.etcd_client_port, context)) as connection:
+                return await connection.get_committed_revision(10)
+
+        with LogCluster(directory=tmp_path, tls=True) as cluster:
+            assert asyncio.run(read_revision(cluster.configs[1], cluster.configs[0].member)) == 1
+            with pytest.raises(EtcdError):
+                asyncio.run(read_revision(old_cluster.configs[1], cluster.configs[0].member))

@@ -1,0 +1,116 @@
+"""A node whose ledger differs from the quorum's does not answer."""
+
+import contextlib
+import os
+import shutil
+import signal
+import sqlite3
+
+import psutil
+import pytest
+
+from fedkin.ledger.database import Database
+from fedkin.ledger.database.damage import DamagedDatabaseError, decode_row, encode_row
+from fedkin.ledger.database.tables import ClusterRow
+from fedkin.testing import LocalCluster
+from fedkin.testing.node_process import wait_until
+from tests.http.raw_client import create_parameters
+from tests.ledger.records import LedgerDriver
+from tests.ledger.test_replica import add_syncs, open_replica
+
+
+def sync_client(cluster, nonce):
+    return cluster.create_client("chain", f"store-{nonce}", timeout_s=60).sync(
+        create_parameters(nonce, size=4)
+    )
+
+
+def is_member_running(cluster, index):
+    """A starting node first runs `etcd --version`."""
+    with contextlib.suppress(psutil.Error):
+        return (pid := cluster.get_etcd_pid(index)) and len(psutil.Process(pid).cmdline()) > 2
+    return False
+
+
+def assert_rebuilt_after_exit(cluster, index):
+    wait_until(lambda: not cluster.is_node_running(index), "the node stops", 30)
+    assert "differs from a quorum's ledger" in cluster.get_log_tail(index)
+    cluster.start_node(index)
+    assert (cluster.get_data_directory(index) / "damaged" / "ledger.sqlite").exists()
+    cluster.kill_node(0)
+    assert sync_client(cluster, 100).version == 1
+
+
+async def test_checkpoint_with_rows_of_a_later_one_is_damaged(tmp_path):
+    """SQLite lays the frames before a damaged one over a database that has the later frames already."""
+    path, wal_path = tmp_path / "ledger", tmp_path / "ledger-wal"
+    replica = open_replica(path)
+    driver = LedgerDriver(3, replica.machine)
+    add_syncs(driver, range(1, 3))
+    await replica.write_checkpoint()
+    replica.database._writer.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    driver.report_clock(0, 1.0)
+    await replica.write_checkpoint()
+    early_frames = wal_path.read_bytes()
+    add_syncs(driver, range(3, 5))
+    await replica.write_checkpoint()
+    replica.database.close()
+    wal_path.write_bytes(early_frames)
+    with pytest.raises(DamagedDatabaseError), contextlib.closing(Database(path, 3)) as database:
+        database.load_state()
+
+
+def test_node_that_assigns_other_upload_ids_stops_and_is_rebuilt():
+    with LocalCluster(3) as cluster:
+        cluster.create_federation("chain", create_parameters(size=4))
+        sync_client(cluster, 1)
+        path = cluster.get_data_directory(2) / "ledger.sqlite"
+        with contextlib.closing(sqlite3.connect(path)) as connection, connection:
+            wait_until(lambda: connection.execute("SELECT 1 FROM uploads").fetchall(), "it is checkpointed")
+            cluster.stop_node(2)
+            row = decode_row(
+                "cluster", connection.execute("SELECT data FROM cluster").fetchone()[0], ClusterRow
+            )
+            row.cluster.last_upload_id += 1
+            connection.execute("UPDATE cluster SET data = ?", (encode_row(row),))
+        cluster.start_node(2, wait=False)
+        assert_rebuilt_after_exit(cluster, 2)
+
+
+def test_ledger_of_another_cluster_is_never_served():
+    with LocalCluster(3) as other_cluster, LocalCluster(3) as cluster:
+        for each in (other_cluster, cluster):
+            each.create_federation("chain", create_parameters(size=4))
+        for nonce in range(30):
+            sync_client(other_cluster, nonce)
+        other_cluster.stop_node(2)
+        cluster.wipe_node(2)
+        for path in other_cluster.get_data_directory(2).glob("ledger.sqlite*"):
+            shutil.copy(path, cluster.get_data_directory(2))
+        cluster.start_node(2, wait=False)
+        wait_until(lambda: not cluster.is_node_running(2), "the node stops", 30)
+        assert cluster.get_log_path(2).read_text().count("node_serving") == 1
+        assert_rebuilt_after_exit(cluster, 2)
+
+
+def test_copies_are_suspended_although_a_node_with_an_empty_disk_serves_first():
+    with LocalCluster(3) as cluster:
+        cluster.create_federation("chain", create_parameters(size=4))
+        for index in range(3):
+            cluster.stop_node(index)
+        for index in (0, 1):
+            copy_path = shutil.copytree(
+                cluster.get_data_directory(index), cluster.directory / f"copy-{index}"
+            )
+            cluster.wipe_node(index)
+            copy_path.replace(cluster.get_data_directory(index))
+        cluster.wipe_node(2)
+        for index in range(3):
+            cluster.start_node(index, wait=False)
+        wait_until(lambda: is_member_running(cluster, 1), "node 1 starts etcd", 120)
+        os.kill(cluster.get_node_pid(1), signal.SIGSTOP)
+        with contextlib.suppress(TimeoutError):
+            wait_until(lambda: cluster.is_node_ready(2), "node 2 serves", 20)
+        os.kill(cluster.get_node_pid(1), signal.SIGCONT)
+        cluster.wait_until_ready()
+        assert cluster.admin.get_phase("chain").phase == "suspended"
