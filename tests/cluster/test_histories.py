@@ -57,7 +57,7 @@ def test_later_disk_is_refused_unchanged_by_a_new_history(uses_bootstrap):
         expected_entries = replace_majority(cluster, copies, uses_bootstrap=uses_bootstrap)
 
         cluster.start_node(2, wait=False)
-        with pytest.raises(NodeStartError, match="(?s)exited.*belongs to an earlier history"):
+        with pytest.raises(NodeStartError, match=r"(?s)exited.*belongs to an earlier history"):
             cluster.wait_until_ready([2], timeout_s=30)
         assert read_files(cluster.get_data_directory(2)) == expected_files
         cluster.wipe_node(2)

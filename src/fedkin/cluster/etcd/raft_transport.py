@@ -6,7 +6,6 @@ etcd's API can move leadership only through the leader, and change an address on
 import asyncio
 import contextlib
 import email
-import ssl
 from collections.abc import AsyncIterator, Mapping
 from email.message import Message
 
@@ -29,21 +28,43 @@ class _ListedMember(msgspec.Struct):
     name: str = ""
 
 
+class _Connection:
+    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        self.reader = reader
+        self._writer = writer
+
+    async def send_request(self, request: str, headers: Mapping[str, str], body: bytes = b"") -> Message:
+        """Return the response's headers. Its body follows in `reader`: HTTP/1.0 has no chunks."""
+        lines = [f"{request} HTTP/1.0", f"Content-Length: {len(body)}", *map(": ".join, headers.items())]
+        self._writer.write("\r\n".join([*lines, "", ""]).encode() + body)
+        try:
+            async with asyncio.timeout(_SILENCE_TIMEOUT_S):
+                status_line, _, head = (await self.reader.readuntil(b"\r\n\r\n")).partition(b"\r\n")
+        except (EOFError, asyncio.LimitOverrunError) as error:
+            raise ConnectionError(f"{request} got no response") from error
+        if b" 20" not in status_line:
+            raise ConnectionRefusedError(f"{request} got {status_line.decode(errors='replace')!r}")
+        return email.message_from_bytes(head)
+
+    async def post_message(self, message: bytes, cluster_id: str, version: str) -> None:
+        headers = {"X-Etcd-Cluster-ID": cluster_id, "X-Server-Version": version, "Connection": "keep-alive"}
+        await self.send_request("POST /raft", headers, message)
+
+
 class RaftTransport:
     def __init__(self, config: NodeConfig) -> None:
         self._config = config
-        self._ssl_context: ssl.SSLContext | None = create_client_context(config, alpn_protocols=["http/1.1"])
+        self._ssl_context = create_client_context(config, alpn_protocols=["http/1.1"])
 
     async def post_message(self, node_index: int, message: bytes, cluster_id: str, version: str) -> None:
         """Raises `OSError`."""
-        headers = {"X-Etcd-Cluster-ID": cluster_id, "X-Server-Version": version}
-        async with self._open_response(node_index, "POST /raft", headers, message):
-            pass
+        async with self._open_connection(node_index) as connection:
+            await connection.post_message(message, cluster_id, version)
 
     async def relay_messages(self, version: EtcdVersion) -> None:
         """Carry messages from the members that have moved to the local one, which has moved too.
 
-        Two members can talk if one knows the other's address. This runs until cancelled.
+        Two members can talk if one knows the other's address. This returns once the local one knows all.
         """
         async with asyncio.TaskGroup() as tasks:
             for node_index in set(range(self._config.node_count)) - {self._config.node_index}:
@@ -52,54 +73,41 @@ class RaftTransport:
     async def _relay_repeatedly(self, sender_index: int, version: str) -> None:
         while True:
             with contextlib.suppress(OSError, EOFError, msgspec.DecodeError):
-                await self._relay_stream(sender_index, version)
+                return await self._relay_stream(sender_index, version)
             await asyncio.sleep(_RETRY_INTERVAL_S)
 
     async def _relay_stream(self, sender_index: int, version: str) -> None:
+        """Return if the local member knows the sender's address. Otherwise relay until an error is raised."""
         local_index = self._config.node_index
-        async with self._open_response(local_index, "GET /members", {}) as (response_headers, reader):
-            cluster_id = response_headers["X-Etcd-Cluster-ID"]
-            listed = msgspec.json.decode(await reader.read(), type=list[_ListedMember])
+        async with self._open_connection(local_index) as connection:
+            cluster_id = (await connection.send_request("GET /members", {}))["X-Etcd-Cluster-ID"]
+            listed = msgspec.json.decode(await connection.reader.read(), type=list[_ListedMember])
         members = {each.name: each for each in listed if each.peer_urls[0].startswith("http")}
         local, sender = (members.get(get_member_name(index)) for index in (local_index, sender_index))
-        if not (local and sender) or self._config.get_etcd_peer_url(sender_index) in sender.peer_urls:
+        if not (local and sender):
+            raise ConnectionError("the local member has not loaded both members")
+        if self._config.get_etcd_peer_url(sender_index) in sender.peer_urls:
             return
         headers = {
             "X-Etcd-Cluster-ID": cluster_id,
             "X-Server-Version": version,
             "X-Raft-To": f"{sender.id:x}",
         }
-        request = f"GET /raft/stream/message/{local.id:x}"
-        async with self._open_response(sender_index, request, headers) as (_, reader):
+        async with self._open_connection(sender_index) as source, self._open_connection(local_index) as sink:
+            await source.send_request(f"GET /raft/stream/message/{local.id:x}", headers)
             while True:
                 async with asyncio.timeout(_SILENCE_TIMEOUT_S):
-                    message = await reader.readexactly(int.from_bytes(await reader.readexactly(8)))
+                    size_bytes = int.from_bytes(await source.reader.readexactly(8))
+                    message = await source.reader.readexactly(size_bytes)
                 if RaftMessage.FromString(message).receiver == local.id:  # A stream's heartbeat has none.
-                    await self.post_message(local_index, message, cluster_id, version)
+                    await sink.post_message(message, cluster_id, version)
 
     @contextlib.asynccontextmanager
-    async def _open_response(
-        self, node_index: int, request: str, headers: Mapping[str, str], body: bytes = b""
-    ) -> AsyncIterator[tuple[Message, asyncio.StreamReader]]:
-        """Yield the headers and the body, which HTTP/1.0 sends without chunks. Raises `OSError`."""
+    async def _open_connection(self, node_index: int) -> AsyncIterator[_Connection]:
         member = self._config.members[node_index]
-        headers = {
-            **headers,
-            "Host": member.get_address(member.etcd_peer_port),
-            "Content-Length": str(len(body)),
-        }
-        lines = [f"{request} HTTP/1.0", *(f"{name}: {value}" for name, value in headers.items()), "", ""]
-        with contextlib.ExitStack() as resources:
-            async with asyncio.timeout(_SILENCE_TIMEOUT_S):
-                reader, writer = await asyncio.open_connection(
-                    member.host, member.etcd_peer_port, ssl=self._ssl_context
-                )
-                resources.callback(writer.close)
-                writer.write("\r\n".join(lines).encode() + body)
-                try:
-                    status_line, _, head = (await reader.readuntil(b"\r\n\r\n")).partition(b"\r\n")
-                except (EOFError, asyncio.LimitOverrunError) as error:
-                    raise ConnectionError(f"{request} got no response") from error
-            if b" 20" not in status_line:
-                raise ConnectionRefusedError(f"{request} got {status_line.decode(errors='replace')!r}")
-            yield email.message_from_bytes(head), reader
+        async with asyncio.timeout(_SILENCE_TIMEOUT_S):
+            reader, writer = await asyncio.open_connection(
+                member.host, member.etcd_peer_port, ssl=self._ssl_context
+            )
+        with contextlib.closing(writer):
+            yield _Connection(reader, writer)

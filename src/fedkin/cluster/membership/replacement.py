@@ -240,7 +240,7 @@ class MemberReplacement:
             and not member.is_learner
             and get_address(member.peer_url) != address == get_address(last_peer_url)
         )
-        indexes = filter(self._peers.is_alive, range(self._config.node_count))
+        indexes = range(self._config.node_count)
         process_ids = await asyncio.gather(
             *(self._get_process_id(index, self._config.node_index) for index in indexes)
         )
@@ -264,7 +264,7 @@ class MemberReplacement:
     ) -> tuple[str, Sequence[bytes]]:
         if (index := request.node_index) == self._config.node_index:
             return self._process_id, ()
-        return (self._peers.is_alive(index) and await self._get_process_id(index, index)) or "", ()
+        return await self._get_process_id(index, index) or "", ()
 
     async def _get_raft_index(self) -> int:
         return int((await self._remote.call("Maintenance/Status", self._timeouts.response_s)).raft_index)

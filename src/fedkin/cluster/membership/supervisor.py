@@ -164,7 +164,9 @@ class EtcdSupervisor:
         peer_url = peer_urls[get_member_name(config.node_index)][0]
         try:
             return_code: int | None = await _wait_for_first(
-                process.wait(), self._operate_member(program, peer_url, generation)
+                process.wait(),
+                self._relay_messages(program),
+                self._operate_member(program, peer_url, generation),
             )
             return return_code
         finally:
@@ -179,10 +181,9 @@ class EtcdSupervisor:
             self._state.phase, self._state.etcd_peer_url = "member", peer_url
             self._state.incarnation = self._state.incarnation or generation
             await self._witness.record_start(generation)
-        if get_address(self._state.etcd_peer_url) != get_address(self._peer_url):
-            relay = RaftTransport(self._config).relay_messages(program.version)
-            if not await _wait_for_first(self._move_member(), relay):
-                return await self._abandon_member("the cluster has removed the member")
+        # A moved member gets no Raft snapshot before this update, and its client port may stay closed.
+        if self._has_moved() and not await self._update_peer_url():
+            return await self._abandon_member("the cluster has removed the member")
         status = await self._wait_for_status()
         for connection in self.connections:
             connection.cluster_id = status.header.cluster_id
@@ -210,9 +211,16 @@ class EtcdSupervisor:
         await _wait_for_first(self._maintenance.run(), self._witness.announce_versions())
         raise AssertionError("maintenance and announcements run until cancelled")
 
-    async def _move_member(self) -> bool:
-        """The URL comes first: a member that needs a Raft snapshot gets none at its old address."""
-        return await self._update_peer_url() and bool(await self._wait_for_status())
+    def _has_moved(self) -> bool:
+        return self._state.phase != "replace" and get_address(self._state.etcd_peer_url) != get_address(
+            self._peer_url
+        )
+
+    async def _relay_messages(self, program: EtcdProgram) -> None:
+        """Runs until cancelled."""
+        if self._has_moved():
+            await RaftTransport(self._config).relay_messages(program.version)
+        await asyncio.Future()
 
     async def _update_peer_url(self) -> bool:
         """`etcd_peer_url` is empty while it is unknown which URL the member has."""
