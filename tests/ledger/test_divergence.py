@@ -13,6 +13,7 @@ from fedkin.ledger.database import Database
 from fedkin.ledger.database.damage import DamagedDatabaseError, decode_row, encode_row
 from fedkin.ledger.database.tables import ClusterRow
 from fedkin.testing import LocalCluster
+from fedkin.testing.local_cluster import NodeStartError
 from fedkin.testing.node_process import wait_until
 from tests.http.raw_client import create_parameters
 from tests.ledger.records import LedgerDriver
@@ -114,3 +115,18 @@ def test_copies_are_suspended_although_a_node_with_an_empty_disk_serves_first():
         os.kill(cluster.get_node_pid(1), signal.SIGCONT)
         cluster.wait_until_ready()
         assert cluster.admin.get_phase("chain").phase == "suspended"
+
+
+def test_one_node_refuses_a_log_that_ends_before_its_ledger():
+    with LocalCluster(1) as cluster:
+        cluster.create_federation("chain", create_parameters(size=4))
+        sync_client(cluster, 1)
+        data_path = cluster.get_data_directory(0)
+        with contextlib.closing(sqlite3.connect(data_path / "ledger.sqlite")) as connection:
+            wait_until(lambda: connection.execute("SELECT 1 FROM uploads").fetchall(), "it is checkpointed")
+        cluster.kill_node(0)
+        with contextlib.closing(sqlite3.connect(data_path / "etcd" / "log.sqlite")) as connection, connection:
+            connection.execute("DELETE FROM entries WHERE position > 1")
+        cluster.start_node(0, wait=False)
+        with pytest.raises(NodeStartError, match="before the ledger's position"):
+            cluster.wait_until_ready(timeout_s=60)

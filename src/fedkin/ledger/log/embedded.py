@@ -62,6 +62,11 @@ class EmbeddedLog:
             raise LogTimeoutError(f"the append failed: {error}") from error
 
     async def subscribe(self, after_position: int) -> AsyncGenerator[tuple[int, bytes], None]:
+        if after_position > self._last_position:
+            raise ConfigurationError(
+                f"the log ends at position {self._last_position}, before the ledger's position "
+                f"{after_position}. etcd/log.sqlite is damaged, and one node has no peer: restore a backup"
+            )
         while True:
             while self._last_position <= after_position:
                 await self._appended.wait()
