@@ -63,6 +63,23 @@ def test_client_list_as_people_save_it(tmp_path, content):
     assert read_client_ids(tmp_path / "list") == IDS
 
 
+@pytest.mark.parametrize(
+    ("content", "options", "expected_ids"),
+    [
+        ("aspen\nshop\ntotal\n", {"has_header": False}, ["aspen", "shop", "total"]),
+        ("shop\naspen\nreno\n", {"column": "shop"}, ["aspen", "reno"]),
+        ("ID,Store\n101,Aspen\n102,Aspen\n", {"column": "ID"}, ["101", "102"]),
+        ("Store,Till\n101,1\n101,2\n102,1\n", {"column": "Store"}, ["101", "102"]),
+        ("Stores of 2026\n\nStore,City\n101,Aspen\n102,Reno\n", {}, ["101", "102"]),
+        ("Store,Store ID,2025\nAspen,101,4\nAspen,102,5\n", {}, ["101", "102"]),
+        ("store\n101\n102\n", {}, ["101", "102"]),
+    ],
+)
+def test_client_list_whose_header_is_certain_or_named(tmp_path, content, options, expected_ids):
+    (tmp_path / "list").write_text(content)
+    assert read_client_ids(tmp_path / "list", **options) == expected_ids
+
+
 def test_client_list_in_a_workbook(tmp_path):
     with xlsxwriter.Workbook(tmp_path / "list.xlsx") as workbook:
         workbook.add_worksheet().write_column(2, 1, ["Branch", *IDS, 41])
@@ -78,6 +95,17 @@ def test_client_list_in_a_workbook(tmp_path):
         (b"s1\nS1\n", "letter case"),
         (b"Branch\n17\n18\n", "may be a header"),
         (b"Branch,City\n17,Bern\n", "no header names the column client_id"),
+        (b"Branch,City,State\n1,Aspen,CO\n2,Boise,ID\n3,Reno,NV\n", "'ID' in row 3 may be"),
+        (b"1,Boise,ID\n2,Malibu,CA\n3,Reno,NV\n", "'ID' in row 1 may be"),
+        (b"B1,Boise,ID\nB2,Malibu,CA\nB3,Reno,NV\n", "'ID' in row 1 may be"),
+        (b"Branch;Format\nA;Store\nB;Kiosk\n", "'Store' in row 2 may be"),
+        (b"aspen\nmalibu\nshop\nreno\n", "'shop' in row 3 may be"),
+        (b"shop\naspen\nreno\n", "'shop' in row 1 may be"),
+        (b"s1\ns2\nclient_id\ns3\n", "'client_id' in row 3 may be"),
+        (b"ID,Store\n101,Aspen\n102,Reno\n", "--column 'Store' or --column 'ID'"),
+        (b"Code,Store\n1,Springfield\n2,Springfield\n", "rows 2 and 3 both have"),
+        (b"Store ID,Tills\n101,4\n102,6\nTotal,10\n", "row 4: 'Total' may be a total"),
+        (b"101\n102\nTotal\n", "row 3: 'Total' may be a total"),
     ],
 )
 def test_bad_client_list_names_the_cause(tmp_path, content, message):

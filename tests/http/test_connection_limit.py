@@ -6,7 +6,9 @@ import os
 import resource
 import socket
 import sys
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import psutil
 import pytest
@@ -91,3 +93,34 @@ def test_connection_waits_for_a_descriptor_and_the_node_does_not_spin():
             assert process.cpu_times().system - start_cpu_s < 0.4
             process.rlimit(resource.RLIMIT_NOFILE, limits)
             assert read_response(connection).status == 200
+
+
+@pytest.mark.parametrize("path", ["/metrics", "/healthz", "/v1/federations/chain/clients/store/model"])
+def test_connections_that_pipeline_requests_without_a_valid_token_are_displaced(path):
+    command = ["prlimit", f"--nofile={OPEN_FILE_LIMIT}", sys.executable, "-m", "fedkin"]
+    with LocalCluster(1, node_command=command) as node, contextlib.ExitStack() as stack:
+        node.create_federation("chain", create_parameters())
+        client, stranger = RawClient.enroll(node, "chain"), RawClient(node, "wrong")
+        node.admin.close()
+        head, stop_event = stranger.create_head("GET", path, {}), threading.Event()
+
+        def pipeline_requests(connection):
+            with contextlib.suppress(OSError):
+                connection.sendall(4 * head)
+                while not stop_event.is_set() and (data := connection.recv(2**20)):
+                    connection.sendall(data.count(b"HTTP/1.1 ") * head)
+
+        connections = [stack.enter_context(stranger.connect()) for _ in range(OPEN_FILE_LIMIT // 2)]
+        for connection in connections:
+            connection.sendall(head)
+            read_response(connection)
+        executor = stack.enter_context(ThreadPoolExecutor(len(connections)))
+        stack.callback(stop_event.set)
+        executor.map(pipeline_requests, connections)
+        time.sleep(1)
+
+        def is_upload_acknowledged():
+            with contextlib.suppress(OSError):
+                return client.send("PUT", "/uploads/1", BODY).status == 200
+
+        wait_until(is_upload_acknowledged, "a client's connection displaces another", 20)

@@ -31,9 +31,11 @@ from fedkin.server.http.io_thread import Connection, IoThread
 from fedkin.server.http.monitoring_routes import MonitoringRoutes
 from fedkin.server.http.routing import Access, MethodNotAllowedError, Router
 from fedkin.server.http.steering import MIN_EXCESS_DELAY_S, RedirectedError, choose_redirect_target
+from fedkin.server.http.tokenless import TokenlessRequests
 from fedkin.server.http.transfer_routes import TransferRoutes
 from fedkin.server.monitoring import metrics
 from fedkin.server.node import Node
+from fedkin.server.runtime.tracebacks import drop_traceback
 from fedkin.server.state.authentication import authenticate, is_admin_token
 from fedkin.server.timeouts import DRAIN_BODY_TIMEOUT_S, REFUSAL_TIMEOUT_S
 
@@ -51,6 +53,8 @@ class Application:
         self.threads = [
             IoThread(connection_count // thread_count, self._start_request) for _ in range(thread_count)
         ]
+        max_tokenless_count = max(1, connection_count // thread_count // 8)
+        self._tokenless = {thread: TokenlessRequests(max_tokenless_count) for thread in self.threads}
         self.admission = Admission(config.max_admitted_bytes, config.client_rate_per_s, connection_count // 2)
         if config.tls:
             self.admission.set_shedding = self._set_shedding
@@ -87,24 +91,33 @@ class Application:
 
     async def _serve_request(self, connection: Connection, head: bytes) -> None:
         request = Request(connection, self.admission, self._config.client_timeout_s)
+        tokenless = self._tokenless[connection.thread]
+        tokenless.add_request(request)
         try:
-            await request.send_response(await self._dispatch(request, head), self._is_stopping)
+            response = await self._dispatch(request, head, tokenless)
+            await request.send_response(response, self._is_stopping or tokenless.is_excess(request))
         finally:
+            tokenless.remove_request(request)
             request.release()
             if not connection.is_answered:  # Otherwise it would wait for a command forever.
                 connection.send_response(b"", b"", b"", is_last=True, is_protected=False)
 
-    async def _dispatch(self, request: Request, head: bytes) -> Response:
+    async def _dispatch(self, request: Request, head: bytes, tokenless: TokenlessRequests) -> Response:
         operation = "unrouted"
         try:
             request.parse_head(head)
             route, handler = self._router.resolve(request)
             operation = handler.__name__
-            if route.access != "public":
-                await self._authorize(request, route.access)
-            response = await handler(request)
+            if route.access == "public":
+                async with tokenless.allow_displacement(request):
+                    response = await handler(request)
+            else:
+                async with tokenless.allow_displacement(request):
+                    await self._authorize(request, route.access)
+                tokenless.remove_request(request)
+                response = await handler(request)
         except FedkinError as error:
-            return self._report_error(request, operation, error)
+            return self._report_error(request, operation, drop_traceback(error))
         except Exception:
             _logger.exception("request_crashed", operation=operation)
             # A write may have failed after its commit, so the client must retry and not drop it.

@@ -1,5 +1,8 @@
 """The routes that need no token: health checks, metrics and the API description."""
 
+import asyncio
+import math
+import time
 from collections.abc import Callable
 
 import prometheus_client
@@ -20,7 +23,9 @@ class MonitoringRoutes:
         self._node = node
         self._admission = admission
         self._get_router = get_router
-        self._openapi_body = b""
+        self._openapi_body = self._metrics_body = b""
+        self._metrics_lock = asyncio.Lock()
+        self._metrics_started_at = -math.inf
 
     @route("GET", "/healthz", "public", TEXT_TYPE)
     async def check_health(self, request: Request) -> Response:
@@ -49,11 +54,12 @@ class MonitoringRoutes:
     @route("GET", "/metrics", "public", TEXT_TYPE)
     async def get_metrics(self, request: Request) -> Response:
         """Get the node's metrics in the Prometheus text format. They name no client."""
-        metrics.ADMITTED_BYTES.set(self._admission.admitted_bytes)
-        metrics.ADMITTED_REQUESTS.set(self._admission.request_count)
-        await metrics.update_node_metrics(self._node)
-        update_transfer_metrics(self._node.context.state)
-        return Response(prometheus_client.generate_latest(), "text/plain; version=0.0.4; charset=utf-8")
+        requested_at = time.monotonic()
+        async with self._metrics_lock:  # The scrapes that wait for it share one collection.
+            if self._metrics_started_at < requested_at:
+                started_at = time.monotonic()
+                self._metrics_body, self._metrics_started_at = await self._collect_metrics(), started_at
+        return Response(self._metrics_body, "text/plain; version=0.0.4; charset=utf-8")
 
     @route("GET", "/openapi.json", "public", JSON_TYPE)
     async def get_openapi_document(self, request: Request) -> Response:
@@ -61,3 +67,10 @@ class MonitoringRoutes:
         if not self._openapi_body:
             self._openapi_body = create_json_response(create_openapi_document(self._get_router())).body
         return Response(self._openapi_body)
+
+    async def _collect_metrics(self) -> bytes:
+        metrics.ADMITTED_BYTES.set(self._admission.admitted_bytes)
+        metrics.ADMITTED_REQUESTS.set(self._admission.request_count)
+        await metrics.update_node_metrics(self._node)
+        update_transfer_metrics(self._node.context.state)
+        return prometheus_client.generate_latest()

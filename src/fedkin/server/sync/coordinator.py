@@ -14,9 +14,10 @@ from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S
 from fedkin.ledger.log.appender import COMMIT_TIMEOUT_S
 from fedkin.ledger.outcomes import Outcome
 from fedkin.ledger.records import create_attempt_id
-from fedkin.protocol.errors import OutcomeUnknownError, UnavailableError, UploadRefusedError
+from fedkin.protocol.errors import FedkinError, OutcomeUnknownError, UnavailableError, UploadRefusedError
 from fedkin.protocol.schema import Bytes
 from fedkin.server.holder.frames import MAX_ROUND_ROWS, UPLOAD_DTYPE
+from fedkin.server.runtime.tracebacks import drop_traceback
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRuntime
 from fedkin.server.sync.assembly import ModelBytes
@@ -232,5 +233,7 @@ def _take_rows(queue: deque[RowT], count: int) -> list[RowT]:
 
 
 def _set_result(future: asyncio.Future[Any], result: object) -> None:
+    if isinstance(result, FedkinError):
+        drop_traceback(result)
     if result is not None and not future.done():
         future.set_exception(result) if isinstance(result, Exception) else future.set_result(result)
