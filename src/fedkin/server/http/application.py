@@ -5,6 +5,7 @@ import hmac
 import math
 import random
 import time
+from collections import defaultdict
 
 import structlog
 
@@ -53,8 +54,9 @@ class Application:
         self.threads = [
             IoThread(connection_count // thread_count, self._start_request) for _ in range(thread_count)
         ]
-        max_tokenless_count = max(1, connection_count // thread_count // 8)
-        self._tokenless = {thread: TokenlessRequests(max_tokenless_count) for thread in self.threads}
+        self._tokenless: dict[IoThread, TokenlessRequests] = defaultdict(
+            lambda: TokenlessRequests(max(1, connection_count // thread_count // 8))
+        )
         self.admission = Admission(config.max_admitted_bytes, config.client_rate_per_s, connection_count // 2)
         if config.tls:
             self.admission.set_shedding = self._set_shedding
@@ -94,7 +96,7 @@ class Application:
         tokenless = self._tokenless[connection.thread]
         tokenless.add_request(request)
         try:
-            response = await self._dispatch(request, head, tokenless)
+            response = await self._dispatch(request, head)
             await request.send_response(response, self._is_stopping or tokenless.is_excess(request))
         finally:
             tokenless.remove_request(request)
@@ -102,8 +104,8 @@ class Application:
             if not connection.is_answered:  # Otherwise it would wait for a command forever.
                 connection.send_response(b"", b"", b"", is_last=True, is_protected=False)
 
-    async def _dispatch(self, request: Request, head: bytes, tokenless: TokenlessRequests) -> Response:
-        operation = "unrouted"
+    async def _dispatch(self, request: Request, head: bytes) -> Response:
+        operation, tokenless = "unrouted", self._tokenless[request.io_thread]
         try:
             request.parse_head(head)
             route, handler = self._router.resolve(request)

@@ -25,7 +25,7 @@ from fedkin.protocol.names import MAX_SEQUENCE, validate_name
 from fedkin.protocol.schema import Buffer
 from fedkin.server.http.admission import Admission, Reservation
 from fedkin.server.http.io_kernel import BUFFER_BYTES
-from fedkin.server.http.io_thread import Connection
+from fedkin.server.http.io_thread import Connection, IoThread
 from fedkin.server.state.authentication import Caller
 
 MAX_HEAD_LINES = 200
@@ -112,6 +112,10 @@ class Request:
         """Repeated fields form one list (RFC 9110, 5.3), so that none hides another."""
         name, value = raw_name.decode().lower(), raw_value.strip().decode("latin-1")
         self.headers[name] = f"{self.headers[name]}, {value}" if name in self.headers else value
+
+    @property
+    def io_thread(self) -> IoThread:
+        return self._connection.thread
 
     @property
     def token(self) -> str:
