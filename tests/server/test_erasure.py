@@ -77,7 +77,9 @@ def find_files(cluster, patterns):
 
 @pytest.mark.parametrize("node_count", [1, 3])
 def test_deleted_federation_and_erased_client_leave_all_files(node_count):
-    with LocalCluster(node_count, node_command=NODE_COMMAND) as cluster:
+    with LocalCluster(
+        node_count, node_command=NODE_COMMAND, node_settings={"max_stale_read_s": 5}
+    ) as cluster:
         admin, initial = cluster.admin, create_parameters(100, 101)
         cluster.create_federation("deleted", initial)
         cluster.create_federation("chain", {"weight": np.zeros(SIZE, np.float32)})

@@ -46,7 +46,8 @@ def sync_until_deletion(client):
 
 @pytest.mark.parametrize("has_other_federation", [True, False])
 def test_deletion_under_load_frees_disks_and_caches_and_reserves_the_name(has_other_federation):
-    with LocalCluster(3 if has_other_federation else 1) as cluster, ThreadPoolExecutor() as executor:
+    node_count, settings = 3 if has_other_federation else 1, {"max_stale_read_s": 5}
+    with LocalCluster(node_count, node_settings=settings) as cluster, ThreadPoolExecutor() as executor:
         admin = cluster.admin
         cluster.create_federation("old", create_parameters(size=SIZE))
         if has_other_federation:

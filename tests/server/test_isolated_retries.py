@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import time
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -78,10 +77,8 @@ def test_deletion_after_authentication_invalidates_only_a_client_token(generatio
 async def test_node_with_a_quorum_refuses_a_read_instead_of_answering_it_with_an_older_model(monkeypatch):
     client = SimpleNamespace(version=3, has_erased_input=False)
     monkeypatch.setattr("fedkin.server.operations.models.get_client", lambda context, caller: (None, client))
-    ledger = SimpleNamespace(wait_until_current=AsyncMock(), confirmed_at=time.monotonic())
-    context = SimpleNamespace(
-        ledger=ledger, peers=Mock(), has_peer_quorum=True, config=SimpleNamespace(max_stale_read_s=60)
-    )
+    ledger = SimpleNamespace(wait_until_current=AsyncMock())
+    context = SimpleNamespace(ledger=ledger, peers=Mock(), has_peer_quorum=True, can_read_stale=True)
     models = ModelReader(context, None)
     models.read_current_model = AsyncMock(side_effect=UnavailableError("the inputs were not loaded"))
     models._recompute_model = AsyncMock(return_value=(None, b""))

@@ -140,8 +140,9 @@ def rotate_client(
 def revoke_clients(admin: AdminClient, federation: str, client_ids: tuple[str, ...]) -> None:
     """Invalidate tokens on every node, and stop blending the clients' uploads into new models."""
     for client_id in client_ids:
-        admin.revoke_client(federation, client_id)
+        admin.revoke_client(federation, client_id, should_wait=False)
         click.echo(f"Revoked {client_id}")
+    admin.wait_for_stale_reads()
 
 
 @command.command("erase")

@@ -134,8 +134,7 @@ class SnapshotExchange:
 
         async def install_page(path: Path) -> None:
             nonlocal remaining_gap
-            import_page = self._replica.database.import_history
-            remaining_gap = await asyncio.to_thread(import_page, path, is_partial=True)
+            remaining_gap = await self._replica.import_history_page(path, is_partial=True)
 
         for sender in senders:
             remaining_gap = gap

@@ -50,7 +50,7 @@ class Ledger:
         """Whether a peer has another state, and no quorum has confirmed this one since."""
         self.recent_digests = RecentDigests()
         self.confirmed_at = -math.inf
-        """The monotonic time at which the last successful commit began. The state is at least that new."""
+        """The monotonic time at which the last committed report began. The state is at least that new."""
         self.applied_at = -math.inf
         """The monotonic time of the last entry. With a quorum, there is one about every second."""
         self._replica = replica
@@ -71,10 +71,7 @@ class Ledger:
 
     async def commit_all(self, records: Sequence[Record]) -> list[Outcome]:
         """Commit `records` in one entry. Raises `UnavailableError` or `OutcomeUnknownError`."""
-        started_at = time.monotonic()
-        outcomes = await self.appender.commit(records)
-        self.confirmed_at = max(self.confirmed_at, started_at)
-        return outcomes
+        return await self.appender.commit(records)
 
     async def wait_until_current(self, timeout_s: float = READ_TIMEOUT_S) -> None:
         """Return once every record committed before this call is applied. Raises `UnavailableError`."""

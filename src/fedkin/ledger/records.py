@@ -45,6 +45,14 @@ class Blend(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Only release 0.2.0 set it."""
 
 
+class BlendBasis(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What the choice of a blend's neighbors assumed. The coordinator's replica may have been behind."""
+
+    settings_generation: int
+    neighbor_indexes: list[int]
+    neighbor_sequences: list[int]
+
+
 class UploadRecord(_Record, frozen=True):
     """An upload whose fragments are synced, with the model of the same sync if there is one."""
 
@@ -64,6 +72,7 @@ class UploadRecord(_Record, frozen=True):
     """This and `data_fragment_count` describe a `Placement` of an earlier release, and are 0 in the grid."""
     parity_count: int = 0
     """The symbols that each holder has synced beyond its slice. See `Grid`."""
+    basis: BlendBasis | None = None
 
 
 class ModelRecord(_Record, frozen=True):
@@ -75,6 +84,7 @@ class ModelRecord(_Record, frozen=True):
     expected_upload_id: int
     profile: bytes
     blend: Blend
+    basis: BlendBasis | None = None
 
 
 class InitialChunkRecord(_Record, frozen=True):
@@ -152,6 +162,14 @@ class ErasureRecord(_Record, frozen=True):
     time_ms: int = 0
     is_repeated: bool = False
     """Whether a restore repeats the erasure, which then keeps `time_ms`."""
+    history: HistoryKey | None = None
+
+
+class ErasedInputsRecord(_Record, frozen=True):
+    """The current models with one of these inputs must be rebuilt, because its bytes are erased."""
+
+    federation: str
+    upload_ids: list[int]
     history: HistoryKey | None = None
 
 
@@ -245,6 +263,7 @@ class ProgressRecord(_Record, frozen=True):
     clock_s: float
     applied_position: int
     last_upload_id: int
+    max_stale_read_s: float = 0.0
 
 
 Record: TypeAlias = (
@@ -258,6 +277,7 @@ Record: TypeAlias = (
     | IncarnationRecord
     | ProgressRecord
     | ErasureRecord
+    | ErasedInputsRecord
     | PhaseRecord
     | ImportUploadsRecord
     | ImportRowsRecord

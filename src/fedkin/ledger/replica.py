@@ -9,6 +9,7 @@ import structlog
 
 from fedkin.ledger.database import Database, create_checkpoint
 from fedkin.ledger.database.damage import DamagedDatabaseError, is_disk_full, quarantine_database
+from fedkin.ledger.database.deletion import describe_erasure
 from fedkin.ledger.database.history import HistoryGap
 from fedkin.ledger.outcomes import Changes
 from fedkin.ledger.state import Client, LedgerState, Model, Upload
@@ -88,7 +89,21 @@ class Replica:
 
     async def install_history(self, path: Path) -> None:
         """Add the first page of `history_gap`. No snapshot may be installed after its export."""
-        self.history_gap = await asyncio.to_thread(self.database.import_history, path)
+        self.history_gap = await self.import_history_page(path, is_partial=False)
+
+    async def import_history_page(self, path: Path, *, is_partial: bool) -> HistoryGap | None:
+        """As `Database.import_history`. The lock keeps a later erasure for a checkpoint after the import."""
+        async with self._checkpoint_lock:
+            federations = self.state.federations if self.state.cluster.erasure_count else {}
+            erasures = [
+                describe_erasure(name, client)
+                for name, federation in federations.items()
+                for client in federation.clients_by_index
+                if client.erased_sequence
+            ]
+            return await asyncio.to_thread(
+                self.database.import_history, path, erasures, is_partial=is_partial
+            )
 
     async def close_history_gap(self) -> None:
         """Treat the history that is still missing as expired. Call it only if no node has that history."""
@@ -144,6 +159,8 @@ class Replica:
         """Return a client's models up to `max_version`, newest first. Raises `HistoryIncompleteError`."""
         if limit == 1 and client.model and client.version <= max_version:
             return [client.model]
+        if client.is_version_erased(max_version):
+            return []
         models = {
             model.version: model
             for model in (
@@ -152,7 +169,9 @@ class Replica:
                 *self.machine.changes.models,
                 client.model,
             )
-            if model and (model.client_id, model.federation) == (client.client_id, federation)
+            if model
+            and (model.client_id, model.federation) == (client.client_id, federation)
+            and not client.is_version_erased(model.version)
         }
         versions = [version for version in sorted(models, reverse=True) if version <= max_version][:limit]
         if versions != list(range(min(max_version, client.version), 0, -1)[:limit]):

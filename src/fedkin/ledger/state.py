@@ -101,6 +101,9 @@ class Client(msgspec.Struct, array_like=True, gc=False):
             self.model is None or self.model.own_upload_id != self.upload.upload_id or self.has_erased_input
         )
 
+    def is_version_erased(self, version: int) -> bool:
+        return self.erased_sequence > 0 and version < self.base_version
+
     def get_credential(self) -> CredentialState:
         return CredentialState(
             self.credential_time_ms, self.credential_generation, self.token_hash, self.erased_time_ms
@@ -242,6 +245,7 @@ class NodeState(msgspec.Struct, array_like=True):
     incarnation: int = 0
     synced_position: int = 0
     clock_s: float = 0.0
+    max_stale_read_s: float = 0.0
 
 
 class TimeMark(msgspec.Struct, frozen=True, array_like=True):

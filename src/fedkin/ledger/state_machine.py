@@ -10,6 +10,7 @@ from fedkin.ledger.records import (
     CopiedDiskRecord,
     CredentialRecord,
     DeletionRecord,
+    ErasedInputsRecord,
     ErasureRecord,
     FederationRecord,
     ImportPageRecord,
@@ -74,6 +75,8 @@ class StateMachine:
                 return Outcome(nodes.apply_incarnation(state, record))
             case ErasureRecord():
                 return erasure.apply_erasure(state, changes, record)
+            case ErasedInputsRecord():
+                return Outcome(erasure.apply_erased_inputs(state, changes, record))
             case PhaseRecord():
                 return lifecycle.apply_phase(state, changes, record, format_version)
             case CopiedDiskRecord():

@@ -96,6 +96,14 @@ class RestoreReport(Struct, frozen=True):
     clients: list[RestoreGap]
 
 
+class StaleReads(Struct, frozen=True):
+    """The nodes that may still answer without a change that was committed before the request."""
+
+    node_indexes: list[int]
+    remaining_s: float
+    """After this time none of them does."""
+
+
 class Shard(Struct, frozen=True):
     """The uploads whose id modulo `count` is `index`. Unlike ranges, shards are equal for sparse ids."""
 

@@ -17,7 +17,7 @@ from fedkin.cluster.snapshots import SnapshotExchange
 from fedkin.ledger.ledger import Ledger
 from fedkin.ledger.outcomes import Outcome
 from fedkin.ledger.placement.durability import get_quorum_size
-from fedkin.ledger.records import IncarnationRecord, Record
+from fedkin.ledger.records import IncarnationRecord, ProgressRecord, Record
 from fedkin.ledger.replica import open_replica
 from fedkin.protocol.admin import Shard
 from fedkin.protocol.errors import ConfigurationError, OutcomeUnknownError, UnavailableError
@@ -28,6 +28,7 @@ from fedkin.server.holder.holder import Holder
 from fedkin.server.holder.reader import UploadReader
 from fedkin.server.maintenance.collection import collect_fragments
 from fedkin.server.maintenance.copied_disk import confirm_disk
+from fedkin.server.maintenance.erased_inputs import mark_erased_inputs
 from fedkin.server.maintenance.ledger_tasks import report_progress, trim_log, write_checkpoints
 from fedkin.server.maintenance.scrubbing import recover_fragments, scrub_repeatedly
 from fedkin.server.maintenance.verification import verify_uploads
@@ -37,6 +38,7 @@ from fedkin.server.operations.models import ModelReader
 from fedkin.server.operations.service import SyncService
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRegistry
+from fedkin.server.state.stale_reads import StaleReadTracker
 from fedkin.server.sync.coordinator import Coordinator
 from fedkin.server.sync.links import Links
 from fedkin.server.upgrade.chain_layout import ChainLayout, ReadParts
@@ -85,6 +87,7 @@ class Node:
         )
         self.admin = AdminService(self.context)
         self.credentials = CredentialService(self.context, self.admin)
+        self.stale_reads = StaleReadTracker(context)
         self._ready_tick_count = 0
         self._slow_nodes: list[int] = []
         self.queue_delay_s = 0.0
@@ -127,6 +130,7 @@ class Node:
                 _logger.info("node_serving", position=context.state.cluster.position)
                 tasks.create_task(report_progress(context))
                 tasks.create_task(trim_log(context))
+                tasks.create_task(mark_erased_inputs(context))
                 tasks.create_task(self._snapshots.copy_history())
                 tasks.create_task(collect_fragments(context, lambda: self._old_segments.is_present))
                 tasks.create_task(scrub_repeatedly(context.fragments, self.config))
@@ -146,6 +150,8 @@ class Node:
         self.context.registry.handle_applied(record)
         if isinstance(record, IncarnationRecord):
             self._check_incarnation()
+        elif isinstance(record, ProgressRecord):
+            self.stale_reads.handle_report(record.node_index)
         if outcome.upload:
             self._catch_up.handle_upload(outcome.upload)
 
@@ -157,6 +163,7 @@ class Node:
         self.context.registry.rebuild_runtimes()
         self.caches.needs_warming = True
         self._catch_up.handle_reset()
+        self.stale_reads.handle_reset()
 
     def get_healthy_endpoints(self) -> list[str]:
         if self.config.public_endpoint:

@@ -1,5 +1,7 @@
 """The admin routes of the HTTP API whose changes need no entry in the change log."""
 
+import math
+import time
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from typing import Self, TypeVar
@@ -17,9 +19,11 @@ from fedkin.protocol.admin import (
     ClientSummary,
     RestoreReport,
     Shard,
+    StaleReads,
 )
 from fedkin.protocol.errors import (
     NotFoundError,
+    OutcomeUnknownError,
     UnavailableError,
 )
 from fedkin.protocol.int8 import BLOCKS_PREFIX
@@ -38,6 +42,7 @@ from fedkin.protocol.transfer import MSGPACK_TYPE, BackupNotice, ChangeLogInfo, 
 T = TypeVar("T")
 
 DEFAULT_TIMEOUT_S = 30.0
+_STALE_READS_POLL_INTERVAL_S = 0.5
 
 
 class AdminApi:
@@ -57,6 +62,7 @@ class AdminApi:
     ) -> None:
         self.endpoints = list(endpoints)
         self.ca_certificate = ca_certificate
+        self._on_outage = on_outage
         self._schemas: dict[str, Schema] = {}
         self._transport = Transport(
             endpoints, admin_token, ca_certificate, timeout_s=timeout_s, on_outage=on_outage
@@ -154,6 +160,31 @@ class AdminApi:
 
     def get_cluster_status(self) -> ClusterStatus:
         return self._fetch_message(Request("GET", "/v1/cluster"), ClusterStatus)
+
+    def wait_for_stale_reads(self) -> None:
+        """Return once no node can answer from a state that lacks a change from before this call.
+
+        While a node is down or cut off, this lasts until its `max_stale_read_s` ends, whatever `timeout_s`.
+        """
+        deadline = math.inf
+        while time.monotonic() < deadline:
+            try:
+                reads = self._fetch_message(Request("GET", "/v1/cluster/stale-reads"), StaleReads)
+            except NotFoundError:  # The cluster runs a release before 0.4.0.
+                return
+            except UnavailableError as error:
+                if deadline < math.inf:
+                    continue
+                raise OutcomeUnknownError(
+                    f"the change is committed, but a node that is cut off may lack it; repeat it: {error}"
+                ) from error
+            if reads.node_indexes and deadline == math.inf and self._on_outage:
+                self._on_outage(
+                    f"the change is committed; waiting up to {math.ceil(reads.remaining_s)} s, until "
+                    f"the nodes {reads.node_indexes} have applied it or their max_stale_read_s has ended"
+                )
+            deadline = min(deadline, time.monotonic() + reads.remaining_s)
+            time.sleep(max(0.0, min(_STALE_READS_POLL_INTERVAL_S, deadline - time.monotonic())))
 
     def get_client_status(self, federation: str, client_id: str) -> ClientStatus:
         return self._fetch_message(Request("GET", get_path(federation, client_id)), ClientStatus)

@@ -98,6 +98,7 @@ class AdminClient(AdminApi):
             path = add_query(get_path(name), confirm=confirm, history_id="deleted")
         with self.changes.track_end(name, "delete", status):
             self._fetch_response(Request("DELETE", path))
+        self.wait_for_stale_reads()
 
     def enroll_clients(self, federation: str, client_ids: Iterable[str]) -> list[Credentials]:
         """Enroll new clients and return their credentials. Only the tokens' hashes leave this process."""
@@ -116,21 +117,34 @@ class AdminClient(AdminApi):
         return Credentials(self.endpoints, federation, client_id, generate_token(), self.ca_certificate)
 
     def register_credentials(
-        self, federation: str, credentials: Sequence[Credentials], *, replace: bool = False
+        self,
+        federation: str,
+        credentials: Sequence[Credentials],
+        *,
+        replace: bool = False,
+        should_wait: bool = True,
     ) -> None:
-        """Make tokens valid, in atomic batches. Without `replace`, an existing other token is a conflict."""
+        """Make tokens valid, in atomic batches. Without `replace`, an existing other token is a conflict.
+
+        With `replace` and without `should_wait`, an old token may work until `wait_for_stale_reads` returns.
+        """
         if len({item.client_id for item in credentials}) < len(credentials):
             raise InvalidRequestError("client_ids contains duplicates")
         token_hashes = {item.client_id: hash_token(item.token) for item in credentials}
         if token_hashes:
             with self.changes.track_changes(federation):
                 self._set_token_hashes(federation, token_hashes, replace)
+            if replace and should_wait:
+                self.wait_for_stale_reads()
 
-    def revoke_client(self, federation: str, client_id: str) -> None:
+    def revoke_client(self, federation: str, client_id: str, *, should_wait: bool = True) -> None:
+        """Without `should_wait`, the token may get stale models until `wait_for_stale_reads` returns."""
         with self.changes.track_changes(federation):
             self._fetch_response(
                 Request("DELETE", self._prepare_client_path(federation, client_id, "credential"))
             )
+        if should_wait:
+            self.wait_for_stale_reads()
 
     def erase_client(self, federation: str, client_id: str, *, confirm: str) -> list[str]:
         """Revoke a client, erase its data irreversibly, and rebuild the current models that used it.
@@ -141,6 +155,7 @@ class AdminClient(AdminApi):
             path = self._prepare_client_path(federation, client_id, "data", confirm=confirm)
             dependent_ids = self._fetch_message(Request("DELETE", path), list[str])
         self._rebuild_models(federation, dependent_ids)
+        self.wait_for_stale_reads()
         return dependent_ids
 
     def find_missing_changes(self, name: str) -> MissingChanges:

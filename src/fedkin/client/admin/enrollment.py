@@ -80,13 +80,14 @@ def rotate_into_directory(admin: AdminClient, credentials: Credentials, output_d
     pending_path = path.with_name(f"{path.name}.new")
     save_credentials(credentials, pending_path)
     try:
-        admin.register_credentials(credentials.federation, [credentials], replace=True)
+        admin.register_credentials(credentials.federation, [credentials], replace=True, should_wait=False)
     except FedkinError as error:
         if error.is_retryable or isinstance(error, ConfigurationError):
             error.args = (f"{error}. The token in {pending_path} may be the valid one: repeat the rotation",)
         raise
     os.replace(pending_path, path)
     sync_directory(output_directory)
+    admin.wait_for_stale_reads()
     return path
 
 

@@ -153,12 +153,14 @@ class Database:
         with self._open_export(path) as connection:
             snapshots.export_history_page(connection, gap, is_partial)
 
-    def import_history(self, path: Path, *, is_partial: bool = False) -> HistoryGap | None:
+    def import_history(
+        self, path: Path, erasures: Sequence[deletion.Erasure], *, is_partial: bool = False
+    ) -> HistoryGap | None:
         """Add a page, and return the gap that follows it, which is stored unless `is_partial`."""
         with self._open_import(path, snapshots.HISTORY_PAGE_TABLES) as writer:
             remaining_gap = read_gap(writer, "snapshot")
             with self._detect_damage():
-                snapshots.import_history_page(writer)
+                snapshots.import_history_page(writer, erasures)
                 if not is_partial:
                     write_gap(writer, remaining_gap)
         return remaining_gap

@@ -14,6 +14,7 @@ from fedkin.ledger.database.damage import (
     verify_table,
 )
 from fedkin.ledger.database.deletion import (
+    Erasure,
     delete_federation,
     delete_federation_state,
     describe_erasure,
@@ -70,12 +71,17 @@ def import_state(
         writer.execute(f"REPLACE INTO main.{table} SELECT * FROM snapshot.{table}")
     for name in cluster.deleted_federations:
         delete_federation_state(writer, name)
+    repeat_erasures(writer, cluster)
+    rows = writer.execute("SELECT * FROM main.federations").fetchall()
+    return {name: decode_row("federations", data, FederationRow).retention for name, data in rows}
+
+
+def repeat_erasures(writer: sqlite3.Connection, cluster: ClusterState) -> None:
+    """Remove the history of all erased clients. `cluster` is the state in the writer's file."""
     if cluster.erasure_count:
         for name, data in writer.execute("SELECT federation, data FROM main.clients").fetchall():
             if (client := decode_row("clients", data, Client)).erased_sequence:
                 erase_history(writer, describe_erasure(name, client), cluster.position)
-    rows = writer.execute("SELECT * FROM main.federations").fetchall()
-    return {name: decode_row("federations", data, FederationRow).retention for name, data in rows}
 
 
 def export_history_page(connection: sqlite3.Connection, gap: HistoryGap, is_partial: bool) -> None:
@@ -87,9 +93,13 @@ def export_history_page(connection: sqlite3.Connection, gap: HistoryGap, is_part
     connection.execute("CREATE TABLE snapshot.history_gap AS SELECT ? AS data", (encode_row(remaining_gap),))
 
 
-def import_history_page(writer: sqlite3.Connection) -> None:
+def import_history_page(writer: sqlite3.Connection, erasures: Sequence[Erasure]) -> None:
+    """The sender may have exported the page before it checkpointed one of `erasures`."""
     for table in ("uploads", "models"):
         writer.execute(f"INSERT OR IGNORE INTO main.{table} SELECT * FROM snapshot.{table}")
+    position = read_cluster_state(writer, "main").position
+    for erasure in erasures:
+        erase_history(writer, erasure, position)
 
 
 def verify_snapshot(connection: sqlite3.Connection, tables: Sequence[str]) -> None:

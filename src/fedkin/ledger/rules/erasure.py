@@ -3,7 +3,7 @@
 import numpy as np
 
 from fedkin.ledger.outcomes import Changes, Outcome, Verdict
-from fedkin.ledger.records import ErasureRecord
+from fedkin.ledger.records import ErasedInputsRecord, ErasureRecord
 from fedkin.ledger.rules import lifecycle
 from fedkin.ledger.state import Client, Federation, LedgerState
 
@@ -32,10 +32,25 @@ def apply_erasure(state: LedgerState, changes: Changes, record: ErasureRecord) -
     record_erasure(state, changes, federation, client)
 
     federation.lifecycle.erased_upload_ids += record.upload_ids
-    for other in _find_dependent_clients(federation, record.upload_ids):
-        other.has_erased_input = True
-        changes.mark_client_changed(federation, other, state.cluster.position)
+    _mark_dependent_clients(state, changes, federation, record.upload_ids)
     return Outcome(Verdict.APPLIED)
+
+
+def apply_erased_inputs(state: LedgerState, changes: Changes, record: ErasedInputsRecord) -> Verdict:
+    if not (federation := state.federations.get(record.federation)):
+        return Verdict.UNKNOWN_TARGET
+    if not lifecycle.accepts_changes(federation):
+        return Verdict.NOT_ACTIVE
+    _mark_dependent_clients(state, changes, federation, record.upload_ids)
+    return Verdict.APPLIED
+
+
+def _mark_dependent_clients(
+    state: LedgerState, changes: Changes, federation: Federation, upload_ids: list[int]
+) -> None:
+    for client in _find_dependent_clients(federation, upload_ids):
+        client.has_erased_input = True
+        changes.mark_client_changed(federation, client, state.cluster.position)
 
 
 def record_erasure(state: LedgerState, changes: Changes, federation: Federation, client: Client) -> None:

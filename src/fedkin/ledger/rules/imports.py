@@ -96,7 +96,12 @@ def apply_rows(state: LedgerState, changes: Changes, record: ImportRowsRecord) -
     clients = [CLIENT_DECODER.decode(row) for row in record.clients]
     models = [replace(MODEL_DECODER.decode(row), round_id=position) for row in record.models]
     check_rows(federation, models, clients)
-    changes.models += models
+    # A repeated page can have lineages of a client whose erasure a later page has imported.
+    changes.models += [
+        model
+        for model in models
+        if not ((owner := federation.clients.get(model.client_id)) and owner.is_version_erased(model.version))
+    ]
     changes.federation_names.add(federation.name)
     lifecycle = federation.lifecycle
     for client in clients:

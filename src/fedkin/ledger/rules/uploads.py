@@ -7,6 +7,7 @@ from fedkin.ledger.placement.chain import get_placement
 from fedkin.ledger.placement.grid import get_grid
 from fedkin.ledger.records import (
     Blend,
+    BlendBasis,
     ModelRecord,
     UploadRecord,
 )
@@ -54,7 +55,7 @@ def apply_upload(state: LedgerState, changes: Changes, record: UploadRecord, for
     if displaced_upload and displaced_upload.sequence > upload.sequence:
         return Outcome(Verdict.APPLIED, upload)
     client.upload, client.profile = upload, record.profile
-    model = _add_model(state, changes, federation, client, upload, record.blend) if record.blend else None
+    model = _add_model(state, changes, federation, client, upload, record)
     return Outcome(Verdict.APPLIED, upload, model, displaced_upload)
 
 
@@ -66,7 +67,7 @@ def apply_model(state: LedgerState, changes: Changes, record: ModelRecord) -> Ou
         return Outcome(Verdict.PREDECESSOR_CHANGED)
     if not lifecycle.accepts_changes(federation):
         return Outcome(Verdict.NOT_ACTIVE)
-    if not (model := _add_model(state, changes, federation, client, client.upload, record.blend)):
+    if not (model := _add_model(state, changes, federation, client, client.upload, record)):
         return Outcome(Verdict.INPUT_EXPIRED)
     client.profile = record.profile
     changes.mark_client_changed(federation, client, state.cluster.position)
@@ -119,10 +120,17 @@ def add_upload(
 
 
 def _add_model(
-    state: LedgerState, changes: Changes, federation: Federation, client: Client, upload: Upload, blend: Blend
+    state: LedgerState,
+    changes: Changes,
+    federation: Federation,
+    client: Client,
+    upload: Upload,
+    record: UploadRecord | ModelRecord,
 ) -> Model | None:
-    """Assign the next version, unless an input is uncommitted or expired."""
+    """Assign the next version, unless an input is uncommitted, expired, revoked or erased."""
     cluster = state.cluster
+    if not (blend := record.blend) or (record.basis and not _is_basis_current(federation, record.basis)):
+        return None
     if (version := client.version) > MAX_COUNTER or not _pin_inputs(state, federation, blend):
         return None
     client.model = Model(
@@ -131,6 +139,23 @@ def _add_model(
     client.has_erased_input = False
     changes.models.append(client.model)
     return client.model
+
+
+def _is_basis_current(federation: Federation, basis: BlendBasis) -> bool:
+    """Return whether the settings are unchanged, and no neighbor is revoked or has its upload erased."""
+    clients, indexes, sequences = (
+        federation.clients_by_index,
+        basis.neighbor_indexes,
+        basis.neighbor_sequences,
+    )
+    if basis.settings_generation != federation.settings_generation or len(indexes) != len(sequences):
+        return False
+    return all(
+        0 <= index < len(clients)
+        and (owner := clients[index]).token_hash
+        and sequence > owner.erased_sequence
+        for index, sequence in zip(indexes, sequences, strict=True)
+    )
 
 
 def _pin_inputs(state: LedgerState, federation: Federation, blend: Blend) -> bool:

@@ -19,6 +19,7 @@ from fedkin.ledger.records import (
     Blend,
     CopiedDiskRecord,
     CredentialRecord,
+    ErasedInputsRecord,
     ErasureRecord,
     FederationRecord,
     ImportedUpload,
@@ -63,6 +64,9 @@ def check_record(state: LedgerState, record: Record) -> None:
                 check_counters(logged_time_ms=change.logged_time_ms or 0)
         case ErasureRecord():
             check_counters(time_ms=record.time_ms)
+            for upload_id in record.upload_ids:
+                check_counters(upload_id=upload_id)
+        case ErasedInputsRecord():
             for upload_id in record.upload_ids:
                 check_counters(upload_id=upload_id)
         case PhaseRecord() | CopiedDiskRecord():

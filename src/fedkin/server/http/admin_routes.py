@@ -13,6 +13,7 @@ from fedkin.protocol.admin import (
     CredentialsUpdate,
     LoggedChanges,
     Shard,
+    StaleReads,
 )
 from fedkin.protocol.errors import InvalidRequestError
 from fedkin.protocol.messages import ClusterStatus, FederationInfo, FederationSettings, FragmentReport
@@ -200,6 +201,12 @@ class AdminRoutes:
                 pending_moves=state.cluster.pending_moves,
             )
         )
+
+    @route("GET", "/v1/cluster/stale-reads", "admin", StaleReads)
+    async def find_stale_reads(self, request: Request) -> Response:
+        """Get the time for which a node that is cut off may still accept a token that is invalid by now."""
+        await self._node.admin.wait_until_current()
+        return create_json_response(await self._node.stale_reads.find_stale_reads())
 
     @route(
         "GET",

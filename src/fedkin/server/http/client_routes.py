@@ -105,7 +105,8 @@ class ClientRoutes:
     async def get_initial_model(self, request: Request) -> Response:
         """Get version 0, whatever the current version is. The encoding `int8` is relative to it."""
         caller = _admit_read(request, returns_payload=True)
-        runtime = self._node.context.registry.get_runtime(caller.federation)
+        await self._node.context.ledger.wait_until_current()
+        runtime, _ = get_client(self._node.context, caller)
         info = ModelInfo(caller.client_id, 0, runtime.federation.definition.initial_digest, [])
         header = caller.schema.create_header(msgspec.json.encode(ModelEnvelope(info)), is_initial=True)
         return _create_tensor_response(header, runtime.initial_payload)

@@ -102,7 +102,7 @@ class DashboardRoutes:
     @route("GET", CLIENT_PATH + "/history", "admin", ClientHistory, query=("max_version", "end_s", "limit"))
     async def get_client_history(self, request: Request) -> Response:
         """Get a client's last `limit` versions (48) up to `max_version` and before Unix time `end_s`."""
-        reader = self._create_history_reader(request)
+        reader = await self._create_history_reader(request)
         max_version = request.get_integer("max_version", default=MAX_SEQUENCE)
         limit = request.get_integer(
             "limit", minimum=1, maximum=MAX_PAGE_VERSION_COUNT, default=MAX_PAGE_VERSION_COUNT
@@ -115,13 +115,16 @@ class DashboardRoutes:
     async def summarize_neighbors(self, request: Request) -> Response:
         """Get the mean weight of each input of a client's versions from Unix time `start_s` to `end_s`."""
         start_s, end_s = request.get_integer("start_s"), request.get_integer("end_s", default=MAX_SEQUENCE)
-        reader = self._create_history_reader(request)
+        reader = await self._create_history_reader(request)
         clients = self._node.context.registry.get_runtime(request.get_name("federation")).federation.clients
         return create_json_response(await reader.summarize_neighbors(start_s, end_s, clients))
 
-    def _create_history_reader(self, request: Request) -> HistoryReader:
+    async def _create_history_reader(self, request: Request) -> HistoryReader:
         name, client_id = request.get_name("federation"), request.get_name("client_id")
         context = self._node.context
+        context.check_serving()
+        if not context.can_read_stale:  # This node may have missed an erasure.
+            await context.ledger.wait_until_current()
         if not (client := context.registry.get_runtime(name).federation.clients.get(client_id)):
             raise NotFoundError(f"client {client_id!r} is not enrolled in federation {name!r}")
         return HistoryReader(context.replica, name, client)

@@ -48,10 +48,12 @@ async def report_progress(context: NodeContext) -> None:
             max(committed_clock_s + elapsed_s, cluster.clock_s),
             cluster.position,
             cluster.last_upload_id,
+            context.config.max_stale_read_s,
         )
         # After a failure the next report follows at once, and so detects when the ledger has recovered.
         with suppress(UnavailableError, OutcomeUnknownError):
             await context.ledger.commit(record)
+            context.ledger.confirmed_at = now_s
             committed_clock_s, committed_at_s = record.clock_s, now_s
             await asyncio.sleep(interval_s)
         await asyncio.sleep(_PROGRESS_RETRY_DELAY_S)

@@ -26,7 +26,6 @@ from fedkin.server.state.phases import compute_counter_floor, get_time_ms, was_r
 MAX_CLIENTS_PER_FEDERATION = 1_000_000
 _EARLIEST_TIME_MS = 0
 """Of an enrollment during a suspension. It must not replace a credential that the backup merely lacks."""
-_RECENT_ERASED_UPLOAD_COUNT = 256
 _TOKEN_HASH_PATTERN = re.compile(r"[0-9a-f]{64}")
 
 
@@ -166,9 +165,9 @@ class CredentialService:
             upload_ids = await asyncio.to_thread(
                 replica.database.list_retained_ids, federation.name, client.client_id
             )
-        # A new model takes only latest uploads as neighbors, so older ones matter only if in use.
-        recent_ids = upload_ids[-_RECENT_ERASED_UPLOAD_COUNT:]
-        return find_current_inputs(federation, upload_ids[:-_RECENT_ERASED_UPLOAD_COUNT]) + recent_ids
+        # The client is revoked, and no new model takes its uploads, or the federation is suspended, and a new
+        # model takes only its latest one.
+        return find_current_inputs(federation, upload_ids[:-1]) + upload_ids[-1:]
 
     def _list_dependent_ids(self, name: str) -> list[str]:
         federation = self._context.registry.get_runtime(name).federation

@@ -64,9 +64,8 @@ class ModelReader:
                 await context.ledger.wait_until_current(ISOLATED_READ_TIMEOUT_S)
         except UnavailableError:
             runtime, client = get_client(context, caller)
-            is_recent = time.monotonic() - context.ledger.confirmed_at < context.config.max_stale_read_s
             if (
-                not is_recent
+                not context.can_read_stale
                 or min_version is None
                 or client.version < min_version
                 or client.has_erased_input
@@ -113,7 +112,8 @@ class ModelReader:
             return _describe_initial_model(runtime, client, version)
         models = self._context.replica.list_models(caller.federation, client, version, limit=1)
         if not models or models[0].version != version:
-            raise ExpiredError(f"the lineage of version {version} is older than history_retention_s")
+            cause = "was erased" if client.is_version_erased(version) else "is older than history_retention_s"
+            raise ExpiredError(f"the lineage of version {version} {cause}")
         return describe_model(models[0], self._find_inputs(models[0]))
 
     async def _recompute_model(self, runtime: FederationRuntime, client: Client) -> CloudModel:
@@ -130,7 +130,7 @@ class ModelReader:
 
     async def _build_model(self, runtime: FederationRuntime, client: Client) -> CloudModel | None:
         """Return None if the client or a neighbor has changed meanwhile, or a neighbor's upload is lost."""
-        upload, version = client.upload, client.version
+        upload, version, settings_generation = client.upload, client.version, runtime.settings_generation
         assert upload
         selection = runtime.attention.select_neighbors(client.index, None)
         if not (
@@ -152,6 +152,7 @@ class ModelReader:
             upload.upload_id,
             selection.profile,
             plan.create_blend(digest),
+            plan.create_basis(settings_generation),
         )
         try:
             model = (await self._context.ledger.commit(record)).model

@@ -1,5 +1,6 @@
 """The parts of a node that its services share."""
 
+import time
 from dataclasses import dataclass, field
 
 from fedkin.cluster.config import NodeConfig
@@ -45,6 +46,11 @@ class NodeContext:
     @property
     def has_peer_quorum(self) -> bool:
         return len(self.peers.get_serving_nodes()) >= get_quorum_size(self.config.node_count)
+
+    @property
+    def can_read_stale(self) -> bool:
+        """See `fedkin.server.state.stale_reads`."""
+        return time.monotonic() - self.ledger.confirmed_at < self.config.max_stale_read_s
 
     def check_serving(self) -> None:
         if not self.is_serving:

@@ -43,6 +43,8 @@ class FederationRuntime:
         self.federation_id = int(compute_digest(identity.encode())[:15], 16)
         """Names the federation in frames. One that is later imported under the same name has another."""
         self.attention = Attention(federation.settings, sketcher)
+        self.settings_generation = federation.settings_generation
+        """It changes after `attention.settings`, so a thread that reads it first never has older settings."""
         self.latest_uploads: Uploads = np.zeros(1, UPLOAD_DTYPE)
         """By client index. A client without an upload has zeros."""
         self.latest_count = 0
@@ -132,7 +134,9 @@ class FederationRegistry:
                         runtime.federation.clients_by_index[CLIENT_DECODER.decode(row).index]
                     )
             case SettingsRecord():
-                self.runtimes[record.federation].attention.settings = record.settings
+                runtime = self.runtimes[record.federation]
+                runtime.attention.settings = record.settings
+                runtime.settings_generation = runtime.federation.settings_generation
             case FederationRecord():
                 self.runtimes[record.name] = self._create_runtime(record.name)
             case DeletionRecord():

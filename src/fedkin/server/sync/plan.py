@@ -8,12 +8,13 @@ from typing import NamedTuple
 import numpy as np
 
 from fedkin.attention import Selection
-from fedkin.ledger.records import Blend
+from fedkin.ledger.records import Blend, BlendBasis
 from fedkin.ledger.state import Federation, Upload
 from fedkin.server.holder.frames import UPLOAD_DTYPE, BlendRows
 from fedkin.storage.key_table import KEY_DTYPE
 
 _get_attempt_id = attrgetter("attempt_id")
+_get_sequence = attrgetter("sequence")
 _get_upload_id = attrgetter("upload_id")
 
 
@@ -24,6 +25,11 @@ class BlendPlan(NamedTuple):
     neighbor_indexes: list[int]
     weights: list[float]
     """The self weight, then one weight for each neighbor."""
+
+    def create_basis(self, settings_generation: int) -> BlendBasis:
+        return BlendBasis(
+            settings_generation, self.neighbor_indexes, list(map(_get_sequence, self.neighbors))
+        )
 
     def create_blend(self, digest: str) -> Blend:
         upload_ids = array("q", map(_get_upload_id, self.neighbors))

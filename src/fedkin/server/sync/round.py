@@ -71,6 +71,7 @@ def run_round(
     sketches = _inspect_uploads(context, runtime, uploads)
     uploads = list(sketches)
     distribution = assembly = None
+    settings_generation = runtime.settings_generation
     if uploads:
         keys = np.array([upload.own_input for upload in uploads], UPLOAD_DTYPE)
         distribution = Distribution(context, links, runtime, keys, [upload.payload for upload in uploads])
@@ -92,7 +93,7 @@ def run_round(
         if assembly:
             assembly.is_finished = True
     for upload in uploads:
-        upload.record = durability and _create_record(upload, durability)
+        upload.record = durability and _create_record(upload, durability, settings_generation)
 
 
 def record_phase(phase: str, started_at: float) -> float:
@@ -132,7 +133,7 @@ def _choose_neighbors(runtime: FederationRuntime, sketches: dict[PendingUpload, 
             upload.plan = plan_blend(runtime.federation, upload.own_input, selection)
 
 
-def _create_record(upload: PendingUpload, durability: Durability) -> UploadRecord:
+def _create_record(upload: PendingUpload, durability: Durability, settings_generation: int) -> UploadRecord:
     caller, plan, model = upload.caller, upload.plan, upload.model
     return UploadRecord(
         federation=caller.federation,
@@ -147,4 +148,5 @@ def _create_record(upload: PendingUpload, durability: Durability) -> UploadRecor
         profile=upload.profile,
         blend=plan.create_blend(model.digest) if plan and isinstance(model, ModelBytes) else None,
         parity_count=durability.parity_count,
+        basis=plan.create_basis(settings_generation) if plan else None,
     )

@@ -1,0 +1,77 @@
+"""Bounds the time for which any node can answer from a state that lacks a committed change.
+
+A node without a quorum answers for `max_stale_read_s` after the start of its last committed progress report.
+If it lacks a change, that report precedes the change in the log, so every current node has applied it.
+"""
+
+import asyncio
+import time
+from collections.abc import Sequence
+
+import msgspec
+
+from fedkin.cluster.network.peers import PeerError
+from fedkin.protocol.admin import StaleReads
+from fedkin.server.state.context import NodeContext
+from fedkin.server.timeouts import FAILURE_TIMEOUT_S
+
+_MAX_CLOCK_RATE_RATIO = 1.01
+"""Of two nodes' monotonic clocks. NTP slews each by at most 0.05%."""
+
+
+class WaitForPosition(msgspec.Struct, frozen=True):
+    position: int
+
+
+class PositionReply(msgspec.Struct, frozen=True):
+    is_applied: bool
+
+
+class StaleReadTracker:
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._report_times_s: list[float] = []
+        """By node, a monotonic time that is not before the start of its last applied report."""
+        context.peers.register(WaitForPosition, self._handle_request)
+
+    def handle_report(self, node_index: int) -> None:
+        self._report_times_s[node_index] = time.monotonic()
+
+    def handle_reset(self) -> None:
+        """A loaded state does not tell when its reports were made."""
+        self._report_times_s = [time.monotonic()] * self._context.config.node_count
+
+    async def find_stale_reads(self) -> StaleReads:
+        """The caller has passed a read barrier. Return the bound for all changes before that barrier."""
+        cluster, now_s = self._context.state.cluster, time.monotonic()
+        end_times_s = {
+            index: end_s
+            for index, (node, time_s) in enumerate(zip(cluster.nodes, self._report_times_s, strict=True))
+            if (end_s := time_s + node.max_stale_read_s * _MAX_CLOCK_RATE_RATIO) > now_s
+        }
+        results = await asyncio.gather(*(self._has_applied(index, cluster.position) for index in end_times_s))
+        indexes = [index for index, is_applied in zip(end_times_s, results, strict=True) if not is_applied]
+        remaining_s = max((end_times_s[index] for index in indexes), default=0.0) - time.monotonic()
+        return StaleReads(indexes, remaining_s) if indexes and remaining_s > 0 else StaleReads([], 0.0)
+
+    async def _has_applied(self, node_index: int, position: int) -> bool:
+        try:
+            reply, _ = await self._context.peers.call(
+                node_index, WaitForPosition(position), PositionReply, timeout_s=2 * FAILURE_TIMEOUT_S
+            )
+        except PeerError:
+            return False
+        return reply.is_applied
+
+    async def _handle_request(
+        self, request: WaitForPosition, buffers: Sequence[object]
+    ) -> tuple[PositionReply, Sequence[bytes]]:
+        if not self._context.is_serving:
+            return PositionReply(False), ()
+        try:
+            await asyncio.wait_for(
+                self._context.ledger.wait_for_position(request.position), FAILURE_TIMEOUT_S
+            )
+        except TimeoutError:
+            return PositionReply(False), ()
+        return PositionReply(True), ()

@@ -1,0 +1,85 @@
+"""Once a revocation, rotation, erasure or deletion has returned, no node acts as if it had not happened."""
+
+import contextlib
+import os
+import signal
+
+import pytest
+
+from fedkin.testing import LocalCluster
+from fedkin.testing.node_process import wait_until
+from tests.http.raw_client import RawClient, create_body, create_parameters, read_response
+
+BODY = create_body(1.0, size=4)
+CHANGES = {
+    "revoke": lambda admin: admin.revoke_client("f", "store"),
+    "rotate": lambda admin: admin.rotate_client("f", "store"),
+    "erase": lambda admin: admin.erase_client("f", "store", confirm="store"),
+    "delete": lambda admin: admin.delete_federation("f", confirm="f"),
+}
+
+
+def wait_for_response(client, method, path, body=b""):
+    responses = []
+
+    def send_request():
+        responses.append(client.send(method, path, body))
+        return responses[-1].status < 300
+
+    wait_until(send_request, f"{method} {path} succeeds")
+    return responses[-1]
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_node_that_missed_a_change_serves_nothing_to_the_old_token_once_the_command_returns(change):
+    with LocalCluster(3, node_settings={"max_stale_read_s": 12}) as cluster:
+        cluster.create_federation("f", create_parameters(size=4))
+        client = RawClient.enroll(cluster, "f", "store").select_node(2)
+        wait_for_response(client, "PUT", "/uploads/1?return=model", BODY)
+        etcd_pid = cluster.get_etcd_pid(2)
+        cluster.pause_node(2)
+        CHANGES[change](cluster.admin)
+        cluster.kill_node(0)
+        cluster.kill_node(1)
+        os.kill(etcd_pid, signal.SIGKILL)  # It would read the change from its sockets.
+        cluster.resume_node(2)
+        for path in ("/model?min_version=1", "/initial-model"):
+            client.send("GET", path).assert_error(503, "unavailable")
+        admin = RawClient(cluster, cluster.admin_token, client.prefix, 2)
+        admin.send("GET", "/history").assert_error(503, "unavailable")
+
+
+def test_command_does_not_wait_for_the_stale_reads_of_nodes_that_have_applied_the_change():
+    with LocalCluster(3, node_settings={"max_stale_read_s": 86_400}) as cluster:
+        cluster.create_federation("f", create_parameters(size=4))
+        RawClient.enroll(cluster, "f", "store")
+        cluster.admin.revoke_client("f", "store")
+        admin = RawClient(cluster, cluster.admin_token)
+
+        def find_stale_reads():
+            return admin.send("GET", "/v1/cluster/stale-reads").json
+
+        cluster.pause_node(2)
+        wait_until(lambda: find_stale_reads().get("node_indexes") == [2], "only node 2 is named")
+        wait_until(lambda: find_stale_reads().get("remaining_s", 0) > 86_000, "its window is open")
+        cluster.resume_node(2)
+        cluster.admin.rotate_client("f", "store")
+
+
+def test_sync_on_a_resumed_node_gets_no_neighbor_that_was_revoked_during_the_pause():
+    with LocalCluster(3) as cluster:
+        cluster.create_federation("f", create_parameters(size=4))
+        reader, *others = (RawClient.enroll(cluster, "f").select_node(2) for _ in range(9))
+        for client in others:
+            wait_for_response(client, "PUT", "/uploads/1", BODY)
+        for index, revoked in enumerate(others, 1):
+            response = wait_for_response(reader, "PUT", f"/uploads/{2 * index - 1}?return=model", BODY)
+            assert revoked.client_id.encode() in response.body
+            with contextlib.closing(reader.start_upload(2 * index, len(BODY))) as connection:
+                cluster.pause_node(2)
+                wait_for_response(
+                    RawClient(cluster, cluster.admin_token, revoked.prefix), "DELETE", "/credential"
+                )
+                connection.sendall(BODY)
+                cluster.resume_node(2)
+                assert revoked.client_id.encode() not in read_response(connection).body
