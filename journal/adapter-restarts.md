@@ -6,8 +6,8 @@ Any checkpoint that covered part of a group lost the whole group.
 Now a hook on each layer records a digest of each of its tensors at `state_dict()`, with the client's sequence. A tensor whose digest was recorded since the model's
 upload is kept, and any other gets the last sync's value. A local parameter that has neither is an error.
 
-A hook that recorded the whole module from every layer would take quadratic time. The log is not synced, since programs call `state_dict()` in every step for a
-moving average. So a power loss in the seconds after a checkpoint can still make it unrecognizable.
+A hook that recorded the whole module from every layer would take quadratic time. The log is synced in the background, since programs call `state_dict()` in every step for a
+moving average.
 
 `StagedFile` ties the local tensors, own rows and JAX's counters to an upload: each is written under the sequence before the request, and renamed once a model
 shows that sequence.

@@ -42,7 +42,7 @@ One run each of `benchmarks/client_cost.py` on a loaded machine, with TLS and an
 | The file lock stays held after a cancellation until the loop runs again | The writing thread now releases it. Not shown by a test |
 | Hanging DNS lookups block state writes | They have separate pools now. Not shown by a test |
 | `own-rows.bin` is not synced | It is now |
-| The scales of a dynamically quantized backbone are exported | They stay local now. Not shown by a test |
+| The scales of a dynamically quantized backbone are exported | They stay local now |
 | A running client does not notice that its directory was restored | The stamp now makes it reconcile |
 | A running client fills a gap that another copy's refusal left, and gets that copy's model | Unchanged: the upload is applied, and the highest sequence makes the model |
 | `find_own_rows` accepts a negative cosine; PEFT's prompt embeddings are not found; a frozen node behind two load balancers costs 10 s | Not examined |

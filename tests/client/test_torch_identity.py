@@ -123,3 +123,15 @@ def test_lazy_layer_is_refused_by_name(single_node, create_federation):
     for call in (export_parameters, lambda module: TorchAdapter(client, module)):
         with pytest.raises(ConfigurationError, match="is uninitialized"):
             call(nn.LazyLinear(2))
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning", "ignore::UserWarning")
+def test_dynamically_quantized_backbone_stays_local(single_node, create_federation):
+    def create_module():
+        torch.manual_seed(0)
+        return torch.ao.quantization.quantize_dynamic(nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 1)), {"0"})
+
+    assert list(initial := export_parameters(create_module())) == ["1.weight", "1.bias"]
+    federation = create_federation(single_node, initial)
+    for version in (1, 2):
+        assert TorchAdapter(federation.create_client(), create_module()).sync().version == version

@@ -2,6 +2,7 @@
 
 import copy
 import io
+import queue
 
 import pytest
 
@@ -272,6 +273,14 @@ def test_checkpoint_is_kept_after_a_layer_was_unfrozen(federation, has_refused_s
     train_module(module)
     resumed.load_state_dict(create_checkpoint(module))
     assert_state(restart(federation, resumed), copy_state(module))
+
+
+def test_record_of_a_checkpoint_is_synced_to_disk(federation, monkeypatch):
+    train_and_sync(federation.create_client(), module := Network())
+    synced_paths = queue.Queue()
+    monkeypatch.setattr("fedkin.client.pytorch.checkpoints.sync_path", synced_paths.put)
+    create_checkpoint(module)
+    assert synced_paths.get(timeout=60) == federation.directory / "a" / "checkpoints-2.txt"
 
 
 def test_files_of_format_1_are_restored(federation):

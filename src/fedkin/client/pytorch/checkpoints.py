@@ -5,6 +5,7 @@ So a hook on each layer records the digest of each tensor whenever the program r
 """
 
 import functools
+import os
 from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
 from pathlib import Path
@@ -12,17 +13,21 @@ from typing import Any
 
 import torch
 
+from fedkin.client.http.threads import submit_work
 from fedkin.client.pytorch.digests import compute_tensor_digest, is_readable
 from fedkin.client.pytorch.structure import ModuleStructure, is_internal_read, list_own_tensors
+from fedkin.protocol.files import sync_directory, sync_path
 from fedkin.protocol.schema import compute_digest
 
 FILE_NAME = "checkpoints-2.txt"
 """The number is the format version."""
 _FORMAT_1_FILE_NAME = "checkpoints-1.txt"
 
+_queued_syncs: set[tuple[int, Path]] = set()
+
 
 class CheckpointLog:
-    """Is not synced, and a failure to write is ignored: a restart then continues from the last sync."""
+    """Is synced in the background. A failure to write is ignored: a restart then has the last sync."""
 
     def __init__(self, directory: Path) -> None:
         self._path, self._format_1_path = directory / FILE_NAME, directory / _FORMAT_1_FILE_NAME
@@ -40,6 +45,7 @@ class CheckpointLog:
                 with self._path.open("a", encoding="ascii") as file:
                     file.write(f"\n{highest_sequence} {' '.join(digests)}")
                 self._last_entries |= entries
+                _sync_in_background(self._path)
 
     def find_recorded_names(
         self, model_sequence: int, tensors: Mapping[str, torch.Tensor], groups: list[list[str]]
@@ -62,6 +68,21 @@ class CheckpointLog:
         for path in (self._path, self._format_1_path):
             with suppress(OSError):
                 path.unlink()
+
+
+def _sync_in_background(path: Path) -> None:
+    """One sync covers the lines of all layers, and of all calls that precede it."""
+    key = os.getpid(), path
+
+    def sync_file() -> None:
+        _queued_syncs.discard(key)
+        with suppress(OSError):
+            sync_path(path)
+            sync_directory(path.parent)
+
+    if key not in _queued_syncs:
+        _queued_syncs.add(key)
+        submit_work("disk", sync_file)
 
 
 def _compute_named_digest(name: str, tensor: torch.Tensor) -> str:
