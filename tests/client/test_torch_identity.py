@@ -131,7 +131,8 @@ def test_dynamically_quantized_backbone_stays_local(single_node, create_federati
         torch.manual_seed(0)
         return torch.ao.quantization.quantize_dynamic(nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 1)), {"0"})
 
-    assert list(initial := export_parameters(create_module())) == ["1.weight", "1.bias"]
+    initial = export_parameters(create_module())
+    assert list(initial) == ["1.weight", "1.bias"]
     federation = create_federation(single_node, initial)
     for version in (1, 2):
         assert TorchAdapter(federation.create_client(), create_module()).sync().version == version
