@@ -154,8 +154,8 @@ class Application:
         return (
             request.method == "PUT"
             and client is not None
-            and hmac.compare_digest(hash_token(request.token), client.token_hash or "")
             and contains_sequence(client.used_sequences, request.get_integer("sequence", minimum=1))
+            and hmac.compare_digest(hash_token(request.token), client.token_hash or "")
         )
 
     def _redirect_if_busy(self, request: Request) -> None:
