@@ -185,3 +185,13 @@ def test_body_that_completes_as_it_is_evicted_is_refused(clock):
     assert not admission.start_processing(slow_reservation)
     admission.release(slow_reservation)
     assert admission.admitted_bytes == MIB
+
+
+def test_stalled_body_is_evicted_for_a_read(clock):
+    admission = Admission(4 * MIB, 1000.0, MAX_REQUEST_COUNT)
+    uploads = [admission.admit(index, "upload", MIB, lambda: None) for index in range(4)]
+    with pytest.raises(OverloadedError):
+        admission.admit("reader", "read", MIB)
+    clock.now = 2.0
+    admission.admit("reader", "read", MIB)
+    assert [each.is_evicted for each in uploads] == [False, False, False, True]

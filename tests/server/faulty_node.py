@@ -9,9 +9,12 @@ from prometheus_client import Counter
 
 from fedkin.cli import main
 from fedkin.cluster.network.peers import PeerError, Peers
+from fedkin.ledger.database import Database
+from fedkin.ledger.ledger import Ledger
 from fedkin.server.holder.catch_up import CatchUp
 from fedkin.server.holder.holder import Holder
 from fedkin.server.holder.reader import ReadFragments, UploadReader
+from fedkin.server.sync import round as round_module
 from fedkin.storage.fragments import FragmentStore
 
 BLENDS = Counter("test_blends", "Blend requests that this node has answered.")
@@ -55,8 +58,25 @@ def is_store_full(store, original=FragmentStore.is_full.fget):
     return has_fault("fill_disk") or original(store)
 
 
+def get_reader(database, original=Database._get_reader):
+    while has_fault("freeze_lookups"):
+        time.sleep(0.01)
+    return original(database)
+
+
+def inspect_uploads(*arguments, original=round_module._inspect_uploads):
+    time.sleep(0.2 * has_fault("throttle_rounds"))
+    return original(*arguments)
+
+
+def apply_entry(*arguments, original=Ledger._apply_entry):
+    return None if has_fault("stall_ledger") else original(*arguments)
+
+
 if __name__ == "__main__":
     Holder._store_batch, Holder.blend_slice, CatchUp.run = store_batch, blend_slice, run_catch_up
     UploadReader.request_fragments, Peers.start_call = request_fragments, start_call
     FragmentStore.is_full = property(is_store_full)
+    Database._get_reader, round_module._inspect_uploads = get_reader, inspect_uploads
+    Ledger._apply_entry = apply_entry
     main()

@@ -167,7 +167,7 @@ class SnapshotExchange:
             else:
                 return True
             finally:
-                path.unlink(missing_ok=True)
+                await _delete_file(path)
         return False
 
     async def _download_export(
@@ -176,12 +176,13 @@ class SnapshotExchange:
         peers = self._peers
         timeout_s = EXPORT_TIMEOUT_S if isinstance(request, CreateSnapshot) else _CHUNK_TIMEOUT_S
         info, _ = await peers.call(sender_index, request, SnapshotInfo, timeout_s=timeout_s)
-        self._directory.mkdir(exist_ok=True)
-        with path.open("wb") as file:
+        await asyncio.to_thread(self._directory.mkdir, exist_ok=True)
+        with await asyncio.to_thread(open, path, "wb") as file:
             for offset in range(0, info.size_bytes, CHUNK_BYTES):
                 read = ReadSnapshot(peers.node_index, info.snapshot_id, offset)
                 _, (chunk,) = await peers.call(sender_index, read, bool, timeout_s=_CHUNK_TIMEOUT_S)
                 await asyncio.to_thread(file.write, chunk.data)
+            await asyncio.to_thread(file.flush)
         if await asyncio.to_thread(_hash_file, path) != info.digest:
             raise PeerError("the snapshot differs from its digest")
 
@@ -205,16 +206,18 @@ class SnapshotExchange:
         """At most one export is kept for each requesting node."""
         if not self._can_export():
             raise PeerError("this node's ledger has not been compared with its peers', or differs")
-        self._directory.mkdir(exist_ok=True)
-        if previous_path := self._exports.get(node_index):
-            previous_path.unlink(missing_ok=True)
+        previous_path = self._exports.get(node_index)
         path = self._exports[node_index] = self._directory / secrets.token_hex(8)
+        await asyncio.to_thread(self._directory.mkdir, exist_ok=True)
+        if previous_path:
+            await _delete_file(previous_path)
         try:
             await asyncio.to_thread(write_file, path)
         except sqlite3.Error as error:
-            path.unlink(missing_ok=True)
+            await _delete_file(path)
             raise PeerError(f"cannot export a snapshot: {error}") from error
-        info = SnapshotInfo(path.name, path.stat().st_size, await asyncio.to_thread(_hash_file, path))
+        size_bytes = (await asyncio.to_thread(path.stat)).st_size
+        info = SnapshotInfo(path.name, size_bytes, await asyncio.to_thread(_hash_file, path))
         self._schedule_deletion(node_index, path)
         return info
 
@@ -233,6 +236,10 @@ class SnapshotExchange:
         self._deletion_timers[node_index] = loop.call_later(
             EXPORT_IDLE_TIMEOUT_S, loop.run_in_executor, None, lambda: path.unlink(missing_ok=True)
         )
+
+
+async def _delete_file(path: Path) -> None:
+    await asyncio.to_thread(path.unlink, missing_ok=True)
 
 
 def _hash_file(path: Path) -> bytes:

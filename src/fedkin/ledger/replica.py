@@ -28,7 +28,11 @@ class HistoryIncompleteError(UnavailableError):
 
 
 class Replica:
-    """The log is the write-ahead log of the state, so applying a record touches no disk."""
+    """The log is the write-ahead log of the state, so applying a record touches no disk.
+
+    Any thread may look up history. A checkpoint moves rows from `machine.changes` to `_unsynced` and then
+    to the database, so a lookup reads them in that order.
+    """
 
     history_gap: HistoryGap | None
     _checkpoint_position: int
@@ -116,7 +120,7 @@ class Replica:
             return client.upload
         key = (sequence, client.client_id, federation)
         for changes in (self.machine.changes, self._unsynced):
-            for upload in changes.uploads.values():
+            for upload in list(changes.uploads.values()):
                 if (upload.sequence, upload.client_id, upload.federation) == key:
                     return upload
         if not (stored_upload := self.database.find_upload(federation, client.client_id, sequence)):
@@ -164,9 +168,9 @@ class Replica:
         models = {
             model.version: model
             for model in (
-                *self.database.list_models(federation, client.client_id, max_version, limit),
-                *self._unsynced.models,
                 *self.machine.changes.models,
+                *self._unsynced.models,
+                *self.database.list_models(federation, client.client_id, max_version, limit),
                 client.model,
             )
             if model

@@ -87,12 +87,9 @@ class Database:
                 integrity.verify_pages(writer)
         self._checkpoint_wal("TRUNCATE")  # A transaction that has filled the disk leaves a log of its size.
         prepare_tables(writer, self._path, version)
-        self._get_reader()  # The event loop must not wait for a descriptor later.
 
     def close(self) -> None:
         with self._write_lock:
-            if reader := vars(self._thread_state).pop("reader", None):
-                reader.close()
             self._writer.close()
 
     def load_state(self) -> LedgerState:

@@ -10,6 +10,7 @@ from collections.abc import Mapping
 from msgspec import Struct
 
 from fedkin.attention.signals import Signals, compute_signals
+from fedkin.ledger import lookups
 from fedkin.ledger.replica import Replica
 from fedkin.ledger.state import Client, Model
 from fedkin.protocol.messages import LineageEntry, ModelInfo
@@ -75,7 +76,7 @@ class HistoryReader:
         """Return the newest versions first. The last one has a turnover of 0, for lack of a predecessor."""
         summaries = []
         previous_lineage: list[LineageEntry] = []
-        for model in reversed(self._list_models(max_version, limit)):
+        for model in reversed(await self._list_models(max_version, limit)):
             if description := await self._describe_model(model):
                 info, time_s = description
                 signals = compute_signals(info.lineage, previous_lineage)
@@ -89,8 +90,8 @@ class HistoryReader:
         while low < high:
             await asyncio.sleep(STEP_PAUSE_S)
             middle = (low + high + 1) // 2
-            models = self._list_models(middle, 1)
-            uploads = self._replica.find_uploads([model.own_upload_id for model in models])
+            models = await self._list_models(middle, 1)
+            uploads = await lookups.find_uploads(self._replica, [model.own_upload_id for model in models])
             if uploads and uploads[0].received_at_s >= before_s:
                 high = models[0].version - 1
             else:
@@ -127,7 +128,9 @@ class HistoryReader:
         """Return the number of versions in the range, and evenly spaced ones of them."""
         sample: list[Model] = []
         count, stride = 0, 1
-        while max_version > after_version and (models := self._list_models(max_version, _STEP_VERSION_COUNT)):
+        while max_version > after_version and (
+            models := await self._list_models(max_version, _STEP_VERSION_COUNT)
+        ):
             models_in_range = [model for model in models if model.version > after_version]
             sample += models_in_range[-count % stride :: stride]
             count += len(models_in_range)
@@ -141,10 +144,10 @@ class HistoryReader:
         """Return the version and its time, or None if it expired after it was listed."""
         await asyncio.sleep(STEP_PAUSE_S)
         upload_ids = model.get_upload_ids()
-        inputs = self._replica.find_uploads(upload_ids)
+        inputs = await lookups.find_uploads(self._replica, upload_ids)
         if len(inputs) < len(upload_ids):
             return None
         return describe_model(model, inputs), inputs[0].received_at_s
 
-    def _list_models(self, max_version: int, limit: int) -> list[Model]:
-        return self._replica.list_models(self._federation, self._client, max_version, limit)
+    async def _list_models(self, max_version: int, limit: int) -> list[Model]:
+        return await lookups.list_models(self._replica, self._federation, self._client, max_version, limit)

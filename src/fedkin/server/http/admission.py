@@ -205,7 +205,7 @@ class Admission:
                 cause = f"node has the {self._max_request_count} requests that its limit on open files allows"
             else:
                 return None
-            if kind == "read" or (reservation := self._select_upload_to_evict(time.monotonic())) is None:
+            if (reservation := self._select_upload_to_evict(time.monotonic())) is None:
                 return cause
             self._abort_upload(reservation)
 

@@ -8,6 +8,7 @@ from typing import NamedTuple
 import structlog
 
 from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S
+from fedkin.ledger import lookups
 from fedkin.ledger.records import ModelRecord
 from fedkin.ledger.state import Client, Model, Upload
 from fedkin.protocol.errors import (
@@ -101,7 +102,7 @@ class ModelReader:
             if time.monotonic() > deadline:
                 raise cause
 
-    def get_lineage(self, caller: Caller, version: int) -> ModelInfo:
+    async def get_lineage(self, caller: Caller, version: int) -> ModelInfo:
         runtime, client = get_client(self._context, caller)
         if not 0 <= version <= client.version:
             raise NotFoundError(
@@ -110,17 +111,17 @@ class ModelReader:
             )
         if version in (0, client.base_version):
             return _describe_initial_model(runtime, client, version)
-        models = self._context.replica.list_models(caller.federation, client, version, limit=1)
+        models = await lookups.list_models(self._context.replica, caller.federation, client, version, limit=1)
         if not models or models[0].version != version:
             cause = "was erased" if client.is_version_erased(version) else "is older than history_retention_s"
             raise ExpiredError(f"the lineage of version {version} {cause}")
-        return describe_model(models[0], self._find_inputs(models[0]))
+        return describe_model(models[0], await self._find_inputs(models[0]))
 
     async def _recompute_model(self, runtime: FederationRuntime, client: Client) -> CloudModel:
         if not (model := client.model):
             info = _describe_initial_model(runtime, client, client.version)
             return CloudModel(info, runtime.initial_payload)
-        inputs = self._find_inputs(model)
+        inputs = await self._find_inputs(model)
         plan = plan_repeat(runtime.federation, inputs, model.get_weights())
         payload, digest = await self._coordinator.blend_model(runtime, plan)
         if digest != model.blend.digest:
@@ -160,9 +161,9 @@ class ModelReader:
             raise UnavailableError(str(error)) from error
         return CloudModel(describe_model(model, [upload, *plan.neighbors]), payload) if model else None
 
-    def _find_inputs(self, model: Model) -> list[Upload]:
+    async def _find_inputs(self, model: Model) -> list[Upload]:
         upload_ids = model.get_upload_ids()
-        inputs = self._context.replica.find_uploads(upload_ids)
+        inputs = await lookups.find_uploads(self._context.replica, upload_ids)
         if len(inputs) != len(upload_ids):
             raise ExpiredError(f"the lineage of version {model.version} is older than history_retention_s")
         return inputs

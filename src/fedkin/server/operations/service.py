@@ -5,6 +5,7 @@ import time
 
 import msgspec
 
+from fedkin.ledger import lookups
 from fedkin.ledger.ledger import READ_TIMEOUT_S
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.sequences import contains_sequence
@@ -73,7 +74,7 @@ class SyncService:
 
     async def get_lineage(self, caller: Caller, version: int) -> ModelInfo:
         await self._context.ledger.wait_until_current()
-        return self._models.get_lineage(caller, version)
+        return await self._models.get_lineage(caller, version)
 
     async def get_client_status(self, caller: Caller) -> ClientStatus:
         await self._context.ledger.wait_until_current()
@@ -83,7 +84,7 @@ class SyncService:
 
     async def get_upload(self, caller: Caller, sequence: int) -> Bytes:
         await self._context.ledger.wait_until_current()
-        if not (upload := self._find_upload(caller, sequence)):
+        if not (upload := await self._find_upload(caller, sequence)):
             raise NotFoundError(f"client {caller.client_id!r} has no upload with sequence {sequence}")
         if not self._context.is_retained(upload):
             raise ExpiredError(f"the parameters of sequence {sequence} are older than upload_retention_s")
@@ -117,12 +118,12 @@ class SyncService:
             )
         except UnavailableError as error:
             raise OutcomeUnknownError(f"the retry could not be confirmed: {error}") from error
-        if receipt := self._find_receipt(caller, sequence, digest):
+        if receipt := await self._find_receipt(caller, sequence, digest):
             return receipt, None
         raise UploadRefusedError(f"the ledger rejected the upload: {verdict.value}")
 
-    def _find_receipt(self, caller: Caller, sequence: int, digest: str) -> Receipt | None:
-        upload = self._find_upload(caller, sequence)
+    async def _find_receipt(self, caller: Caller, sequence: int, digest: str) -> Receipt | None:
+        upload = await self._find_upload(caller, sequence)
         if upload and upload.digest != digest:
             raise SequenceConflictError(
                 f"sequence {sequence} of client {caller.client_id!r} was already used for other parameters: "
@@ -130,12 +131,14 @@ class SyncService:
             )
         return upload.get_receipt() if upload else None
 
-    def _find_upload(self, caller: Caller, sequence: int) -> Upload | None:
+    async def _find_upload(self, caller: Caller, sequence: int) -> Upload | None:
         """Return None if the sequence is unused according to this node's state."""
         _, client = get_client(self._context, caller)
         if not contains_sequence(client.used_sequences, sequence):
             return None
-        if not (upload := self._context.replica.find_upload(caller.federation, client, sequence)):
+        if not (
+            upload := await lookups.find_upload(self._context.replica, caller.federation, client, sequence)
+        ):
             raise ExpiredError(
                 f"sequence {sequence} of client {caller.client_id!r} is older than the retained receipts "
                 "and is never applied again"

@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 from prometheus_client import Counter
 
-from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S
+from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S, PeerStatus
 from fedkin.compiled.memory import Integers, copy_ranges, get_row_addresses
 from fedkin.protocol.errors import FedkinError, UnavailableError
 from fedkin.protocol.schema import Bytes, compute_digest
@@ -99,10 +99,7 @@ class Assembly:
                 if not each.pending_nodes or now >= each.late_at:
                     holders = self._context.grid.list_blenders(each.index, self._nodes)
                     if each.requested_nodes.issuperset(holders):
-                        # If the disks of all holders are full or hang, only a stand-in has the later uploads.
-                        storing_nodes = [node for node in statuses if not statuses[node].is_disk_full]
-                        timely_nodes = self._links.list_timely_nodes(storing_nodes)
-                        holders = self._context.grid.list_blenders(each.index, timely_nodes)
+                        holders = self._list_stand_ins(each.index, statuses)
                     if nodes := [
                         node for node in holders if node in statuses and node not in each.requested_nodes
                     ]:
@@ -113,6 +110,17 @@ class Assembly:
                 if each.pending_nodes:
                     timeouts_s.append(each.late_at - now if now < each.late_at else HEARTBEAT_INTERVAL_S)
         return min([*timeouts_s, HEARTBEAT_INTERVAL_S]) if timeouts_s else None
+
+    def _list_stand_ins(self, slice_index: int, statuses: dict[int, PeerStatus]) -> list[int]:
+        """If all holders are full, hang or are cut off from the ledger, only a stand-in has later uploads.
+
+        A full node copies nothing, but may have been the stand-in before.
+        """
+        full_nodes = [node for node, status in statuses.items() if status.is_disk_full]
+        storing_nodes = [node for node in statuses if node not in full_nodes]
+        current_nodes = [node for node in storing_nodes if statuses[node].has_quorum] or storing_nodes
+        timely_nodes = self._links.list_timely_nodes(current_nodes)
+        return self._context.grid.list_blenders(slice_index, timely_nodes) + full_nodes
 
     def _rank_node(self, node: int) -> float:
         """A blend on this node saves a transfer. The random factor spreads the others over equal holders."""

@@ -173,7 +173,13 @@ class Coordinator:
     async def _run_on_thread(
         self, runtime: FederationRuntime, uploads: list[PendingUpload], blends: list[PendingBlend]
     ) -> None:
-        task = asyncio.current_task()
+        task, loop = asyncio.current_task(), asyncio.get_running_loop()
+
+        def refuse_uploads(error: UploadRefusedError) -> None:
+            for upload in uploads:
+                upload.rejection = upload.rejection or error
+                loop.call_soon_threadsafe(_set_result, upload.result, upload.rejection)
+
         arguments = (
             self._context,
             self._links,
@@ -181,9 +187,10 @@ class Coordinator:
             uploads,
             blends,
             lambda: self._durable_rounds.add(task),
+            refuse_uploads,
         )
         try:
-            await asyncio.get_running_loop().run_in_executor(self._executor, run_round, *arguments)
+            await loop.run_in_executor(self._executor, run_round, *arguments)
         finally:
             self._round_slots.release()
             self._committed_at = self._get_progress_time()

@@ -2,7 +2,8 @@
 
 import asyncio
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -12,7 +13,7 @@ from fedkin.attention import Sketch
 from fedkin.ledger.outcomes import Outcome, Verdict
 from fedkin.ledger.records import UploadRecord, create_attempt_id
 from fedkin.ledger.sequences import contains_sequence
-from fedkin.protocol.errors import FedkinError
+from fedkin.protocol.errors import FedkinError, UploadRefusedError
 from fedkin.protocol.schema import Bytes, compute_digest
 from fedkin.server.holder.frames import UPLOAD_DTYPE
 from fedkin.server.state.authentication import Caller, get_client
@@ -62,30 +63,35 @@ def run_round(
     uploads: list[PendingUpload],
     blends: list[PendingBlend],
     on_durable: Callable[[], None],
+    on_refused: Callable[[UploadRefusedError], None],
 ) -> None:
-    """Store and blend in one round trip. Raises `UploadRefusedError` if the uploads are not durable.
+    """Store and blend in one round trip. If the uploads are not durable, it goes on for the reads.
 
     An upload whose blend fails is committed nevertheless, and gets its model from a later round.
     """
     started_at = time.monotonic()
     sketches = _inspect_uploads(context, runtime, uploads)
     uploads = list(sketches)
-    distribution = assembly = None
+    distribution = assembly = durability = None
     settings_generation = runtime.settings_generation
     if uploads:
         keys = np.array([upload.own_input for upload in uploads], UPLOAD_DTYPE)
-        distribution = Distribution(context, links, runtime, keys, [upload.payload for upload in uploads])
-        _choose_neighbors(runtime, sketches)
+        with _handle_refusal(on_refused):
+            distribution = Distribution(context, links, runtime, keys, [each.payload for each in uploads])
+            _choose_neighbors(runtime, sketches)
     rows: list[PendingUpload | PendingBlend] = [*(upload for upload in uploads if upload.plan), *blends]
     if plans := [row.plan for row in rows if row.plan]:
         nodes = distribution.targets if distribution else list(context.peers.get_serving_nodes())
         assembly = Assembly(context, links, runtime, plans, nodes)
     started_at = record_phase("prepare", started_at)
     try:
-        durability = distribution.wait_until_durable() if distribution else None
+        with _handle_refusal(on_refused):
+            durability = distribution.wait_until_durable() if distribution else None
         started_at = record_phase("store", started_at)
         if durability:
             on_durable()
+        elif not blends:
+            return
         for row, model in zip(rows, assembly.wait_for_models() if assembly else (), strict=True):
             row.model = model
         record_phase("blend", started_at)
@@ -100,6 +106,14 @@ def record_phase(phase: str, started_at: float) -> float:
     """Return the start time of the next phase."""
     PHASE_DURATION.labels(phase).observe((now := time.monotonic()) - started_at)
     return now
+
+
+@contextmanager
+def _handle_refusal(on_refused: Callable[[UploadRefusedError], None]) -> Iterator[None]:
+    try:
+        yield
+    except UploadRefusedError as error:
+        on_refused(error)
 
 
 def _inspect_uploads(

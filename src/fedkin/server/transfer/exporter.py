@@ -117,7 +117,8 @@ class Exporter:
         size_bytes = self._context.registry.get_runtime(name).schema.size_bytes
         if len(upload_ids) > max(1, MAX_BATCH_PAYLOAD_BYTES // size_bytes):
             raise InvalidRequestError(f"{len(upload_ids)} payloads exceed {MAX_BATCH_PAYLOAD_BYTES} bytes")
-        uploads = [each for each in self._context.replica.find_uploads(upload_ids) if each.federation == name]
+        found = await asyncio.to_thread(self._context.replica.find_uploads, upload_ids)
+        uploads = [each for each in found if each.federation == name]
         payloads: dict[int, memoryview | None] = {}
 
         async def add_payload(upload: Upload) -> None:

@@ -1,0 +1,51 @@
+"""The history lookups of `Replica` for the event loop, which must not wait for a frozen or slow disk.
+
+All raise `UnavailableError`.
+"""
+
+import asyncio
+import copy
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
+
+from fedkin.ledger.replica import Replica
+from fedkin.ledger.state import Client, Model, Upload
+from fedkin.protocol.errors import UnavailableError
+
+LOOKUP_TIMEOUT_S = 2.0
+# Lookups that hang must not use up the threads of the loop's default executor.
+_executor = ThreadPoolExecutor(4, "history-lookup")
+
+ResultT = TypeVar("ResultT")
+
+
+async def find_upload(replica: Replica, federation: str, client: Client, sequence: int) -> Upload | None:
+    if client.upload and client.upload.sequence == sequence:
+        return client.upload
+    client = copy.copy(client)
+    return await _run_lookup(replica, lambda: replica.find_upload(federation, client, sequence))
+
+
+async def find_uploads(replica: Replica, upload_ids: Sequence[int]) -> list[Upload]:
+    return await _run_lookup(replica, lambda: replica.find_uploads(upload_ids))
+
+
+async def list_models(
+    replica: Replica, federation: str, client: Client, max_version: int, limit: int
+) -> list[Model]:
+    client = copy.copy(client)
+    return await _run_lookup(replica, lambda: replica.list_models(federation, client, max_version, limit))
+
+
+async def _run_lookup(replica: Replica, lookup: Callable[[], ResultT]) -> ResultT:
+    try:
+        async with asyncio.timeout(LOOKUP_TIMEOUT_S):
+            while True:
+                had_gap = replica.history_gap is not None
+                result = await asyncio.get_running_loop().run_in_executor(_executor, lookup)
+                # Otherwise the lookup may have missed a row that arrived before it checked for a gap.
+                if not had_gap or replica.history_gap:
+                    return result
+    except TimeoutError:
+        raise UnavailableError(f"ledger.sqlite was not readable within {LOOKUP_TIMEOUT_S} s") from None
