@@ -1,5 +1,6 @@
 """Runs a node with the faults whose names are files beside its configuration. It also counts some calls."""
 
+import asyncio
 import contextvars
 import sys
 import time
@@ -11,6 +12,8 @@ from fedkin.cli import main
 from fedkin.cluster.network.peers import PeerError, Peers
 from fedkin.ledger.database import Database
 from fedkin.ledger.ledger import Ledger
+from fedkin.ledger.log.embedded import EmbeddedLog
+from fedkin.protocol.errors import UnavailableError
 from fedkin.server.holder.catch_up import CatchUp
 from fedkin.server.holder.holder import Holder
 from fedkin.server.holder.reader import ReadFragments, UploadReader
@@ -35,6 +38,8 @@ def store_batch(*arguments, original=Holder._store_batch):
 
 def blend_slice(holder, federation_id, *arguments, original=Holder.blend_slice):
     BLENDS.inc()
+    while has_fault("delay_blends"):
+        time.sleep(0.01)
     return original(holder, 0 if has_fault("decline_blends") else federation_id, *arguments)
 
 
@@ -73,10 +78,22 @@ def apply_entry(*arguments, original=Ledger._apply_entry):
     return None if has_fault("stall_ledger") else original(*arguments)
 
 
+async def wait_until_current(*arguments, original=Ledger.wait_until_current):
+    if has_fault("fail_barriers"):
+        raise UnavailableError("the read barrier is blocked")
+    await original(*arguments)
+
+
+async def append_entry(*arguments, original=EmbeddedLog.append):
+    await asyncio.sleep(2 * has_fault("throttle_commits"))
+    await original(*arguments)
+
+
 if __name__ == "__main__":
     Holder._store_batch, Holder.blend_slice, CatchUp.run = store_batch, blend_slice, run_catch_up
     UploadReader.request_fragments, Peers.start_call = request_fragments, start_call
     FragmentStore.is_full = property(is_store_full)
     Database._get_reader, round_module._inspect_uploads = get_reader, inspect_uploads
-    Ledger._apply_entry = apply_entry
+    Ledger._apply_entry, Ledger.wait_until_current = apply_entry, wait_until_current
+    EmbeddedLog.append = append_entry
     main()

@@ -95,3 +95,13 @@ def test_node_stands_in_for_a_last_holder_that_is_cut_off_from_the_ledger():
         with inject_fault(cluster, [5], "stall_ledger"):
             cluster.create_federation("f", create_parameters(size=10))
             sync_model(RawClient.enroll(cluster, "f"), 1)
+
+
+def test_read_that_prefers_failover_gets_no_stale_model():
+    with LocalCluster(1, node_command=FAULTY_NODE_COMMAND) as cluster:
+        cluster.create_federation("f", create_parameters(size=10))
+        sync_model(client := RawClient.enroll(cluster, "f"), 1)
+        with inject_fault(cluster, [0], "fail_barriers"):
+            assert client.send("GET", "/model?min_version=1").headers["Fedkin-Stale"] == "true"
+            response = client.send("GET", "/model?min_version=1", headers={"Prefer": "failover"})
+            response.assert_error(503, "unavailable")

@@ -96,6 +96,8 @@ class ClientRoutes:
                 return Response(b"", SAFETENSORS_TYPE, 304, headers)
         request.admit(client_key, caller.schema.declared.size_bytes)
         reply = await self._node.service.get_model(caller, min_version)
+        if reply.envelope.is_stale and request.has_preference("failover"):
+            raise UnavailableError("this node has no quorum, so its model may be stale")
         response = self._create_model_response(caller, reply)
         if ("etag", etag) in response.headers:
             response.status = 304

@@ -1,0 +1,159 @@
+"""A slow part or an overload still holds up requests that do not depend on it."""
+
+import ssl
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import psutil
+import pytest
+
+from fedkin.attention.table import ProfileTable
+from fedkin.testing import LocalCluster
+from fedkin.testing.node_process import wait_until
+from tests.http.raw_client import RawClient, create_body, create_parameters, read_metrics
+from tests.server.test_separate_failures import FAULTY_NODE_COMMAND, inject_fault
+from tests.server.test_side_failures import sync_model
+
+
+def expect_failure(reason, error_type=AssertionError):
+    return pytest.mark.xfail(strict=True, raises=error_type, reason=reason)
+
+
+def create_patched_command(statements):
+    """Return the command of a faulty node that runs `statements` first."""
+    script = f"{statements}\nimport runpy\nrunpy.run_path({FAULTY_NODE_COMMAND[1]!r}, run_name='__main__')"
+    return [sys.executable, "-c", script]
+
+
+def enroll_client(cluster, name="f", size=10):
+    cluster.create_federation(name, create_parameters(size=size))
+    return RawClient.enroll(cluster, name)
+
+
+@expect_failure("a round commits its uploads only after the blend's deadline of at least 8 s")
+def test_receipt_does_not_wait_for_a_slow_blend():
+    with LocalCluster(1, node_command=FAULTY_NODE_COMMAND) as cluster:
+        client = enroll_client(cluster)
+        with inject_fault(cluster, [0], "delay_blends"):
+            started_at = time.monotonic()
+            response = client.send("PUT", "/uploads/1?return=model", create_body(1, 10))
+            assert (response.json["code"], time.monotonic() - started_at < 7) == ("model_pending", True)
+
+
+@expect_failure("rounds that have only reads can hold all of a node's round slots")
+def test_slow_reads_do_not_block_the_uploads_of_another_federation():
+    command = create_patched_command("import fedkin.server.timeouts as module\nmodule.BLEND_TIMEOUT_S = 300")
+    with LocalCluster(1, node_command=command) as cluster, ThreadPoolExecutor(3) as executor:
+        writer, *readers = (enroll_client(cluster, name) for name in "wabc")
+        for reader in readers:
+            sync_model(reader, 1)
+        expected_count = read_metrics(cluster)["fedkin_round_uploads_count"] + len(readers)
+        with inject_fault(cluster, [0], "delay_blends"):
+            for reader in readers:
+                executor.submit(reader.send, "GET", "/model")
+            wait_until(
+                lambda: read_metrics(cluster)["fedkin_round_uploads_count"] >= expected_count, "all read"
+            )
+            assert writer.send("PUT", "/uploads/1", create_body(1, 10)).status == 200
+
+
+@expect_failure("a stand-in blends only what its catch-up has copied")
+def test_models_do_not_wait_for_the_catch_up_of_a_stand_in():
+    with LocalCluster(7, node_command=FAULTY_NODE_COMMAND) as cluster:
+        client = enroll_client(cluster)
+
+        def sync_without_full_copies():
+            """A late node would make the round send more parity, up to full copies."""
+            trip_count = read_metrics(cluster)["fedkin_second_trips_total"]
+            states = {node.state for node in cluster.admin.get_cluster_status().nodes}
+            sync_model(client, client.get_highest_sequence() + 1)
+            return states == {"ready"} and read_metrics(cluster)["fedkin_second_trips_total"] == trip_count
+
+        with inject_fault(cluster, range(7), "block_catch_up"):
+            wait_until(sync_without_full_copies, "a round needs one trip")
+            for index in (1, 3, 5):
+                cluster.kill_node(index)
+            wait_until(lambda: client.send("GET").status == 200, "the other nodes have a quorum")
+            assert client.send("GET", "/model").status == 200
+
+
+@expect_failure("the timeout of a large upload includes the time of its transfer at 5 MB/s")
+def test_large_upload_is_refused_within_five_seconds_if_a_majority_of_the_disks_hangs():
+    size = 12_000_000
+    with LocalCluster(3, node_command=FAULTY_NODE_COMMAND) as cluster:
+        client, body = enroll_client(cluster, size=size), create_body(1, size)
+        with inject_fault(cluster, [1, 2], "delay_frames"), client.start_upload(1, len(body)) as connection:
+            started_at = time.monotonic()
+            connection.sendall(body)
+            assert (b" 503 " in connection.recv(4096), time.monotonic() - started_at < 7) == (True, True)
+
+
+@expect_failure("the timeout of a commit is fixed, and includes the wait for the previous entry")
+def test_uploads_succeed_with_slow_commits_and_a_matching_election_timeout():
+    settings = {"election_timeout_ms": 10_000}
+    with LocalCluster(1, node_command=FAULTY_NODE_COMMAND, node_settings=settings) as cluster:
+        clients, futures = [enroll_client(cluster), *(RawClient.enroll(cluster, "f") for _ in range(7))], []
+        with inject_fault(cluster, [0], "throttle_commits"), ThreadPoolExecutor(len(clients)) as executor:
+            for client in clients:
+                futures.append(executor.submit(client.send, "PUT", "/uploads/1", create_body(1, 10)))
+                time.sleep(0.5)
+        assert {future.result().status for future in futures} == {200}
+
+
+@expect_failure("a node that answers before the body does not read it while it sends", OSError)
+def test_retry_with_a_digest_gets_its_model_if_the_client_writes_before_it_reads():
+    size = 8_000_000
+    with LocalCluster(1, node_settings={"client_timeout_s": 5}) as cluster:
+        client, body = enroll_client(cluster, size=size), create_body(1, size)
+        path = "/uploads/1?return=model"
+
+        def read_digest():
+            with suppress(OSError):
+                if client.send("PUT", path, body).status == 200:
+                    return client.send("PUT", "/uploads/1", body).json.get("digest")
+
+        assert (
+            client.send("PUT", path, body, {"Fedkin-Digest": wait_until(read_digest, "it syncs")}).status
+            == 200
+        )
+
+
+@expect_failure("the profile table is written up to the highest client index that has uploaded")
+def test_first_upload_of_a_late_client_takes_little_memory():
+    table, process = ProfileTable(), psutil.Process()
+    size_bytes = process.memory_info().rss
+    table._reserve_row(200_000)
+    assert process.memory_info().rss - size_bytes < 100 * 2**20
+
+
+@expect_failure("an overloaded node declines handshakes before it knows their paths", ssl.SSLError)
+def test_health_check_succeeds_while_a_node_sheds_uploads():
+    statements = """
+import os, sys
+from fedkin.server.http.admission import Admission
+Admission._update_shedding = lambda self: self.set_shedding(os.path.exists(sys.argv[-1] + ".shed"))
+"""
+    with LocalCluster(1, tls=True, node_command=create_patched_command(statements)) as cluster:
+        client = enroll_client(cluster)
+        (cluster.directory / "node-0" / "node.toml.shed").touch()
+        client.send("GET")
+        assert RawClient(cluster).send("GET", "/healthz").status == 200
+
+
+@expect_failure("a complete upload is refused for overload, although its client cannot read the refusal")
+def test_complete_uploads_of_disconnected_clients_are_applied_under_overload():
+    statements = "from fedkin.server.http import admission\nadmission.MAX_PROCESSING_COUNTS['upload'] = 2"
+    with LocalCluster(1, node_command=create_patched_command(statements)) as cluster:
+        clients = [enroll_client(cluster), *(RawClient.enroll(cluster, "f") for _ in range(19))]
+        body = create_body(1, 10)
+        with inject_fault(cluster, [0], "delay_frames"):
+            for client in clients:
+                with client.connect() as connection:
+                    connection.sendall(
+                        client.create_head("PUT", "/uploads/1", {"Content-Length": len(body)}) + body
+                    )
+            time.sleep(1)
+        time.sleep(5)
+        assert [client.get_highest_sequence() for client in clients] == [1] * len(clients)
