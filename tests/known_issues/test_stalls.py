@@ -99,7 +99,7 @@ def test_uploads_succeed_with_slow_commits_and_a_matching_election_timeout():
             for client in clients:
                 futures.append(executor.submit(client.send, "PUT", "/uploads/1", create_body(1, 10)))
                 time.sleep(0.5)
-        assert {future.result().status for future in futures} == {200}
+        assert [future.result().status for future in futures] == [200] * len(clients)
 
 
 @expect_failure("a node that answers before the body does not read it while it sends", OSError)

@@ -1,6 +1,5 @@
 """Runs a node with the faults whose names are files beside its configuration. It also counts some calls."""
 
-import asyncio
 import contextvars
 import sys
 import time
@@ -84,9 +83,9 @@ async def wait_until_current(*arguments, original=Ledger.wait_until_current):
     await original(*arguments)
 
 
-async def append_entry(*arguments, original=EmbeddedLog.append):
-    await asyncio.sleep(2 * has_fault("throttle_commits"))
-    await original(*arguments)
+def insert_entry(*arguments, original=EmbeddedLog._insert_entry):
+    time.sleep(2 * has_fault("throttle_commits"))
+    return original(*arguments)
 
 
 if __name__ == "__main__":
@@ -95,5 +94,5 @@ if __name__ == "__main__":
     FragmentStore.is_full = property(is_store_full)
     Database._get_reader, round_module._inspect_uploads = get_reader, inspect_uploads
     Ledger._apply_entry, Ledger.wait_until_current = apply_entry, wait_until_current
-    EmbeddedLog.append = append_entry
+    EmbeddedLog._insert_entry = insert_entry
     main()
