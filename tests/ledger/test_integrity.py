@@ -153,3 +153,15 @@ async def test_lookup_waits_for_a_free_descriptor(tmp_path):
         finally:
             resource.setrlimit(resource.RLIMIT_NOFILE, limits)
         assert lookup.result()[0].digest == "a/1"
+
+
+def test_start_on_a_full_disk_names_the_cause(tmp_path):
+    """A limit on the file size makes SQLite fail to extend its shared-memory file, as a full disk does."""
+    open_replica(path := tmp_path / "ledger").database.close()
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (1024, limits[1]))
+    try:
+        with pytest.raises(FedkinError, match="disk is full"):
+            open_replica(path)
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
