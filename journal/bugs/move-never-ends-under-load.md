@@ -1,0 +1,11 @@
+# A move that was slower than the uploads never ended
+
+**Found by** an independent tester (a model) who tested backups, restores and moves.
+
+**Symptom.** It neither paused nor warned.
+
+**Cause.** The bound counted the calls of a loop that was itself unbounded.
+
+**Fix.** Pages that do not reduce the backlog are counted. After two a move pauses, if the rest fits in the pause. After 30 a backup fails with the cause. See [the explanation](../late-changes-and-branches.md#backups-and-versions) for the alternatives and costs.
+
+**Test.** `test_copy_that_cannot_catch_up_ends`.
