@@ -119,11 +119,17 @@ class BusyAdmin(AdminClient):
         return super().send_transfer_message(method, name, route, *arguments)
 
 
-def test_copy_that_cannot_catch_up_ends(paging, second, name, tmp_path):
+def test_copy_that_cannot_catch_up_ends(paging, second, name, tmp_path, monkeypatch):
     with BusyAdmin(paging, name) as admin:
         with pytest.raises(ConflictError, match="changes faster than it is copied"):
             transfer.back_up_federation(admin, name, tmp_path / "backup")
         assert list(tmp_path.iterdir()) == []
+        with monkeypatch.context() as patches, pytest.raises(ConflictError, match="did not reduce"):
+            patches.setattr("fedkin.client.transfer.move.PAUSE_TIMEOUT_S", 0)
+            transfer.move_federation(admin, second.admin, name, second.endpoints, None)
+        assert admin.get_phase(name).generation == 0
+        # The result must not depend on this machine's speed.
+        monkeypatch.setattr("fedkin.client.transfer.move.PAUSE_TIMEOUT_S", 10**6)
         result = transfer.move_federation(admin, second.admin, name, second.endpoints, None)
     assert result.summary.upload_count == admin.sequence == second.admin.list_clients(name)[0].sequence
 

@@ -1,5 +1,6 @@
 """Tells whether the pages of an export catch up with a federation that keeps changing."""
 
+import math
 import time
 
 from fedkin.protocol.errors import ConflictError
@@ -17,7 +18,12 @@ class Backlog:
 
     def __init__(self) -> None:
         self.remaining_s = 0.0
-        """An estimate of the time for the uploads that the last page left."""
+        """An estimate of the time for the uploads that the last page left, and for the unread models."""
+        self._model_count = 0
+        """The uploads that were read, less the models. Pages hold models only once they have all uploads."""
+        self.start_copy()
+
+    def start_copy(self) -> None:
         self._minimums: dict[str, int] = {}
         self._stall_count = self._pass_size = 0
         self._page_started_at = time.monotonic()
@@ -25,8 +31,11 @@ class Backlog:
     def add_page(self, cursor: ExportCursor, page: ExportPage) -> None:
         summary, next_cursor, now = page.rows.summary, page.rows.next_cursor, time.monotonic()
         upload_count = summary.upload_count - page.uploads[-1].ordinal if page.uploads else 0
-        self.remaining_s = (now - self._page_started_at) * upload_count / max(1, len(page.uploads))
-        self._page_started_at = now
+        self._model_count = max(0, self._model_count + len(page.uploads) - len(page.rows.models))
+        if page.rows.is_complete:
+            self._model_count = 0
+        page_count = (2 * upload_count + self._model_count) / max(1, len(page.uploads), len(page.rows.models))
+        self.remaining_s, self._page_started_at = (now - self._page_started_at) * page_count, now
         self._pass_size += bool(page.rows.clients)
         if upload_count:
             sizes = {"uploads": upload_count}
@@ -39,12 +48,17 @@ class Backlog:
         self._minimums |= lower
         self._stall_count = 0 if lower else self._stall_count + 1
 
-    def check_progress(self, max_stall_count: int = MAX_STALL_COUNT) -> None:
+    def check_progress(self, max_stall_count: int = MAX_STALL_COUNT, deadline: float = math.inf) -> None:
         if self._stall_count >= max_stall_count:
-            raise BacklogError(
-                f"the federation changes faster than it is copied: {self._stall_count} pages did not reduce "
-                "the backlog. Repeat the command under less load, or on a machine with a faster connection"
-            )
+            cause = f"{self._stall_count} pages did not reduce the backlog"
+        elif time.monotonic() > deadline:
+            cause = "the rest did not fit in the pause"
+        else:
+            return
+        raise BacklogError(
+            f"the federation changes faster than it is copied: {cause}. Repeat the command under less load, "
+            "or on a machine with a faster connection"
+        )
 
 
 def _is_within_pass(cursor: ExportCursor, next_cursor: ExportCursor) -> bool:

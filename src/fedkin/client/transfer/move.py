@@ -219,7 +219,7 @@ def _hand_over(
             status = source.change_phase(name, status.create_change("paused"))
         try:
             on_progress("Copying the last changes")
-            summary = importer.copy_changes(export)
+            summary = importer.copy_changes(export, deadline=paused_at + PAUSE_TIMEOUT_S)
             on_progress("Handing over")
             with suppress(ConflictError):  # The pause has timed out, and the source has taken uploads since.
                 change = status.create_change("moved", location, is_pending=True)

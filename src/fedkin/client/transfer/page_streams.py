@@ -1,6 +1,7 @@
 """Reads the pages of an export from a cluster, and writes them to an import, with concurrent batches."""
 
 import itertools
+import math
 import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
@@ -101,11 +102,13 @@ class ImportStream:
         route = add_query("import", replaces=replaced_history_id or None)
         self.status = admin.send_transfer_message("PUT", self._name, route, definition, ImportStatus)
 
-    def copy_changes(self, export: ExportStream, max_stall_count: int = MAX_STALL_COUNT) -> ExportSummary:
+    def copy_changes(
+        self, export: ExportStream, max_stall_count: int = MAX_STALL_COUNT, deadline: float = math.inf
+    ) -> ExportSummary:
         """Import the pages up to a complete one. Raises `BacklogError` if they do not catch up."""
-        export.backlog = Backlog()
+        export.backlog.start_copy()
         while not (rows := self.write_frames(export.read_page())).is_complete:
-            export.backlog.check_progress(max_stall_count)
+            export.backlog.check_progress(max_stall_count, deadline)
         return rows.summary
 
     def write_frames(self, frames: Iterable[Frame]) -> PageRows:
