@@ -129,9 +129,10 @@ def test_every_retained_version_opens_by_page_date_and_address(page, cluster):
     open_dashboard(page, cluster, "#/chain/store-00")
     expect_inputs(page, cluster, "store-00", latest_version)
     expect(get_card(page, "Inputs")).to_contain_text(f"{2**63 - 1:,}")
-    expect(get_card(page, "Neighbors in a period")).to_contain_text("in 61 versions")
+    # The restore and the resume each add a version.
+    expect(get_card(page, "Neighbors in a period")).to_contain_text("in 62 versions")
     click_button(page, "Older")
-    expect(get_listed_ids(page, "Versions")).to_have_text([f"Version {each}" for each in range(14, 0, -1)])
+    expect(get_listed_ids(page, "Versions")).to_have_text([f"Version {each}" for each in range(15, 0, -1)])
     page.get_by_role("link", name="Version 2", exact=True).click()
     page.reload()
     expect_inputs(page, cluster, "store-00", 2)
