@@ -62,3 +62,21 @@ def test_two_paused_replacements_remove_one_voter():
     late_step = plan_promotion([*voters, EtcdMember(6, "node-5", "url-5", True)], 6, 5)
     voters[0] = EtcdMember(1, "node-1", get_retired_url(1, 100), False)
     assert plan_promotion([*voters, EtcdMember(7, "node-1", "url-1", True)], 7, 5) == late_step
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a joining etcd waits 10 s for each frozen member's TLS handshake",
+)
+def test_replacement_does_not_wait_for_a_frozen_node():
+    with LogCluster(5) as cluster:
+        cluster.pause_node(0)
+        cluster.wipe_node(4)
+        cluster.commit_entries(1)
+        cluster.start_node(4, wait=False)
+        directory = cluster.get_data_directory(4) / "etcd" / "member"
+        wait_until(directory.exists, "etcd starts", 120)
+        with contextlib.suppress(TimeoutError):
+            wait_until((directory / "wal").exists, "etcd joins", 3)
+        assert (directory / "wal").exists()

@@ -12,6 +12,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from fedkin.ledger.records import DeletionRecord, FederationRecord, InitialChunkRecord, create_attempt_id
 from fedkin.ledger.replica import HistoryIncompleteError
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
@@ -216,3 +217,34 @@ def test_cluster_becomes_ready_with_the_history_that_is_left_after_every_node_wa
             reader.send("GET", "/models/1/lineage").assert_error(410, "expired")
         send_sync(1).assert_error(410, "expired", "never applied again")
         wait_until(lambda: send_sync(5).status == 200, "the client syncs")
+
+
+async def test_page_adds_no_rows_to_a_federation_that_was_imported_after_its_export(tmp_path):
+    sender, receiver = open_replica(tmp_path / "sender"), open_replica(tmp_path / "receiver")
+    driver = LedgerDriver(3, sender.machine, upload_retention_s=2, history_retention_s=1000)
+    add_syncs(driver, range(1, 5))
+    driver.advance_time(60)
+    await sender.write_checkpoint()
+    await install_snapshot(sender, receiver, tmp_path / "snapshot")
+    sender.database.export_history(tmp_path / "page", receiver.history_gap)
+
+    definition, position = driver.federation.definition, driver.cluster.position
+    attempt_id = create_attempt_id(position)
+    records = [
+        DeletionRecord("f"),
+        InitialChunkRecord(attempt_id, 0, definition.initial_payload),
+        FederationRecord(
+            attempt_id,
+            "f",
+            definition.tensors,
+            definition.initial_digest,
+            driver.federation.settings,
+            source_id="backup",
+        ),
+    ]
+    for offset, record in enumerate(records, 1):
+        receiver.machine.apply(position + offset, record)
+    assert receiver.state.federations["f"].lifecycle.phase == "importing"
+    await receiver.write_checkpoint()
+    await receiver.install_history(tmp_path / "page")
+    assert receiver.database.find_upload("f", "a", 1) is None

@@ -6,16 +6,18 @@ etcd's API can move leadership only through the leader, and change an address on
 import asyncio
 import contextlib
 import email
+import ssl
 from collections.abc import AsyncIterator, Mapping
 from email.message import Message
 
 import msgspec
 
-from fedkin.cluster.config import NodeConfig
+from fedkin.cluster.config import Member, NodeConfig
 from fedkin.cluster.etcd.process import get_member_name
 from fedkin.cluster.etcd.version import EtcdVersion
 from fedkin.cluster.network.tls import create_client_context
 from fedkin.ledger.etcd.messages import RaftMessage
+from fedkin.protocol.host_names import connect_to_host
 
 _SILENCE_TIMEOUT_S = 5.0
 """A member sends a heartbeat on each stream every 1.7 s."""
@@ -26,6 +28,17 @@ class _ListedMember(msgspec.Struct):
     id: int
     peer_urls: list[str] = msgspec.field(name="peerURLs")
     name: str = ""
+
+
+async def open_peer_port(
+    member: Member, context: ssl.SSLContext | None
+) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+    return await connect_to_host(
+        member.host,
+        lambda address: asyncio.open_connection(
+            address, member.etcd_peer_port, ssl=context, server_hostname=member.host if context else None
+        ),
+    )
 
 
 class _Connection:
@@ -106,8 +119,6 @@ class RaftTransport:
     async def _open_connection(self, node_index: int) -> AsyncIterator[_Connection]:
         member = self._config.members[node_index]
         async with asyncio.timeout(_SILENCE_TIMEOUT_S):
-            reader, writer = await asyncio.open_connection(
-                member.host, member.etcd_peer_port, ssl=self._ssl_context
-            )
+            reader, writer = await open_peer_port(member, self._ssl_context)
         with contextlib.closing(writer):
             yield _Connection(reader, writer)

@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 
 from fedkin.cluster.config import Member, NodeConfig
+from fedkin.cluster.etcd.raft_transport import open_peer_port
 from fedkin.cluster.network.tls import create_client_context
 from fedkin.ledger.etcd.connection import EtcdConnection, EtcdError
 
@@ -50,9 +51,7 @@ class EtcdReachability:
         """Repeat the request with which members probe each other, on one connection, until it fails."""
         request = f"HEAD /raft/probing HTTP/1.1\r\nHost: {member.get_address(member.etcd_peer_port)}\r\n\r\n"
         async with asyncio.timeout(self._timeout_s):
-            reader, writer = await asyncio.open_connection(
-                member.host, member.etcd_peer_port, ssl=self._ssl_context
-            )
+            reader, writer = await open_peer_port(member, self._ssl_context)
         try:
             while True:
                 writer.write(request.encode())

@@ -68,7 +68,8 @@ class DiskWitness:
         self._first_exchange_time: float | None = None
         self._copy_id = read_copy_id(config.data_path)
         self.was_copied = bool(self._copy_id)
-        if self._state.phase != "member" or is_founder(self._get_report(), self._state.history):
+        may_vote = self._state.phase == "member" or self._state.may_resume_member
+        if not may_vote or is_founder(self._get_report(), self._state.history):
             self._copy_id = ""
         self.commit_delays = CommitDelays()
         peers.register(ExchangeDiskVersions, self._handle_exchange)

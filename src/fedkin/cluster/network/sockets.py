@@ -1,6 +1,9 @@
 """Listening and connecting sockets, without a protocol."""
 
 import socket
+from contextlib import suppress
+
+from fedkin.protocol.host_names import resolve_host
 
 LISTEN_BACKLOG = 4096
 # A connection whose sent data stays unacknowledged this long is closed, and then replaced.
@@ -23,7 +26,11 @@ def create_peer_listener(host: str, port: int) -> socket.socket:
 
 
 def connect_to_peer(host: str, port: int, timeout_s: float) -> socket.socket:
-    return _configure_peer_socket(socket.create_connection((host, port), timeout_s))
+    *addresses, last_address = resolve_host(host).result()
+    for address in addresses:
+        with suppress(OSError):
+            return _configure_peer_socket(socket.create_connection((address, port), timeout_s))
+    return _configure_peer_socket(socket.create_connection((last_address, port), timeout_s))
 
 
 def _configure_peer_socket(connection: socket.socket) -> socket.socket:

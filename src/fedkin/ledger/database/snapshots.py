@@ -3,6 +3,7 @@
 Such a file is attached as the schema `snapshot`. It holds the state, or one page of the history.
 """
 
+import json
 import sqlite3
 from collections.abc import Sequence
 
@@ -63,10 +64,8 @@ def import_state(
     """
     gap = read_gap(writer, "main") or HistoryGap(after_upload_id, 0, after_position, 0)
     write_gap(writer, replace(gap, last_upload_id=cluster.last_upload_id, last_position=cluster.position))
-    for name, data in writer.execute("SELECT * FROM snapshot.federations").fetchall():
-        lifecycle = decode_row("federations", data, FederationRow).lifecycle
-        if lifecycle and lifecycle.import_position > after_position:
-            delete_federation(writer, name)
+    for name in _list_imported_names(writer, "snapshot", after_position):
+        delete_federation(writer, name)
     for table in SNAPSHOT_TABLES:
         writer.execute(f"REPLACE INTO main.{table} SELECT * FROM snapshot.{table}")
     for name in cluster.deleted_federations:
@@ -94,9 +93,16 @@ def export_history_page(connection: sqlite3.Connection, gap: HistoryGap, is_part
 
 
 def import_history_page(writer: sqlite3.Connection, erasures: Sequence[Erasure]) -> None:
-    """The sender may have exported the page before it checkpointed one of `erasures`."""
+    """The sender may have exported the page before it checkpointed one of `erasures`, or an import."""
+    gap = read_gap(writer, "main")
+    # The page has no row after the gap, so its rows of these names belong to deleted federations.
+    replaced_names = _list_imported_names(writer, "main", gap.last_position) if gap else []
     for table in ("uploads", "models"):
-        writer.execute(f"INSERT OR IGNORE INTO main.{table} SELECT * FROM snapshot.{table}")
+        writer.execute(
+            f"INSERT OR IGNORE INTO main.{table} SELECT * FROM snapshot.{table} "
+            "WHERE federation NOT IN (SELECT value FROM json_each(?))",
+            (json.dumps(replaced_names),),
+        )
     position = read_cluster_state(writer, "main").position
     for erasure in erasures:
         erase_history(writer, erasure, position)
@@ -110,6 +116,12 @@ def verify_snapshot(connection: sqlite3.Connection, tables: Sequence[str]) -> No
     for table in tables:
         has_large_rows = table in ("definitions", "federations")
         verify_table(connection, "snapshot", table, 1 if has_large_rows else ROWS_PER_STATEMENT)
+
+
+def _list_imported_names(connection: sqlite3.Connection, schema: str, after_position: int) -> list[str]:
+    rows = connection.execute(f"SELECT name, data FROM {schema}.federations").fetchall()
+    lifecycles = {name: decode_row("federations", data, FederationRow).lifecycle for name, data in rows}
+    return [name for name, each in lifecycles.items() if each and each.import_position > after_position]
 
 
 def _export_rows(connection: sqlite3.Connection, conditions: dict[str, str]) -> None:

@@ -11,6 +11,7 @@ from google.protobuf.message import DecodeError
 from fedkin.ledger.etcd.grpc_protocol import GrpcError, GrpcProtocol, Stream, encode_headers
 from fedkin.ledger.etcd.messages import METHOD_TYPES
 from fedkin.ledger.etcd.timeouts import EtcdTimeouts
+from fedkin.protocol.host_names import connect_to_host
 
 _ABSENT_KEY = b"absent"
 
@@ -124,12 +125,20 @@ class EtcdConnection:
             async with self._connect_lock:
                 if not (self._protocol and self._protocol.is_usable):
                     self.close()
-                    _, self._protocol = await asyncio.get_running_loop().create_connection(
-                        GrpcProtocol, self._host, self._port, ssl=self._ssl_context
-                    )
+                    self._protocol = await connect_to_host(self._host, self._connect_to_address)
                     if not self._protocol.is_usable:
                         raise ConnectionResetError("the member has closed the new connection")
         return _send_request(self._protocol, method, require_leader, fields)
+
+    async def _connect_to_address(self, address: str) -> GrpcProtocol:
+        _, protocol = await asyncio.get_running_loop().create_connection(
+            GrpcProtocol,
+            address,
+            self._port,
+            ssl=self._ssl_context,
+            server_hostname=self._host if self._ssl_context else None,
+        )
+        return protocol
 
     def _close_if_silent(self) -> None:
         """After a partition or a power loss, TCP may take minutes to retransmit or to give up."""
