@@ -97,7 +97,7 @@ def check_store(directory):
     secret_path = state_directory / "secret.msgpack"
     secret_file = secret_path.read_bytes()
     assert "synced to version 2" in run_store_cycle(directory)
-    assert load_or_create_secret(secret_path) in secret_file
+    assert load_or_create_secret(secret_path).key in secret_file
 
 
 def test_cluster_and_state_directories_open_whole(directory, syncs):

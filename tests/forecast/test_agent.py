@@ -580,3 +580,22 @@ def test_export_that_is_out_of_date_is_refused_unless_the_store_was_closed(store
     assert not os.path.exists("forecast.csv") and store.federation.get_status().highest_sequence == 0
     store.run_command("--closed", re.search(r"--closed (\S+)", result.output)[1])
     assert store.read_forecast()["date"].min() == add_days(0)
+
+
+def test_lost_state_directory_shows_no_further_products(store):
+    def list_changed_rows(sequence):
+        levels = store.federation.get_upload(sequence)["demand2.relative_levels"]
+        return set(np.flatnonzero(levels[:, 1]))
+
+    store.run_command()
+    copy = (store.directory / "a.secret").read_bytes()
+    for sequence in range(2, 6):
+        shutil.rmtree("a.state")
+        if sequence > 3:
+            os.unlink("a.secret")
+        store.run_command()
+        assert len(list_changed_rows(1)) == 3 and list_changed_rows(sequence) <= list_changed_rows(1)
+        assert any("is lost" in warning for warning in store.read_report()["warnings"]) == (sequence > 3)
+    (store.directory / "a.secret").write_bytes(copy)
+    store.run_command()
+    assert not any("is lost" in warning for warning in store.read_report()["warnings"])

@@ -57,7 +57,7 @@ def test_three_quarters_of_the_range_look_like_unsold_products(
 
 
 def test_secrets_choose_different_products_and_an_unreadable_one_is_not_replaced(tmp_path):
-    first, again, second = (load_or_create_secret(tmp_path / name) for name in "aab")
+    first, again, second = (load_or_create_secret(tmp_path / name).key for name in "aab")
     history = create_history(2, range(400))
     assert first == again
     assert len(np.intersect1d(*(select_shared_columns(history, each, 0.25) for each in (first, second)))) < 60

@@ -189,6 +189,7 @@ def run_agent(
             holiday_region=holiday_region,
             shared_fraction=shared_fraction,
             secret_directory=state_directory,
+            secret_copy_path=credentials_path.with_suffix(".secret"),
         )
         cycle = Cycle(client, sales, catalog, settings)
         notes = [

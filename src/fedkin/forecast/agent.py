@@ -33,7 +33,7 @@ from fedkin.forecast.order_plan import OrderPlan
 from fedkin.forecast.output import CycleReport, write_forecast
 from fedkin.forecast.pooling.tables import RELATIVE_LEVELS_NAME, select_tables
 from fedkin.forecast.sales import SalesTable
-from fedkin.forecast.sharing import DEFAULT_SHARED_FRACTION
+from fedkin.forecast.sharing import DEFAULT_SHARED_FRACTION, StoreSecret
 from fedkin.protocol.errors import ConfigurationError, FedkinError
 from fedkin.protocol.schema import Bytes, Parameters
 
@@ -73,6 +73,8 @@ class AgentSettings:
     shared_fraction: float = DEFAULT_SHARED_FRACTION
     secret_directory: Path | None = None
     """Common to all federations of the store. The default is `state_directory`."""
+    secret_copy_path: Path | None = None
+    """Outside the state directory, so that the secret outlives its loss."""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -107,7 +109,7 @@ class Cycle:
         self.data = LocalData(sales, catalog, settings.holiday_region, self._plan)
         self.candidates: dict[str, Candidate] = {}
         self._fingerprint: Parameters = {}
-        self._has_forecast = False
+        self._has_forecast = self._had_cloud_model = False
         self._warnings = [f"rows left out: {issue}" for issue in sales.left_out]
         self._warnings += [f"values ignored: {issue}" for issue in sales.ignored_values] + sales.warnings
         self.permanent_error: FedkinError | None = None
@@ -117,6 +119,7 @@ class Cycle:
         self._load_candidate("previous", self._adopted_path)
         # The last sync returned the cloud model, so reading it again would only double the load.
         self._load_candidate("cloud", self._cloud_path)
+        self._had_cloud_model = "cloud" in self.candidates
         self._check_export_age()
         self._check_export()
         if "cloud" not in self.candidates:
@@ -136,11 +139,9 @@ class Cycle:
 
     def _train_model(self) -> None:
         start = self._choose_start()
+        # Without a cloud model nothing is uploaded, and it is unknown whether the store had a secret.
+        secret = self._load_secret() if "cloud" in self.candidates else None
         if self.data.is_trainable:
-            secret = None
-            with self._report_errors("no product shared"):
-                directory = self._settings.secret_directory or self._settings.state_directory
-                secret = load_or_create_secret(directory / "secret.msgpack")
             trained = self.data.train(
                 self._add_latest_tables(start),
                 start.cloud_version or 0,
@@ -148,6 +149,22 @@ class Cycle:
                 self._settings.shared_fraction,
             )
             self._add_candidate("trained", trained, start.cloud_version)
+
+    def _load_secret(self) -> StoreSecret | None:
+        settings, secret = self._settings, None
+        path = (settings.secret_directory or settings.state_directory) / "secret.msgpack"
+        # Release 0.1.0 saved its models and had no secret.
+        has_uploaded = bool(self.candidates["cloud"].cloud_version) and not self._had_cloud_model
+        with self._report_errors("no product shared"):
+            secret = load_or_create_secret(
+                path, settings.secret_copy_path, self._catalog.products, has_uploaded
+            )
+        if secret is not None and secret.is_replacement:
+            self._warnings.append(
+                "the secret of this store's earlier uploads is lost, so it shares no products or seasons. "
+                f"To share them again, restore {settings.secret_copy_path or path}"
+            )
+        return secret
 
     def _write_forecast(self) -> CycleReport:
         # An untrained model can win the held-out days by chance, but has no holiday effects.

@@ -3,8 +3,8 @@
 import logging
 import secrets
 import time
-from collections.abc import Iterator
-from contextlib import ExitStack, closing, contextmanager
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
@@ -14,8 +14,9 @@ import msgspec
 from fedkin.client.client import Client
 from fedkin.client.credentials import Credentials
 from fedkin.client.sync.state import ForeignStateError
+from fedkin.forecast.catalog import normalize_code
 from fedkin.forecast.completeness import ExportRecord
-from fedkin.forecast.sharing import SECRET_SIZE_BYTES
+from fedkin.forecast.sharing import SECRET_SIZE_BYTES, StoreSecret
 from fedkin.protocol.errors import ConfigurationError, FedkinError, InvalidUploadError
 from fedkin.protocol.file_lock import FileLock
 from fedkin.protocol.files import remove_temporary_files, write_atomically
@@ -46,7 +47,9 @@ class _SavedModelFile(msgspec.Struct):
 
 class _SecretFile(msgspec.Struct):
     secret: bytes
-    format_version: Literal[1] = 1
+    indexed_products: list[str] = []
+    is_replacement: bool = False
+    format_version: Literal[1, 2] = 2
 
 
 def lock_agent(state_directory: Path) -> closing[FileLock]:
@@ -87,14 +90,37 @@ def open_state(credentials: Credentials, root: Path) -> Iterator[tuple[Path, Cli
         yield directory, client
 
 
-def load_or_create_secret(path: Path) -> bytes:
-    """Return the secret that chooses the shared products. A new one would show another part of the range."""
-    try:
-        return msgspec.msgpack.decode(path.read_bytes(), type=_SecretFile).secret
-    except FileNotFoundError:
-        content = _SecretFile(secrets.token_bytes(SECRET_SIZE_BYTES))
+def load_or_create_secret(
+    path: Path, copy_path: Path | None = None, products: Sequence[str] = (), has_uploaded: bool = False
+) -> StoreSecret:
+    """Return the secret that chooses the shared products and the noise, from `path` or else `copy_path`.
+
+    A secret of format 1 chose products by their index in the catalog `products`, and keeps that choice.
+    `has_uploaded` says that the store must have had a secret.
+    """
+    stored, copied = _load_secret(path), None
+    if copy_path is not None:
+        with suppress(ConfigurationError):
+            copied = _load_secret(copy_path)
+    # A replacement gives way to the original, once that is restored.
+    content = min(filter(None, (stored, copied)), key=lambda each: each.is_replacement, default=None)
+    if content is None:
+        content = _SecretFile(secrets.token_bytes(SECRET_SIZE_BYTES), is_replacement=has_uploaded)
+    elif content.format_version == 1:
+        content = _SecretFile(content.secret, list(map(normalize_code, products)))
+    if content != stored:
         save_file(path, content)
-        return content.secret
+    if copy_path is not None and content != copied:
+        with suppress(ConfigurationError):  # The directory of the credentials may be read-only.
+            save_file(copy_path, content, mode=0o600)
+    return StoreSecret(content.secret, content.indexed_products, content.is_replacement)
+
+
+def _load_secret(path: Path) -> _SecretFile | None:
+    try:
+        return msgspec.msgpack.decode(path.read_bytes(), type=_SecretFile)
+    except FileNotFoundError:
+        return None
     except (OSError, ValueError) as error:
         raise ConfigurationError(
             f"cannot read {path}: {error}. Restore it, or delete it for a new one"
@@ -108,10 +134,10 @@ def save_model(path: Path, model: SavedModel) -> None:
     save_file(path, content)
 
 
-def save_file(path: Path, content: msgspec.Struct) -> None:
+def save_file(path: Path, content: msgspec.Struct, mode: int = 0o666) -> None:
     try:
         remove_temporary_files(path.parent, path.name)
-        write_atomically(path, msgspec.msgpack.encode(content))
+        write_atomically(path, msgspec.msgpack.encode(content), mode=mode)
     except OSError as error:
         raise ConfigurationError(f"cannot write {path}: {error.strerror}") from error
 

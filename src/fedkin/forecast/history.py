@@ -45,6 +45,8 @@ class SalesHistory:
     """With the shape of `prices`: where a plan row after the last sale puts the product on sale."""
     promotion_kinds: NDArray[np.uint8] | None = None
     """With at most the rows of `prices`: a hash of the promotion's name, or 0 without one."""
+    product_keys: list[bytes] | None = None
+    """By column: what identifies a product in secret choices. The default is its catalog index."""
 
     @classmethod
     def from_rows(
@@ -172,6 +174,16 @@ class SalesHistory:
         stock = None if self.stock is None else np.pad(self.stock, padding)
         return dataclasses.replace(
             self, units=np.pad(self.units, padding, constant_values=np.nan), stock=stock
+        )
+
+    def select_columns(self, columns: Indexes) -> Self:
+        names = ("units", "prices", "promotions", "stock", "plans", "promotion_kinds")
+        arrays: dict[str, Any] = {
+            name: values[:, columns] for name in names if (values := getattr(self, name)) is not None
+        }
+        keys = None if self.product_keys is None else [self.product_keys[column] for column in columns]
+        return dataclasses.replace(
+            self, product_indexes=self.product_indexes[columns], product_keys=keys, **arrays
         )
 
     def list_planned_periods(self, column: int) -> Indexes:

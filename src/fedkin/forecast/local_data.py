@@ -1,5 +1,6 @@
 """One store's sales, ready for training, backtests and forecasts."""
 
+import dataclasses
 import datetime
 import math
 from collections.abc import Sequence
@@ -18,12 +19,13 @@ from fedkin.forecast.model import forecast_demand, get_product_capacity, resize_
 from fedkin.forecast.order_plan import OrderPlan, OrderWindow
 from fedkin.forecast.product_states import find_product_states
 from fedkin.forecast.sales import SalesTable
-from fedkin.forecast.training import TrainingSettings, train_model
+from fedkin.forecast.sharing import StoreSecret
+from fedkin.forecast.training import TrainingSettings, share_estimates, train_model
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.schema import Parameters
 
 HOLDOUT_PERIOD_COUNTS = {1: 14, 7: 6}
-"""By `period_days`. At most a quarter of the history is held out."""
+"""By `period_days`. No upload is trained on these. At most a quarter of the history judges the models."""
 MAX_PRODUCT_COUNT = 20_000
 
 
@@ -92,17 +94,28 @@ class LocalData:
         return len(self._holdout_units) > 0 and self._training_table.is_trainable
 
     def train(
-        self, parameters: Parameters, seed: int, secret: bytes | None, shared_fraction: float
+        self, parameters: Parameters, seed: int, secret: StoreSecret | None, shared_fraction: float
     ) -> Parameters:
-        local_parameters = self._add_local_rows(parameters)
-        trained = train_model(
-            local_parameters,
-            self._training_table,
-            seed=seed,
-            secret=secret,
-            settings=TrainingSettings(shared_fraction=shared_fraction),
-            full_table=self._table.truncate(self.history.period_count),
-        )
+        """Return the upload. It depends on no product that the catalog lacks."""
+        table, count = self._table, self.history.period_count
+        columns = np.flatnonzero(self.history.product_indexes < self._catalog_size)
+        if not (self.history.units[:, columns] > 0).any():
+            return parameters
+        if len(columns) < len(self.products):
+            table = FeatureTable(table.history.select_columns(columns), table.region)
+        table, is_original = table.truncate(count), secret is not None and not secret.is_replacement
+        if secret is not None:
+            keys = secret.list_product_keys([normalize_code(self.products[column]) for column in columns])
+            table.history = dataclasses.replace(table.history, product_keys=keys)
+        training_table = table.truncate(max(1, count - HOLDOUT_PERIOD_COUNTS[self.history.period_days]))
+        local_parameters, key = self._add_local_rows(parameters), secret.key if secret else None
+        settings = TrainingSettings(shared_fraction=shared_fraction * is_original, shares_dates=is_original)
+        if training_table.is_trainable:
+            trained = train_model(
+                local_parameters, training_table, seed=seed, secret=key, settings=settings, full_table=table
+            )
+        else:
+            trained = share_estimates(local_parameters, training_table, table, key, settings)
         listed = resize_product_capacity(trained, self._catalog_size)
         return resize_product_capacity(listed, get_product_capacity(parameters))
 

@@ -6,6 +6,8 @@ and do not train the effects of single dates. journal/upload-privacy.md has the 
 """
 
 import hashlib
+from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,15 +21,32 @@ MIN_DATE_AGE_DAYS = 91
 """A date's effect shows that day's sales. It is trained only from this age, well before the date recurs."""
 
 
+class StoreSecret(NamedTuple):
+    key: bytes
+    indexed_products: Sequence[str] = ()
+    """Normalized codes that are identified by their index here, as release 0.3.0 did."""
+    is_replacement: bool = False
+    """Whether an earlier secret was lost. Uploads under both would show more products, and less noise."""
+
+    def list_product_keys(self, normalized_codes: Sequence[str]) -> list[bytes]:
+        indexes = {code: index for index, code in enumerate(self.indexed_products)}
+        return [
+            _encode_index(indexes[code]) if code in indexes else f"code {code}".encode()
+            for code in normalized_codes
+        ]
+
+
+def get_product_keys(history: SalesHistory) -> list[bytes]:
+    return history.product_keys or list(map(_encode_index, history.product_indexes.tolist()))
+
+
 def select_shared_columns(history: SalesHistory, secret: bytes | None, shared_fraction: float) -> Indexes:
     """Return the columns of the shared products. Without a `secret` there are none."""
     if secret is None:
         return np.zeros(0, np.int64)
     columns = np.flatnonzero((history.units > 0).any(axis=0))
-    digests = [
-        hashlib.blake2b(index.to_bytes(4, "little"), key=secret, digest_size=8).digest()
-        for index in history.product_indexes[columns].tolist()
-    ]
+    keys = get_product_keys(history)
+    digests = [hashlib.blake2b(keys[column], key=secret, digest_size=8).digest() for column in columns]
     ranks = np.frombuffer(b"".join(digests), "<u8").argsort()
     return columns[ranks[: int(shared_fraction * len(columns))]]
 
@@ -54,6 +73,10 @@ def draw_secret_noise(secret: bytes | None, purpose: str, shape: tuple[int, ...]
     if secret is None:
         return np.zeros(shape, np.float32)
     return _create_generator(secret, purpose).standard_normal(shape, np.float32)
+
+
+def _encode_index(index: int) -> bytes:
+    return index.to_bytes(4, "little")
 
 
 def _create_generator(secret: bytes, purpose: str) -> np.random.Generator:

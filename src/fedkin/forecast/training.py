@@ -41,7 +41,7 @@ from fedkin.forecast.objective import (
     estimate_evidence,
 )
 from fedkin.forecast.pooling.tables import PROFILE_NAME
-from fedkin.forecast.pooling.upload import write_evidence
+from fedkin.forecast.pooling.upload import get_own_estimates, write_evidence
 from fedkin.forecast.sharing import (
     DEFAULT_SHARED_FRACTION,
     draw_period_weights,
@@ -64,7 +64,6 @@ _HIDDEN_DEVIATION = 0.3
 _PRODUCT_DEVIATION = 0.25
 # The prior of a date or an event weighs as much as this many periods.
 _DATE_PRIOR_PERIOD_COUNT = 0.5
-_MIN_DATE_HISTORY_DAYS = 364
 # A larger product of a prior weight and a gain would make the steps diverge.
 _MAX_PRIOR_STIFFNESS = 8.0
 # The interaction multiplies embeddings that start at zero, so its gradient is small.
@@ -85,6 +84,8 @@ class TrainingSettings:
     """FedAMP's lambda / alpha: the loss gains this / 2 times the squared distance from the cloud model."""
     shared_fraction: float = DEFAULT_SHARED_FRACTION
     """Of the products. More helps where store types differ by product, and shows more of the range."""
+    shares_dates: bool = True
+    """Whether a store with a year of sales uploads its seasons and the effects of dates."""
 
 
 class _Coefficients(NamedTuple):
@@ -129,7 +130,11 @@ def train_model(
     rates = np.linspace(settings.learning_rate, 0, chunk_count * _CHUNK_STEP_COUNT, False, dtype=np.float32)
     start = select_network(parameters)
     embedded_columns = shared_columns[:0] if has_all_tables else shared_columns
-    gains = _compute_gains(start, table, embedded_columns, batch_size)
+    # With under a year of sales, a date's effect cannot be separated from the other effects.
+    date_noise = get_own_estimates(
+        parameters, table, full_table, secret, shared_columns, settings.shares_dates
+    ).date_noise
+    gains = _compute_gains(start, table, embedded_columns, batch_size, trains_dates=date_noise is not None)
     prior_weights = _compute_prior_weights(start, table, generator)
     for name, weights in prior_weights.items():
         prior_weights[name] = np.minimum(weights, _MAX_PRIOR_STIFFNESS / max(1, gains[name].max()))
@@ -138,25 +143,38 @@ def train_model(
     trained, state = start, _initialize_optimizer(start)
     for chunk_rates in rates.reshape(chunk_count, -1):
         examples = table.sample_examples(_CHUNK_STEP_COUNT * batch_size, generator)
+        if date_noise is not None:
+            factors = np.where(is_old[examples.targets], date_noise.factors[examples.targets], np.float32(1))
+            examples = examples._replace(units=examples.units * factors)
         batches = _Batch(examples, period_weights[examples.targets], is_old[examples.targets])
         trained, state = _run_steps(trained, state, start, batches, chunk_rates, coefficients)
     share = 1 if is_untrained(parameters) else min(1, table.history.trading_day_count / _FULL_STEP_DAYS)
     changes = {name: share * (np.asarray(tensor) - start[name]) for name, tensor in trained.items()}
     result = parameters | {name: start[name] + change for name, change in changes.items()}
-    if not has_all_tables:
-        result = write_distance_noise(result, secret)
-    return write_evidence(result, table, full_table, secret, shared_columns)
+    return share_estimates(result, table, full_table, secret, settings)
+
+
+def share_estimates(
+    parameters: Parameters,
+    table: FeatureTable,
+    full_table: FeatureTable,
+    secret: bytes | None,
+    settings: TrainingSettings,
+) -> Parameters:
+    """Return `parameters` with the part of `train_model` that needs no training."""
+    if PROFILE_NAME not in parameters:
+        parameters, full_table = write_distance_noise(parameters, secret), table
+    shared_columns = select_shared_columns(full_table.history, secret, settings.shared_fraction)
+    return write_evidence(parameters, table, full_table, secret, shared_columns, settings.shares_dates)
 
 
 def _compute_gains(
-    parameters: Parameters, table: FeatureTable, shared_columns: Indexes, batch_size: int
+    parameters: Parameters, table: FeatureTable, shared_columns: Indexes, batch_size: int, trains_dates: bool
 ) -> dict[str, Floats]:
     history = table.history
     base_mask, extra_mask = np.split(create_input_mask(history), [BASE_INPUT_COUNT])
     product_capacity, embedding_size = parameters[EMBEDDING_NAME].shape
     is_shared = np.isin(np.arange(product_capacity), history.product_indexes[shared_columns])
-    # With under a year of sales, a date's effect cannot be separated from the other effects.
-    has_year = history.trading_day_count >= _MIN_DATE_HISTORY_DAYS
     gains = {
         LINEAR_NAMES[0]: base_mask,
         LINEAR_NAMES[1]: extra_mask,
@@ -172,8 +190,8 @@ def _compute_gains(
         EMBEDDING_NAME: _EMBEDDING_GAIN
         * min(len(history.product_indexes), batch_size / 2)
         * is_shared[:, None],
-        CALENDAR_NAME: _DAILY_DATE_GAIN / history.period_days * has_year,
-        EVENTS_NAME: _DAILY_DATE_GAIN / history.period_days * has_year,
+        CALENDAR_NAME: _DAILY_DATE_GAIN / history.period_days * trains_dates,
+        EVENTS_NAME: _DAILY_DATE_GAIN / history.period_days * trains_dates,
     }
     return {name: np.asarray(gains[name], np.float32) for name in parameters}
 

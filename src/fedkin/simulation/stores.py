@@ -2,7 +2,7 @@
 
 import functools
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple, Self
 
 import numpy as np
@@ -86,6 +86,9 @@ class StoreTask:
     seed: int
     settings: TrainingSettings = field(default_factory=TrainingSettings)
 
+    has_secret: bool = True
+    """False for stores that upload nothing, and therefore add no noise."""
+
     def train_store(self, store_index: int, parameters: Parameters, round_index: int) -> Parameters:
         generator = np.random.default_rng([self.seed, 2, store_index, round_index])
         secret = np.random.default_rng([self.seed, 6, store_index]).bytes(SECRET_SIZE_BYTES)
@@ -93,7 +96,7 @@ class StoreTask:
             parameters,
             self.get_store(store_index).table,
             seed=generator,
-            secret=secret,
+            secret=secret if self.has_secret else None,
             settings=self.settings,
         )
 
@@ -103,6 +106,9 @@ class StoreTask:
             for row, store_index in enumerate(client_indexes.tolist())
         ]
         return {name: np.stack([model[name] for model in models]) for name in stacked}
+
+    def create_local_task(self) -> Self:
+        return replace(self, has_secret=False)
 
     def compute_errors(self, stacked: Parameters) -> NDArray[np.floating]:
         return np.array([scores.error for scores in self.compute_scores(stacked)])

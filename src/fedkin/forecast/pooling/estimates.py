@@ -1,9 +1,11 @@
 """A store's own estimates for the tables, before they meet the cloud model.
 
-They change once a week, and each week they get new secret noise of their own standard error. Two uploads
-therefore differ by far more than one day's sales. Seasons use only sales that are `MIN_DATE_AGE_DAYS` old.
+They change once a week. Those of the whole store are made from sales with the noise of `sales_noise`. Levels,
+effects and lifts get noise of their own standard error, which is new whenever their sales change, so two
+uploads differ by far more than one day's sales. Seasons use only sales that are `MIN_DATE_AGE_DAYS` old.
 """
 
+import zlib
 from typing import NamedTuple
 
 import numpy as np
@@ -15,13 +17,13 @@ from fedkin.forecast.pooling.past_sales import list_weeks, read_past_sales
 from fedkin.forecast.pooling.product_seasons import RecentWeeks, fit_product_seasons, select_recent_weeks
 from fedkin.forecast.pooling.profile import OwnProfile, fit_profile
 from fedkin.forecast.pooling.promotion_kinds import estimate_promotion_lifts
+from fedkin.forecast.pooling.sales_noise import StoreNoise, draw_product_noise, draw_store_noise
 from fedkin.forecast.pooling.store_season import fit_store_season
 from fedkin.forecast.pooling.tables import (
     LAUNCH_COURSE_NAME,
     MAX_LOG_LEVEL,
     PRODUCT_EFFECTS_NAME,
     PRODUCT_SEASONS_NAME,
-    PROFILE_SIZE,
     PROMOTION_KINDS_NAME,
     STORE_SEASON_NAME,
     WEEK_COUNT,
@@ -29,7 +31,8 @@ from fedkin.forecast.pooling.tables import (
 from fedkin.forecast.priors import LAUNCH_WEEK_COUNT, list_launch_weeks
 from fedkin.forecast.recent_sales import RecentSales
 from fedkin.forecast.seasons import MAX_YEAR_COUNT, YEAR_DAYS
-from fedkin.forecast.sharing import MIN_DATE_AGE_DAYS, draw_secret_noise
+from fedkin.forecast.sharing import MIN_DATE_AGE_DAYS, draw_secret_noise, get_product_keys
+from fedkin.forecast.windows import WindowReader
 
 _LEVEL_HALF_LIFE_DAYS = 56
 _LEVEL_WINDOW_DAYS = 168
@@ -40,8 +43,6 @@ _MIN_EFFECT_PRECISION = 0.02
 _HIDING_WEEK_COUNT = 32
 # The blend averages the noise of several stores, so each shrinks its estimate as if it were this many.
 _BLENDED_STORE_COUNT = 4
-# More than the weeks of any history, so that each has its own noise.
-_NOISE_WEEK_COUNT = 256
 
 
 class OwnLevels(NamedTuple):
@@ -60,6 +61,8 @@ class OwnEstimates(NamedTuple):
     """The other estimates and their precisions. Product tables have a row for each shared product."""
     profile: OwnProfile | None = None
     recent_weeks: RecentWeeks | None = None
+    date_noise: StoreNoise | None = None
+    """For everything that shows single dates. None if the store shares nothing of that kind."""
 
 
 def estimate_tables(
@@ -68,6 +71,7 @@ def estimate_tables(
     secret: bytes | None,
     columns: Indexes,
     has_all_tables: bool,
+    shares_dates: bool = True,
 ) -> OwnEstimates:
     """Estimate the rows of the products `columns`, and with `has_all_tables` all other tables.
 
@@ -84,26 +88,35 @@ def estimate_tables(
         ):
             values[is_launch] = latest[is_launch]
     if has_all_tables and reader.is_open[:full_origin].any():
-        noise = draw_secret_noise(secret, f"profile {reader.dates[full_origin]}", (PROFILE_SIZE,))
-        profile = fit_profile(reader, full_origin, noise)
+        profile = fit_profile(full_table.reader, full_origin, secret)
+    old_origin, date_noise = origin - MIN_DATE_AGE_DAYS // reader.period_days, None
+    if shares_dates and table.history.trading_day_count >= YEAR_DAYS:
+        date_noise = draw_store_noise(reader, old_origin, secret)
     if not has_all_tables or not reader.is_open[:origin].any():
-        return OwnEstimates(levels, {}, profile)
+        return OwnEstimates(levels, {}, profile, None, date_noise)
     recent = RecentSales(reader, origin, 0)
     tables = {PRODUCT_EFFECTS_NAME: _estimate_effects(recent, columns, secret)}
     if table.history.promotion_kinds is not None:
-        noise = draw_secret_noise(secret, f"promotions {reader.dates[origin]}", (PROMOTION_KIND_COUNT,))
+        noise = draw_secret_noise(
+            secret, f"promotions {_identify_sales(reader, origin)}", (PROMOTION_KIND_COUNT,)
+        )
         tables[PROMOTION_KINDS_NAME] = estimate_promotion_lifts(recent, noise)
-    old_origin = origin - MIN_DATE_AGE_DAYS // reader.period_days
     if old_origin > 0:
         tables[LAUNCH_COURSE_NAME] = estimate_launch_course(
             reader, table.history.slice_periods(0, old_origin)
         )
-    if table.history.trading_day_count < YEAR_DAYS:
+    if date_noise is None:
         return OwnEstimates(levels, tables, profile)
     past = read_past_sales(recent, np.arange(old_origin, origin))
     del recent  # Its window is as large as that of the next.
-    tables |= _estimate_seasons(RecentSales(reader, old_origin, 0), table.history, columns, secret)
-    return OwnEstimates(levels, tables, profile, select_recent_weeks(reader, past))
+    noisy_sales = RecentSales(date_noise.apply_factors(reader), old_origin, 0)
+    tables |= _estimate_seasons(noisy_sales, date_noise.variance, table.history, columns, secret)
+    return OwnEstimates(levels, tables, profile, select_recent_weeks(reader, past), date_noise)
+
+
+def _identify_sales(reader: WindowReader, origin: int) -> str:
+    """A rolling export or a correction changes the sales within a week. The same noise would cancel."""
+    return f"{reader.dates[origin]} {zlib.crc32(np.nan_to_num(reader.units[:origin], nan=-1).tobytes())}"
 
 
 def _find_week_start(table: FeatureTable) -> int:
@@ -125,9 +138,11 @@ def _estimate_levels(table: FeatureTable, origin: int, columns: Indexes, secret:
     squares = np.square(window.units - means[:, None]) * window.is_used @ decays
     variances = ((squares + sums + np.square(means) / 4) / np.square(sums.clip(1e-9))).clip(max=1)[columns]
     log_ratios = np.log(means[columns]) - np.log(means) @ is_sold / max(1, is_sold.sum())
-    noise = draw_secret_noise(secret, f"levels {reader.dates[origin]}", (len(columns),))
+    noise = draw_secret_noise(secret, f"levels {_identify_sales(reader, origin)}", (len(columns),))
     log_ratios += np.sqrt(variances) * noise
-    precisions = is_sold[columns] / (1 + 2 * variances / _LEVEL_DEVIATION**2)
+    # The variances would show the absolute units, so the precision depends only on the days observed.
+    day_counts = counts[columns].clip(1e-9) * reader.period_days
+    precisions = is_sold[columns] / (1 + 1 / day_counts / _LEVEL_DEVIATION**2)
     weeks = list_launch_weeks(find_launch_periods(table.history)[columns], periods, reader.period_days)
     weights = window.is_used[columns] * decays / counts[columns, None].clip(1e-9)
     launch_shares = np.column_stack([np.vecdot(weights, weeks == week) for week in range(LAUNCH_WEEK_COUNT)])
@@ -141,7 +156,9 @@ def _estimate_effects(recent: RecentSales, columns: Indexes, secret: bytes | Non
     deviations = effects.total - effects.store_total
     deviations -= shares * deviations.sum(axis=0) / shares.sum(axis=0).clip(1e-6)
     deviations, shares = deviations[columns], shares[columns]
-    noise = draw_secret_noise(secret, f"effects {recent.reader.dates[recent.origin]}", deviations.shape)
+    noise = draw_secret_noise(
+        secret, f"effects {_identify_sales(recent.reader, recent.origin)}", deviations.shape
+    )
     noise_ratio = max(1, _HIDING_WEEK_COUNT * 7 / ((recent.periods >= 0).sum() * recent.reader.period_days))
     deviations += np.sqrt(noise_ratio) * effects.standard_errors[columns] * noise
     errors = (1 - shares) * (1 + noise_ratio)
@@ -150,7 +167,7 @@ def _estimate_effects(recent: RecentSales, columns: Indexes, secret: bytes | Non
 
 
 def _estimate_seasons(
-    recent: RecentSales, history: SalesHistory, columns: Indexes, secret: bytes | None
+    recent: RecentSales, noise_variance: float, history: SalesHistory, columns: Indexes, secret: bytes | None
 ) -> dict[str, tuple[Floats, Floats]]:
     reader = recent.reader
     periods = np.arange(recent.origin)[-MAX_YEAR_COUNT * YEAR_DAYS // reader.period_days :]
@@ -159,14 +176,8 @@ def _estimate_seasons(
     if not len(open_weeks):
         return {}
     precision = np.square(np.float32(len(np.unique(open_weeks % WEEK_COUNT)) / WEEK_COUNT))
-    # A week keeps its noise, which would otherwise average out over the years in which it is uploaded.
-    noise = np.empty((len(columns), len(past.weeks)), np.float32)
-    for row, index in zip(noise, history.product_indexes[columns], strict=True):
-        values = draw_secret_noise(secret, f"season {index}", (_NOISE_WEEK_COUNT,))
-        row[:] = values[past.weeks % _NOISE_WEEK_COUNT]
-    units = past.weekly_units[columns, None]
-    noise *= np.sqrt(units) / (units + 3)
+    noise = draw_product_noise(past, columns, get_product_keys(history), secret)
     return {
-        STORE_SEASON_NAME: (fit_store_season(reader, past), precision),
-        PRODUCT_SEASONS_NAME: fit_product_seasons(reader, past, columns, noise, recent.dispersions),
+        STORE_SEASON_NAME: (fit_store_season(reader, past, noise_variance), precision),
+        PRODUCT_SEASONS_NAME: fit_product_seasons(reader, past, columns, noise),
     }

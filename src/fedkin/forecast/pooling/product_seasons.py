@@ -19,11 +19,9 @@ _SMOOTH_DEVIATION, _SMOOTH_WEEKS = 0.35, 6
 _TREND_DEVIATION, _TREND_WEEKS = 0.12, 26
 _PEAK_DEVIATION = 0.5
 _NOISE_DEVIATION, _NOISE_DOUBLING_WEEKS = 0.1, 104
-# By this much a product's season differs between similar stores, so less noise adds little precision.
-_STORE_DEVIATION = 0.1
 _CHUNK_PRODUCT_COUNT = 64
 # A component counts half as distinct where its local variance is this multiple of the row's noise.
-_SMOOTH_THRESHOLD, _PEAK_THRESHOLD = 30, 20
+_SMOOTH_THRESHOLD, _PEAK_THRESHOLD = 9, 6
 # The latest weeks often hold no distinct season, so they say less about those components.
 _SLOPE_PRIOR_WEIGHTS = np.array([30, 8, 30, 8])
 _MAX_SLOPE = 1.1
@@ -53,7 +51,7 @@ def create_design(reader: WindowReader, periods: Indexes) -> Floats:
 
 
 def fit_product_seasons(
-    reader: WindowReader, past: PastSales, columns: Indexes, noise: Floats, dispersions: Floats
+    reader: WindowReader, past: PastSales, columns: Indexes, noise: Floats
 ) -> tuple[Floats, Floats]:
     """Return the rows of the products `columns` and their precisions. `noise` is added to the log ratios."""
     design = past.week_shares.T @ create_design(reader, past.periods)
@@ -73,9 +71,8 @@ def fit_product_seasons(
         rows[chunk] = np.linalg.solve(matrices, log_ratios[chunk, :, None])[..., 0] @ design @ prior
     rows[:, :WEEK_COUNT] -= rows[:, :WEEK_COUNT].mean(axis=1, keepdims=True)
     year_counts = coverage @ design[:, :WEEK_COUNT]
-    errors = 1 / past.weekly_units[columns] + dispersions[columns] * reader.period_days / 7
-    errors /= year_counts.mean(axis=1).clip(0.1)
-    return rows, year_counts.clip(max=1).mean(axis=1) ** 2 / (1 + errors / _STORE_DEVIATION**2)
+    # A precision that followed the product's noise would show its absolute units.
+    return rows, year_counts.clip(max=1).mean(axis=1) ** 2 / (1 + 1 / year_counts.mean(axis=1).clip(0.1))
 
 
 def split_seasons(rows: Floats) -> Floats:

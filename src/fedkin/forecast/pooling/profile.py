@@ -10,20 +10,24 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedkin.forecast.history import Floats
-from fedkin.forecast.local_effects import PRIOR_MEANS
+from fedkin.forecast.local_effects import PRIOR_MEANS, WEEKDAYS
 from fedkin.forecast.pooling.past_sales import PastSales, read_past_sales
+from fedkin.forecast.pooling.sales_noise import MIN_WEEK_DEVIATION, draw_store_noise
 from fedkin.forecast.pooling.tables import PROFILE_EFFECT_COUNT, PROFILE_SIZE, PROFILE_WEEK_COUNT
 from fedkin.forecast.recent_sales import RecentSales
+from fedkin.forecast.sharing import draw_secret_noise
 from fedkin.forecast.windows import WindowReader
 
 # The profile must outweigh the difference that the length of a history makes in the network.
 _SCALE = 16.0
-# For the price, the promotion and each weekday: the weight, and the secret noise for one week of sales.
+# For the price, the promotion and each weekday: the weight, and the further noise for one week of sales.
 _EFFECT_WEIGHTS = np.array([0.1, 0.3, *[1] * 7])
-_EFFECT_NOISE = np.array([0.5, 0.2, *[0.1] * 7])
+_EFFECT_NOISE = np.array([0.5, 0.2, *[0] * 7])
+_WEEKDAY_DEVIATION = 0.05
+"""Of a weekday's effect between similar stores."""
 _AGES = np.arange(PROFILE_WEEK_COUNT)
 _WEEK_WEIGHTS = (0.5 ** (_AGES / 12)).astype(np.float32)
-_WEEK_NOISE = 0.04
+_WEEK_NOISE = MIN_WEEK_DEVIATION
 # With fewer weeks times products, the profile would show single sales, so it gets more noise.
 _HIDING_PRODUCT_WEEK_COUNT = 64
 # How a store's course can differ from the cloud model's. The smooth part extends it to the unseen weeks.
@@ -42,22 +46,30 @@ class OwnProfile(NamedTuple):
         return self.offsets + self.prior_shares @ cloud_profile
 
 
-def fit_profile(reader: WindowReader, origin: int, noise: Floats) -> OwnProfile:
-    """`origin` is the start of a week, and `noise` has a standard normal value for each entry."""
+def fit_profile(reader: WindowReader, origin: int, secret: bytes | None) -> OwnProfile:
+    """`origin` is the start of a week."""
     start = max(0, origin - PROFILE_WEEK_COUNT * 7 // reader.period_days)
-    recent = RecentSales(reader, origin, start)
     product_week_count = np.count_nonzero(reader.units[:origin] >= 0) * reader.period_days / 7
     noise_factor = max(1.0, _HIDING_PRODUCT_WEEK_COUNT / max(1, product_week_count)) ** 0.5
+    store_noise = draw_store_noise(reader, origin, secret, noise_factor)
+    recent = RecentSales(store_noise.apply_factors(reader), origin, start)
+    noise = draw_secret_noise(secret, "profile", (PROFILE_EFFECT_COUNT,))
     effects, weeks = slice(PROFILE_EFFECT_COUNT), slice(PROFILE_EFFECT_COUNT, None)
     offsets, gains = np.zeros(PROFILE_SIZE), np.zeros((PROFILE_SIZE, PROFILE_SIZE))
     gains[effects, effects] = np.eye(effects.stop) - recent.effects.store_prior_shares[effects, effects]
-    effect_noise = noise[effects] * _EFFECT_NOISE / np.sqrt(max(1, (origin - start) * reader.period_days / 7))
+    week_count = max(1, (origin - start) * reader.period_days / 7)
+    effect_noise = noise * _EFFECT_NOISE / np.sqrt(week_count)
     offsets[effects] = recent.effects.store_own[effects]
     offsets[effects] += gains[effects, effects] @ (noise_factor * effect_noise - PRIOR_MEANS[effects])
     offsets, gains = offsets / noise_factor, gains / noise_factor
+    # Noise would set a young store apart from all others, so it takes that part from the cloud model.
+    signal_share = 1 / (1 + store_noise.variance / noise_factor**2 / week_count / _WEEKDAY_DEVIATION**2)
+    offsets[WEEKDAYS] *= signal_share
+    gains[WEEKDAYS] *= signal_share
+    week_noise = max(noise_factor * _WEEK_NOISE, store_noise.weekly_variance**0.5)
     past = read_past_sales(recent, np.arange(start, origin))
-    course, gains[weeks, weeks] = _fit_course(past, reader.period_days, noise_factor * _WEEK_NOISE)
-    offsets[weeks] = gains[weeks, weeks] @ (course + noise_factor * _WEEK_NOISE * noise[weeks])
+    course, gains[weeks, weeks] = _fit_course(past, reader.period_days, week_noise)
+    offsets[weeks] = gains[weeks, weeks] @ course
     scales = _SCALE * np.concatenate([_EFFECT_WEIGHTS, _WEEK_WEIGHTS])
     prior_shares = np.eye(PROFILE_SIZE) - scales[:, None] * gains / scales
     return OwnProfile((scales * offsets).astype(np.float32), prior_shares.astype(np.float32))

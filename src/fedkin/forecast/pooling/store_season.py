@@ -25,6 +25,7 @@ _ITERATION_COUNT = 4
 _MIN_SAMPLE_COUNT = 12
 # Of the measured noise. The rest may recur on other days than 364 later, as paydays do.
 _NOISE_SHARE = 0.5
+_ADDED_NOISE_SHARE = 0.5
 
 
 def list_effect_indexes(reader: WindowReader, periods: Indexes) -> NDArray[np.int32]:
@@ -36,20 +37,22 @@ def list_effect_indexes(reader: WindowReader, periods: Indexes) -> NDArray[np.in
     return indexes.astype(np.int32).reshape(len(periods), reader.period_days, -1)
 
 
-def fit_store_season(reader: WindowReader, past: PastSales) -> Floats:
+def fit_store_season(reader: WindowReader, past: PastSales, added_variance: float) -> Floats:
     """Return the table's posterior mean under a Gaussian process with a trend that does not recur.
 
     Each iteration widens the prior of what it finds large, which keeps the height of peaks and seasons.
+    `added_variance` is that of the secret noise in `past`, most of which the blend removes.
     """
     is_open = ~np.isnan(past.store_log_ratios)
     indexes = list_effect_indexes(reader, past.periods[is_open])
     design = np.zeros((len(indexes), STORE_SEASON_SIZE), np.float32)
     np.add.at(design, (np.arange(len(indexes))[:, None, None], indexes), 1 / reader.period_days)
     days = past.periods[is_open] * reader.period_days
-    noise_variance = max(
-        _NOISE_DEVIATION**2 / reader.period_days, _NOISE_SHARE * _measure_noise(past, reader.period_days)
+    own_variance = _measure_noise(past, reader.period_days) - added_variance
+    noise_variance = max(_NOISE_DEVIATION**2 / reader.period_days, _NOISE_SHARE * own_variance)
+    noise = (
+        noise_variance * 2 ** ((days[-1] - days) / _NOISE_DOUBLING_DAYS) + _ADDED_NOISE_SHARE * added_variance
     )
-    noise = noise_variance * 2 ** ((days[-1] - days) / _NOISE_DOUBLING_DAYS)
     smooth = np.exp(-compute_circular_distances(DATE_COUNT) / _SMOOTH_DAYS) @ design[:, :DATE_COUNT].T
     smooth_covariance = design[:, :DATE_COUNT] @ smooth
     covariance = (

@@ -30,23 +30,37 @@ _DEFAULT_STEP = 0.3
 _estimates: WeakKeyDictionary[FeatureTable, tuple[object, OwnEstimates]] = WeakKeyDictionary()
 
 
+def get_own_estimates(
+    parameters: Parameters,
+    table: FeatureTable,
+    full_table: FeatureTable,
+    secret: bytes | None,
+    shared_columns: Indexes,
+    shares_dates: bool,
+) -> OwnEstimates:
+    """Return `estimate_tables` for the federation of `parameters`, computed once for each table."""
+    has_all_tables = PROFILE_NAME in parameters
+    key = (full_table.history.period_count, secret, shared_columns.tobytes(), has_all_tables, shares_dates)
+    if table not in _estimates or _estimates[table][0] != key:
+        own = estimate_tables(table, full_table, secret, shared_columns, has_all_tables, shares_dates)
+        _estimates[table] = key, own
+    return _estimates[table][1]
+
+
 def write_evidence(
     parameters: Parameters,
     table: FeatureTable,
     full_table: FeatureTable,
     secret: bytes | None,
     shared_columns: Indexes,
+    shares_dates: bool = True,
 ) -> Parameters:
     """Return `parameters` with the results of `estimate_tables` in those tables that its federation has."""
     if RELATIVE_LEVELS_NAME not in parameters:
         return parameters
-    has_all_tables = PROFILE_NAME in parameters
-    key = (full_table.history.period_count, secret, shared_columns.tobytes(), has_all_tables)
-    if table not in _estimates or _estimates[table][0] != key:
-        _estimates[table] = key, estimate_tables(table, full_table, secret, shared_columns, has_all_tables)
-    own, product_indexes = _estimates[table][1], table.history.product_indexes
-    levels = own.levels.log_ratios
-    if has_all_tables:
+    own = get_own_estimates(parameters, table, full_table, secret, shared_columns, shares_dates)
+    levels, product_indexes = own.levels.log_ratios, table.history.product_indexes
+    if PROFILE_NAME in parameters:
         # The receiver applies the course to its own launch, so the level must be the later one.
         course = decode_evidence(parameters[LAUNCH_COURSE_NAME], MAX_LOG_INDEX)[0]
         levels = levels - own.levels.launch_shares @ course / MAX_LOG_LEVEL

@@ -3,11 +3,13 @@
 FedAMP, HeurFedAMP and FedAGHN see all pairs of clients and exact parameters, without sketches.
 """
 
+import dataclasses
+
 import numpy as np
 from numpy.typing import NDArray
 
 from fedkin.simulation.evaluation.aggregator import Aggregator, SequentialAggregator
-from fedkin.simulation.evaluation.task import Fleet, Indexes, Matrix
+from fedkin.simulation.evaluation.task import Fleet, Indexes, Matrix, PrivateTask
 
 MAX_ORACLE_INPUT_COUNT = 256
 
@@ -16,6 +18,8 @@ class LocalOnly(Aggregator):
     """No exchange. A client stops after `pass_count` training passes, which limits overfitting."""
 
     def __init__(self, fleet: Fleet, pass_count: float) -> None:
+        if isinstance(fleet.task, PrivateTask):
+            fleet = dataclasses.replace(fleet, task=fleet.task.create_local_task())
         super().__init__(fleet)
         self._remaining_passes = np.full(len(self.models), pass_count)
 

@@ -41,6 +41,12 @@ class ForecastTask(Task, Protocol):
         """Return each client's error, the error of its totals, and its bias."""
 
 
+@runtime_checkable
+class PrivateTask(Task, Protocol):
+    def create_local_task(self) -> Task:
+        """Return the task without the noise that protects uploads."""
+
+
 @dataclass(frozen=True)
 class Fleet:
     """A task with the behavior of its clients. Only `task` is required."""
