@@ -599,3 +599,13 @@ def test_lost_state_directory_shows_no_further_products(store):
     (store.directory / "a.secret").write_bytes(copy)
     store.run_command()
     assert not any("is lost" in warning for warning in store.read_report()["warnings"])
+
+
+def test_forecast_follows_a_link_and_is_kept_if_the_order_cannot_be_written(store):
+    os.symlink("target.csv", "forecast.csv")
+    store.run_command()
+    assert os.path.islink("forecast.csv") and store.read_forecast().height == 14 * len(PRODUCTS)
+    os.unlink("forecast.lead-time.csv")
+    os.mkdir("forecast.lead-time.csv")
+    assert "forecast.lead-time.csv: Is a directory" in store.run_command("--horizon-days", "7", exit_code=1)
+    assert store.read_forecast().height == 14 * len(PRODUCTS)

@@ -184,3 +184,30 @@ def test_promotion_without_an_effect_has_no_lift_in_an_export_without_zeros(has_
     assert np.nanmean(history.units[is_promoted]) == pytest.approx(np.nanmean(history.units), rel=0.06)
     assert (is_promoted == promotions).mean() > (0.999 if has_promoted_zeros else 0.85)
     assert (history.prices[is_promoted] == 2).all()
+
+
+def test_sales_after_the_order_date_list_no_product(load_store):
+    rows = [*create_rows(map(add_days, range(-60, 0)), 20, products=PRODUCTS[:-1]), (add_days(-2), "h", 1)]
+    assert "h" not in get_orders(load_store(rows, order_date=add_days(-20)))
+
+
+@pytest.mark.parametrize(
+    ("create_cells", "expected_state", "min_units", "max_units"),
+    [
+        (lambda day: (1, "") if day == -30 else None, "selling", 0, 1),
+        (lambda day: (int(day == -1), 1), "selling", 0, 3),
+        (lambda day: (20, 5) if day < -200 else (8, -5), "out_of_stock", 45, 70),
+        (
+            lambda day: (0, 0) if -380 < day < -330 else (12, 0) if day == -1 else (20, 1),
+            "out_of_stock",
+            120,
+            160,
+        ),
+    ],
+    ids=["single sale", "stocked zeros", "negative book stock", "stock-out a year ago"],
+)
+def test_stock_is_judged_by_the_sales(load_store, create_cells, expected_state, min_units, max_units):
+    rows = create_rows(map(add_days, range(-600, 0)), 20, 1, products=PRODUCTS[:-1])
+    rows += [(add_days(day), "h", *cells) for day in range(-600, 0) if (cells := create_cells(day))]
+    order = get_orders(load_store(rows, "date,product,units,in_stock"))["h"]
+    assert order["state"] == expected_state and min_units <= order["mean_units"] < max_units

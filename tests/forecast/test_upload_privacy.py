@@ -1,6 +1,5 @@
 """What an observer of a store's uploads can learn about its sales and its range."""
 
-
 import msgspec
 import numpy as np
 import polars as pl

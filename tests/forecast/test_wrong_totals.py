@@ -19,6 +19,11 @@ def repeat_days(header, create_rows, day_count=6):
 
 
 READABLE_EXPORTS = {
+    "store on the first row of its groups": (
+        "Date,Store,SKU,Qty|14,North,A,1|14,,B,1|14,South,A,9|14,,B,9|15,North,A,1|15,,B,1",
+        "--where Store=North",
+        4,
+    ),
     "returned cases": (
         "Date,SKU,Qty,UoM,Qty Returned|14,A,5,CASE,2|15,A,4,EA,1",
         "--unit-factor CASE=12",
@@ -98,6 +103,14 @@ READABLE_EXPORTS = {
     ),
 }
 QUESTIONED_EXPORTS = {
+    "qualified header": (repeat_days("Date,SKU,Qty (on hand),Myyty", lambda day: [f"A,{90 - day},2"]), 12),
+    **{
+        f"{case} beside {piece!r}": (
+            f"Date,SKU,Qty,UoM,Price|14,A,1,{case},24|14,A,1,{piece},1|15,A,1,{piece},1",
+            26,
+        )
+        for case, piece in [("CASE", ""), ("CA", "CAN")]
+    },
     "returned units and a return row": (
         "Date,Type,SKU,Qty,Qty Returned|14,Sale,A,5,2|15,Return,A,-2,0|15,Sale,B,6,0",
         9,
@@ -126,6 +139,10 @@ QUESTIONED_EXPORTS = {
     "return flag": (repeat_days("Date,SKU,Qty,Is Returned", lambda day: ["A,4,N", "A,3,Y"]), 6),
 }
 REFUSED_EXPORTS = {
+    "unquoted comma before an empty cell": (
+        repeat_days("Date,SKU,Qty,Promo", lambda day: ["A,1,200," if day == 3 else "A,900,"]),
+        "row 5 has more cells",
+    ),
     "unknown month": ("SKU,29 apr 2024,30 apr 2024,1 maj 2024|A,1,2,3", "'1 maj 2024' of a column of units"),
     "week 53": ("SKU,2023-W51,2023-W52,2023-W53|A,1,2,3", "'2023-W53' of a column of units"),
     "second header": ("Date,SKU,Qty,Price|14,A,5,2.99|Date,SKU,Price,Qty|16,A,2.99,7", "row 3 is a header"),
@@ -188,3 +205,21 @@ def test_negative_amounts_are_returns_among_any_number_of_distinct_amounts(tmp_p
     columns = {"date": "2024-03-14", "sku": codes, "qty": units, "amount": (signs * units * codes).round(2)}
     pl.DataFrame(columns).write_csv(tmp_path / "export")
     assert read_total(tmp_path / "export") == pytest.approx(signs @ units)
+
+
+def test_one_factor_for_cases_of_two_sizes_is_refused(write_export):
+    path = write_export("Date,SKU,Qty,UoM,Price|14,A,1,CASE,24|14,A,2,EA,1|14,B,1,CASE,6|14,B,2,EA,1")
+    assert "the prices of product 'B'" in inspect_file(path, "--unit-factor case=24").output
+
+
+@pytest.mark.parametrize(
+    ("header", "cells"),
+    [
+        ("date,hour", ["2024-03-14,10:00-11:00", "2024-03-14,20:00-21:00"]),
+        ("date,time", ["2024-03-14,3015", "2024-03-14,183000"]),
+        ("Timestamp (UTC+10)", ["2024-03-14 08:30", "2024-03-14 20:30"]),
+    ],
+)
+def test_local_time_keeps_its_date(write_export, header, cells):
+    path = write_export("|".join([f"{header},product,units", *(f"{cell},A,1" for cell in cells)]))
+    assert set(read_sales(path, time_zone="Australia/Brisbane").rows["date"]) == {datetime.date(2024, 3, 14)}

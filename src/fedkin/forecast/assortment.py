@@ -9,7 +9,7 @@ import numpy as np
 from dateutil.easter import EASTER_ORTHODOX, EASTER_WESTERN, easter
 from numpy.typing import NDArray
 
-from fedkin.forecast.availability import MAX_OUT_OF_STOCK_DAYS, ProductStates
+from fedkin.forecast.availability import MAX_OUT_OF_STOCK_DAYS, MAX_STATED_OUT_OF_STOCK_DAYS, ProductStates
 from fedkin.forecast.history import Floats, Indexes, SalesHistory
 
 MAX_OVERDUE_DAYS = 21
@@ -97,12 +97,16 @@ class _Store:
 
 
 class _Product:
-    """One product's seasons: its runs of sales without a gap of over `MAX_OUT_OF_STOCK_DAYS`."""
+    """One product's seasons: its runs of sales without a gap that would discontinue it."""
 
     def __init__(self, store: _Store, column: int) -> None:
         self._store, self._column, self._units = store, column, store.history.units[:, column]
         sales = np.flatnonzero(self._units > 0)
-        breaks = np.flatnonzero(np.diff(store.open_day_counts[sales]) > MAX_OUT_OF_STOCK_DAYS)
+        gap_days = np.diff(store.open_day_counts[sales])
+        if (stock := store.history.stock) is not None:
+            stated_days = np.diff((stock[:, column] < 0).cumsum()[sales]) * store.period_days
+            gap_days -= stated_days * (gap_days <= MAX_STATED_OUT_OF_STOCK_DAYS)
+        breaks = np.flatnonzero(gap_days > MAX_OUT_OF_STOCK_DAYS)
         self._seasons = np.split(sales, breaks + 1)
         self.has_returned = (
             len(breaks) > 0 and (store.last_period - sales[breaks[-1] + 1]) * store.period_days < 364

@@ -22,6 +22,7 @@ MIN_PRICE_WEIGHT = 1e-9
 """A period's price is the mean over its units. A row without any has this weight."""
 _MISSING_MIN_DAYS = 14
 _MISSING_MIN_EXPECTED_SALE_COUNT = 8
+_MIN_CONTRADICTING_SALE_COUNT, _MIN_CONTRADICTING_DAYS = 7, 42
 _SELLING_DAYS = 42
 _PRICE_LIST_MIN_DORMANT_COUNT, _PRICE_LIST_MIN_SHARE = 3, 0.9
 
@@ -109,6 +110,7 @@ class SalesHistory:
         if not np.isnan(row_stock).all():
             is_stocked, is_sold_out = (sum_cells(row_stock == value)[:period_count] > 0 for value in (1, 0))
             stock = np.where(is_sold_out, -1, is_stocked).astype(np.int8)
+            _clear_contradicted_stock(stock, cell_units, period_days)
         # A product that the export has listed for weeks without a sale or a plan has no demand.
         has_row = sum_cells(~np.isnan(row_units))[:period_count] > 0
         offers = [cell_prices, cell_promotions.reshape(shape), *([] if cell_kinds is None else [cell_kinds])]
@@ -221,6 +223,17 @@ def _get_periods(dates: Dates, start_date: np.datetime64, period_days: int) -> I
     return ((dates - start_date).astype(np.int64) + period_days // 2) // period_days
 
 
+def _clear_contradicted_stock(stock: NDArray[np.int8], units: NDArray[np.float64], period_days: int) -> None:
+    """A product that sells for weeks while it is stated to be out of stock has a wrong book stock."""
+    is_contradicted = (stock < 0) & (units > 0)
+    for column in np.flatnonzero(is_contradicted.sum(axis=0) >= _MIN_CONTRADICTING_SALE_COUNT):
+        runs, periods = (stock[:, column] > 0).cumsum(), np.flatnonzero(is_contradicted[:, column])
+        for run in np.flatnonzero(np.bincount(runs[periods]) >= _MIN_CONTRADICTING_SALE_COUNT):
+            sales = periods[runs[periods] == run]
+            if (sales[-1] - sales[0]) * period_days > _MIN_CONTRADICTING_DAYS:
+                stock[sales[0] : sales[-1], column] = 0
+
+
 def _fill_unknown_offers(
     offers: list[NDArray[Any]],
     is_promoted: NDArray[np.bool_],
@@ -275,14 +288,16 @@ def _mask_unobserved(
     is_open = has_sale.any(axis=1, keepdims=True)
     is_launched = np.logical_or.accumulate(has_sale, axis=0)
     is_trailing = ~np.logical_or.accumulate(has_sale[::-1], axis=0)[::-1]
-    sale_frequency = has_sale.sum(axis=0) / (is_open & is_launched & ~is_trailing).sum(axis=0).clip(1)
+    # The first sale only starts the span, and a further week keeps a few adjacent sales from looking regular.
+    span_counts = (is_open & is_launched & ~is_trailing).sum(axis=0) + 7 // period_days
+    sale_frequency = (has_sale.sum(axis=0) - 1) / span_counts
     trailing_count = (is_open & is_trailing).sum(axis=0)
     is_missing = (trailing_count * period_days >= _MISSING_MIN_DAYS) & (
         trailing_count * sale_frequency >= _MISSING_MIN_EXPECTED_SALE_COUNT
     )
     is_observed = is_open & (is_launched | is_unsold) & ~(is_trailing & is_missing)
     if stock is not None:
-        is_observed |= is_open & is_launched & (stock > 0)
+        is_observed |= is_open & has_sale.any(axis=0) & (stock > 0)
         # Sales of a period in which the product sold out are a lower bound, which is useful only if high.
         is_complete = is_observed & (stock >= 0)
         usual_units = (units * is_complete).sum(axis=0) / is_complete.sum(axis=0).clip(1)

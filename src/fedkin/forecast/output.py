@@ -2,6 +2,7 @@
 
 import datetime
 import io
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Literal
 
@@ -11,7 +12,7 @@ import xlsxwriter
 
 from fedkin.forecast.local_data import Backtest, BulkSale
 from fedkin.protocol.errors import ConfigurationError
-from fedkin.protocol.files import remove_temporary_files, write_atomically
+from fedkin.protocol.files import open_atomically, remove_temporary_files
 
 
 class CycleReport(msgspec.Struct, kw_only=True):
@@ -55,13 +56,18 @@ def write_forecast(path: Path, forecast: pl.DataFrame, lead_time: pl.DataFrame, 
         get_lead_time_path(path): encode_table(lead_time),
         get_report_path(path): msgspec.json.format(msgspec.json.encode(report)) + b"\n",
     }
-    for target, data in contents.items():
-        try:
-            target.parent.mkdir(parents=True, exist_ok=True)
-            remove_temporary_files(target.parent, target.name)
-            write_atomically(target, data)
-        except OSError as error:
-            raise ConfigurationError(f"cannot write {target}: {error.strerror}") from error
+    try:
+        # No file is replaced until all are written, and the forecast is the last.
+        with ExitStack() as stack:
+            for link, data in contents.items():
+                target = link.resolve()
+                target.parent.mkdir(parents=True, exist_ok=True)
+                remove_temporary_files(target.parent, target.name)
+                file = stack.enter_context(open_atomically(target))
+                file.write(data)
+                file.flush()
+    except OSError as error:
+        raise ConfigurationError(f"cannot write {error.filename2 or target}: {error.strerror}") from error
 
 
 def _encode_csv(forecast: pl.DataFrame) -> bytes:

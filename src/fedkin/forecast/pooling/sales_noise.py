@@ -17,8 +17,8 @@ from fedkin.forecast.seasons import YEAR_DAYS
 from fedkin.forecast.sharing import draw_secret_noise
 from fedkin.forecast.windows import WindowReader
 
-NOISE_RATIO = 1.5
-"""Of the noise to the sales' own variation. The best estimate then has 83% of a guess's error."""
+DAY_NOISE_RATIO, WEEK_NOISE_RATIO = 2.0, 1.5
+"""Of the noise to the sales' own variation. The best estimate then has 89% and 83% of a guess's error."""
 MIN_DAY_DEVIATION, MIN_WEEK_DEVIATION = 0.1, 0.04
 # More than the days and the weeks of any history, so that each has its own noise.
 _DAY_COUNT, _WEEK_COUNT = 2048, 256
@@ -56,11 +56,11 @@ def draw_store_noise(
     weekly_ratios = (np.nan_to_num(past.store_log_ratios) @ past.week_shares)[counts > 0] / counts[counts > 0]
     log_factors, day_variance = np.zeros(len(reader.dates), np.float32), 0.0
     if reader.period_days == 1:
-        deviation = NOISE_RATIO * _measure_deviation(past.store_log_ratios[is_open])
+        deviation = DAY_NOISE_RATIO * _measure_deviation(past.store_log_ratios[is_open])
         days = reader.dates.astype(np.int64)
         variance = max(deviation, min_factor * MIN_DAY_DEVIATION) ** 2
         log_factors, day_variance = _draw_nested_noise(secret, "days", days, _DAY_COUNT, variance)
-    deviation = max(NOISE_RATIO * _measure_deviation(weekly_ratios), min_factor * MIN_WEEK_DEVIATION)
+    deviation = max(WEEK_NOISE_RATIO * _measure_deviation(weekly_ratios), min_factor * MIN_WEEK_DEVIATION)
     variance = deviation**2 - day_variance / 7
     weeks = list_weeks(reader.dates, reader.period_days)
     week_noise, week_variance = _draw_nested_noise(secret, "weeks", weeks, _WEEK_COUNT, variance)
@@ -78,7 +78,7 @@ def draw_product_noise(past: PastSales, columns: Indexes, keys: list[bytes], sec
     for row, column in zip(noise, columns.tolist(), strict=True):
         units = float(past.weekly_units[column])
         deviation = _measure_deviation(past.log_ratios[column, past.coverage[column] > 0])
-        variance = (NOISE_RATIO * max(deviation, math.sqrt(units) / (units + 3))) ** 2
+        variance = (WEEK_NOISE_RATIO * max(deviation, math.sqrt(units) / (units + 3))) ** 2
         row[:] = _draw_nested_noise(
             secret, f"season {keys[column].hex()}", past.weeks, _WEEK_COUNT, variance
         )[0]

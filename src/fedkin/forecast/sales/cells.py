@@ -182,9 +182,16 @@ def _fill_receipts(table: Table, columns: Columns, options: SalesOptions) -> pl.
 
 
 def _fill_stores(cells: pl.DataFrame, indexes: dict[str, int]) -> pl.DataFrame:
-    """Repeat a store that is stated only on its first row."""
+    """Repeat a store that is stated only on the first row of each of its groups."""
     stores = cells[str(indexes["store"])] if "store" in indexes else None
-    if stores is not None and stores.null_count() and stores.drop_nulls().is_unique().all():
+    if stores is None or not stores.null_count():
+        return cells
+    is_grouped = "product" in indexes and stores[0] is not None and not (stores == stores.shift()).any()
+    if is_grouped:
+        # A row that sums the stores above it repeats their product.
+        products = cells[str(indexes["product"])]
+        is_grouped = (products == products.shift()).filter(stores.is_null()).sum() < stores.null_count() / 2
+    if is_grouped or stores.drop_nulls().is_unique().all():
         return cells.with_columns(stores.forward_fill())
     return cells
 

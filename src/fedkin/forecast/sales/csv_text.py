@@ -79,13 +79,28 @@ def read_batches(
             truncate_ragged_lines=True,
             columns=[*list_indexes(), cell_count],
         )
-        if len(long_indexes := (frame.drop_in_place(str(cell_count)).str.strip_chars() != "").arg_true()):
+        long_indexes = (frame.drop_in_place(str(cell_count)).str.strip_chars() != "").arg_true()
+        if len(long_indexes) or len(long_indexes := _find_shifted_rows(text, delimiter, cell_count)):
             raise ConfigurationError(
                 f"row {first_row + long_indexes[0]} has more cells than the header's {cell_count}: a value "
                 f"that contains {delimiter!r} must be in double quotes"
             )
         first_row += frame.height
         yield frame
+
+
+def _find_shifted_rows(text: str, delimiter: str, cell_count: int) -> pl.Series:
+    """Return the indexes of rows with an empty extra cell, unless the exporter ends nearly all rows so."""
+    if f"{delimiter}\n" not in text and not text.endswith(delimiter):
+        return pl.Series(dtype=pl.UInt32)
+    lines = pl.Series([text]).str.replace_all(_QUOTED_CELL, "x").str.split("\n")[0]
+    counts = (lines.str.count_matches(delimiter, literal=True) + 1) * (
+        lines.str.strip_chars(f"{delimiter} ") != ""
+    )
+    indexes: pl.Series = (counts > cell_count).arg_true()
+    # The header, or a footer, may lack the delimiter.
+    regular_count = (counts == cell_count).sum() - 2
+    return indexes if regular_count > len(indexes) / 10 else indexes.clear()
 
 
 def _check_last_line(tail: str, delimiter: str, required_cell_count: int) -> None:

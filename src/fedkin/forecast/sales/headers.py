@@ -11,12 +11,16 @@ from dataclasses import dataclass, field
 
 from fedkin.forecast.sales.aliases import COLUMN_ALIASES
 from fedkin.forecast.sales.dates import is_date
+from fedkin.forecast.sales.numbers import COUNT_UNITS
 from fedkin.protocol.errors import ConfigurationError
 
 WEEK_START_PATTERN = r"start|begin|commenc"
 WEEK_END_PATTERN = r"ending|end(e|ed|s)?(date|day|on)?$|^we(date)?$"
 COUNT_PATTERN = r"qty|quantit|sold|pieces|pcs|units|volume|menge|^count$"
 _WEEK_PATTERN = r"week|^we(date)?$|^kw$|woche|semaine|semana"
+_UNIT_WORD_PATTERN = (
+    rf"(?i:{COUNT_UNITS}|k?g|[mc]?l|lbs?|oz|items|in|net|sold|sum|total|qty|kr|z\u0142)|[A-Z]{{3}}"
+)
 _ROW_KEY_COLUMNS = ("date", "year", "month", "store", "time")
 _MAX_LISTED_HEADER_COUNT = 100
 
@@ -106,6 +110,9 @@ class TableLayout:
 
     def _match_names(self, cells: Cells) -> _RankedCandidates:
         keys = [normalize_header(cell or "") for cell in cells]
+        for index, cell in enumerate(cells):
+            if keys[index] in _get_alias_ranks("units") and _has_qualifier(cell or ""):
+                keys[index] = "".join(filter(str.isalnum, (cell or "").casefold()))
         explicit = {column: find_cells(cells, header) for column, header in self.headers.items() if header}
         candidates = {column: [indexes] for column, indexes in explicit.items() if indexes}
         for header in (*filter(None, self.headers.values()), *self.ignored_headers):
@@ -220,6 +227,13 @@ def is_receipt_log(header: Header) -> bool:
     return bool(header.candidates.keys() & {"time", "receipt"}) and len(known_indexes) == sum(
         map(bool, header.cells)
     )
+
+
+def _has_qualifier(header: str) -> bool:
+    """Return whether parentheses change the meaning, as in 'Qty (on hand)' and unlike 'Qty (pcs)'."""
+    match = re.search(r"[(\[](.*)[)\]]\s*$", header[:200])
+    words = re.findall(r"[^\W\d_]+", match[1]) if match else []
+    return not all(re.fullmatch(_UNIT_WORD_PATTERN, word) for word in words)
 
 
 def _is_formatted_date(text: str) -> bool:

@@ -14,8 +14,12 @@ from fedkin.forecast.sales.options import SalesOptions
 from fedkin.forecast.sales.questions import Question
 from fedkin.forecast.sales.result import format_number
 from fedkin.forecast.sales.text_columns import edit_texts, list_distinct, map_distinct
+from fedkin.protocol.errors import ConfigurationError
 
 _SAME_PRICE_TOLERANCE = 0.2
+_MAX_SAME_UNIT_RATIO = 2.5
+"""Units of measure that seem to be one are not if their prices differ by more than this factor."""
+_CONVERTED, _ACCEPTED = "(converted)", "(accepted)"
 
 
 def apply_weights(
@@ -132,6 +136,11 @@ def apply_unit_factors(rows: pl.DataFrame, unit_factors: Mapping[str, float]) ->
         return rows
     factors = {name.strip().lower(): float(factor) for name, factor in unit_factors.items()}
     measures = rows["unit_of_measure"]
+    names = {name: _ACCEPTED if factor == 1 else _CONVERTED for name, factor in factors.items()}
+
+    def rename_measures(texts: pl.Series) -> pl.Series:
+        return texts.str.to_lowercase().replace(names)
+
     row_factors = map_distinct(
         measures,
         lambda texts: texts.str.to_lowercase().replace_strict(factors, default=None, return_dtype=pl.Float64),
@@ -139,7 +148,7 @@ def apply_unit_factors(rows: pl.DataFrame, unit_factors: Mapping[str, float]) ->
     return rows.with_columns(
         pl.col("units", "returned_units") * row_factors.fill_null(1),
         pl.col("price") / row_factors.fill_null(1),
-        pl.when(row_factors.is_null()).then(measures).alias("unit_of_measure"),
+        unit_of_measure=edit_texts(measures, rename_measures),
     )
 
 
@@ -150,7 +159,7 @@ def check_units_of_measure(rows: pl.DataFrame, headers: Mapping[str, str]) -> No
     measures = edit_texts(rows["unit_of_measure"], lambda texts: texts.str.to_lowercase())
     prices = (
         rows.select("product", measure=measures, price=pl.when(pl.col("price_ratio") > 0).then("price_ratio"))
-        .drop_nulls("measure")
+        .filter(pl.col("measure").is_null() | (pl.col("measure").cast(pl.String) != _ACCEPTED))
         .group_by("product", "measure", maintain_order=True)
         .agg(pl.col("price").median(), pl.len())
         .filter(pl.col("product").is_duplicated())
@@ -158,16 +167,26 @@ def check_units_of_measure(rows: pl.DataFrame, headers: Mapping[str, str]) -> No
     )
     for (product,), group in prices.group_by("product", maintain_order=True):
         for (_, name, price, _), (_, other_name, other_price, _) in itertools.combinations(group.rows(), 2):
+            name, other_name, header = name or "", other_name or "", headers["unit_of_measure"]
+            price_factor = other_price / price if price and other_price else None
+            seems_same = not {name, other_name}.isdisjoint(("", _CONVERTED)) or _are_synonyms(
+                name, other_name
+            )
+            if seems_same and 1 / _MAX_SAME_UNIT_RATIO < (price_factor or 1) < _MAX_SAME_UNIT_RATIO:
+                continue
             divisors = get_unit_divisor(name), get_unit_divisor(other_name)
-            factor = divisors[0] / divisors[1] if divisors != (1, 1) else None
-            factor = factor or (other_price / price if price and other_price else None)
-            if _are_synonyms(name, other_name) or (factor and abs(factor - 1) < _SAME_PRICE_TOLERANCE):
+            factor = divisors[0] / divisors[1] if divisors != (1, 1) else price_factor
+            if factor and abs(factor - 1) < _SAME_PRICE_TOLERANCE:
                 continue
             # Cases are converted to pieces, and grams to kilograms.
             if factor and (factor < 1) == (divisors == (1, 1)):
                 name, other_name, factor = other_name, name, 1 / factor
             factors = [factor if factor < 1 else round(factor), 1] if factor else [1]
-            header = headers["unit_of_measure"]
+            if other_name in ("", _CONVERTED) or (name == _CONVERTED and _are_synonyms(other_name, "each")):
+                raise ConfigurationError(
+                    f"the prices of product {product!r} in {[name, other_name]} under {header!r} show "
+                    "different sizes, and --unit-factor holds for all products: export one unit"
+                )
             raise Question(
                 f"product {product!r} is counted in {[name, other_name]} under {header!r}. "
                 f"If one {other_name!r} holds N {name!r}, pass --unit-factor with that N.",

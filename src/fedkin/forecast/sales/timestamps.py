@@ -113,7 +113,12 @@ def _expand_timestamps(cells: pl.Series) -> pl.Series:
 
 
 def _format_times(texts: pl.Series) -> pl.Series:
-    """Rewrite `9`, `9 PM`, `0905`, `090500`, `9.05` and `9h05` with a colon."""
+    """Rewrite `9`, `9 PM`, `0905`, `090500`, `9.05` and `9h05` with a colon. A range gives its start."""
+    texts = texts.str.replace(r"^(\d\d?(?::\d\d)?)\s*[-\u2013]\s*\d\d?(?::\d\d)?$", "${1}")
+    if texts.str.contains(r"^\d{5,6}$").any():  # As numbers, times after midnight lose their leading zeros.
+        texts = pl.select(
+            pl.when(texts.str.contains(r"^\d+$")).then(texts.str.zfill(6)).otherwise(texts)
+        ).to_series()
     texts = texts.str.replace(r"^(\d\d?)(\s*[AaPp][Mm])?$", "${1}:00${2}")
     return texts.str.replace(r"^(\d\d?)[.h]?(\d\d)(?:\.?\d\d)?$", "${1}:${2}")
 

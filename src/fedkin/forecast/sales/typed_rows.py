@@ -33,6 +33,8 @@ from fedkin.forecast.sales.text_columns import match_pattern
 from fedkin.forecast.sales.timestamps import is_utc_zone, parse_dates
 from fedkin.protocol.errors import ConfigurationError
 
+_UTC_HEADER_PATTERN = r"(?i)(utc|\bgmt)(?!\s*[-+\u2212]\s*0?[1-9])"
+"""Times under 'UTC+10' are local."""
 _MARGIN_PATTERN = r"(?i)profit|marg[ei]|gewinn|ertrag"
 
 
@@ -53,7 +55,7 @@ def parse_cells(
         raise create_encoding_question(f"{rows['units'][index]!r} in row {rows['row'][index]} is not UTF-8")
     numbers = parse_numbers(rows, names, options.decimal_mark, default_mark, others)
     is_utc = is_utc_zone(rows["time_zone"]) or any(
-        "utc" in headers.get(name, "").lower() for name in ("date", "time")
+        re.search(_UTC_HEADER_PATTERN, headers.get(name, "")) for name in ("date", "time")
     )
     is_business_date = bool(re.match("business|trading", normalize_header(headers["date"])))
     dates = parse_dates(
@@ -122,7 +124,8 @@ def add_stock(rows: pl.DataFrame) -> pl.DataFrame:
         return rows
     in_stock, sold = pl.col("in_stock"), pl.col("units")
     # A product that sells without ever being in stock shows its stock at the time of the export.
-    is_snapshot = (~in_stock.any() & (sold > 0).any() & in_stock.is_not_null().all()).over("store", "product")
+    is_always_stated = (in_stock.is_not_null() | sold.is_null()).all()
+    is_snapshot = (~in_stock.any() & (sold > 0).any() & is_always_stated).over("store", "product")
     is_unavailable = (
         ~in_stock & pl.col("units_text").is_null() & (pl.col("date") <= pl.col("date").filter(sold > 0).max())
     )
