@@ -85,6 +85,8 @@ class ModelRecord(_Record, frozen=True):
     profile: bytes
     blend: Blend
     basis: BlendBasis | None = None
+    start_position: int = 0
+    """The coordinator's position when it read the client's profile."""
 
 
 class InitialChunkRecord(_Record, frozen=True):

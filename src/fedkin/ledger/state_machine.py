@@ -47,10 +47,14 @@ class StateMachine:
             check_record(self.state, record)
             if lifecycle.has_other_history(self.state, record):
                 return Outcome(Verdict.PREDECESSOR_CHANGED)
-            return self._apply_rule(record, format_version)
+            outcome = self._apply_rule(record, format_version)
         except VALIDATION_ERRORS as error:
             _logger.error("record_rejected", position=position, type=type(record).__name__, cause=str(error))
             return Outcome(Verdict.INVALID)
+        is_rejected = outcome.verdict is not Verdict.APPLIED
+        if is_rejected and format_version >= 4 and isinstance(record, UploadRecord | ModelRecord):
+            erasure.count_late_sketch(self.state, record)
+        return outcome
 
     def _apply_rule(self, record: Record, format_version: int) -> Outcome:
         state, changes = self.state, self.changes

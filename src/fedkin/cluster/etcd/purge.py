@@ -13,6 +13,7 @@ from fedkin.cluster.etcd.maintenance import DEFRAGMENT_TIMEOUT_S
 from fedkin.cluster.etcd.process import connect_to_members, get_member_directory
 from fedkin.ledger.etcd.connection import EtcdConnection, EtcdError
 from fedkin.ledger.etcd.log import is_trimmed
+from fedkin.protocol.files import sync_directory
 
 _KEPT_WAL_COUNT = 2
 # Raft keeps its last 7,000 entries in memory, so larger requests would need more than 224 MiB.
@@ -21,6 +22,8 @@ _FILLERS_PER_STEP = 32
 _STEP_INTERVAL_S = 0.25
 """For a node alone, so that the log gets 4 MiB a second. Up to four nodes share this rate."""
 _POLL_INTERVAL_S = 1.0
+_LEFTOVER_PATTERNS = ("wal/*.broken", "snap/tmp*", "snap/*.snap.db", "snap/db.tmp*")
+"""The copy of a repaired log file, and whole databases from an interrupted snapshot or defragmentation."""
 # etcd deletes compacted revisions in the background, and the members must not pause together.
 _DEFRAGMENT_DELAY_S = 2.0
 
@@ -31,9 +34,11 @@ async def purge_etcd_files(config: NodeConfig, position: int) -> None:
         while True:
             with suppress(EtcdError):
                 if await is_trimmed(connection, position, connection.timeouts.silence_s):
+                    leftover_paths = _list_leftover_files(get_member_directory(config))
                     await _replace_wal_files(config, connection)
                     await asyncio.sleep(_DEFRAGMENT_DELAY_S * (1 + config.node_index))
                     await connection.call("Maintenance/Defragment", DEFRAGMENT_TIMEOUT_S)
+                    await asyncio.to_thread(_remove_files, leftover_paths)
                     return
             await asyncio.sleep(_POLL_INTERVAL_S)
 
@@ -50,6 +55,17 @@ async def _replace_wal_files(config: NodeConfig, connection: EtcdConnection) -> 
         )
         await asyncio.gather(*calls, return_exceptions=True)
         await asyncio.sleep(_STEP_INTERVAL_S * min(config.node_count, 4))
+
+
+def _list_leftover_files(directory: Path) -> list[Path]:
+    """None of them is still in use once the member has replaced its log files and its database."""
+    return [path for pattern in _LEFTOVER_PATTERNS for path in directory.glob(pattern)]
+
+
+def _remove_files(paths: list[Path]) -> None:
+    for path in paths:
+        path.unlink(missing_ok=True)
+        sync_directory(path.parent)
 
 
 def _list_wal_files(directory: Path) -> set[Path]:

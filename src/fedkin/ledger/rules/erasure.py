@@ -3,7 +3,13 @@
 import numpy as np
 
 from fedkin.ledger.outcomes import Changes, Outcome, Verdict
-from fedkin.ledger.records import ErasedInputsRecord, ErasureRecord
+from fedkin.ledger.records import (
+    ErasedInputsRecord,
+    ErasureRecord,
+    ModelRecord,
+    UploadRecord,
+    get_start_position,
+)
 from fedkin.ledger.rules import lifecycle
 from fedkin.ledger.state import Client, Federation, LedgerState
 
@@ -25,6 +31,8 @@ def apply_erasure(state: LedgerState, changes: Changes, record: ErasureRecord) -
     changes.mark_client_changed(federation, client, state.cluster.position)
     changes.federation_names.add(federation.name)
     if not has_data:  # The time still matters: an older backup may have data of this client.
+        if record.history:  # Since release 0.4.0. A refused upload may have left fragments.
+            state.cluster.erasure_count += 1
         return Outcome(Verdict.APPLIED)
     client.erased_sequence, client.base_version = client.highest_sequence, client.version + 1
     client.used_sequences = (1, client.erased_sequence + 1)
@@ -57,6 +65,23 @@ def record_erasure(state: LedgerState, changes: Changes, federation: Federation,
     """Make every node remove the client's history, and then the bytes from its files."""
     state.cluster.erasure_count += 1
     changes.erased_clients[federation.name, client.index] = client
+
+
+def count_late_sketch(state: LedgerState, record: UploadRecord | ModelRecord) -> None:
+    """Make every node purge again if a rejected record may have put an erased sketch into the log.
+
+    A purge waits for the attempt horizon, so it covers the records that are not older than that.
+    """
+    position = (
+        record.start_position if isinstance(record, ModelRecord) else get_start_position(record.attempt_id)
+    )
+    if position >= state.cluster.attempt_horizon:
+        return
+    federation = state.federations.get(record.federation)
+    is_deleted = not federation or position < federation.lifecycle.import_position
+    client = federation.clients.get(record.client_id) if federation else None
+    if is_deleted or (client and (client.erased_sequence or client.erased_time_ms)):
+        state.cluster.erasure_count += 1
 
 
 def find_current_inputs(federation: Federation, upload_ids: list[int]) -> list[int]:

@@ -12,7 +12,7 @@ from prometheus_client import Counter
 
 from fedkin.attention.blend import blend_rows
 from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
-from fedkin.compiled.memory import INTEGERS, Integers, get_row_addresses
+from fedkin.compiled.memory import INTEGERS, Integers, copy_ranges, get_row_addresses
 from fedkin.protocol.errors import UploadRefusedError
 from fedkin.protocol.schema import MAX_PAYLOAD_BYTES, Bytes
 from fedkin.server.holder.cache import SliceCache, get_target_count
@@ -21,7 +21,7 @@ from fedkin.server.holder.catch_up import CatchUp
 from fedkin.server.holder.frames import BlendReply, BlendRows, InputState, Uploads, serve_blends
 from fedkin.server.holder.inbox import Inbox
 from fedkin.server.state.context import NodeContext
-from fedkin.server.state.federations import FederationRuntime
+from fedkin.server.state.federations import FederationRuntime, get_start_positions
 from fedkin.server.timeouts import FAILURE_TIMEOUT_S, IN_FLIGHT_TIMEOUT_S
 from fedkin.storage.records import RecordBatch
 
@@ -51,6 +51,13 @@ class Holder:
         context, started_at = self._context, time.monotonic()
         if not context.is_serving:
             return 0
+        # Such an attempt can no longer commit, and a purge may have removed its client's bytes already.
+        is_current = get_start_positions(uploads) >= context.state.cluster.attempt_horizon
+        if not is_current.all():
+            if not is_current.any():
+                return 0
+            federation_ids, uploads = federation_ids[is_current], uploads[is_current]
+            batch = _select_records(batch, is_current)
         are_cached = [
             self._cache_slices(each, federation_ids, uploads, batch) for each in set(federation_ids.data)
         ]
@@ -154,6 +161,12 @@ class Holder:
             outputs = get_row_addresses(reply.slices[group])
             arrays = _arrange_complete_rows(addresses, rows.weights[span], rows.input_counts[group], outputs)
             blend_rows(runtime.schema, slice_index * size, size, *arrays)
+
+
+def _select_records(batch: RecordBatch, is_selected: NDArray[np.bool_]) -> RecordBatch:
+    selection = RecordBatch(batch.keys[is_selected], batch.sizes[is_selected])
+    copy_ranges(selection.addresses, batch.addresses[is_selected], selection.sizes)
+    return selection
 
 
 @numba.njit((INTEGERS, types.float64[::1], INTEGERS, INTEGERS), cache=IS_CACHE_WRITABLE)

@@ -133,6 +133,7 @@ class ModelReader:
         """Return None if the client or a neighbor has changed meanwhile, or a neighbor's upload is lost."""
         upload, version, settings_generation = client.upload, client.version, runtime.settings_generation
         assert upload
+        start_position = self._context.state.cluster.position
         selection = runtime.attention.select_neighbors(client.index, None)
         if not (
             plan := plan_blend(
@@ -154,6 +155,7 @@ class ModelReader:
             selection.profile,
             plan.create_blend(digest),
             plan.create_basis(settings_generation),
+            start_position,
         )
         try:
             model = (await self._context.ledger.commit(record)).model
