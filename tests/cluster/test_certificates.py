@@ -3,6 +3,7 @@
 import itertools
 import re
 import ssl
+import sys
 import urllib.request
 from contextlib import closing
 from datetime import UTC, datetime, timedelta
@@ -73,3 +74,24 @@ def test_expired_certificates_are_renewed_with_a_rolling_restart(monkeypatch):
         parameters = {"weight": np.ones(64, np.float32)}
         cluster.create_federation("demand", parameters)
         assert cluster.create_client("demand", "a").sync(parameters).version == 1
+
+
+def test_node_whose_certificate_expires_is_no_longer_ready():
+    program = """
+import datetime, sys
+from pathlib import Path
+from fedkin.cli import main
+from fedkin.server import node
+class ShiftedTime(datetime.datetime):
+    @classmethod
+    def now(cls, zone):
+        return super().now(zone) + datetime.timedelta(900 * Path(sys.argv[-1]).with_name("later").exists())
+node.datetime = ShiftedTime
+main()
+"""
+    with LocalCluster(1, tls=True, node_command=[sys.executable, "-c", program]) as cluster:
+        cluster.get_log_path(0).with_name("later").touch()
+        wait_until(
+            lambda: cluster.admin.get_cluster_status().nodes[0].state == "certificate_expired", "it shows", 15
+        )
+        wait_until(lambda: not cluster.is_node_ready(0), "the probe fails", 15)

@@ -144,7 +144,7 @@ def test_audit_of_slow_nodes_requests_pages_that_end_before_the_stall_timeout(mo
         limits.append(limit)
         clock.now += limit * upload_duration_s
         upload_ids = range(after_upload_id + 1, 301)[:limit]
-        return [SimpleNamespace(upload_id=each, start_position=0) for each in upload_ids]
+        return [SimpleNamespace(upload_id=each, start_position=0, read_position=1) for each in upload_ids]
 
     monkeypatch.setattr("fedkin.client.admin.audit.time", SimpleNamespace(monotonic=lambda: clock.now))
     monkeypatch.setattr("fedkin.client.admin.audit.SHARDS_PER_NODE", 1)

@@ -331,3 +331,21 @@ def test_lack_of_file_descriptors_refuses_writes_without_stopping_the_store(stor
             write_fragments(store, [0])
     write_fragments(store, [0])
     assert read_all(store) == {0: create_fragment(0)}
+
+
+@pytest.mark.parametrize("error_number", [errno.ENOSPC, errno.EDQUOT])
+def test_store_is_full_while_the_file_system_refuses_despite_free_bytes(tmp_path, monkeypatch, error_number):
+    def refuse_write(*arguments):
+        raise OSError(error_number, os.strerror(error_number))
+
+    with closing(open_store(tmp_path)) as store:
+        with monkeypatch.context() as patch:
+            patch.setattr(os, "pwritev", refuse_write)
+            patch.setattr(os, "posix_fallocate", refuse_write)
+            with pytest.raises(DiskFullError):
+                write_fragments(store, [0])
+            assert store.is_full
+            store.check_space()
+            assert store.is_full
+        store.check_space()
+        assert not store.is_full

@@ -207,7 +207,7 @@ def show_status(admin: AdminClient, as_json: bool) -> None:
         raise SystemExit(3)
     if any(node.lost_upload_count for node in status.nodes):
         raise SystemExit(4)
-    if is_rolled_back or status.importing_federations or status.pending_moves:
+    if is_rolled_back or status.importing_federations or status.paused_federations or status.pending_moves:
         raise SystemExit(5)
 
 
@@ -253,8 +253,7 @@ def _print_status(status: ClusterStatus) -> None:
     rows = []
     for node in status.nodes:
         figures = [node.applied_position, node.repair_backlog, f"{node.fragment_bytes / 1e6:,.1f} MB"]
-        state: str = "no quorum" if node.state == "ready" and not status.has_quorum else node.state
-        state += ", slow" if node.is_slow else ""
+        state = node.state.replace("no_quorum", "no quorum") + ", slow" * node.is_slow
         rows.append(
             [node.index, node.endpoint, state, *(["-"] * 3 if node.state == "unreachable" else figures)]
         )
@@ -271,6 +270,10 @@ def _print_status(status: ClusterStatus) -> None:
         click.echo(f"SUSPENDED: {name} was restored, and serves no client until 'fedkin federation resume'.")
     for name in status.importing_federations:
         click.echo(f"IMPORTING: {name} serves no client here. If its move or restore has stopped, repeat it.")
+    for name in status.paused_federations:
+        click.echo(
+            f"PAUSED: {name} is being moved, and its clients wait. If the move has stopped, repeat it."
+        )
     for name in status.pending_moves:
         click.echo(
             f"HANDED OVER: {name} may be served nowhere. Repeat 'fedkin federation move', or --cancel it."

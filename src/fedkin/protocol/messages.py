@@ -11,6 +11,17 @@ from fedkin.protocol.schema import Encoding, TensorSpec
 WeightingRule = Literal["adaptive", "fedamp", "fedaghn"]
 Phase = Literal["active", "importing", "suspended", "paused", "moved"]
 """Only an active federation serves clients. It is suspended after a restore, and paused during a move."""
+NodeState = Literal[
+    "ready",
+    "repairing",
+    "partitioned",
+    "no_quorum",
+    "joining",
+    "disk_full",
+    "certificate_expired",
+    "stopping",
+    "unreachable",
+]
 
 MAX_NODE_COUNT = 31
 MAX_CATALOG_FINGERPRINT_COUNT = 8
@@ -101,8 +112,8 @@ class ErrorBody(Struct, frozen=True, omit_defaults=True):
 class NodeStatus(Struct, frozen=True):
     index: int
     endpoint: str
-    state: Literal["ready", "repairing", "disk_full", "joining", "unreachable"]
-    """Describes the node and its data. A `ready` node serves only while `ClusterStatus.has_quorum`."""
+    state: NodeState
+    """A node counts as failed unless it is `ready`."""
     applied_position: int = 0
     repair_backlog: int = 0
     """Number of retained uploads of which the node lacks its fragment."""
@@ -125,6 +136,8 @@ class ClusterStatus(Struct, frozen=True):
     """Federations whose move or restore into this cluster is not finished."""
     pending_moves: list[str] = []
     """Federations that this cluster has handed over, and whose destination may not serve them yet."""
+    paused_federations: list[str] = []
+    """Federations whose clients wait for a move out of this cluster."""
 
 
 class FragmentReport(Struct, frozen=True):
@@ -141,3 +154,5 @@ class FragmentReport(Struct, frozen=True):
     """Whether the upload stays readable after the loss of any minority of the nodes."""
     start_position: int = 0
     """The log position at which this cluster began to store the upload."""
+    read_position: int = 0
+    """A log position that includes every upload that was committed before the request."""

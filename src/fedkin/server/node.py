@@ -4,7 +4,7 @@ import asyncio
 import math
 import os
 from contextlib import suppress
-from typing import Literal
+from datetime import UTC, datetime
 
 import structlog
 
@@ -28,16 +28,19 @@ from fedkin.server.holder.holder import Holder
 from fedkin.server.holder.reader import UploadReader
 from fedkin.server.maintenance.collection import collect_fragments
 from fedkin.server.maintenance.copied_disk import confirm_disk
+from fedkin.server.maintenance.disk_space import is_short_of_space, monitor_disk_space
 from fedkin.server.maintenance.erased_inputs import mark_erased_inputs
 from fedkin.server.maintenance.ledger_tasks import report_progress, trim_log, write_checkpoints
 from fedkin.server.maintenance.scrubbing import recover_fragments, scrub_repeatedly
 from fedkin.server.maintenance.verification import verify_uploads
+from fedkin.server.monitoring.certificates import read_expiry_times
 from fedkin.server.operations.admin import AdminService
 from fedkin.server.operations.credentials import CredentialService
 from fedkin.server.operations.models import ModelReader
 from fedkin.server.operations.service import SyncService
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRegistry
+from fedkin.server.state.health import LinkCheck, classify_status, is_usable_endpoint
 from fedkin.server.state.stale_reads import StaleReadTracker
 from fedkin.server.sync.coordinator import Coordinator
 from fedkin.server.sync.links import Links
@@ -88,6 +91,9 @@ class Node:
         self.admin = AdminService(self.context)
         self.credentials = CredentialService(self.context, self.admin)
         self.stale_reads = StaleReadTracker(context)
+        self.is_stopping = False
+        self._link_check = LinkCheck(config.node_index, config.node_count)
+        self._expiry_times = read_expiry_times(config).values()
         self._ready_tick_count = 0
         self._slow_nodes: list[int] = []
         self.queue_delay_s = 0.0
@@ -117,6 +123,7 @@ class Node:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self.caches.run())
                 tasks.create_task(self._publish_status())
+                tasks.create_task(monitor_disk_space(context))
                 await context.peers.start()
                 log = await self._membership.join()
                 context.ledger = Ledger(log, context.replica, self, self._snapshots.restore_snapshot)
@@ -168,7 +175,8 @@ class Node:
     def get_healthy_endpoints(self) -> list[str]:
         if self.config.public_endpoint:
             return [self.config.public_endpoint]
-        return [self.config.get_endpoint(index) for index in self.context.peers.get_serving_nodes()]
+        statuses = self.context.peers.get_serving_nodes()
+        return [self.config.get_endpoint(index) for index in statuses if is_usable_endpoint(statuses[index])]
 
     def get_queue_delays_s(self) -> dict[int, float]:
         """Return the `queue_delay_s` of each node that can complete a sync, by node index.
@@ -178,7 +186,7 @@ class Node:
         return {
             index: math.inf if index in self._slow_nodes else status.queue_delay_s
             for index, status in self.context.peers.get_serving_nodes().items()
-            if status.has_quorum
+            if is_usable_endpoint(status)
         }
 
     def get_local_status(self) -> NodeStatus:
@@ -187,9 +195,16 @@ class Node:
     async def get_cluster_status(self) -> ClusterStatus:
         nodes = [self._get_node_status(index) for index in range(self.config.node_count)]
         spare_count = sum(node.state == "ready" for node in nodes) - get_quorum_size(len(nodes))
-        tolerable_count = max(spare_count, 0) if self.is_serving else 0
+        state = self.context.state
+        phases = {name: federation.lifecycle.phase for name, federation in sorted(state.federations.items())}
         return ClusterStatus(
-            nodes, self.is_serving, tolerable_count, self.context.state.list_suspended_names()
+            nodes,
+            any(status.has_quorum for status in self.context.peers.get_serving_nodes().values()),
+            max(spare_count, 0),
+            state.list_suspended_names(),
+            importing_federations=[name for name, phase in phases.items() if phase == "importing"],
+            pending_moves=state.cluster.pending_moves,
+            paused_federations=[name for name, phase in phases.items() if phase == "paused"],
         )
 
     async def verify_uploads(self, after_upload_id: int, limit: int, shard: Shard) -> list[FragmentReport]:
@@ -217,10 +232,11 @@ class Node:
 
     async def _publish_status(self) -> None:
         while True:
+            self._link_check.update_links(self.context.peers.get_serving_nodes())
             self.context.peers.local_status = status = self._get_peer_status()
             self._slow_nodes = list_slow_nodes(self.context.peers)
             # The other nodes learn of a change from heartbeats, so this node reports readiness after them.
-            is_ready = _classify_status(status) == "ready"
+            is_ready = classify_status(status) == "ready"
             self._ready_tick_count = self._ready_tick_count + 1 if is_ready else 0
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
@@ -244,6 +260,14 @@ class Node:
             lost_upload_count=len(self._catch_up.lost_ids),
             store_latencies_s=self._links.get_store_latencies_s(),
             is_partitioned=context.is_serving and not context.has_peer_quorum,
+            reachable_nodes=self._membership.list_reachable_nodes(),
+            linked_nodes=self._link_check.linked_nodes,
+            has_broken_link=self._link_check.has_broken_link,
+            is_short_of_space=is_short_of_space(context),
+            is_stopping=self.is_stopping,
+            has_expired_certificate=any(
+                expiry_time <= datetime.now(UTC) for expiry_time in self._expiry_times
+            ),
         )
 
     def _get_node_status(self, node_index: int) -> NodeStatus:
@@ -253,7 +277,7 @@ class Node:
         return NodeStatus(
             node_index,
             endpoint,
-            _classify_status(status),
+            classify_status(status),
             status.applied_position,
             status.repair_backlog,
             status.fragment_bytes,
@@ -268,13 +292,3 @@ class Node:
     def _set_fatal_error(self, error: BaseException) -> None:
         if not self._fatal_error.done():
             self._fatal_error.set_exception(error)
-
-
-def _classify_status(status: PeerStatus) -> Literal["ready", "repairing", "disk_full", "joining"]:
-    if not status.is_serving:
-        return "joining"
-    if status.is_disk_full:
-        return "disk_full"
-    if not status.is_voting:
-        return "joining"
-    return "ready" if status.is_repaired else "repairing"

@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import os
+import tempfile
 from pathlib import Path
 
 import numpy as np
@@ -13,7 +14,7 @@ from fedkin.storage.records import RecordBatch
 from fedkin.storage.segments import Entries, Segment, open_direct
 
 MAX_SEGMENT_BYTES = 128 * 2**20
-_NO_SPACE_ERRORS = (errno.ENOSPC, errno.EDQUOT)
+NO_SPACE_ERRORS = (errno.ENOSPC, errno.EDQUOT)
 
 
 class DiskSpace:
@@ -40,7 +41,18 @@ class DiskSpace:
         """Account for the other files on the disk."""
         statistics = os.statvfs(self.directory)
         usable_bytes = statistics.f_bavail * statistics.f_frsize - self.reserve_bytes + self.size_bytes
+        if statistics.f_files and not statistics.f_favail:  # No inode is left for the next segment.
+            usable_bytes = min(usable_bytes, self.size_bytes)
         self._capacity_bytes = min(usable_bytes, self.max_bytes or usable_bytes)
+
+    def can_allocate(self, size_bytes: int) -> bool:
+        """Whether the file system accepts a new file of this size. `statvfs` does not show every quota."""
+        try:
+            with tempfile.TemporaryFile(dir=self.directory) as file:
+                os.posix_fallocate(file.fileno(), 0, size_bytes)
+        except OSError as error:
+            return error.errno not in NO_SPACE_ERRORS
+        return True
 
     def choose_segment_bytes(self) -> int:
         """Return a segment size whose compaction needs only a small part of the capacity."""
@@ -109,7 +121,7 @@ class SegmentAppender:
                 stack.callback(os.close, directory_descriptor)
                 self._descriptor = open_direct(segment.path, os.O_WRONLY | os.O_CREAT)
             except OSError as error:
-                if error.errno not in (*_NO_SPACE_ERRORS, errno.EMFILE, errno.ENFILE):
+                if error.errno not in (*NO_SPACE_ERRORS, errno.EMFILE, errno.ENFILE):
                     raise
                 raise DiskFullError(f"cannot create a segment: {error.strerror}") from error
             os.fsync(directory_descriptor)
@@ -123,7 +135,7 @@ class SegmentAppender:
             while written < len(data):
                 written += os.pwritev(self._descriptor, [data[written:]], self._size + written)
         except OSError as error:
-            if error.errno not in _NO_SPACE_ERRORS:
+            if error.errno not in NO_SPACE_ERRORS:
                 raise
             os.ftruncate(self._descriptor, self._size)
             raise DiskFullError(f"cannot write fragments: {error.strerror}") from error

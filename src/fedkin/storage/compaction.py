@@ -24,7 +24,7 @@ def compact_segments(store: FragmentStore, *, should_purge: bool = False) -> boo
 
     Copies may use the disk's reserve, and the cheapest segments go first.
     """
-    fraction = GARBAGE_FRACTION_WHEN_FULL if store.is_full else GARBAGE_FRACTION
+    fraction = GARBAGE_FRACTION_WHEN_FULL if store.needs_space else GARBAGE_FRACTION
     segments, live_bytes = store.segments.copy(), store.index.live_bytes
     numbers = [
         number

@@ -10,7 +10,7 @@ import structlog
 
 from fedkin.compiled.memory import BLOCK_BYTES, Integers
 from fedkin.protocol.files import create_directory, sync_directory
-from fedkin.storage.appender import DiskSpace, SegmentAppender
+from fedkin.storage.appender import NO_SPACE_ERRORS, DiskSpace, SegmentAppender
 from fedkin.storage.errors import DiskFullError, StoreClosedError
 from fedkin.storage.index import FragmentIndex
 from fedkin.storage.key_table import Keys
@@ -70,6 +70,9 @@ class FragmentStore:
         self._write_lock = threading.Lock()
         self._stop_reason: str | None = None
         self._refused_bytes = 0
+        self._has_space_error = False
+        self.min_batch_bytes: int | None = None
+        """The size of the smallest batch that may follow, if it is known."""
 
     @property
     def corrupt_count(self) -> int:
@@ -78,8 +81,19 @@ class FragmentStore:
 
     @property
     def is_full(self) -> bool:
+        """Whether no write can succeed. A large batch that was refused must not keep small ones away."""
+        return self._has_space_error or self.space.available_bytes < self._get_required_bytes()
+
+    @property
+    def needs_space(self) -> bool:
         """Whether there is no space for a batch like the last refused one."""
-        return self.space.available_bytes < max(self._refused_bytes, BLOCK_BYTES)
+        return self.is_full or self.space.available_bytes < self._refused_bytes
+
+    def check_space(self) -> None:
+        """Update `is_full`. A full node is sent no write that could show that it has space again."""
+        self.space.measure_capacity()
+        if self._has_space_error:
+            self._has_space_error = not self.space.can_allocate(self._get_required_bytes())
 
     def get_sizes(self, keys: Keys) -> Integers:
         """Return the size of each key's fragment, or 0."""
@@ -96,9 +110,10 @@ class FragmentStore:
                 self._append_batch(batch, predecessors)
             except StoreClosedError:
                 raise
-            except DiskFullError:
+            except DiskFullError as error:
                 if predecessors is None:
                     self._refused_bytes = len(batch.buffer)
+                    self._has_space_error |= getattr(error.__cause__, "errno", None) in NO_SPACE_ERRORS
                 raise
             except Exception as error:
                 # After a failed sync the kernel may have dropped the data, so a retry proves nothing.
@@ -160,6 +175,9 @@ class FragmentStore:
                 self._stop_reason = "the fragment store is closed"
                 self._appender.seal_segment()
 
+    def _get_required_bytes(self) -> int:
+        return max(min(self._refused_bytes, self.min_batch_bytes or self._refused_bytes), BLOCK_BYTES)
+
     def _append_batch(self, batch: RecordBatch, predecessors: Entries | None) -> None:
         if self._stop_reason:
             raise StoreClosedError(self._stop_reason)
@@ -173,7 +191,7 @@ class FragmentStore:
         segment, size, entries = self._appender.append_batch(batch)
         self.segments[segment.number] = segment, size
         if predecessors is None:
-            self._refused_bytes = 0
+            self._refused_bytes, self._has_space_error = 0, False
             self.index.add_entries(entries)
         else:
             self.index.move_entries(entries, predecessors)

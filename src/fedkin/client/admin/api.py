@@ -159,7 +159,12 @@ class AdminApi:
         return next(iter(self._fetch_message(request, list[ClientSummary])), None)
 
     def get_cluster_status(self) -> ClusterStatus:
-        return self._fetch_message(Request("GET", "/v1/cluster"), ClusterStatus)
+        """Prefer the view of a node that sees a quorum: one that is cut off knows nothing of the others."""
+        for offset in range(len(self.endpoints)):
+            status = self._fetch_message(Request("GET", "/v1/cluster", endpoint_offset=offset), ClusterStatus)
+            if status.has_quorum:
+                break
+        return status
 
     def wait_for_stale_reads(self) -> None:
         """Return once no node can answer from a state that lacks a change from before this call.

@@ -73,9 +73,8 @@ def iterate_fragment_reports(admin: AdminClient) -> Iterator[FragmentReport]:
 
     Shards are verified concurrently on all nodes, so the reports are in no order.
     """
-    nodes = admin.get_cluster_status().nodes
-    last_position = max(node.applied_position for node in nodes)
-    shard_count = SHARDS_PER_NODE * len(nodes)
+    shard_count = SHARDS_PER_NODE * len(admin.get_cluster_status().nodes)
+    last_position = 0  # That of the first report. The status is a local read, and may be old.
     pages: dict[Future[list[FragmentReport]], tuple[Shard, int, float]] = {}
     with ThreadPoolExecutor(shard_count) as executor:
 
@@ -88,7 +87,8 @@ def iterate_fragment_reports(admin: AdminClient) -> Iterator[FragmentReport]:
         while pages:
             page = next(as_completed(pages))
             (shard, limit, started_at), reports = pages.pop(page), page.result()
-            if len(reports) == limit and reports[-1].start_position <= last_position:
+            last_position = last_position or next((report.read_position for report in reports), 0)
+            if len(reports) == limit and not 0 < last_position < reports[-1].start_position:
                 factor = min(_MAX_PAGE_GROWTH, PAGE_DURATION_S / (time.monotonic() - started_at + 1e-6))
                 request_page(shard, reports[-1].upload_id, max(1, min(PAGE_SIZE, int(factor * limit))))
             yield from reports

@@ -51,6 +51,13 @@ class Membership:
         """Whether the local member is a voter and its process answers."""
         return self._supervisor.is_voting if self._supervisor else self._config.node_count == 1
 
+    def list_reachable_nodes(self) -> tuple[int, ...]:
+        """Return the nodes that answer both as peers and as etcd members."""
+        indexes = (
+            self._supervisor.reachability.node_indexes if self._supervisor else {self._config.node_index}
+        )
+        return tuple(filter(self._peers.is_alive, sorted(indexes)))
+
     async def join(self) -> Log:
         """Return the log once the node may vote and answer."""
         log: Log

@@ -21,6 +21,7 @@ from fedkin.cluster.etcd.process import (
     start_etcd,
 )
 from fedkin.cluster.etcd.raft_transport import RaftTransport
+from fedkin.cluster.etcd.reachability import EtcdReachability
 from fedkin.cluster.etcd.version import EtcdProgram, find_etcd
 from fedkin.cluster.membership.diagnosis import find_environment_fault
 from fedkin.cluster.membership.member_check import verify_member
@@ -53,6 +54,7 @@ class EtcdSupervisor:
         self.election = EarlyElection(config, self.connections, peers.get_status)
         self._leadership = Leadership(self.connections, peers, witness.commit_delays)
         self._maintenance = EtcdMaintenance(config, self.connections[config.node_index], self._leadership)
+        self.reachability = EtcdReachability(config, self.connections[config.node_index])
         self._is_verified = False
         self._has_joined = asyncio.Event()
         self.task = asyncio.create_task(self._supervise_member())
@@ -208,7 +210,9 @@ class EtcdSupervisor:
         self._is_voter = True
         self._has_joined.set()
         _logger.info("etcd_member_voting", member_id=f"{status.header.member_id:x}")
-        await _wait_for_first(self._maintenance.run(), self._witness.announce_versions())
+        await _wait_for_first(
+            self._maintenance.run(), self.reachability.run(), self._witness.announce_versions()
+        )
         raise AssertionError("maintenance and announcements run until cancelled")
 
     def _has_moved(self) -> bool:

@@ -61,6 +61,15 @@ class PeerStatus(msgspec.Struct, frozen=True, array_like=True):
     """By node, how long this one waits for it to store a round."""
     is_partitioned: bool = False
     """Whether the node has joined but reaches no quorum. Others may still reach it."""
+    reachable_nodes: tuple[int, ...] = ()
+    """The nodes whose heartbeats it receives and whose etcd members it reaches."""
+    linked_nodes: tuple[int, ...] = ()
+    """Those of them that reach it too, serve and vote."""
+    has_broken_link: bool = False
+    is_short_of_space: bool = False
+    """Whether it cannot write a checkpoint, or an upload of the largest model."""
+    is_stopping: bool = False
+    has_expired_certificate: bool = False
 
 
 class _Link(OutboundConnection):

@@ -18,13 +18,14 @@ class FederationSummary(Struct, frozen=True):
 
 
 class Overview(Struct, frozen=True):
-    """`federations` may be outdated or incomplete unless `status.has_quorum`.
+    """`federations` may be outdated or incomplete unless `is_serving`.
 
     `accepts_uploads` is false without a quorum, or if less than a majority of the nodes has disk space.
     """
 
     node_index: int
     status: ClusterStatus
+    is_serving: bool
     accepts_uploads: bool
     federations: list[FederationSummary]
 
@@ -36,7 +37,8 @@ async def create_overview(node: Node) -> Overview:
     return Overview(
         node.config.node_index,
         status,
-        status.has_quorum and storing_count >= get_quorum_size(len(status.nodes)),
+        node.is_serving,
+        node.is_serving and storing_count >= get_quorum_size(len(status.nodes)),
         [
             FederationSummary(name, each.settings.encoding, each.lifecycle.phase, endpoints.get(name, []))
             for name, each in sorted(state.federations.items())

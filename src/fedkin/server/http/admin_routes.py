@@ -190,17 +190,7 @@ class AdminRoutes:
     @route("GET", "/v1/cluster", "admin", ClusterStatus)
     async def get_cluster_status(self, request: Request) -> Response:
         """Get each node's state and the number of further nodes that can be lost."""
-        status, state = await self._node.get_cluster_status(), self._node.context.state
-        importing_names = [
-            name for name, each in state.federations.items() if each.lifecycle.phase == "importing"
-        ]
-        return create_json_response(
-            msgspec.structs.replace(
-                status,
-                importing_federations=sorted(importing_names),
-                pending_moves=state.cluster.pending_moves,
-            )
-        )
+        return create_json_response(await self._node.get_cluster_status())
 
     @route("GET", "/v1/cluster/stale-reads", "admin", StaleReads)
     async def find_stale_reads(self, request: Request) -> Response:

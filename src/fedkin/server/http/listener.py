@@ -34,6 +34,7 @@ async def serve_http(node: Node, stop_event: asyncio.Event) -> None:
             runs = [thread.run(listener, context, config.client_timeout_s) for thread in application.threads]
             running = [tasks.create_task(run) for run in (*runs, application.run())]
             await stop_event.wait()
+            node.is_stopping = True
             listener.shutdown(socket.SHUT_RDWR)
             await application.finish_requests()
             for task in running:

@@ -40,10 +40,9 @@ async def _wait_for_collection(context: NodeContext) -> None:
     collected_at_s = time.monotonic()
     while True:
         await asyncio.sleep(CHECKPOINT_INTERVAL_S)
-        await asyncio.to_thread(context.fragments.space.measure_capacity)
         intervals_s = [get_expiry_interval_s(each.settings) for each in context.state.federations.values()]
         # Without a federation, fragments of attempts on deleted ones may remain.
-        if context.fragments.is_full or not intervals_s:
+        if context.fragments.needs_space or not intervals_s:
             intervals_s.append(_SHORT_COLLECTION_INTERVAL_S)
         if time.monotonic() - collected_at_s >= min(intervals_s):
             return

@@ -27,7 +27,7 @@ _MAX_COUNTED_COMMIT_S = 0.5
 async def write_checkpoints(context: NodeContext) -> None:
     while True:
         await asyncio.sleep(CHECKPOINT_INTERVAL_S)
-        await context.replica.write_checkpoint()
+        context.has_failed_checkpoint = not await context.replica.write_checkpoint()
 
 
 async def report_progress(context: NodeContext) -> None:

@@ -72,6 +72,7 @@ def _create_report(context: NodeContext, upload: Upload, holders: list[int] | No
         is_readable=holders is not None,
         is_durable=grid.is_durable(holder_mask, parity_count),
         start_position=get_start_position(upload.attempt_id),
+        read_position=context.state.cluster.position,
     )
 
 

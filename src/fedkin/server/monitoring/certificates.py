@@ -24,14 +24,15 @@ _EXPIRY_TIME = Gauge(
 _logger = structlog.get_logger()
 
 
-async def monitor_certificates(config: NodeConfig) -> None:
-    """The files are read once, because clients see the old certificate until the node restarts."""
+def read_expiry_times(config: NodeConfig) -> dict[str, datetime]:
+    """Call it once, because clients see the old certificate until the node restarts."""
     if (files := config.certificate_files) is None:
-        return
-    expiry_times = {
-        "node": read_expiry_time(files.certificate_file),
-        "ca": read_expiry_time(files.ca_file),
-    }
+        return {}
+    return {"node": read_expiry_time(files.certificate_file), "ca": read_expiry_time(files.ca_file)}
+
+
+async def monitor_certificates(config: NodeConfig) -> None:
+    expiry_times = read_expiry_times(config)
     while True:
         for name, expiry_time in expiry_times.items():
             _EXPIRY_TIME.labels(name).set(expiry_time.timestamp())

@@ -134,7 +134,7 @@ async def update_node_metrics(node: Node) -> None:
     _LOST_UPLOADS.set(status.lost_upload_count)
     _SLOW.set(status.is_slow)
     cluster = await node.get_cluster_status()
-    _HAS_QUORUM.set(cluster.has_quorum)
+    _HAS_QUORUM.set(node.is_serving)
     _TOLERABLE_FAILURES.set(cluster.tolerable_failure_count)
     _SUSPENDED.set(len(cluster.suspended_federations))
     _NODES.set(len(cluster.nodes))

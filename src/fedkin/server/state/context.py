@@ -24,6 +24,7 @@ class NodeContext:
     fragments: FragmentStore
     incarnation: int = 0
     """Identifies this node's disk. It is 0 until the node has joined and caught up."""
+    has_failed_checkpoint: bool = False
     ledger: Ledger = field(init=False)
     """Set when the node has joined."""
 

@@ -46,7 +46,7 @@ function showRoute() {
   if (!getRoute().federation && names.length) selectDefaultFederation(names);
   const route = getRoute();
   // A node without a quorum may have an empty or old replica.
-  const isMissing = Boolean(health.overview?.status.has_quorum) && !names.includes(route.federation);
+  const isMissing = Boolean(health.overview?.is_serving) && !names.includes(route.federation);
   const key = createHash({ federation: route.federation, clientId: route.clientId });
   const isNewPage = page?.key !== key;
   if (isNewPage || page.isMissing !== isMissing) {

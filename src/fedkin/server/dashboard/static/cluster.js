@@ -32,25 +32,17 @@ export function createNodesCard(tiles) {
     else for (const tile of [tiles.failures, tiles.nodes]) tile.update("Unknown", "No current answer from this node", "neutral");
     if (!overview) return;
     note.textContent = `As node ${overview.node_index} sees them`;
-    renderTable(card.body, NODE_COLUMNS, listNodes(overview).map((node) => createNodeRow(node, isCurrent)));
+    renderTable(card.body, NODE_COLUMNS, overview.status.nodes.map((node) => createNodeRow(node, isCurrent)));
   }
   return { element: card.element, showHealth };
 }
 
-/** A node that has caught up reports "ready" also while it cannot serve for lack of a quorum. */
-function listNodes({ status: { nodes, has_quorum }, node_index }) {
-  const isMinority = 2 * nodes.filter(({ state }) => state !== "unreachable").length <= nodes.length;
-  const lacksQuorum = (node) => !has_quorum && node.state === "ready" && (isMinority || node.index === node_index);
-  return nodes.map((node) => (lacksQuorum(node) ? { ...node, state: "no_quorum" } : node));
-}
-
 function updateNodeTiles(tiles, overview) {
-  const { status, accepts_uploads } = overview;
-  const { has_quorum, tolerable_failure_count: failureCount } = status;
-  const nodes = listNodes(overview);
+  const { status, is_serving, accepts_uploads } = overview;
+  const { nodes, has_quorum, tolerable_failure_count: failureCount } = status;
   const maxFailureCount = Math.floor((nodes.length - 1) / 2);
   const tone = failureCount === maxFailureCount ? "good" : failureCount > 0 ? "warning" : "bad";
-  if (accepts_uploads) tiles.failures.update(formatNumber(failureCount), `of ${maxFailureCount} with all nodes ready`, tone);
+  if (accepts_uploads || (has_quorum && !is_serving)) tiles.failures.update(formatNumber(failureCount), `of ${maxFailureCount} with all nodes ready`, tone);
   else tiles.failures.update(has_quorum ? "Disks full" : "No quorum", "Uploads are refused", "bad");
   const readyCount = nodes.filter((node) => node.state === "ready").length;
   const backlog = nodes.reduce((sum, node) => sum + node.repair_backlog, 0);

@@ -61,9 +61,9 @@ export function createTile(label) {
 const STATE_TONES = {
   good: ["ready", "online", "active"],
   neutral: ["never_uploaded", "unknown"],
-  bad: ["unreachable", "disk_full", "no_quorum", "revoked"],
+  bad: ["unreachable", "disk_full", "no_quorum", "partitioned", "certificate_expired", "revoked"],
 };
-const STATE_LABELS = { stale: "silent", never_uploaded: "never synced", disk_full: "disk full", no_quorum: "no quorum" };
+const STATE_LABELS = { stale: "silent", never_uploaded: "never synced", disk_full: "disk full", no_quorum: "no quorum", certificate_expired: "certificate expired" };
 
 export function createBadge(state) {
   const tone = Object.keys(STATE_TONES).find((name) => STATE_TONES[name].includes(state)) ?? "warning";

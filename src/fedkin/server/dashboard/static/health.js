@@ -6,7 +6,15 @@ import { formatCount, formatNumber, formatTime } from "./format.js";
 
 const INTERVAL_S = 2;
 const TIMEOUT_S = 4;
-const UNREADY_STATES = { unreachable: "Unreachable", joining: "Joining", repairing: "Repairing" };
+const UNREADY_STATES = {
+  unreachable: "Unreachable",
+  stopping: "Stopping",
+  certificate_expired: "Certificate expired",
+  joining: "Joining",
+  no_quorum: "No quorum",
+  partitioned: "Cut off from a peer",
+  repairing: "Repairing",
+};
 const PHASE_MESSAGES = {
   importing: "is being imported, and serves no clients yet.",
   suspended: "was restored from a backup, and serves no clients until 'fedkin federation resume'.",
@@ -38,12 +46,12 @@ export async function watchHealth(signal, listener) {
 export function createAlerts(health, federationName) {
   if (health.hasFailed) return [createConnectionAlert(health)];
   if (!health.isCurrent) return [];
-  const { status, accepts_uploads, node_index, federations } = health.overview;
+  const { status, is_serving, accepts_uploads, node_index, federations } = health.overview;
   const listNodes = (matches) => status.nodes.filter(matches).map(({ index }) => `node ${index}`).join(", ");
   const alerts = [];
   const addAlert = (tone, ...content) => alerts.push(createElement("p", tone, ...content));
   const fullNodes = listNodes(({ state }) => state === "disk_full");
-  if (!status.has_quorum) {
+  if (!is_serving) {
     addAlert("bad", `Node ${node_index}, which serves this page, has no quorum or is catching up. It refuses uploads, and its data may be out of date.`);
   } else if (!accepts_uploads) {
     addAlert("bad", `Uploads are refused, because too few nodes have disk space. The disk is full on ${fullNodes}.`);
@@ -57,7 +65,7 @@ export function createAlerts(health, federationName) {
     const consequence = count ? `${formatCount(count, "further failure")} can be absorbed.` : "No further failure can be absorbed.";
     addAlert(count ? "warning" : "bad", [...unready, consequence].join(" "));
   }
-  if (fullNodes && (accepts_uploads || !status.has_quorum)) addAlert("warning", `The disk is full on ${fullNodes}.`);
+  if (fullNodes && (accepts_uploads || !is_serving)) addAlert("warning", `The disk is full on ${fullNodes}.`);
   // Every node that lacks a lost upload counts it, so the sum would be too high.
   const lostCount = Math.max(...status.nodes.map((node) => node.lost_upload_count));
   if (lostCount) addAlert("bad", `Acknowledged uploads are lost: no node can restore at least ${formatNumber(lostCount)}.`);

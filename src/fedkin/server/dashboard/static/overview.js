@@ -35,7 +35,7 @@ function describeFederation(name, { overview, isCurrent }) {
   const title = createElement("h1", "", name);
   if (federation) return [title, createBadge(federation.phase), createNote(`Encoding ${federation.encoding}`)];
   // A node without a quorum may have an empty or old replica.
-  if (!isCurrent || !overview.status.has_quorum) return [title, createNote("The federations are unknown until this node has a quorum.")];
+  if (!isCurrent || !overview.is_serving) return [title, createNote("The federations are unknown until this node has a quorum.")];
   if (name) return [title, createNote("This federation does not exist.")];
   return [createNote("There is no federation yet. Create one with 'fedkin federation create'.")];
 }
