@@ -12,6 +12,7 @@ from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.membership.membership import Membership
 from fedkin.cluster.network.peers import DEAD_TICK_COUNT, HEARTBEAT_INTERVAL_S, Peers, PeerStatus
 from fedkin.cluster.network.slow_nodes import list_slow_nodes
+from fedkin.cluster.network.tls import read_expiry_times
 from fedkin.cluster.replica_check import ReplicaCheck
 from fedkin.cluster.snapshots import SnapshotExchange
 from fedkin.ledger.ledger import Ledger
@@ -33,7 +34,6 @@ from fedkin.server.maintenance.erased_inputs import mark_erased_inputs
 from fedkin.server.maintenance.ledger_tasks import report_progress, trim_log, write_checkpoints
 from fedkin.server.maintenance.scrubbing import recover_fragments, scrub_repeatedly
 from fedkin.server.maintenance.verification import verify_uploads
-from fedkin.server.monitoring.certificates import read_expiry_times
 from fedkin.server.operations.admin import AdminService
 from fedkin.server.operations.credentials import CredentialService
 from fedkin.server.operations.models import ModelReader

@@ -192,3 +192,10 @@ def _encode_key_pair(certificate: x509.Certificate, key: ec.EllipticCurvePrivate
     encoding = serialization.Encoding.PEM
     key_bytes = key.private_bytes(encoding, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
     return KeyPair(certificate.public_bytes(encoding).decode(), key_bytes.decode())
+
+
+def read_expiry_times(config: NodeConfig) -> dict[str, datetime]:
+    """Call it once, because clients see the old certificate until the node restarts."""
+    if (files := config.certificate_files) is None:
+        return {}
+    return {"node": read_expiry_time(files.certificate_file), "ca": read_expiry_time(files.ca_file)}

@@ -7,7 +7,7 @@ import structlog
 from prometheus_client import Gauge
 
 from fedkin.cluster.config import NodeConfig
-from fedkin.cluster.network.tls import read_expiry_time
+from fedkin.cluster.network.tls import read_expiry_times
 
 WARNING_PERIOD = timedelta(days=60)
 _LOG_INTERVAL_S = 6 * 3600
@@ -22,13 +22,6 @@ _EXPIRY_TIME = Gauge(
     ["certificate"],
 )
 _logger = structlog.get_logger()
-
-
-def read_expiry_times(config: NodeConfig) -> dict[str, datetime]:
-    """Call it once, because clients see the old certificate until the node restarts."""
-    if (files := config.certificate_files) is None:
-        return {}
-    return {"node": read_expiry_time(files.certificate_file), "ca": read_expiry_time(files.ca_file)}
 
 
 async def monitor_certificates(config: NodeConfig) -> None:
