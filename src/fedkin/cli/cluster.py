@@ -192,8 +192,8 @@ def show_status(admin: AdminClient, as_json: bool) -> None:
     """Show each node's state, and how many more nodes can be lost.
 
     Exits with 0 only if every node is ready, so that it is safe to take one down. Exits with 1 without a
-    quorum, with 3 while a node is not ready, with 4 while uploads are unrecoverable, and with 5 while a
-    move or restore is unfinished or a federation is older than the change log.
+    quorum, with 3 while a node is not ready, with 4 while uploads are unrecoverable, with 5 while a move
+    or restore is unfinished or a federation is older than the change log, and with 6 while a purge fails.
     """
     status = admin.get_cluster_status()
     if as_json:
@@ -209,6 +209,8 @@ def show_status(admin: AdminClient, as_json: bool) -> None:
         raise SystemExit(4)
     if is_rolled_back or status.importing_federations or status.paused_federations or status.pending_moves:
         raise SystemExit(5)
+    if any(node.purge_state == "failing" for node in status.nodes):
+        raise SystemExit(6)
 
 
 def _report_rollbacks(admin: AdminClient) -> bool:
@@ -266,6 +268,11 @@ def _print_status(status: ClusterStatus) -> None:
         click.echo(
             f"LOST: at least {lost_count:,} uploads are unrecoverable. 'fedkin audit uploads' lists them."
         )
+    for node in status.nodes:
+        if node.purge_state == "pending":
+            click.echo(f"Purge pending: node {node.index} may still hold erased or deleted data.")
+        elif node.purge_state == "failing":
+            click.echo(f"PURGE FAILING: node {node.index} holds erased or deleted data. See its log.")
     for name in status.suspended_federations:
         click.echo(f"SUSPENDED: {name} was restored, and serves no client until 'fedkin federation resume'.")
     for name in status.importing_federations:

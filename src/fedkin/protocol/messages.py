@@ -109,6 +109,9 @@ class ErrorBody(Struct, frozen=True, omit_defaults=True):
     """Set if `code` is `federation_moved`."""
 
 
+PurgeState = Literal["finished", "pending", "failing", "unknown"]
+
+
 class NodeStatus(Struct, frozen=True):
     index: int
     endpoint: str
@@ -123,6 +126,8 @@ class NodeStatus(Struct, frozen=True):
     """Number of retained uploads that the node lacks and that no other node can restore."""
     is_slow: bool = False
     """Whether the other nodes skip this one because it answers much more slowly than they do."""
+    purge_state: PurgeState = "unknown"
+    """`finished`: no file of the node holds the bytes of any erasure or deletion so far."""
 
 
 class ClusterStatus(Struct, frozen=True):

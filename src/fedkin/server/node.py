@@ -32,6 +32,7 @@ from fedkin.server.maintenance.copied_disk import confirm_disk
 from fedkin.server.maintenance.disk_space import is_short_of_space, monitor_disk_space
 from fedkin.server.maintenance.erased_inputs import mark_erased_inputs
 from fedkin.server.maintenance.ledger_tasks import report_progress, trim_log, write_checkpoints
+from fedkin.server.maintenance.purge import SNAPSHOT_DIRECTORY_NAME, Purge
 from fedkin.server.maintenance.scrubbing import recover_fragments, scrub_repeatedly
 from fedkin.server.maintenance.verification import verify_uploads
 from fedkin.server.operations.admin import AdminService
@@ -77,7 +78,7 @@ class Node:
         context = self.context = NodeContext(config, peers, replica, FederationRegistry(replica), fragments)
         self._replica_check = ReplicaCheck(peers, replica, config.data_path / "ledger.sqlite")
         self._snapshots = SnapshotExchange(
-            peers, replica, config.data_path / "snapshots", lambda: self._replica_check.can_export
+            peers, replica, config.data_path / SNAPSHOT_DIRECTORY_NAME, lambda: self._replica_check.can_export
         )
         self.reader = UploadReader(context, ChainLayout)
         self.caches = SliceCaches(context)
@@ -90,6 +91,7 @@ class Node:
         )
         self.admin = AdminService(self.context)
         self.credentials = CredentialService(self.context, self.admin)
+        self._purge = Purge(context)
         self.stale_reads = StaleReadTracker(context)
         self.is_stopping = False
         self._link_check = LinkCheck(config.node_index, config.node_count)
@@ -139,7 +141,9 @@ class Node:
                 tasks.create_task(trim_log(context))
                 tasks.create_task(mark_erased_inputs(context))
                 tasks.create_task(self._snapshots.copy_history())
-                tasks.create_task(collect_fragments(context, lambda: self._old_segments.is_present))
+                tasks.create_task(
+                    collect_fragments(context, self._purge, lambda: self._old_segments.is_present)
+                )
                 tasks.create_task(scrub_repeatedly(context.fragments, self.config))
                 tasks.create_task(recover_fragments(context.fragments, lambda: self._catch_up.is_complete))
                 tasks.create_task(self._old_segments.remove_when_unused(context.peers))
@@ -265,6 +269,8 @@ class Node:
             has_broken_link=self._link_check.has_broken_link,
             is_short_of_space=is_short_of_space(context),
             is_stopping=self.is_stopping,
+            purged_count=self._purge.purged_count,
+            has_purge_failed=self._purge.has_failed,
             has_expired_certificate=any(
                 expiry_time <= datetime.now(UTC) for expiry_time in self._expiry_times
             ),
@@ -284,6 +290,7 @@ class Node:
             status.cache_bytes,
             status.lost_upload_count,
             node_index in self._slow_nodes,
+            self._purge.classify_progress(status.purged_count, status.has_purge_failed),
         )
 
     def _handle_fatal_error(self, error: BaseException) -> None:

@@ -70,6 +70,8 @@ class PeerStatus(msgspec.Struct, frozen=True, array_like=True):
     """Whether it cannot write a checkpoint, or an upload of the largest model."""
     is_stopping: bool = False
     has_expired_certificate: bool = False
+    purged_count: int = 0
+    has_purge_failed: bool = False
 
 
 class _Link(OutboundConnection):

@@ -9,7 +9,7 @@ import numpy as np
 from fedkin.ledger.records import ATTEMPT_ID_DTYPE
 from fedkin.ledger.rules.retention import get_expiry_interval_s
 from fedkin.server.maintenance.ledger_tasks import CHECKPOINT_INTERVAL_S
-from fedkin.server.maintenance.purge import purge_deleted_data
+from fedkin.server.maintenance.purge import Purge
 from fedkin.server.state.context import NodeContext
 from fedkin.storage.compaction import compact_segments
 from fedkin.storage.key_table import Keys
@@ -17,7 +17,7 @@ from fedkin.storage.key_table import Keys
 _SHORT_COLLECTION_INTERVAL_S = 10.0
 
 
-async def collect_fragments(context: NodeContext, has_old_segments: Callable[[], bool]) -> None:
+async def collect_fragments(context: NodeContext, purge: Purge, has_old_segments: Callable[[], bool]) -> None:
     """Delete the fragments of expired or deleted uploads, and of attempts that can no longer commit."""
     lock = asyncio.Lock()
 
@@ -26,11 +26,8 @@ async def collect_fragments(context: NodeContext, has_old_segments: Callable[[],
             await asyncio.to_thread(context.fragments.delete_keys, await find_garbage(context))
             return await asyncio.to_thread(compact_segments, context.fragments, should_purge=should_purge)
 
-    async def purge_fragments() -> bool:
-        return await delete_garbage(should_purge=True) and not has_old_segments()
-
     async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(purge_deleted_data(context, purge_fragments))
+        tasks.create_task(purge.run(lambda: delete_garbage(should_purge=True), has_old_segments))
         while True:
             await _wait_for_collection(context)
             await delete_garbage(should_purge=False)

@@ -4,6 +4,7 @@ import asyncio
 import shutil
 import sqlite3
 from collections.abc import Awaitable, Callable
+from pathlib import Path
 
 import structlog
 
@@ -11,57 +12,94 @@ from fedkin.cluster.etcd.purge import purge_etcd_files
 from fedkin.ledger.database.damage import QUARANTINE_DIRECTORY_NAME
 from fedkin.ledger.log.embedded import EmbeddedLog
 from fedkin.ledger.log.interface import LogUnavailableError
-from fedkin.protocol.files import write_atomically
+from fedkin.protocol.files import sync_directory, write_atomically
+from fedkin.protocol.messages import PurgeState
 from fedkin.server.state.context import NodeContext
 
 _COUNT_FILE_NAME = "purged-count.1"
 """The number of deletions and erasures that are purged. The 1 is the format version."""
+SNAPSHOT_DIRECTORY_NAME = "snapshots"
 _POLL_INTERVAL_S = 1.0
 _RETRY_DELAY_S = 10.0
 
 _logger = structlog.get_logger()
 
 
-async def purge_deleted_data(context: NodeContext, purge_fragments: Callable[[], Awaitable[bool]]) -> None:
-    """Purge after each deletion or erasure, also those that this node missed, until cancelled."""
-    path = context.config.data_path / _COUNT_FILE_NAME
-    purged_count = path.read_bytes() if path.exists() else b"0"
-    while True:
+class Purge:
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._path = context.config.data_path / _COUNT_FILE_NAME
+        content = self._path.read_bytes() if self._path.exists() else b""
+        self.purged_count = int(content) if content.isdigit() else 0
+        self.has_failed = False
+
+    def classify_progress(self, purged_count: int, has_failed: bool) -> PurgeState:
+        """Compare any node's progress with this node's count, since a heartbeat can precede an erasure."""
+        if has_failed:
+            return "failing"
+        return "finished" if purged_count >= self._get_count() else "pending"
+
+    async def run(
+        self, purge_fragments: Callable[[], Awaitable[bool]], has_old_segments: Callable[[], bool]
+    ) -> None:
+        """Purge after each deletion or erasure, also those that this node missed, until cancelled."""
+        while True:
+            await asyncio.sleep(_POLL_INTERVAL_S)
+            if (count := self._get_count()) == self.purged_count:
+                continue
+            try:
+                await self._purge_files(purge_fragments, has_old_segments)
+                await asyncio.to_thread(write_atomically, self._path, b"%d" % count)
+            except* (OSError, sqlite3.OperationalError, LogUnavailableError) as errors:
+                await self._handle_failure(str(errors.exceptions[0]))
+            else:
+                self.purged_count, self.has_failed = count, False
+                if count == self._get_count():  # Otherwise the bytes of a later erasure remain.
+                    _logger.info("purge_finished", count=count)
+
+    def _get_count(self) -> int:
+        cluster = self._context.state.cluster
+        return len(cluster.deleted_federations) + cluster.erasure_count
+
+    async def _handle_failure(self, cause: str) -> None:
+        self.has_failed = True
+        _logger.error("purge_failed", cause=cause)
+        await asyncio.sleep(_RETRY_DELAY_S)
+
+    async def _purge_files(
+        self, purge_fragments: Callable[[], Awaitable[bool]], has_old_segments: Callable[[], bool]
+    ) -> None:
+        context, position = self._context, self._context.state.cluster.position
+        # An upload in progress at `position` leaves fragments, and a rejected record with its sketch.
+        while context.replica.synced_attempt_horizon <= position:
+            await asyncio.sleep(_POLL_INTERVAL_S)
+
+        async def purge_segments() -> None:
+            while not await purge_fragments():
+                await self._handle_failure("a segment was not compacted; see compaction_stopped")
+            while has_old_segments():
+                await asyncio.sleep(_POLL_INTERVAL_S)
+
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(purge_segments())
+            tasks.create_task(_purge_log(context, context.state.cluster.position))
+            tasks.create_task(_wait_for_snapshots(context.config.data_path / SNAPSHOT_DIRECTORY_NAME))
+            while not await asyncio.to_thread(context.replica.database.purge_deleted_bytes):
+                await asyncio.sleep(_RETRY_DELAY_S)
+        await asyncio.to_thread(_remove_quarantine, context.config.data_path / QUARANTINE_DIRECTORY_NAME)
+
+
+async def _wait_for_snapshots(directory: Path) -> None:
+    """A transfer that began before the erasure has the erased rows. Its files are deleted when it ends."""
+    paths = set(directory.glob("*"))
+    while paths := set(filter(Path.exists, paths)):
         await asyncio.sleep(_POLL_INTERVAL_S)
-        cluster = context.state.cluster
-        count = b"%d" % (len(cluster.deleted_federations) + cluster.erasure_count)
-        if count == purged_count:
-            continue
-        try:
-            await _purge_files(context, cluster.position, purge_fragments)
-            await asyncio.to_thread(write_atomically, path, count)
-        except* (OSError, sqlite3.OperationalError, LogUnavailableError) as errors:
-            _logger.warning("purge_failed", cause=str(errors.exceptions[0]))
-            await asyncio.sleep(_RETRY_DELAY_S)
-        else:
-            purged_count = count
-            _logger.info("purge_finished", count=int(count))
 
 
-async def _purge_files(
-    context: NodeContext, position: int, purge_fragments: Callable[[], Awaitable[bool]]
-) -> None:
-    # An upload that was in progress at `position` leaves fragments, and a rejected record with its sketch.
-    while context.replica.synced_attempt_horizon <= position:
-        await asyncio.sleep(_POLL_INTERVAL_S)
-
-    async def purge_segments() -> None:
-        while not await purge_fragments():
-            await asyncio.sleep(_RETRY_DELAY_S)
-
-    async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(purge_segments())
-        tasks.create_task(_purge_log(context, context.state.cluster.position))
-        while not await asyncio.to_thread(context.replica.database.purge_deleted_bytes):
-            await asyncio.sleep(_RETRY_DELAY_S)
-    await asyncio.to_thread(
-        shutil.rmtree, context.config.data_path / QUARANTINE_DIRECTORY_NAME, ignore_errors=True
-    )
+def _remove_quarantine(directory: Path) -> None:
+    if directory.exists():
+        shutil.rmtree(directory)
+    sync_directory(directory.parent)
 
 
 async def _purge_log(context: NodeContext, position: int) -> None:

@@ -1,0 +1,17 @@
+# A node without a quorum served a stale model to an invalid token
+
+**Found by** the project's own review, and reproduced by an independent tester (a model) who checked a record of requests against the promises.
+
+**Symptom.** After `revoke`, `rotate` or `delete` had returned, a node that had missed the change served the old token for up to 60 s.
+
+**Cause.** A node that is cut off cannot tell whether the others are down or have committed a change. So either it serves no stale read, or the change is not complete until its window has ended.
+
+**Fix.** The window is a lease. It begins with the node's last committed progress report, which states its `max_stale_read_s`. `GET /v1/cluster/stale-reads` asks each node whose lease is open whether it has applied the current position, and returns the remaining time of the others. `AdminClient` and the commands poll it after the change. A node that has just started does not know when the last reports were made, and counts from its own start.
+
+**Rejected designs.** Waiting inside the changing request would hold it for 60 s, beyond the timeouts of existing callers and proxies, which would then repeat it. A node that notices its own pause could refuse stale reads, but that does nothing for a partition. A refused connection does not prove that a node is down, since a firewall can cause it too.
+
+**Cost.** While a node has been down for less than `max_stale_read_s`, these commands wait for the rest of it. The change itself is committed first.
+
+**Still open.** A caller of plain HTTP gets its response at the commit, and must poll the route itself (`test_plain_http_revocation_has_ended_stale_reads_when_it_returns`).
+
+**Test.** `test_node_that_missed_a_change_serves_nothing_to_the_old_token_once_the_command_returns`, `test_command_does_not_wait_for_the_stale_reads_of_nodes_that_have_applied_the_change`.
