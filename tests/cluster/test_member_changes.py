@@ -194,3 +194,18 @@ def test_etcd_of_a_replacement_cluster_rejects_the_certificates_of_the_replaced_
             assert asyncio.run(read_revision(cluster.configs[1], cluster.configs[0].member)) == 1
             with pytest.raises(EtcdError):
                 asyncio.run(read_revision(old_cluster.configs[1], cluster.configs[0].member))
+
+
+def test_node_whose_etcd_fails_holds_no_learner_between_its_attempts(monkeypatch, tmp_path):
+    """The learner is the lock that other replacements wait for."""
+    with LogCluster() as cluster:
+        cluster.wipe_node(1)
+        cluster.commit_entries(0)
+        failing_etcd = tmp_path / "etcd"
+        failing_etcd.write_text(f'#!/bin/sh\n[ "$1" = --version ] && exec {find_etcd().path} "$1"\nexit 1\n')
+        failing_etcd.chmod(0o700)
+        monkeypatch.setenv("FEDKIN_ETCD", str(failing_etcd))
+        cluster.start_node(1, wait=False)
+        cluster.wait_for_log_event(1, "etcd_cannot_run")
+        log = cluster.get_log_path(1).read_text()
+        assert "MemberRemove" in log[log.index("MemberAdd") : log.index("etcd_cannot_run")]

@@ -178,6 +178,13 @@ class MemberReplacement:
             except EtcdError as error:
                 await self._handle_error(error)
 
+    async def remove_learner(self) -> None:
+        """Let other nodes replace their members until the next attempt, which removes it in any case."""
+        with suppress(EtcdError):
+            step = plan_addition(await self._list_members(), self._name, self._peer_url)
+            if step.action == "remove":
+                await self._change_membership("MemberRemove", id=step.member_id)
+
     async def wait_until_caught_up(self) -> None:
         """etcd's own check admits a learner that still lacks a tenth of the log."""
         revision = None

@@ -82,6 +82,8 @@ class EtcdSupervisor:
                 await self._verify_disk()
                 program = await _wait_for_program()
                 return_code = await self._run_member(program)
+                if return_code is not None and self._state.phase == "replace":
+                    await self._replacement.remove_learner()
                 if time.monotonic() - start_time > _STABLE_RUN_S:
                     backoff_s, crash_count = _MIN_BACKOFF_S, 0
                 crash_count = crash_count + 1 if await self._is_data_suspect(program, return_code) else 0
