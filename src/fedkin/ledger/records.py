@@ -185,7 +185,7 @@ class PhaseRecord(_Record, frozen=True):
     is_pending: bool = False
     history: HistoryKey | None = None
     branches: list[Branch] = []
-    """For the end of an import: those of the federation from then on."""
+    """If set, those of the federation from then on."""
 
 
 class ChangeLogRecord(_Record, frozen=True):
