@@ -1,11 +1,19 @@
 """A node's memory stays within its limits, whatever callers send or fail to read."""
 
+import contextlib
+from types import SimpleNamespace
+
 import numpy as np
 import psutil
 import pytest
 
+from fedkin.compiled.memory import get_row_addresses
+from fedkin.ledger.placement.grid import get_grid
+from fedkin.server.holder.codec import FragmentCodec
+from fedkin.server.sync.assembly import Assembly
 from fedkin.testing import LocalCluster
-from tests.http.raw_client import RawClient, create_body, create_parameters
+from fedkin.testing.node_process import wait_until
+from tests.http.raw_client import RawClient, create_body, create_parameters, read_metrics
 
 MIB = 2**20
 
@@ -25,3 +33,71 @@ def test_refused_uploads_do_not_keep_their_bodies(value, status):
         for index in range(80):
             assert client.send("PUT", "/uploads/2" + "?return=model" * (index % 2), body).status == status
             assert get_resident_bytes(cluster) - initial_bytes < 25 * len(body)
+
+
+def start_unread_request(client, path, stack):
+    """Return the status of a response of which the rest is never read."""
+    connection = stack.enter_context(client.connect(receive_buffer_bytes=4096))
+    connection.sendall(client.create_head("GET", path, {}))
+    return int(connection.recv(12)[-3:])
+
+
+def test_long_safetensors_header_is_refused_before_it_is_parsed():
+    with LocalCluster(1) as cluster:
+        cluster.create_federation("chain", create_parameters(size=2 * MIB))
+        header = b'{"w":{"dtype":"F32","shape":[%b0],"data_offsets":[0,0]}}' % (b"0," * (3 * MIB))
+        body = len(header).to_bytes(8, "little") + header
+        for response in (
+            RawClient.enroll(cluster, "chain").send("PUT", "/uploads/1", body),
+            RawClient(cluster, cluster.admin_token).send("PUT", "/v1/federations/other", body),
+        ):
+            response.assert_error(400, "invalid_upload", f"header has {len(header)} bytes")
+
+
+def test_memory_of_long_heads_is_returned():
+    with LocalCluster(1) as cluster:
+        initial_bytes = get_resident_bytes(cluster)
+        with contextlib.ExitStack() as stack:
+            for _ in range(800):
+                stack.enter_context(RawClient(cluster).connect()).sendall(b"GET /".ljust(65_000, b"a"))
+            wait_until(lambda: get_resident_bytes(cluster) > initial_bytes + 40 * MIB, "the heads are read")
+        wait_until(lambda: get_resident_bytes(cluster) < initial_bytes + 25 * MIB, "they are released", 15)
+
+
+def test_unread_responses_give_way_to_another_client():
+    with (
+        LocalCluster(1, node_settings={"max_admitted_bytes": 36 * MIB}) as cluster,
+        contextlib.ExitStack() as stack,
+    ):
+        cluster.create_federation("chain", create_parameters(size=2 * MIB))
+        stalled, client = RawClient.enroll(cluster, "chain"), RawClient.enroll(cluster, "chain")
+        body = create_body(1.0, 2 * MIB)
+        for sequence in range(1, 5):
+            connection = stack.enter_context(stalled.connect(receive_buffer_bytes=4096))
+            path = f"/uploads/{sequence}?return=model"
+            connection.sendall(stalled.create_head("PUT", path, {"Content-Length": len(body)}) + body)
+            assert connection.recv(12) == b"HTTP/1.1 200"
+        assert read_metrics(cluster)["fedkin_admitted_bytes"] == 4 * len(body)
+        wait_until(lambda: client.send("PUT", "/uploads/1", body).status == 200, "an upload is admitted", 15)
+        assert client.send("GET", "/model").status == 200
+
+
+@pytest.mark.parametrize("route", ["parameters", "export"])
+def test_large_admin_responses_are_admitted(route):
+    with (
+        LocalCluster(1, node_settings={"max_admitted_bytes": 36 * MIB}) as cluster,
+        contextlib.ExitStack() as stack,
+    ):
+        cluster.create_federation("chain", create_parameters(size=2 * MIB))
+        admin = RawClient(cluster, cluster.admin_token, "/v1/federations/chain/")
+        assert [start_unread_request(admin, route, stack) for _ in range(4)] == [200, 200, 503, 503]
+
+
+def test_model_does_not_refer_to_the_other_models_of_its_round():
+    assembly, slices = Assembly.__new__(Assembly), np.ones((8, 1024), np.uint8)
+    assembly._runtime = SimpleNamespace(codec=FragmentCodec(get_grid(1), 1024))
+    assembly._slices = [SimpleNamespace(addresses=get_row_addresses(slices))]
+    assembly._replies, assembly._plans = [SimpleNamespace(slices=slices)], [None] * len(slices)
+    for model in assembly._join_slices():
+        assert model.payload.tolist() == [1] * 1024
+        assert model.payload.base is None

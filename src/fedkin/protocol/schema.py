@@ -29,6 +29,7 @@ MAX_PAYLOAD_BYTES = 64 * 2**20
 MAX_TENSOR_COUNT = 2048
 MAX_TENSOR_NAME_LENGTH = 200
 HEADER_ALLOWANCE_BYTES = 16 * 2**10
+MAX_INITIAL_HEADER_BYTES = 4 * 2**20
 METADATA_KEY = "fedkin"
 
 # The order is that of the safetensors writer, so its data section is already a payload. Item sizes
@@ -228,7 +229,7 @@ class Schema:
         if len(data) == header_size + self.size_bytes and data[:header_size].tobytes() == self.header:
             return data[header_size:]
         self.check_body_size(len(data))
-        return self.pack(load_parameters(data.tobytes()))
+        return self.pack(load_parameters(data.tobytes(), self.max_body_bytes - self.size_bytes))
 
     def create_header(self, metadata: bytes, *, is_initial: bool = False) -> bytes:
         """Return a safetensors header with `metadata` under `METADATA_KEY`. The payload follows it.
@@ -243,8 +244,17 @@ class Schema:
         return sorted(tensors, key=lambda tensor: (dtype_order.index(tensor.dtype), tensor.name))
 
 
-def load_parameters(body: bytes) -> Parameters:
-    """Parse any safetensors body. Unlike `safetensors.numpy.load`, this supports bfloat16."""
+def load_parameters(body: bytes, max_header_bytes: int | None = None) -> Parameters:
+    """Parse any safetensors body. Unlike `safetensors.numpy.load`, this supports bfloat16.
+
+    The parser holds the GIL, and takes up to 18 times the header's size.
+    """
+    if max_header_bytes and max_header_bytes < (header_bytes := int.from_bytes(body[:8], "little")) < len(
+        body
+    ):
+        raise InvalidUploadError(
+            f"safetensors header has {header_bytes} bytes; the limit is {max_header_bytes}"
+        )
     try:
         tensors = safetensors.deserialize(body)  # type: ignore[no-untyped-call]
     except safetensors.SafetensorError as error:

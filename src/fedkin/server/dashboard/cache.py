@@ -27,6 +27,7 @@ class AdaptiveCache(Generic[T]):
         self._lock = asyncio.Lock()
 
     async def get_value(self, federation: str) -> T:
+        self._context.check_serving()  # An empty replica does not show that the federation is missing.
         async with self._lock:
             start_time, cluster = time.monotonic(), self._context.state.cluster
             if (purge_count := len(cluster.deleted_federations) + cluster.erasure_count) != self._purge_count:

@@ -1,6 +1,7 @@
 """One client's retained versions, by number or by time, from this node's replica.
 
-The time of a version is that of the client's own upload in it. Version numbers have gaps after a restore.
+The time of a version is that of its newest input: the client's own upload, unless it was built later.
+Version numbers have gaps after a restore.
 """
 
 import asyncio
@@ -28,6 +29,8 @@ class ModelSummary(Struct, frozen=True):
     signals: Signals
     upload_age_s: int
     uploaded_at_s: float
+    has_predecessor: bool
+    """False for the oldest retained version, whose turnover is unknown."""
 
 
 class ClientHistory(Struct, frozen=True):
@@ -80,7 +83,9 @@ class HistoryReader:
             if description := await self._describe_model(model):
                 info, time_s = description
                 signals = compute_signals(info.lineage, previous_lineage)
-                summaries.append(ModelSummary(info, signals, get_age_s(time_s), time_s))
+                summaries.append(
+                    ModelSummary(info, signals, get_age_s(time_s), time_s, bool(previous_lineage))
+                )
                 previous_lineage = info.lineage
         return summaries[::-1]
 
@@ -91,7 +96,9 @@ class HistoryReader:
             await asyncio.sleep(STEP_PAUSE_S)
             middle = (low + high + 1) // 2
             models = await self._list_models(middle, 1)
-            uploads = await lookups.find_uploads(self._replica, [model.own_upload_id for model in models])
+            uploads = await lookups.find_uploads(
+                self._replica, [max(model.get_upload_ids()) for model in models]
+            )
             if uploads and uploads[0].received_at_s >= before_s:
                 high = models[0].version - 1
             else:
@@ -147,7 +154,7 @@ class HistoryReader:
         inputs = await lookups.find_uploads(self._replica, upload_ids)
         if len(inputs) < len(upload_ids):
             return None
-        return describe_model(model, inputs), inputs[0].received_at_s
+        return describe_model(model, inputs), inputs[upload_ids.index(max(upload_ids))].received_at_s
 
     async def _list_models(self, max_version: int, limit: int) -> list[Model]:
         return await lookups.list_models(self._replica, self._federation, self._client, max_version, limit)

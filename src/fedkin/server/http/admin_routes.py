@@ -18,7 +18,7 @@ from fedkin.protocol.admin import (
 from fedkin.protocol.errors import InvalidRequestError
 from fedkin.protocol.messages import ClusterStatus, FederationInfo, FederationSettings, FragmentReport
 from fedkin.protocol.names import validate_name
-from fedkin.protocol.schema import MAX_PAYLOAD_BYTES
+from fedkin.protocol.schema import MAX_INITIAL_HEADER_BYTES, MAX_PAYLOAD_BYTES
 from fedkin.server.http.client_routes import CLIENT_PATH
 from fedkin.server.http.exchange import SAFETENSORS_TYPE, Request, Response, create_json_response, decode_json
 from fedkin.server.http.routing import route
@@ -26,7 +26,7 @@ from fedkin.server.node import Node
 from fedkin.server.operations.preconditions import Precondition
 
 FEDERATION_PATH = "/v1/federations/{federation}"
-MAX_FEDERATION_BODY_BYTES = MAX_PAYLOAD_BYTES + 4 * 2**20
+MAX_FEDERATION_BODY_BYTES = MAX_PAYLOAD_BYTES + MAX_INITIAL_HEADER_BYTES
 MAX_SETTINGS_BYTES = 16 * 2**10
 MAX_CREDENTIALS_BYTES = 384 * MAX_CREDENTIAL_COUNT
 MAX_REPORT_COUNT = 1000
@@ -64,7 +64,7 @@ class AdminRoutes:
     async def get_initial_parameters(self, request: Request) -> Response:
         """Get a federation's initial parameters."""
         body = await self._node.admin.get_initial_parameters(request.get_name("federation"))
-        return Response(body, SAFETENSORS_TYPE)
+        return request.admit_response(Response(body, SAFETENSORS_TYPE))
 
     @route("DELETE", FEDERATION_PATH, "admin", None, query=("confirm", "history_id", "generation"))
     async def delete_federation(self, request: Request) -> Response:

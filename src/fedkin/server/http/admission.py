@@ -7,7 +7,7 @@ reads get only a part of the bytes, so that reads cannot starve uploads.
 
 import itertools
 import time
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Iterable
 from dataclasses import dataclass
 from typing import Literal
 
@@ -37,6 +37,10 @@ class Reservation:
     kind: RequestKind
     size_bytes: int
     is_evicted: bool = False
+
+
+_Transfer = tuple[float, Callable[[], None]]
+"""The start time of a body or a response, and the function that aborts it."""
 
 
 class QueueFullError(OverloadedError):
@@ -103,7 +107,8 @@ class Admission:
         self._read_count = 0
         self._excess_refusal_count = 0.0
         self._is_shedding = False
-        self._receiving: dict[Reservation, tuple[float, Callable[[], None]]] = {}
+        self._receiving: dict[Reservation, _Transfer] = {}
+        self._sending: dict[Reservation, _Transfer] = {}
         self._processing: dict[RequestKind, dict[Reservation, float]] = {
             kind: {} for kind in MAX_PROCESSING_COUNTS
         }
@@ -161,7 +166,14 @@ class Admission:
                 self._excess_refusal_count = max(0.0, excess_count) if processing else 0.0
             self._update_shedding()
 
+    def start_sending(self, reservation: Reservation, abort_sending: Callable[[], None]) -> None:
+        """Like `finish_processing`. A response that its client does not read may be evicted."""
+        self.finish_processing(reservation)
+        if reservation.size_bytes and not reservation.is_evicted:
+            self._sending[reservation] = time.monotonic(), abort_sending
+
     def release(self, reservation: Reservation) -> None:
+        self._sending.pop(reservation, None)
         self.finish_processing(reservation)
         self._update_totals(reservation, -1)
 
@@ -176,7 +188,7 @@ class Admission:
     def abort_uploads(self) -> None:
         """Refuse every request whose body is unfinished."""
         for reservation in list(self._receiving):
-            self._abort_upload(reservation)
+            self._abort_transfer(reservation)
 
     def _check_client_limits(self, client_key: Hashable) -> None:
         if self._client_request_counts.get(client_key, 0) >= MAX_CLIENT_REQUEST_COUNT:
@@ -190,14 +202,21 @@ class Admission:
         return int(min(MAX_PROCESSING_COUNTS[kind], max(2 * MIN_QUEUED_COUNT, timely_count)))
 
     def _free_capacity(self, kind: RequestKind, size_bytes: int) -> str | None:
-        """Abort slow bodies as necessary. Return the reason if the request cannot be admitted."""
+        """Abort slow transfers as necessary. Return the reason if the request cannot be admitted."""
         if len(self._processing[kind]) >= (limit := self._get_processing_limit(kind)):
             return f"node is processing its limit of {limit} {kind} requests"
-        if kind != "upload" and self._read_count:
+        now = time.monotonic()
+        while kind != "upload" and self._read_count:
             if 2 * self._read_count >= self._max_request_count:
-                return "reads use half of the connections that the node's limit on open files allows"
-            if kind == "read" and 2 * (self._read_bytes + size_bytes) > self._max_admitted_bytes:
-                return f"reads use half of max_admitted_bytes, {self._max_admitted_bytes}"
+                cause = "reads use half of the connections that the node's limit on open files allows"
+            elif kind == "read" and 2 * (self._read_bytes + size_bytes) > self._max_admitted_bytes:
+                cause = f"reads use half of max_admitted_bytes, {self._max_admitted_bytes}"
+            else:
+                break
+            reads = (entry for entry in self._sending.items() if entry[0].kind == "read")
+            if (reservation := _find_overdue(reads, now)) is None:
+                return cause
+            self._abort_transfer(reservation)
         while True:
             if self.admitted_bytes + size_bytes > self._max_admitted_bytes:
                 cause = f"node has reached max_admitted_bytes, {self._max_admitted_bytes}"
@@ -205,9 +224,10 @@ class Admission:
                 cause = f"node has the {self._max_request_count} requests that its limit on open files allows"
             else:
                 return None
-            if (reservation := self._select_upload_to_evict(time.monotonic())) is None:
+            reservation = _select_evicted(self._receiving, now) or _select_evicted(self._sending, now)
+            if reservation is None:
                 return cause
-            self._abort_upload(reservation)
+            self._abort_transfer(reservation)
 
     def _update_totals(self, reservation: Reservation, sign: int) -> None:
         if reservation.is_evicted:
@@ -233,22 +253,30 @@ class Admission:
             self._is_shedding = is_shedding
             self.set_shedding(is_shedding)
 
-    def _abort_upload(self, reservation: Reservation) -> None:
-        _, abort_receiving = self._receiving.pop(reservation)
+    def _abort_transfer(self, reservation: Reservation) -> None:
+        _, abort_transfer = (self._sending if reservation in self._sending else self._receiving).pop(
+            reservation
+        )
         self._update_totals(reservation, -1)
         reservation.is_evicted = True
-        abort_receiving()
+        abort_transfer()
 
-    def _select_upload_to_evict(self, now: float) -> Reservation | None:
-        """Choose an unfinished body to abort, so that slow uploads cannot starve fast ones.
 
-        That is the oldest if it is overdue, else the newest that is slow. The older half is
-        exempt: otherwise, with only slow clients, each would be aborted before it finishes.
-        """
-        for reservation, (start_time, _) in itertools.islice(self._receiving.items(), 1):
-            if now - start_time >= SLOW_BODY_DELAY_S + reservation.size_bytes / SLOW_LINK_BYTES_PER_S:
-                return reservation
-        newer_half = itertools.islice(reversed(self._receiving.items()), len(self._receiving) // 2)
-        return next(
-            (each for each, (start_time, _) in newer_half if now - start_time >= SLOW_BODY_DELAY_S), None
-        )
+def _find_overdue(transfers: Iterable[tuple[Reservation, _Transfer]], now: float) -> Reservation | None:
+    """Return the first of `transfers` if even a slow link would have finished it."""
+    for reservation, (start_time, _) in itertools.islice(transfers, 1):
+        if now - start_time >= SLOW_BODY_DELAY_S + reservation.size_bytes / SLOW_LINK_BYTES_PER_S:
+            return reservation
+    return None
+
+
+def _select_evicted(transfers: dict[Reservation, _Transfer], now: float) -> Reservation | None:
+    """Choose an unfinished transfer to abort, so that slow clients cannot starve fast ones.
+
+    That is the oldest if it is overdue, else the newest that is slow. The older half is
+    exempt: otherwise, with only slow clients, each would be aborted before it finishes.
+    """
+    newer_half = itertools.islice(reversed(transfers.items()), len(transfers) // 2)
+    return _find_overdue(transfers.items(), now) or next(
+        (each for each, (start_time, _) in newer_half if now - start_time >= SLOW_BODY_DELAY_S), None
+    )

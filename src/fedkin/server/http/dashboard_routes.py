@@ -1,11 +1,12 @@
 """The dashboard's files, which hold no data and need no token, and its data, which needs the admin token."""
 
 import asyncio
+import contextlib
 import importlib.resources
 
 import msgspec
 
-from fedkin.protocol.errors import InvalidRequestError, NotFoundError
+from fedkin.protocol.errors import FedkinError, InvalidRequestError, NotFoundError
 from fedkin.protocol.names import MAX_SEQUENCE
 from fedkin.server.dashboard.activity import Activity, ActivityRecorder
 from fedkin.server.dashboard.client_history import (
@@ -23,6 +24,7 @@ from fedkin.server.http.client_routes import CLIENT_PATH
 from fedkin.server.http.exchange import Request, Response, create_json_response
 from fedkin.server.http.routing import route
 from fedkin.server.node import Node
+from fedkin.server.state.authentication import authenticate
 
 MAX_PAGE_CLIENT_COUNT = 500
 
@@ -127,6 +129,10 @@ class DashboardRoutes:
             await context.ledger.wait_until_current()
         if not (client := context.registry.get_runtime(name).federation.clients.get(client_id)):
             raise NotFoundError(f"client {client_id!r} is not enrolled in federation {name!r}")
+        if client.has_erased_input:  # Show the model that the client would get.
+            with contextlib.suppress(FedkinError):
+                caller = await authenticate(context, name, client_id, request.token, allow_admin=True)
+                await self._node.service.get_model(caller, None)
         return HistoryReader(context.replica, name, client)
 
     def _create_file_response(self, name: str) -> Response:

@@ -157,6 +157,12 @@ class Request:
             client_key, "read" if response_bytes else "query", response_bytes, is_repeated=is_repeated
         )
 
+    def admit_response(self, response: Response) -> Response:
+        """Admit an administrator's read whose size was not known before. It must have changed nothing."""
+        if len(response.body) > BUFFER_BYTES:
+            self.admit(None, len(response.body))
+        return response
+
     async def receive_body(self, client_key: Hashable | None, max_body_bytes: int) -> bytes:
         return bytes(await self.receive_buffer(client_key, max_body_bytes))
 
@@ -189,7 +195,7 @@ class Request:
     async def send_response(self, response: Response, is_last: bool) -> None:
         """Return when `response` has reached the kernel. With `is_last` the connection then ends."""
         if self._reservation is not None:
-            self._admission.finish_processing(self._reservation)
+            self._admission.start_sending(self._reservation, self._connection.abort_sending)
         body, payload = response.body, response.payload
         lines = [_format_status(response.status, int(time.time())), *map(": ".join, response.headers)]
         if has_content := response.status not in (204, 304):

@@ -6,6 +6,7 @@ needs, so a client that has closed its end still gets its complete request handl
 """
 
 import errno
+import mmap
 import select
 import socket
 import time
@@ -43,7 +44,10 @@ COMMAND_DTYPE = np.dtype(
     ]
 )
 CONNECTION_DTYPE = np.dtype(
-    [(name, "i8") for name in ("descriptor", "bio", "socket_bio", "received_bytes", "sent_bytes")]
+    [
+        (name, "i8")
+        for name in ("descriptor", "bio", "socket_bio", "received_bytes", "sent_bytes", "has_long_head")
+    ]
 )
 THREAD_DTYPE = np.dtype(
     [(name, "i8") for name in ("epoll", "listener", "channel", "context", "is_declining", "declined_count")]
@@ -55,6 +59,7 @@ _EPOLL_CTL_ADD, _EPOLL_CTL_DEL, _LISTENER_KEY, _CHANNEL_KEY = 1, 2, -1, -2
 _ACCEPT_FLAGS = int(socket.SOCK_NONBLOCK | socket.SOCK_CLOEXEC)
 _MSG_TRUNC, _MSG_WAITALL, _SHUT_WR = int(socket.MSG_TRUNC), int(socket.MSG_WAITALL), int(socket.SHUT_WR)
 _USER_CANCELED_ALERT = np.array([21, 3, 3, 0, 2, 2, 90], np.uint8)  # RFC 8446: a record with a fatal alert.
+_PAGE_BYTES, _MADV_DONTNEED = mmap.PAGESIZE, mmap.MADV_DONTNEED
 _TLS_HANDSHAKE_TYPE, _CR, _LF, _TCP_ESTABLISHED, _MSG_MORE = 22, 13, 10, 1, int(socket.MSG_MORE)
 
 _int: Any = types.intc
@@ -67,6 +72,7 @@ _epoll_ctl = import_function("epoll_ctl", _int(_int, _int, _int, _word))
 _epoll_wait = import_function("epoll_wait", _int(_int, _word, _int, _int))
 _get_errno_address = import_function("__errno_location", _pointer(_int)())
 _getsockopt = import_function("getsockopt", _int(_int, _int, _int, _word, _word))
+_madvise = import_function("madvise", _int(_word, _word, _int))
 _recv = import_function("recv", _word(_int, _word, _word, _int))
 _send = import_function("send", _word(_int, _word, _word, _int))
 _shutdown = import_function("shutdown", _int(_int, _int))
@@ -98,6 +104,7 @@ def _watch_descriptor(thread: Any, descriptor: int, events: int, key: int) -> No
     event = np.full(4, key, np.int32)
     event[0] = events
     _epoll_ctl(thread.epoll, _EPOLL_CTL_ADD, descriptor, event.ctypes.data)
+    event[0] = 0  # Without a later use, numba could free the array before the call.
 
 
 @numba.njit()
@@ -105,6 +112,7 @@ def _report_size(thread: Any, command: Any, size_bytes: int) -> None:
     message = np.empty(2, np.int32)
     message[0], message[1] = command.index, size_bytes
     _send(thread.channel, message.ctypes.data, message.nbytes, 0)
+    message[0] = 0  # As in `_watch_descriptor`.
 
 
 @numba.njit()
@@ -155,6 +163,7 @@ def _accept_connection(thread: Any, connections: Any, commands: Any, descriptor:
     """Return False if it is closed at once."""
     info, size = np.zeros(14, np.uint32), np.full(1, 56, np.uint32)  # `tcp_info` up to `tcpi_last_data_recv`.
     _getsockopt(descriptor, socket.IPPROTO_TCP, socket.TCP_INFO, info.ctypes.data, size.ctypes.data)
+    size[0] = 0  # As in `_watch_descriptor`.
     if thread.context and info.view(np.uint8)[0] != _TCP_ESTABLISHED:  # The client has left.
         _close(descriptor)
         return False
@@ -194,6 +203,7 @@ def _read_head(connection: Any, head: Any) -> bool:
         if count <= 0:
             return False
         size = connection.received_bytes = size + count
+        connection.has_long_head |= size > _PAGE_BYTES
         if size >= len(head) - 1 or head[0] == _TLS_HANDSHAKE_TYPE:
             return True
         if size > 2 and head[size - 1] == _LF and head[size - 2 - (head[size - 2] == _CR)] == _LF:
@@ -260,6 +270,9 @@ def _advance_connection(thread: Any, connection: Any, command: Any, head: Any, e
         _recv(connection.descriptor, 0, 2**30, _MSG_TRUNC)
         if events & select.EPOLLHUP or not is_in_time:
             _close_connection(thread, connection, command)
+    if command.state == CLOSED and connection.has_long_head:
+        _madvise(head.ctypes.data, len(head), _MADV_DONTNEED)
+        connection.has_long_head = False
 
 
 @numba.njit()
@@ -322,6 +335,8 @@ def serve_connections(threads: Any, connections: Any, heads: Any) -> None:
                     commands[index], connections[index].received_bytes = command, 0
                 elif commands[index].state == READING_BODY:  # HANDLING ends the wait for a body, if any.
                     commands[index].deadline = 0
+                elif commands[index].state in (RESPONDING, RESPONDING_LAST):  # Or that for a reader.
+                    _close_connection(thread, connections[index], commands[index])
                 _advance_connection(thread, connections[index], commands[index], heads[index], 0)
     for index, command in enumerate(commands):
         if command.state != CLOSED:

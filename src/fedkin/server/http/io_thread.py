@@ -99,6 +99,10 @@ class Connection:
         self.deadline = 0.0
         self.thread.send_command((self.index, kernel.HANDLING, 0.0, True, 0), b"", b"", b"", b"")
 
+    def abort_sending(self) -> None:
+        """Close the connection if its response is still unsent. The state selects what is aborted."""
+        self.abort_receiving()
+
     def send_response(
         self, head: bytes, body: bytes, payload: Buffer, is_last: bool, is_protected: bool
     ) -> asyncio.Future[int]:

@@ -89,21 +89,23 @@ class TransferRoutes:
     @route("GET", FEDERATION_PATH + "/export", "admin", MSGPACK_TYPE)
     async def get_export_definition(self, request: Request) -> Response:
         """Get the tensors, initial parameters and settings with which an import starts."""
-        return _create_response(await self._exporter.get_definition(request.get_name("federation")))
+        definition = await self._exporter.get_definition(request.get_name("federation"))
+        return request.admit_response(_create_response(definition))
 
     @route("POST", FEDERATION_PATH + "/export/pages", "admin", MSGPACK_TYPE, MSGPACK_TYPE)
     async def read_export_page(self, request: Request) -> Response:
         """Get the receipts, lineages and clients that changed after a cursor."""
         name = request.get_name("federation")
         cursor = await _receive_message(request, MAX_MESSAGE_BYTES, ExportCursor)
-        return _create_response(await self._exporter.read_page(name, cursor))
+        return request.admit_response(_create_response(await self._exporter.read_page(name, cursor)))
 
     @route("POST", FEDERATION_PATH + "/export/payloads", "admin", MSGPACK_TYPE, MSGPACK_TYPE)
     async def read_export_payloads(self, request: Request) -> Response:
         """Get the bytes of uploads of a page."""
         name = request.get_name("federation")
         message = await _receive_message(request, MAX_MESSAGE_BYTES, _PayloadRequest)
-        return _create_response(await self._exporter.read_payloads(name, message.upload_ids))
+        payloads = await self._exporter.read_payloads(name, message.upload_ids)
+        return request.admit_response(_create_response(payloads))
 
     @route("PUT", FEDERATION_PATH + "/import", "admin", MSGPACK_TYPE, MSGPACK_TYPE, query=("replaces",))
     async def start_import(self, request: Request) -> Response:

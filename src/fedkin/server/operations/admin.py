@@ -21,7 +21,14 @@ from fedkin.protocol.errors import ConflictError, InvalidRequestError, Unavailab
 from fedkin.protocol.int8 import create_schema
 from fedkin.protocol.messages import MAX_CATALOG_FINGERPRINT_COUNT, FederationInfo, FederationSettings
 from fedkin.protocol.names import validate_name
-from fedkin.protocol.schema import Buffer, Bytes, Schema, compute_digest, load_parameters
+from fedkin.protocol.schema import (
+    MAX_INITIAL_HEADER_BYTES,
+    Buffer,
+    Bytes,
+    Schema,
+    compute_digest,
+    load_parameters,
+)
 from fedkin.protocol.transfer import Branch
 from fedkin.server.operations.preconditions import Precondition, check_generation
 from fedkin.server.state.context import NodeContext
@@ -180,7 +187,7 @@ def _create_federation_limit_error() -> InvalidRequestError:
 
 
 def _parse_initial_parameters(body: Buffer) -> tuple[Schema, Bytes, str]:
-    parameters = load_parameters(bytes(body))
+    parameters = load_parameters(bytes(body), MAX_INITIAL_HEADER_BYTES)
     schema = Schema.from_parameters(parameters)
     payload = schema.pack(parameters)
     schema.check_finite(payload)

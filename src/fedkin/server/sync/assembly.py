@@ -179,7 +179,8 @@ class Assembly:
             copy_ranges(
                 targets, sources.reshape(-1), is_complete.repeat(len(self._slices)) * codec.slice_size
             )
-        payloads = padded[:, : codec.payload_size]
+        # A response can wait long for its client, and a view would keep the whole round in memory.
+        payloads = [row.copy() if len(padded) > 1 else row for row in padded[:, : codec.payload_size]]
         return [
             ModelBytes(payloads[row], compute_digest(payloads[row]))
             if is_blended

@@ -26,8 +26,14 @@ def start_workers(job_count: int) -> Iterator[ProcessPoolExecutor]:
     # BLAS is loaded while a worker imports its modules, before `_pin_process` runs.
     os.environ.setdefault("OMP_NUM_THREADS", "1")
     executor = ProcessPoolExecutor(worker_count, context, _pin_process, (cpu_sets,))
+    other_processes = set(multiprocessing.active_children())
     try:
         yield executor
+    except BaseException:
+        # A worker takes an interrupt for its job's result, and `shutdown` cannot cancel its next job.
+        for worker in set(multiprocessing.active_children()) - other_processes:
+            worker.terminate()
+        raise
     finally:
         executor.shutdown(cancel_futures=True)
 

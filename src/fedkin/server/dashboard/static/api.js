@@ -14,6 +14,10 @@ export function createPath(federation, segments, query = {}) {
   return `/v1/federations/${[federation, ...segments].map(encodeURIComponent).join("/")}${formatQuery(query)}`;
 }
 
+export function showTokenError() {
+  document.getElementById("sign-in-error").textContent = "The token is not the admin token.";
+}
+
 export async function fetchJson(path, signal, timeoutS = REQUEST_TIMEOUT_S) {
   const token = getToken();
   const response = await fetch(path, {
@@ -22,7 +26,7 @@ export async function fetchJson(path, signal, timeoutS = REQUEST_TIMEOUT_S) {
   });
   if (response.status === 401 && token === getToken()) {
     removeToken();
-    document.getElementById("sign-in-error").textContent = "The token is not the admin token.";
+    showTokenError();
   }
   // A load balancer's error page is not JSON.
   if (!response.headers.get("content-type")?.includes("json")) throw new Error(`HTTP status ${response.status}`);

@@ -1,6 +1,6 @@
 // Sign-in, the header, and the choice of the page. A page is {showRoute, showHealth}.
 
-import { createPath, fetchJson } from "./api.js";
+import { createPath, fetchJson, showTokenError } from "./api.js";
 import { createClientPage } from "./client.js";
 import { replaceContent } from "./elements.js";
 import { createAlerts, watchHealth } from "./health.js";
@@ -10,6 +10,7 @@ import { restoreScrollPosition } from "./scroll.js";
 import { getToken, removeToken, storeToken, watchSession } from "./session.js";
 
 const LAST_FEDERATION_KEY = "fedkin-federation";
+const SIGN_IN_TIMEOUT_MS = 4000;
 
 const getElement = (id) => document.getElementById(id);
 let sessionController = new AbortController();
@@ -92,9 +93,17 @@ async function searchClients(search) {
   (match ? document.body : getElement("clients"))?.scrollIntoView();
 }
 
+/** A wrong token is not stored, since another tab would try it first and take the message. */
+async function signIn(token) {
+  const request = { headers: { Authorization: `Bearer ${encodeURIComponent(token)}` }, signal: AbortSignal.timeout(SIGN_IN_TIMEOUT_MS) };
+  const response = await fetch("/v1/cluster", request).catch(() => null);
+  if (!token || response?.status === 401) showTokenError();
+  else storeToken(token);
+}
+
 getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
-  storeToken(getElement("token").value.trim());
+  signIn(getElement("token").value.trim());
   event.target.reset();
 });
 getElement("search").addEventListener("submit", (event) => {

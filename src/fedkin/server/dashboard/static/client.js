@@ -8,6 +8,7 @@ import { FleetMap } from "./map.js";
 import { getRoute, updateRoute } from "./route.js";
 
 const DEFAULT_PERIOD_DAY_COUNT = 30;
+const UNLIMITED_DATE = "any";
 
 export function createClientPage(page, { federation, clientId }, signal, { fleetQuery }) {
   const getPath = (name, query) => createPath(federation, ["clients", clientId, name], query);
@@ -24,7 +25,8 @@ export function createClientPage(page, { federation, clientId }, signal, { fleet
   const versions = createVersionsCard(getPath, signal, (models) => renderSignalCharts(signalViews, models));
   page.append(heading, tiles, inputs.element, map.element, neighbors.element, versions.element);
 
-  const selectModel = createPoller(inputs.element, 5, signal, ({ client, models: [newest] }) => {
+  const selectModel = createPoller(inputs.element, 5, signal, ({ client, models }) => {
+    const [newest] = models.map(hideUnknownTurnover);
     const { version } = getRoute();
     const selected = !version || String(newest?.model.version) === version ? newest : null;
     const lineage = selected?.model.lineage ?? [];
@@ -45,6 +47,10 @@ export function createClientPage(page, { federation, clientId }, signal, { fleet
       for (const view of [map, neighbors, versions]) view.showRoute(route);
     },
   };
+}
+
+function hideUnknownTurnover(summary) {
+  return summary.has_predecessor ? summary : { ...summary, signals: { ...summary.signals, neighbor_turnover: null } };
 }
 
 function getPageQuery({ query }) {
@@ -89,7 +95,7 @@ function renderWeights(container, entries, weightField, columns, getOtherCells) 
 }
 
 function createNeighborsCard(getPath, signal) {
-  const from = createDateInput("From", signal, (value, options) => updateRoute({ query: { from: value } }, options));
+  const from = createDateInput("From", signal, (value, options) => updateRoute({ query: { from: value || UNLIMITED_DATE } }, options));
   const to = createDateInput("To", signal, (value, options) => updateRoute({ query: { to: value } }, options));
   const card = createCard("Neighbors in a period", "span-5", createElement("div", "controls", from.element, to.element));
   const summary = createNote("", "p");
@@ -106,7 +112,7 @@ function createNeighborsCard(getPath, signal) {
   function showRoute({ query }) {
     const endS = parseDate(query.to, 1);
     const fromDate = query.from ?? formatDate((endS ?? Date.now() / 1000) - DEFAULT_PERIOD_DAY_COUNT * 86400);
-    from.setValue(fromDate);
+    from.setValue(fromDate === UNLIMITED_DATE ? "" : fromDate);
     to.setValue(query.to ?? formatDate(Date.now() / 1000));
     selectPath(getPath("neighbors", { start_s: parseDate(fromDate), end_s: endS }));
   }
@@ -142,7 +148,7 @@ function createVersionsCard(getPath, signal, showModels) {
     renderTable(card.body, columns, rows, "scroll");
   }
   const selectPath = createPoller(card.element, 15, signal, (body) => {
-    history = body;
+    history = { ...body, models: body.models.map(hideUnknownTurnover) };
     showModels(history.models);
     renderVersions();
   });

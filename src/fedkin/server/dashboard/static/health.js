@@ -17,7 +17,7 @@ const UNREADY_STATES = {
 };
 const PHASE_MESSAGES = {
   importing: "is being imported, and serves no clients yet.",
-  suspended: "was restored from a backup, and serves no clients until 'fedkin federation resume'.",
+  suspended: "is suspended, and serves no clients until 'fedkin federation resume'.",
   paused: "is paused for a move. Its clients wait.",
   moved: "has moved, and this cluster shows its state before the move. Its clients use",
 };
@@ -71,8 +71,11 @@ export function createAlerts(health, federationName) {
   if (lostCount) addAlert("bad", `Acknowledged uploads are lost: no node can restore at least ${formatNumber(lostCount)}.`);
   const slowNodes = listNodes((node) => node.is_slow && node.state !== "unreachable");
   if (slowNodes) addAlert("warning", `The other nodes skip ${slowNodes} because of late answers.`);
+  for (const name of status.pending_moves) {
+    addAlert("bad", `The federation ${name} was handed over, and may be served nowhere. Repeat 'fedkin federation move', or --cancel it.`);
+  }
   const federation = federations.find(({ name }) => name === federationName);
-  if (federation && federation.phase !== "active") {
+  if (federation && federation.phase !== "active" && !status.pending_moves.includes(federationName)) {
     addAlert("warning", `The federation ${federationName} ${PHASE_MESSAGES[federation.phase]} ${federation.moved_endpoints.join(", ")}`);
   }
   return alerts;
