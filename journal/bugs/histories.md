@@ -25,6 +25,8 @@ before it serves, unless the state has that id already.
 **A node that never stopped** passes no check at a start. It exits within a second of seeing the other history, but its etcd is faster than that. After a
 bootstrap the id is part of etcd's cluster token, so the members reject each other. Copies keep their cluster and member ids, so the founders
 instead raise their Raft term to the Unix time in milliseconds, with the message that starts an early election. The old member can then win no election.
+Until its node exits it still answers the leader with its own commit index. On etcd 3.6 that made the leader panic with `need non-empty snapshot` in most runs,
+and the cluster stalled for its restarts; no entry was lost. Nine runs on 3.4.23 showed no panic.
 
 | Considered | Why not |
 |---|---|

@@ -1,5 +1,6 @@
 """Disks of different histories never mix, and a member with other positions is replaced."""
 
+import contextlib
 import shutil
 import struct
 import time
@@ -8,6 +9,7 @@ import pytest
 
 from fedkin.cluster.config import load_config
 from fedkin.cluster.etcd.member_state import write_bootstrap_marker
+from fedkin.ledger.etcd.connection import EtcdError
 from fedkin.ledger.log.interface import LogTimeoutError, LogUnavailableError
 from fedkin.testing.local_cluster import NodeStartError
 from fedkin.testing.node_process import wait_until
@@ -72,16 +74,18 @@ def test_running_node_with_a_higher_term_overwrites_no_new_history(uses_bootstra
         start_nodes(cluster, range(3))
         for _ in range(8):
             leader_index = cluster.get_leader_index()
-            cluster.call_etcd(
-                leader_index, "Maintenance/MoveLeader", id=cluster.get_member_id(2 - bool(leader_index == 2))
-            )
+            successor_id = cluster.get_member_id(1 if leader_index == 2 else 2)
+            with contextlib.suppress(EtcdError):  # An election in between raises the term too.
+                cluster.call_etcd(leader_index, "Maintenance/MoveLeader", id=successor_id)
         cluster.commit_entries(2, 100)
         cluster.pause_node(2)
         expected_entries = replace_majority(cluster, copies, uses_bootstrap=uses_bootstrap)
 
         cluster.resume_node(2)
         wait_until(lambda: not cluster.is_node_running(2), "the node of the earlier history stops", 30)
-        cluster.commit_entries(0)
+        # A leader of etcd 3.6 exits when a follower reports a longer log, and is restarted.
+        for index in (0, 1):
+            cluster.commit_entries(index)
         assert [cluster.read_entries(index)[: len(expected_entries)] for index in (0, 1)] == [
             expected_entries
         ] * 2

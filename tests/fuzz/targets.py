@@ -19,7 +19,9 @@ from fedkin.attention import SKETCH_SIZE, Attention, Sketcher
 from fedkin.attention.blend import blend_parameters
 from fedkin.client.model import parse_model
 from fedkin.client.sync.state import ClientState, StateDirectory
+from fedkin.cluster.etcd.member_state import History
 from fedkin.cluster.etcd.version import EtcdVersion
+from fedkin.cluster.membership.history import DiskReport
 from fedkin.cluster.membership.witness import ExchangeDiskVersions
 from fedkin.cluster.network.channel import Channel, ProtocolError
 from fedkin.cluster.network.frames import MAX_FRAME_BYTES, FrameKind, encode_frame
@@ -48,7 +50,9 @@ PAYLOAD = SCHEMA.pack(PARAMETERS).tobytes()
 REQUESTS = [
     ReadFragments(bytes(16), 768),
     ReadParts(bytes(32)),
-    ExchangeDiskVersions([(1, 2), (3, 4)], {0: EtcdVersion(3, 4)}, False),
+    ExchangeDiskVersions(
+        DiskReport(0, "member", History("id"), "", [(1, 2), (3, 4)], {0: EtcdVersion(3, 4)}), False
+    ),
     ReadSnapshot(1, "id", 0),
 ]
 SEGMENT = Segment(1, 2, Path("unused"))
