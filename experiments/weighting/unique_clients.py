@@ -8,7 +8,7 @@ import numpy as np
 from experiments.weighting.random_sales import TRAININGS
 from fedkin.simulation.evaluation.fleets import FLEETS, FleetDefinition, _create_types, create_fleet
 from fedkin.simulation.evaluation.task import Fleet
-from tests.attention.classification import CLASS_COUNT, ClassificationTask, Optimizer
+from tests.attention.classification import Optimizer, create_permuted_labels_task
 from tests.attention.regression import RegressionTask, draw_coefficients
 
 UNIQUE_FAMILIES = ("independent", "related", "stores", "labels")
@@ -37,16 +37,8 @@ def create_unique_fleet(name, seed):
         Optimizer(0.003, 10, 32, is_adam=True),
     )
     if family == "labels":
-        centers = generator.standard_normal((CLASS_COUNT, 32))
-        label_maps = np.array([generator.permutation(CLASS_COUNT) for _ in range(client_count)])
-
-        def draw_rows(*shape):
-            classes = generator.integers(CLASS_COUNT, size=shape)
-            features = np.float32(0.3 * (centers[classes] + 1.5 * generator.standard_normal((*shape, 32))))
-            return features, label_maps[np.arange(client_count)[:, None], classes]
-
         optimizer = optimizer._replace(learning_rate=5 * optimizer.learning_rate)
-        task = ClassificationTask(draw_rows(client_count, 300), draw_rows(1000), optimizer, seed)
+        task = create_permuted_labels_task(client_count, optimizer, 10_000 * seed + int(number))
     else:
         feature_count = choose(30, 100, 300)
         shared_fraction = choose(0.3, 0.5, 0.7) if family == "related" else 0

@@ -76,3 +76,17 @@ def _compute_gradients(tensors, features, labels):
         "output_kernel": hidden.swapaxes(1, 2) @ output_errors,
         "output_bias": output_errors.sum(axis=1, keepdims=True),
     }
+
+
+def create_permuted_labels_task(client_count, optimizer, seed):
+    """Each class is a Gaussian, to which each client gives another label."""
+    generator = np.random.default_rng([seed, 7])
+    centers = generator.standard_normal((CLASS_COUNT, 32))
+    label_maps = np.array([generator.permutation(CLASS_COUNT) for _ in range(client_count)])
+
+    def draw_rows(*shape):
+        classes = generator.integers(CLASS_COUNT, size=shape)
+        features = np.float32(0.3 * (centers[classes] + 1.5 * generator.standard_normal((*shape, 32))))
+        return features, label_maps[np.arange(client_count)[:, None], classes]
+
+    return ClassificationTask(draw_rows(client_count, 300), draw_rows(1000), optimizer, seed)

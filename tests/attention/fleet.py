@@ -17,9 +17,13 @@ class AttentionDriver:
         self.upload_count = 0
 
     def sync(self, client, values) -> Selection:
-        selection = self.attention.select_neighbors(client, self.compute_sketch(values))
+        selection = self.select_neighbors(client, values)
         self.commit(client, values, selection.profile)
         return selection
+
+    def select_neighbors(self, client, values) -> Selection:
+        traits = self.sketcher.measure_traits([self._pack(values)])
+        return self.attention.select_neighbors(client, self.compute_sketch(values), traits)
 
     def sync_all(self, rows) -> np.ndarray:
         """Sync one client per row, in order, and return the matrix of their weights."""

@@ -4,12 +4,13 @@ import numpy as np
 
 
 def compute_reference_weights(
-    upload, model, residual, rate, initial, others, neighbor_count, limits, constants
+    upload, model, residual, rate, probe_rate, foreign, others, neighbor_count, limits, constants
 ):
     """Return one weight per row of `others`. The self weight is 1 less their sum.
 
-    `upload` and `model`, the client's last cloud model, are sketches relative to the initial parameters,
-    whose sketch is `initial`. `residual` is its previous upload less `model`. `others` has the arrays
+    `upload` and `model`, the client's last cloud model, are sketches relative to the initial parameters.
+    `residual` is its previous upload less `model`, and `foreign` the share and the energy of its tensors from
+    other initial parameters. The client is not isolated. `others` has the arrays
     `uploads`, `models`, `step_signs` (of their models' last steps), `noises`, `ages` (in passes) and
     `reciprocal_weights`, which their models gave to the client.
     """
@@ -49,7 +50,13 @@ def compute_reference_weights(
     factors *= freshness.mean() / freshness
     quadratic = positions @ positions.T / level + variance * (1 + np.diag(factors))
     products = positions @ target + (1 / rate - 1) * distance_ratio * residuals @ update
-    linear = (constants.distance_penalty * distances / pooling - 2 * products) / level
+    linear = constants.distance_penalty * distances / pooling - 2 * products
+    if nearest > constants.lag_ratio * update @ update:
+        cosines = positions @ update / np.linalg.norm(positions, axis=1) / np.linalg.norm(update)
+        is_ahead = cosines > constants.min_significance * np.sqrt(max(inverse_dimension, 1 / element_count))
+        rewards = 2 * (constants.extrapolation / np.sqrt(min(rate, probe_rate)) - 1) * positions @ update
+        linear[is_ahead] = np.minimum(linear, -rewards)[is_ahead]
+    linear /= level
     linear += constants.age_penalty * ages
     linear += extrapolation * (others.reciprocal_weights[chosen] - 2 * constants.self_penalty) - 2 * variance
     weights = np.zeros(len(offsets))
@@ -59,12 +66,12 @@ def compute_reference_weights(
         return weights
 
     # The two bounds on the self weight.
-    shares, parameters = weights / weights.sum(), initial + upload
-    offset, energy = shares @ offsets, parameters @ parameters
-    missing = np.clip(-upload @ initial / (initial @ initial + constants.max_shrinkage**2 * energy), 0, 1)
-    shrinkage = max(missing * -(parameters @ offset) / energy, 1e-60)
+    shares, (foreign_share, foreign_energy) = weights / weights.sum(), foreign
+    offset = shares @ offsets
+    shrinkage = max(foreign_share * min(1, foreign_share * offset @ offset / (foreign_energy + 1e-60)), 1e-60)
     limit = extrapolation * max(update @ offset, 0) / (offset @ offset) + constants.max_shrinkage / shrinkage
-    return shares * min(weights.sum(), 1 / (1 + constants.self_margin * shares.max()), limit)
+    weights = shares * min(weights.sum(), 1 / (1 + constants.self_margin * shares.max()), limit)
+    return weights * (weights >= 1e-3)
 
 
 def minimize_reference(quadratic, linear, max_count):

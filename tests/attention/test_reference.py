@@ -10,7 +10,7 @@ from tests.attention.reference import compute_reference_weights
 
 
 def compute_expected_weights(driver, client, upload):
-    """Return the reference's weights by client, from the stored profiles and the rate of the next one."""
+    """Return the reference's weights by client, from the stored profiles and the next one's measurements."""
     attention = driver.attention
     rows = attention.table.arrays.rows.copy()
     uploads = rows["sketch"].astype(np.float64)
@@ -26,19 +26,24 @@ def compute_expected_weights(driver, client, upload):
         ages=(driver.upload_count - rows["base_ordinal"][clients]) / len(driver.uploads),
     )
     sketch = driver.compute_sketch(upload)
-    rate = np.frombuffer(attention.select_neighbors(client, sketch).profile, rows.dtype)[0]["training_rate"]
-    weights = np.zeros(len(rows))
+    profile = np.frombuffer(driver.select_neighbors(client, upload).profile, rows.dtype)[0]
+    history, weights = profile["history"], np.zeros(len(rows))
+    probe_rate = (
+        history["change_sum"] / history["step_sum"] if history["step_sum"] > 0 else profile["training_rate"]
+    )
     weights[clients] = compute_reference_weights(
         sketch.astype(np.float64),
         models[client],
         uploads[client] - models[client],
-        float(rate),
-        driver.sketcher.get_initial_sketch().astype(np.float64),
+        float(profile["training_rate"]),
+        np.clip(probe_rate, attention.constants.min_rate, 1),
+        (float(profile["traits"]["foreign_share"]), float(profile["traits"]["foreign_energy"])),
         others,
         attention.settings.neighbor_count,
         attention.search_limits,
         attention.constants,
     )
+    weights *= not history["isolation_count"]
     weights[client] = 1 - weights.sum()
     return weights
 

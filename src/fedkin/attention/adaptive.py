@@ -15,10 +15,12 @@ from fedkin.attention.kernels import (
     compile_kernel,
     compute_dot,
     compute_gram_matrix,
+    count_nonzero,
     find_positive_median,
     find_smallest,
     minimize_nonnegative,
 )
+from fedkin.attention.kinship import get_probe_rate, update_isolation
 from fedkin.attention.profiles import (
     ClientIndexes,
     Profile,
@@ -35,6 +37,7 @@ from fedkin.attention.table import TableArrays
 MIN_WEIGHT = 1e-3
 """A smaller weight is not worth reading an upload for."""
 _TINY = 1e-60
+_MIN_FOREIGN_NOISE_RATIO, _MAX_FOREIGN_UPDATE_RATIO = 0.8, 0.2
 # float32 products are exact to about 1e-6. This much more on the diagonal keeps the matrix positive definite.
 _DIAGONAL_FACTOR = 1 + 1e-5
 
@@ -58,6 +61,8 @@ class _Training(NamedTuple):
     """The target of the blend is the last cloud model plus this multiple of the update."""
     remaining_updates: float
     """The client's own optimum is the upload plus this multiple of the update."""
+    lag_extrapolation: float
+    """Toward a distant candidate that the update clearly points to. It is 0 unless all are distant."""
 
 
 @compile_kernel
@@ -73,7 +78,6 @@ def update_rate(previous: Profile, update: Sketch, constants: AdaptiveConstants)
 def compute_adaptive_weights(
     table: TableArrays,
     query: Query,
-    initial_sketch: Sketch,
     neighbor_count: int,
     limits: SearchLimits,
     constants: AdaptiveConstants,
@@ -82,9 +86,14 @@ def compute_adaptive_weights(
     """Return the weights for a query with at least one candidate, and store the noise in `profile`."""
     shortlist = _choose_shortlist(table, query, neighbor_count, limits)
     rate = max(profile["training_rate"], constants.min_rate)
-    distance_ratio = min(1.0, shortlist.nearest_distance / (compute_dot(query.update, query.update) + _TINY))
+    distance_ratio = shortlist.nearest_distance / (compute_dot(query.update, query.update) + _TINY)
+    is_lagging, distance_ratio = distance_ratio > constants.lag_ratio, min(1.0, distance_ratio)
     extrapolation = 1 + (constants.extrapolation / math.sqrt(rate) - 1) * distance_ratio
-    training = _Training(rate, distance_ratio, extrapolation, (1 / rate - 1) * distance_ratio)
+    lag_rate = min(rate, get_probe_rate(profile, constants))
+    lag_extrapolation = constants.extrapolation / math.sqrt(lag_rate) if is_lagging else 0.0
+    training = _Training(
+        rate, distance_ratio, extrapolation, (1 / rate - 1) * distance_ratio, lag_extrapolation
+    )
     quadratic, linear = _build_objective(table.rows, query, shortlist, training, limits, constants)
     weights = minimize_nonnegative(quadratic, linear, neighbor_count)
 
@@ -104,8 +113,32 @@ def compute_adaptive_weights(
     is_copy = shortlist.nearest_distance == 0
     profile["noise"] = 0.0 if is_copy else compute_dot(offset, offset) / (1 + squared_share_sum)
     total = min(total, 1 / (1 + constants.self_margin * shares[0]))
-    total = min(total, _limit_shrinkage(query, initial_sketch, offset, extrapolation, constants))
-    return Weights(neighbors, shares, total, offset)
+    total = min(
+        total,
+        _limit_shrinkage(table.rows[query.client_index], query, offset, extrapolation, constants, profile),
+    )
+    result = Weights(neighbors, shares, total, offset)
+    if query.is_new_upload and table.rows[query.client_index]["version"]:
+        update_isolation(table.rows, query, result, constants, profile)
+    if profile["history"]["isolation_count"]:
+        return Weights(neighbors, shares, 0.0, offset)
+    return _drop_small_weights(table.rows, query, result)
+
+
+@compile_kernel
+def _drop_small_weights(rows: Profiles, query: Query, weights: Weights) -> Weights:
+    """Give the client the weights that the bounds on their sum have lowered below `MIN_WEIGHT`."""
+    count = 0
+    for share in weights.shares:
+        count += share * weights.neighbor_weight >= MIN_WEIGHT
+    if count == len(weights.shares):
+        return weights
+    if count == 0:
+        return Weights(weights.neighbors, weights.shares, 0.0, weights.mean_offset)
+    neighbors, kept_share = weights.neighbors[:count], weights.shares[:count].sum()
+    shares = weights.shares[:count] / kept_share
+    offset = compute_mean_offset(rows, neighbors, shares, query.sketch)
+    return Weights(neighbors, shares, weights.neighbor_weight * kept_share, offset)
 
 
 @compile_kernel
@@ -174,6 +207,11 @@ def _build_objective(
         freshness[index] = math.exp(-log_pooling * shortlist.ages[index]) + _TINY
         mean_freshness += freshness[index] / count
 
+    update_energy = compute_dot(query.update, query.update)
+    min_cosine = constants.min_significance * math.sqrt(
+        max(inverse_dimension, 1 / count_nonzero(query.update))
+    )
+
     quadratic, linear = compute_gram_matrix(offsets), np.empty(count)
     for index in range(count):
         quadratic[index, index] *= _DIAGONAL_FACTOR
@@ -187,8 +225,13 @@ def _build_objective(
             compute_dot(offsets[index], target) + training.remaining_updates * residual_products[index]
         )
         reciprocal_weight = get_link_weight(rows[shortlist.clients[index]], query.client_index)
+        distance_term = constants.distance_penalty * shortlist.distances[index] / pooling - 2 * alignment
+        if training.lag_extrapolation > 0:
+            product = compute_dot(offsets[index], query.update)
+            if product > min_cosine * math.sqrt(update_energy * compute_dot(offsets[index], offsets[index])):
+                distance_term = min(distance_term, -2 * (training.lag_extrapolation - 1) * product)
         linear[index] = (
-            (constants.distance_penalty * shortlist.distances[index] / pooling - 2 * alignment) / noise_level
+            distance_term / noise_level
             + constants.age_penalty * shortlist.ages[index]
             + training.extrapolation * (reciprocal_weight - 2 * constants.self_penalty)
             - 2 * variance
@@ -245,20 +288,28 @@ def _split_uploads(
 
 @compile_kernel
 def _limit_shrinkage(
-    query: Query, initial_sketch: Sketch, offset: Sketch, extrapolation: float, constants: AdaptiveConstants
+    previous: Profile,
+    query: Query,
+    offset: Sketch,
+    extrapolation: float,
+    constants: AdaptiveConstants,
+    profile: Profile,
 ) -> float:
     """Return the largest neighbor weight for an upload that was not trained from the initial parameters.
 
     Its hidden units are in another order than other clients', so a blend cancels it and must be gradual.
     """
-    parameters = initial_sketch + query.sketch
-    energy, initial_energy = compute_dot(parameters, parameters), compute_dot(initial_sketch, initial_sketch)
-    # The fraction of the initial parameters that is missing. Tiny ones cannot be traced and count as kept.
-    missing = -compute_dot(query.sketch, initial_sketch) / (
-        initial_energy + constants.max_shrinkage**2 * energy + _TINY
-    )
-    shrinkage = min(max(missing, 0.0), 1.0) * -compute_dot(parameters, offset) / (energy + _TINY)
-    requested = (
-        extrapolation * max(compute_dot(query.update, offset), 0) / (compute_dot(offset, offset) + _TINY)
-    )
-    return requested + constants.max_shrinkage / max(shrinkage, _TINY)
+    traits, offset_energy = profile["traits"], compute_dot(offset, offset)
+    energy = traits["foreign_energy"]
+    if query.is_new_upload and traits["foreign_share"] == 0 and energy > 0:
+        # Initial zeros leave no trace. An upload that shares nothing with its first neighbors is foreign,
+        # and so are its successors while they change little.
+        if previous["link_count"] or previous["history"]["comparison_count"]:
+            is_small = compute_dot(query.update, query.update) < _MAX_FOREIGN_UPDATE_RATIO * energy
+            traits["foreign_share"] = is_small and previous["traits"]["foreign_share"] > 0
+        else:
+            traits["foreign_share"] = profile["noise"] > _MIN_FOREIGN_NOISE_RATIO * energy
+    share = traits["foreign_share"]
+    shrinkage = share * min(1.0, share * offset_energy / (energy + _TINY))
+    requested = extrapolation * max(compute_dot(query.update, offset), 0) / (offset_energy + _TINY)
+    return float(requested + constants.max_shrinkage / max(shrinkage, _TINY))

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from fedkin.attention.adaptive import MIN_WEIGHT, compute_adaptive_weights, update_rate
 from fedkin.attention.constants import AdaptiveConstants
 from fedkin.attention.kernels import Float32Array, Float64Array, Indexes, compile_kernel
+from fedkin.attention.kinship import update_history
 from fedkin.attention.profiles import (
     LINK_COUNT,
     PROFILE_DTYPE,
@@ -16,7 +17,9 @@ from fedkin.attention.profiles import (
     PROFILE_VERSION,
     ClientIndexes,
     Profile,
+    Profiles,
     store_model,
+    store_probe,
 )
 from fedkin.attention.published_rules import compute_fedaghn_weights, compute_fedamp_weights
 from fedkin.attention.query import Weights, create_empty_weights, create_query
@@ -24,6 +27,7 @@ from fedkin.attention.search import SearchLimits
 from fedkin.attention.settings import get_rule_parameters, validate_settings
 from fedkin.attention.sketch import SKETCH_SIZE, Sketch, Sketcher
 from fedkin.attention.table import ProfileTable, TableArrays
+from fedkin.attention.traits import Traits
 from fedkin.protocol.completeness import COUNT_MASK
 from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.schema import Schema
@@ -57,18 +61,19 @@ class Attention:
         self.constants = AdaptiveConstants()
         self.search_limits = SearchLimits()
         self.table = ProfileTable()
-        self._initial_sketch = sketcher.get_initial_sketch()
 
     def select_neighbors_batch(
         self,
         client_indexes: Sequence[int],
         sketches: Sequence[Sketch | None],
         should_blend: Sequence[bool] | None = None,
+        traits: Traits | None = None,
     ) -> list[Selection]:
         """Choose the inputs of one model per client. The default rule releases the GIL once for all of them.
 
         A sketch is that of a new upload, or None for the client's stored one. Where `should_blend` is
         false, the upload requests no model: only the profile is of use, and the cloud model stays.
+        `traits` are those of the new uploads, from `Sketcher.measure_traits`. Without them they are unknown.
         Each result depends on the stored profiles alone, and not on the other uploads of the batch.
         """
         flags = [True] * len(sketches) if should_blend is None else should_blend
@@ -84,30 +89,37 @@ class Attention:
             ]
             # NumPy would release the GIL for each row that it copies.
             matrix = np.frombuffer(bytearray().join(rows), np.float32).reshape(len(rows), SKETCH_SIZE)
+            profiles = np.zeros(len(requests), PROFILE_DTYPE)
+            if traits is not None:
+                profiles["traits"] = traits
             if settings.weighting_rule != "adaptive":
                 return [
-                    self._apply_published_rule(settings, sketch, *request)
-                    for sketch, request in zip(matrix, requests.tolist(), strict=True)
+                    self._apply_published_rule(settings, sketch, profiles[position : position + 1], *request)
+                    for position, (sketch, request) in enumerate(zip(matrix, requests.tolist(), strict=True))
                 ]
-            counts, neighbors, weights, profiles = _apply_adaptive_rule(
+            counts, neighbors, weights = _apply_adaptive_rule(
                 table,
                 requests,
                 matrix,
+                profiles,
                 settings.neighbor_count,
                 self.search_limits,
-                self._initial_sketch,
                 self.constants,
             )
             return [
                 self._create_selection(
-                    neighbors[position, :count], weights[position, : count + 1], profiles[position].tobytes()
+                    neighbors[position, :count],
+                    weights[position, : count + 1],
+                    _get_bytes(profiles, position),
                 )
                 for position, count in enumerate(counts.tolist())
             ]
 
-    def select_neighbors(self, client_index: int, sketch: Sketch | None) -> Selection:
+    def select_neighbors(
+        self, client_index: int, sketch: Sketch | None, traits: Traits | None = None
+    ) -> Selection:
         """Choose the inputs of a model for a new upload, or for the stored one if `sketch` is None."""
-        return self.select_neighbors_batch([client_index], [sketch])[0]
+        return self.select_neighbors_batch([client_index], [sketch], None, traits)[0]
 
     def set_profiles(
         self,
@@ -139,11 +151,12 @@ class Attention:
         self,
         settings: FederationSettings,
         sketch: Sketch,
+        profiles: Profiles,
         client_index: int,
         is_new_upload: bool,
         has_model: bool,
     ) -> Selection:
-        profiles, count = np.zeros(1, PROFILE_DTYPE), settings.neighbor_count
+        count = settings.neighbor_count
         query = create_query(
             self.table.arrays, client_index, sketch, is_new_upload, count, self.search_limits, profiles[0]
         )
@@ -154,12 +167,16 @@ class Attention:
             )
             weights, suffix = compute(self.table, query, count, **get_rule_parameters(settings))
         neighbors, values = _record_weights(query.update, weights, has_model, profiles[0])
-        return self._create_selection(neighbors, values, profiles.view(np.uint8).tobytes() + suffix)
+        return self._create_selection(neighbors, values, _get_bytes(profiles, 0) + suffix)
 
     def _create_selection(self, neighbors: ClientIndexes, weights: Float64Array, profile: bytes) -> Selection:
         """The caller holds the table."""
         indexes = neighbors.tolist()
         return Selection(indexes, weights.tolist(), profile, [self.table.uploads[index] for index in indexes])
+
+
+def _get_bytes(profiles: Profiles, position: int) -> bytes:
+    return profiles[position : position + 1].view(np.uint8).tobytes()
 
 
 def _get_stored_sketch(table: TableArrays, client_index: int) -> Sketch:
@@ -175,34 +192,35 @@ def _apply_adaptive_rule(
     table: TableArrays,
     requests: NDArray[np.void],
     sketches: Float32Array,
+    profiles: Profiles,
     neighbor_count: int,
     limits: SearchLimits,
-    initial_sketch: Sketch,
     constants: AdaptiveConstants,
-) -> tuple[Indexes, ClientIndexes, Float64Array, NDArray[np.uint8]]:
-    """Return one row per request: the number of neighbors, the neighbors, the weights and the profile."""
+) -> tuple[Indexes, ClientIndexes, Float64Array]:
+    """Complete `profiles`, and return for each request the number of neighbors, those, and the weights."""
     size = len(requests)
-    counts, profiles = np.empty(size, np.int64), np.zeros((size, PROFILE_SIZE), np.uint8)
+    counts = np.empty(size, np.int64)
     neighbors, values = np.empty((size, neighbor_count), np.int64), np.empty((size, neighbor_count + 1))
     for position in range(size):
-        request, profile = requests[position], np.frombuffer(profiles[position], PROFILE_DTYPE)[0]
+        request, profile = requests[position], profiles[position]
         client_index, is_new_upload = request["client_index"], request["is_new_upload"]
         query = create_query(
             table, client_index, sketches[position], is_new_upload, neighbor_count, limits, profile
         )
+        previous = table.rows[client_index]
         if is_new_upload or not profile["training_rate"] > 0:
-            profile["training_rate"] = update_rate(table.rows[client_index], query.update, constants)
+            profile["training_rate"] = update_rate(previous, query.update, constants)
+        if is_new_upload:
+            update_history(previous, query.update, constants, profile)
         if len(query.candidates.clients):
-            weights = compute_adaptive_weights(
-                table, query, initial_sketch, neighbor_count, limits, constants, profile
-            )
+            weights = compute_adaptive_weights(table, query, neighbor_count, limits, constants, profile)
         else:
             weights = create_empty_weights()
         chosen, chosen_values = _record_weights(query.update, weights, request["has_model"], profile)
         counts[position], values[position, 0] = len(chosen), chosen_values[0]
         for index in range(len(chosen)):
             neighbors[position, index], values[position, index + 1] = chosen[index], chosen_values[index + 1]
-    return counts, neighbors, values, profiles
+    return counts, neighbors, values
 
 
 @compile_kernel
@@ -218,6 +236,8 @@ def _record_weights(
             np.float32(neighbor_weight) * weights.mean_offset[index] if has_model else -update[index]
         )
     store_model(profile, update, offset)
+    if count:
+        store_probe(profile, update, offset, weights.mean_offset)
     profile["link_count"] = min(len(weights.neighbors), LINK_COUNT)
     for link in range(profile["link_count"]):
         profile["links"][link] = weights.neighbors[link]
@@ -238,6 +258,7 @@ def compile_attention_kernels() -> None:
     schema = Schema.from_parameters(parameters)
     sketcher = Sketcher(schema, schema.pack(parameters))
     sketcher.compute_sketch(schema.pack(parameters))
+    sketcher.measure_traits([schema.pack(parameters)])
     attention = Attention(FederationSettings(), sketcher)
     for rule in ("adaptive", "fedamp", "fedaghn"):
         attention.settings = FederationSettings(weighting_rule=rule)

@@ -35,6 +35,34 @@ class AdaptiveConstants(NamedTuple):
     rate_smoothing: float = 0.5
     """The weight of the latest measurement of the rate, which is noisy."""
 
+    lag_ratio: float = 16.0
+    """A client lags if its squared distance from the nearest upload exceeds its update's by this factor."""
+    min_significance: float = 4.0
+    """In standard deviations of chance, how clearly a lagging client must head for a distant candidate."""
+    probe_memory: float = 0.9
+    """The decay of the probe rate's sums. Large steps dominate them, since they measure it best."""
+
+    horizon_gain: float = 1.5
+    """The horizon grows by at most this with each sync, since the first probe rates are unreliable."""
+    kinship_smoothing: float = 0.3
+    """The weight of the latest measurement of the kinship and the persistence."""
+    neighbor_evidence_weight: float = 0.4
+    """The weight of the neighbors' own kinship beside the client's."""
+    min_persistence: float = 0.2
+    """Below this, uploads are mostly new noise in each pass, which any average reduces."""
+    min_kinship: float = 0.12
+    """Below this a client is isolated. Alike networks with fewer rows than parameters can have 0.22."""
+    chance_gain: float = 0.8
+    """This part of the kinship that the best candidates have by chance is added to `min_kinship`."""
+    small_fleet_margin: float = 0.5
+    """Times 1 / candidates - 0.2, this is added to `min_kinship` too."""
+    uncertainty_gain: float = 0.8
+    """The horizon takes the probe rate less this many standard deviations."""
+    min_kinship_count: float = 3.0
+    """The kinship counts from this number of measurements."""
+    rejoining_kinship: float = 0.6
+    """Above this an isolation ends. Networks with unrelated labels reach 0.45 through their features."""
+
     self_margin: float = 1.02
     """The self weight is at least this multiple of any other, so that the own upload weighs most."""
     max_shrinkage: float = 0.1

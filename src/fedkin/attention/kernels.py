@@ -36,6 +36,14 @@ def compute_dot(first: NDArray[Any], second: Float32Array) -> float:
 
 
 @compile_kernel
+def count_nonzero(vector: Float32Array) -> int:
+    count = 0
+    for value in vector:
+        count += value != 0
+    return count
+
+
+@compile_kernel
 def quantize_vector(vector: Float32Array, output: NDArray[np.int8]) -> float:
     """Fill `output` and return the scale for which output * scale approximates `vector`."""
     # Magnitudes have the order of their bits. LLVM vectorizes a maximum of integers, but not of floats.

@@ -1,17 +1,36 @@
 """The per-client state of attention, as the bytes that travel in ledger records."""
 
 import math
-from typing import TypeAlias
+from typing import Any, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedkin.attention.kernels import compile_kernel, compute_dot, quantize_vector
 from fedkin.attention.sketch import SKETCH_SIZE, Sketch
+from fedkin.attention.traits import TRAITS_DTYPE
 from fedkin.compiled.vectors import count_bits
 
-PROFILE_VERSION = 2
+PROFILE_VERSION = 3
 LINK_COUNT = 16
+
+_HISTORY_DTYPE = np.dtype(
+    [
+        # Decaying sums whose quotient is the probe rate.
+        ("change_sum", "<f8"),
+        ("step_sum", "<f8"),
+        # The unblended upload is the upload plus this multiple of the update.
+        ("horizon", "<f4"),
+        # Running means of its products with its predecessor and with the neighbors', over its squared norm.
+        ("persistence", "<f4"),
+        ("sharing", "<f4"),
+        ("comparison_count", "<u2"),
+        # While it is positive, the client gets no neighbors. Each upload lowers it, but not below 1.
+        ("isolation_count", "<u2"),
+    ],
+    align=True,
+)
+"""The running statistics of kinship.py."""
 
 PROFILE_DTYPE = np.dtype(
     [
@@ -36,12 +55,22 @@ PROFILE_DTYPE = np.dtype(
         ("link_weights", "u1", LINK_COUNT),
         ("sketch", "<f4", SKETCH_SIZE),
         ("residual", "i1", SKETCH_SIZE),
+        # Version 2 ends here. In all further fields, 0 stands for no measurement.
+        # The *probe* is the neighbors' mean less the previous cloud model. Like the step, it has signs, and
+        # their products with the step and the update. Its scale is its mean magnitude, or 0 without a blend.
+        ("probe_signs", "<u4", SKETCH_SIZE // 32),
+        ("probe_step_product", "<f4"),
+        ("probe_update_product", "<f4"),
+        ("probe_scale", "<f4"),
+        ("history", _HISTORY_DTYPE),
+        ("traits", TRAITS_DTYPE),
     ],
     align=True,
 )
 PROFILE_SIZE = PROFILE_DTYPE.itemsize
+_VERSION_2_SIZE = 2744
 
-# The fields of version 1 that version 2 has too. Its other fields were specific to its rule.
+# The fields of version 1 that later versions have too. Its other fields were specific to its rule.
 _VERSION_1_DTYPE = np.dtype(
     {
         "names": [
@@ -77,7 +106,10 @@ def upgrade_profile(client_index: int, data: bytes) -> bytes:
             profile[name] = stored[name]
         profile["version"], profile["link_count"] = PROFILE_VERSION, min(data[2], LINK_COUNT)
         return profile.tobytes() + data[_VERSION_1_DTYPE.itemsize :]
-    if version != PROFILE_VERSION or len(data) < PROFILE_SIZE:
+    if version == 2 and len(data) >= _VERSION_2_SIZE:
+        row = PROFILE_VERSION.to_bytes(2, "little") + data[2:_VERSION_2_SIZE]
+        data = row.ljust(PROFILE_SIZE, b"\0") + data[_VERSION_2_SIZE:]
+    elif version != PROFILE_VERSION or len(data) < PROFILE_SIZE:
         raise ValueError(
             f"profile of client {client_index} has version {version} and {len(data)} bytes; expected version "
             f"{PROFILE_VERSION} and at least {PROFILE_SIZE} bytes"
@@ -107,14 +139,21 @@ def get_link_weight(profile: Profile, client_index: int) -> float:
 
 
 @compile_kernel
-def measure_rate(previous: Profile, update: Sketch) -> float:
-    """Return the change of the update along the last step of the cloud model, divided by minus that step."""
-    product, signs = np.float32(0), previous["step_signs"]
+def sum_with_signs(signs: NDArray[np.uint32], vector: NDArray[Any]) -> float:
+    """Return the sum of `vector`, with each element negated whose bit is set in `signs`."""
+    product = np.float32(0)
     for word in range(len(signs)):
         for bit in range(32):
-            value = update[32 * word + bit]
+            value = np.float32(vector[32 * word + bit])
             product += -value if signs[word] >> bit & 1 else value
-    return float((np.float64(previous["update_product"]) - product) / previous["step_product"])
+    return np.float64(product)
+
+
+@compile_kernel
+def measure_rate(previous: Profile, update: Sketch) -> float:
+    """Return the change of the update along the last step of the cloud model, divided by minus that step."""
+    change = previous["update_product"] - sum_with_signs(previous["step_signs"], update)
+    return float(change / previous["step_product"])
 
 
 @compile_kernel
@@ -146,14 +185,28 @@ def store_model(profile: Profile, update: Sketch, offset: Sketch) -> None:
     """Record that the client's cloud model is its upload plus `offset`."""
     profile["residual_scale"] = -quantize_vector(offset, profile["residual"])
     profile["residual_energy"] = compute_dot(offset, offset)
-    step_product = update_product = np.float32(0)
+    profile["step_product"] = _store_signs(update + offset, profile["step_signs"])
+    profile["update_product"] = sum_with_signs(profile["step_signs"], update)
+
+
+@compile_kernel
+def store_probe(profile: Profile, update: Sketch, offset: Sketch, mean_offset: Sketch) -> None:
+    """`offset` leads from the upload to the cloud model, and `mean_offset` to the neighbors' mean."""
+    signs = profile["probe_signs"]
+    profile["probe_scale"] = _store_signs(update + mean_offset, signs) / SKETCH_SIZE
+    profile["probe_update_product"] = sum_with_signs(signs, update)
+    profile["probe_step_product"] = profile["probe_update_product"] + sum_with_signs(signs, offset)
+
+
+@compile_kernel
+def _store_signs(vector: Sketch, signs: NDArray[np.uint32]) -> float:
+    """Set one bit for each negative element, and return the sum of the magnitudes."""
+    total = np.float32(0)
     for word in range(SKETCH_SIZE // 32):
-        signs = 0
+        bits = 0
         for bit in range(32):
-            value = update[32 * word + bit]
-            step = value + offset[32 * word + bit]
-            signs |= (step < 0) << bit
-            step_product += abs(step)
-            update_product += -value if step < 0 else value
-        profile["step_signs"][word] = signs
-    profile["step_product"], profile["update_product"] = step_product, update_product
+            value = vector[32 * word + bit]
+            bits |= (value < 0) << bit
+            total += abs(value)
+        signs[word] = bits
+    return np.float64(total)

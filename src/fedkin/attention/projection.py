@@ -34,9 +34,11 @@ MAX_SKETCH_MAGNITUDE = 1e15
 """Every element of a *saturated* sketch has this value. Below it, squared distances fit in float32."""
 _MAX_HIDDEN_ENERGY_RATIO = 16.0
 _PREFETCH_DISTANCE_BYTES = 8192
+_MAX_ROUNDING_RATIO = 2.0**-26
+"""Blends round a float64 constant by far less than this fraction. No other format has so small a step."""
 
 FLOAT_FORMATS = ("F16", "BF16", "F32", "F64")
-_FLOAT64_FORMAT = FLOAT_FORMATS.index("F64")
+_FLOAT32_FORMAT, _FLOAT64_FORMAT = FLOAT_FORMATS.index("F32"), FLOAT_FORMATS.index("F64")
 RANGE_DTYPE = np.dtype([("offset", "<i8"), ("count", "<i8"), ("format", "<i8"), ("is_compared", "<i8")])
 """Floats at a payload offset. `format` is an index into `FLOAT_FORMATS`."""
 RUN_DTYPE = np.dtype([("factors", "u1", BLOCK_BYTES // 4), ("offset", "<u4"), ("target", "<u4")])
@@ -69,34 +71,54 @@ class Projection(NamedTuple):
 
 @_compile
 def compute_sketches(
-    addresses: Indexes, projection: Projection, initial_projection: Float64Array
+    addresses: Indexes, projection: Projection, initial_address: int
 ) -> tuple[Float32Array, NDArray[np.bool_]]:
-    """Return the sketch of the payload at each address, and whether that payload is certainly valid."""
+    """Return the sketch of the payload at each address, and whether that payload is certainly valid.
+
+    `initial_address` is that of the initial payload, which has the layout of the compared ranges.
+    """
     sketches, is_valid = (
         np.empty((len(addresses), SKETCH_SIZE), np.float32),
         np.empty(len(addresses), np.bool_),
     )
-    initial_energy = _sum_squares(initial_projection)
     for row, address in enumerate(addresses):
-        sums, energy, is_valid[row] = project_floats(address, projection)
+        sums, energy, is_valid[row] = _project_floats(address, initial_address, projection)
         if len(projection.runs):  # The blocks hold differences from the initial parameters.
             sums, energy, has_valid_blocks = _project_levels(address, projection)
             is_valid[row] &= has_valid_blocks
         # Large values may also cancel in the projection.
-        is_represented = energy <= _MAX_HIDDEN_ENERGY_RATIO * (_sum_squares(sums) + initial_energy)
+        is_represented = energy <= _MAX_HIDDEN_ENERGY_RATIO * _sum_squares(sums)
         for index in range(SKETCH_SIZE):
-            value = sums[index] if len(projection.runs) else sums[index] - initial_projection[index]
-            sketches[row, index] = value
-            is_represented &= abs(value) < MAX_SKETCH_MAGNITUDE
+            sketches[row, index] = sums[index]
+            is_represented &= abs(sums[index]) < MAX_SKETCH_MAGNITUDE
         if not is_represented:
             sketches[row] = MAX_SKETCH_MAGNITUDE
     return sketches, is_valid
 
 
 @_compile
-def project_floats(address: int, projection: Projection) -> tuple[Float64Array, float, bool]:
-    """Return the projection and the squared norm of the compared floats, and whether all floats are finite.
+def load_float(address: int, index: int, format_index: int, half_values: Float32Array) -> float:
+    """Return element `index` of the floats at `address`."""
+    if format_index == _FLOAT32_FORMAT:
+        return np.float64(load_scalar(address + 4 * index, np.float32))
+    if format_index == _FLOAT64_FORMAT:
+        return np.float64(load_scalar(address + 8 * index, np.float64))
+    return np.float64(half_values[format_index, load_scalar(address + 2 * index, np.uint16)])
 
+
+@_compile
+def subtract_initial(value: float, initial: float) -> float:
+    difference = value - initial
+    return 0.0 if abs(difference) <= _MAX_ROUNDING_RATIO * abs(initial) else difference
+
+
+@_compile
+def _project_floats(
+    address: int, initial_address: int, projection: Projection
+) -> tuple[Float64Array, float, bool]:
+    """Return the projection and the squared norm of the compared changes, and whether all floats are finite.
+
+    The initial values are subtracted first, since a large constant would absorb the changes in a sum.
     The last result is also false if a squared norm overflows.
     """
     # Row 1 is for the compared floats. A row has twice the size, so that no rotated block wraps around.
@@ -104,17 +126,28 @@ def project_floats(address: int, projection: Projection) -> tuple[Float64Array, 
     for floats in projection.ranges:
         start, count, format_index = address + floats["offset"], floats["count"], floats["format"]
         row = floats["is_compared"]
-        pointer, arguments = convert_to_pointer(start), (row * position, projection, sums[row])
-        if format_index < len(projection.half_values):
-            converted = np.empty(count, np.float32)
-            for index in range(count):
-                bits = load_scalar(start + 2 * index, np.uint16)
-                converted[index] = projection.half_values[format_index, bits]
-            energies[row] += _accumulate_floats(converted, *arguments)
+        # A finite float less itself is 0, so this only validates those that are not compared.
+        initial_start = initial_address + floats["offset"] if row else start
+        pointer, initial_pointer = convert_to_pointer(start), convert_to_pointer(initial_start)
+        arguments = row * position, projection, sums[row]
+        if format_index == _FLOAT32_FORMAT:
+            energies[row] += _accumulate_changes(
+                _view_pointer(pointer, count, np.float32),
+                _view_pointer(initial_pointer, count, np.float32),
+                *arguments,
+            )
         elif format_index == _FLOAT64_FORMAT:
-            energies[row] += _accumulate_floats(_view_pointer(pointer, count, np.float64), *arguments)
+            energies[row] += _accumulate_changes(
+                _view_pointer(pointer, count, np.float64),
+                _view_pointer(initial_pointer, count, np.float64),
+                *arguments,
+            )
         else:
-            energies[row] += _accumulate_floats(_view_pointer(pointer, count, np.float32), *arguments)
+            converted = np.empty((2, count), np.float32)
+            for index in range(count):
+                converted[0, index] = load_float(start, index, format_index, projection.half_values)
+                converted[1, index] = load_float(initial_start, index, format_index, projection.half_values)
+            energies[row] += _accumulate_changes(converted[0], converted[1], *arguments)
         position += row * count
     for index in range(SKETCH_SIZE):
         sums[1, index] += sums[1, SKETCH_SIZE + index]
@@ -122,20 +155,20 @@ def project_floats(address: int, projection: Projection) -> tuple[Float64Array, 
 
 
 @compile_kernel
-def _accumulate_floats(
-    values: NDArray[Any], position: int, projection: Projection, sums: Float64Array
+def _accumulate_changes(
+    values: NDArray[Any], initial: NDArray[Any], position: int, projection: Projection, sums: Float64Array
 ) -> float:
-    """Add `values`, which start at element `position`, to `sums` and return their squared norm."""
+    """Add `values` less `initial`, from element `position` on, to `sums`. Return their squared norm."""
     energy, start = 0.0, 0
     while start < len(values):
         block, column = divmod(position + start, SKETCH_SIZE)
         count = min(SKETCH_SIZE - column, len(values) - start)
         source, signs = values[start : start + count], projection.signs[position + start :]
-        target = sums[projection.rotations[block] + column :]
+        target, origin = sums[projection.rotations[block] + column :], initial[start:]
         for line_start in range(0, count * values.itemsize, CACHE_LINE_SIZE):
             prefetch_line(np.intp(source.ctypes.data) + _PREFETCH_DISTANCE_BYTES + line_start)
         for index in range(count):
-            value = np.float64(source[index])
+            value = subtract_initial(np.float64(source[index]), np.float64(origin[index]))
             target[index] += value * signs[index]
             energy += value * value
         start += count

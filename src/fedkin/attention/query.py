@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedkin.attention.kernels import Float64Array, compile_kernel, compute_dot
+from fedkin.attention.outliers import remove_outliers
 from fedkin.attention.profiles import PROFILE_VERSION, ClientIndexes, Profile, Profiles, compute_update
 from fedkin.attention.search import Candidates, SearchLimits, find_candidates
 from fedkin.attention.sketch import SKETCH_SIZE, Sketch, is_saturated
@@ -18,6 +19,7 @@ class Query(NamedTuple):
     """The sketch of the upload less the client's last cloud model."""
     candidates: Candidates
     """Empty if the sketch is saturated."""
+    is_new_upload: bool
 
 
 class Weights(NamedTuple):
@@ -41,24 +43,27 @@ def create_query(
     limits: SearchLimits,
     profile: Profile,
 ) -> Query:
-    """Search for candidates, and fill in the fields of `profile` that no rule determines."""
+    """Search for candidates, and fill in the fields of `profile` that no rule determines.
+
+    `profile` already has the traits of a new upload.
+    """
     previous = table.rows[client_index]
     update = compute_update(previous, sketch)
     profile["version"], profile["training_rate"] = PROFILE_VERSION, previous["training_rate"]
     profile["base_ordinal"] = table.ordinals[client_index] if is_new_upload else previous["base_ordinal"]
+    profile["history"] = previous["history"]
+    if not is_new_upload:
+        profile["traits"] = previous["traits"]
     profile["noise"] = compute_dot(update, update)
     stored_sketch = profile["sketch"]
     for index in range(SKETCH_SIZE):
         stored_sketch[index] = sketch[index]
     if is_saturated(sketch):
-        return Query(
-            client_index, sketch, update, Candidates(np.empty(0, np.int64), np.empty(0), np.empty(0))
-        )
+        candidates = Candidates(np.empty(0, np.int64), np.empty(0), np.empty(0))
+    else:
+        candidates = find_candidates(table, client_index, sketch, update, neighbor_count, limits)
     return Query(
-        client_index,
-        sketch,
-        update,
-        find_candidates(table, client_index, sketch, update, neighbor_count, limits),
+        client_index, sketch, update, remove_outliers(table.rows, profile, candidates), is_new_upload
     )
 
 

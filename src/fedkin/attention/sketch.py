@@ -21,8 +21,8 @@ from fedkin.attention.projection import (
     SKETCH_SIZE,
     Projection,
     compute_sketches,
-    project_floats,
 )
+from fedkin.attention.traits import Traits, create_trait_layout, measure_traits
 from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
 from fedkin.protocol.errors import InvalidUploadError
 from fedkin.protocol.int8 import BLOCK_BYTES, BLOCK_HEADER_BYTES, VALUES_PER_BLOCK, Int8Schema
@@ -55,10 +55,9 @@ class Sketcher:
             np.zeros(0, RUN_DTYPE),
             np.zeros(0, np.int64),
         )
-        initial_data = view_bytes(initial_payload)
-        self._initial_projection, _, _ = project_floats(
-            _get_address(initial_data, schema.declared), self._projection
-        )
+        self._initial_data = view_bytes(initial_payload)
+        self._initial_address = _get_address(self._initial_data, schema.declared)
+        self._trait_layout = create_trait_layout(schema, initial_payload)
         if isinstance(schema, Int8Schema):
             self._projection = self._projection._replace(
                 ranges=_list_float_ranges(schema, []),
@@ -66,11 +65,11 @@ class Sketcher:
                 padding_offsets=schema.padding_offsets,
             )
 
-    def get_initial_sketch(self) -> Sketch:
-        """Return the sketch of the initial parameters, relative to 0."""
-        return np.clip(self._initial_projection, -MAX_SKETCH_MAGNITUDE, MAX_SKETCH_MAGNITUDE).astype(
-            np.float32
-        )
+    def measure_traits(self, payloads: Sequence[Buffer]) -> Traits:
+        """Return one element for each valid payload."""
+        views = list(map(view_bytes, payloads))
+        addresses = [_get_address(view, self._schema) for view in views]
+        return measure_traits(addresses, self._trait_layout, HALF_VALUES)
 
     def validate_and_sketch_batch(self, payloads: Sequence[Buffer]) -> list[Sketch | InvalidUploadError]:
         """Return the sketch or the error of each payload. For valid ones, the GIL is released once in all."""
@@ -102,7 +101,7 @@ class Sketcher:
     def _compute_sketches(self, payloads: Sequence[Buffer]) -> tuple[Float32Array, NDArray[np.bool_]]:
         views = list(map(view_bytes, payloads))  # While a view exists, its buffer cannot move.
         addresses = np.array([_get_address(view, self._schema) for view in views], np.int64)
-        return compute_sketches(addresses, self._projection, self._initial_projection)
+        return compute_sketches(addresses, self._projection, self._initial_address)
 
 
 @numba.njit(cache=IS_CACHE_WRITABLE, nogil=True)

@@ -140,7 +140,10 @@ def _inspect_uploads(
 
 def _choose_neighbors(runtime: FederationRuntime, sketches: dict[PendingUpload, Sketch]) -> None:
     client_indexes, flags = [each.own_input[2] for each in sketches], [each.should_blend for each in sketches]
-    selections = runtime.attention.select_neighbors_batch(client_indexes, list(sketches.values()), flags)
+    traits = runtime.attention.sketcher.measure_traits([each.payload for each in sketches])
+    selections = runtime.attention.select_neighbors_batch(
+        client_indexes, list(sketches.values()), flags, traits
+    )
     for upload, selection in zip(sketches, selections, strict=True):
         upload.profile = selection.profile
         if upload.should_blend:

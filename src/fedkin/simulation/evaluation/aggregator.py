@@ -91,7 +91,7 @@ class ServerAggregator(SequentialAggregator):
 
     def select_inputs(self, client: int, payload: Bytes, round_index: int) -> SyncRecord:
         sketch = self.sketcher.compute_sketch(payload)
-        selection = self.attention.select_neighbors(client, sketch)
+        selection = self.attention.select_neighbors(client, sketch, self.sketcher.measure_traits([payload]))
         self.attention.set_profile(client, selection.profile, len(self.history) + 1)
         inputs = np.array([client, *selection.neighbors], np.int32)
         weights = np.array(selection.weights)

@@ -1,0 +1,119 @@
+"""Whether a client's proposed neighbors share what it learns, or their average would only erase it.
+
+The objective takes the distance to the nearest clients for noise, which is right only if they are alike, and
+blending hides the difference. So uploads are compared *unblended*: plus `horizon` updates, which estimates
+where each client would be without its blends. The *kinship* is the part of it that the neighbors have too.
+journal/bugs/distinct-clients-stay-averaged.md has the measurements, and what no such test can tell apart.
+"""
+
+import math
+
+import numpy as np
+
+from fedkin.attention.constants import AdaptiveConstants
+from fedkin.attention.kernels import compile_kernel, compute_dot, count_nonzero
+from fedkin.attention.profiles import Profile, Profiles, sum_with_signs
+from fedkin.attention.query import Query, Weights
+from fedkin.attention.sketch import SKETCH_SIZE, Sketch
+
+_TINY = 1e-60
+_MAX_COUNT = 1000
+_MIN_STEP_RATIO = 0.005
+"""A step below this fraction of the probe would measure only the rounding of the residual."""
+
+
+@compile_kernel
+def update_history(previous: Profile, update: Sketch, constants: AdaptiveConstants, profile: Profile) -> None:
+    """Add to the history in `profile` the measurements of a new upload that need no neighbors."""
+    history = profile["history"]
+    if abs(previous["probe_step_product"]) > _MIN_STEP_RATIO * SKETCH_SIZE * previous["probe_scale"]:
+        change = previous["probe_update_product"] - sum_with_signs(previous["probe_signs"], update)
+        memory, scale = constants.probe_memory, np.float64(previous["probe_scale"])
+        history["change_sum"] = memory * history["change_sum"] + scale * change
+        history["step_sum"] = memory * history["step_sum"] + scale * previous["probe_step_product"]
+    # Gradient noise makes the rate uncertain, and too high a rate hides differences.
+    uncertainty = math.sqrt(max(1 - history["persistence"], 0) / (count_nonzero(update) + 1))
+    rate = max(
+        get_probe_rate(profile, constants) - constants.uncertainty_gain * uncertainty, constants.min_rate
+    )
+    horizon = min(1 / rate - 1, constants.horizon_gain * (history["comparison_count"] + 1))
+    history["horizon"] = 0.0 if history["isolation_count"] or not previous["version"] else horizon
+    history["isolation_count"] -= history["isolation_count"] > 1
+
+
+@compile_kernel
+def get_probe_rate(profile: Profile, constants: AdaptiveConstants) -> float:
+    """Return the training rate along the probes. Unlike `training_rate`, gradient noise does not raise it."""
+    history = profile["history"]
+    if not history["step_sum"] > 0:
+        return float(max(profile["training_rate"], constants.min_rate))
+    return float(min(max(history["change_sum"] / history["step_sum"], constants.min_rate), 1.0))
+
+
+@compile_kernel
+def update_isolation(
+    rows: Profiles, query: Query, weights: Weights, constants: AdaptiveConstants, profile: Profile
+) -> None:
+    """Compare a new upload with the neighbors that `weights` proposes, and begin or end an isolation."""
+    history, candidate_count = profile["history"], len(query.candidates.clients)
+    _measure_kinship(rows, query, weights, constants, profile)
+    deviation = 1 / math.sqrt(count_nonzero(query.sketch) + 1)
+    # The best of many candidates agree by chance, and more so in few dimensions.
+    chance = deviation * math.sqrt(math.log(candidate_count))
+    is_persistent = history["persistence"] > min(max(2 * deviation, constants.min_persistence), 0.75)
+    if history["isolation_count"]:
+        is_related = _get_kinship(profile) > min(constants.rejoining_kinship + chance, 0.85)
+        if history["isolation_count"] == 1 and (is_related or not is_persistent):
+            history["isolation_count"] = 0
+        return
+    if not is_persistent or history["comparison_count"] < constants.min_kinship_count:
+        return
+    # A client that differs from neighbors who agree with each other more probably has little data.
+    kinship = own_kinship = _get_kinship(profile)
+    for position, neighbor in enumerate(weights.neighbors):
+        row, weight = rows[neighbor], constants.neighbor_evidence_weight * weights.shares[position]
+        if row["history"]["comparison_count"] and not row["history"]["isolation_count"]:
+            kinship += weight * (max(_get_kinship(row), 0.0) - own_kinship)
+    # Among two or three clients, each one's own part of the average looks shared, and there is less to gain.
+    margin = constants.small_fleet_margin * max(1 / candidate_count - 0.2, 0)
+    if kinship < constants.min_kinship + margin + constants.chance_gain * chance:
+        # Until its training has undone the blends, a client still resembles its former neighbors.
+        history["isolation_count"] = int(2 * history["horizon"]) + 4
+
+
+@compile_kernel
+def _measure_kinship(
+    rows: Profiles, query: Query, weights: Weights, constants: AdaptiveConstants, profile: Profile
+) -> None:
+    """Average in the products of the unblended upload with the previous one and with the neighbors' mean."""
+    previous, history = rows[query.client_index], profile["history"]
+    own, earlier = np.empty(SKETCH_SIZE, np.float32), np.empty(SKETCH_SIZE, np.float32)
+    horizon, residual = history["horizon"], previous["residual"]
+    for index in range(SKETCH_SIZE):
+        own[index] = query.sketch[index] + horizon * query.update[index]
+        earlier[index] = previous["sketch"][index] + horizon * previous["residual_scale"] * residual[index]
+    shared = compute_dot(own, query.sketch) + compute_dot(own, weights.mean_offset)
+    for position, neighbor in enumerate(weights.neighbors):
+        row = rows[neighbor]
+        factor = weights.shares[position] * row["history"]["horizon"] * row["residual_scale"]
+        shared += factor * compute_dot(row["residual"], own)
+    energy = (compute_dot(own, own) + compute_dot(earlier, earlier)) / 2 + _TINY
+    persistence = compute_dot(own, earlier) / energy
+    history["persistence"] = _smooth_fraction(history["persistence"], persistence, constants)
+    history["sharing"] = _smooth_fraction(history["sharing"], shared / energy, constants)
+    history["comparison_count"] = min(history["comparison_count"] + 1, _MAX_COUNT)
+
+
+@compile_kernel
+def _get_kinship(profile: Profile) -> float:
+    """Return at most 1. Noise that is new in each pass counts in neither part of the quotient."""
+    history = profile["history"]
+    return min(history["sharing"] / history["persistence"], 1.0) if history["persistence"] > 0 else 1.0
+
+
+@compile_kernel
+def _smooth_fraction(mean: float, value: float, constants: AdaptiveConstants) -> float:
+    """Return the running mean after one more `value`, which counts up to a magnitude of 1."""
+    if not math.isfinite(value):
+        return mean
+    return mean + constants.kinship_smoothing * (min(max(value, -1.0), 1.0) - mean)

@@ -1,0 +1,166 @@
+"""What the rules need to know of an upload's single tensors, which its sketch mixes or leaves out."""
+
+import math
+import re
+from collections.abc import Sequence
+from typing import Any, NamedTuple, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedkin.attention.kernels import Float32Array, Float64Array, compile_short_kernel
+from fedkin.attention.projection import FLOAT_FORMATS, load_float, subtract_initial
+from fedkin.compiled.vectors import load_scalar
+from fedkin.protocol.int8 import BLOCK_BYTES, BLOCK_HEADER_BYTES, EXPONENT_BIAS, VALUES_PER_BLOCK, Int8Schema
+from fedkin.protocol.schema import DTYPES, FLOAT_DTYPES, Buffer, Schema
+
+LEVEL_COUNT = 128
+LEVELS_PER_OCTAVE = 4
+
+TRAITS_DTYPE = np.dtype(
+    [
+        # The fraction of the upload's change that lies in tensors without a trace of their initial values,
+        # and the squared norm of those tensors. If all changed tensors began at 0, the share is 0 and the
+        # energy is theirs, and the default rule decides.
+        ("foreign_share", "<f4"),
+        ("foreign_energy", "<f4"),
+        # For each layer with running statistics and each group of its channels, the logarithm of the largest
+        # mean or standard deviation, from 1 to 255. All are 0 if they are unknown or there is no such layer.
+        ("levels_per_layer", "<i4"),
+        ("levels", "u1", LEVEL_COUNT),
+    ],
+    align=True,
+)
+Traits: TypeAlias = NDArray[np.void]
+"""One element of `TRAITS_DTYPE` for each upload."""
+
+_SEGMENT_COUNT, _SAMPLE_SIZE = 32, 256
+_MIN_TRACEABLE_RATIO = 0.1
+"""Initial values below this fraction of the trained ones cannot be traced, and count as kept."""
+_INT8_FORMAT = len(FLOAT_FORMATS)
+_MAX_ENERGY = 1e38
+_STATISTIC_KIND = re.compile(r"(mean|var|variance)(:\d+)?$")
+_SEGMENT_DTYPE = np.dtype([(name, "<i8") for name in ("offset", "format", "start", "count", "size")])
+"""`size` values of a tensor, of which the `count` from index `start` are read. `offset` is the tensor's."""
+_STATISTIC_DTYPE = np.dtype([(name, "<i8") for name in ("offset", "format", "count", "layer", "is_variance")])
+
+
+class TraitLayout(NamedTuple):
+    segments: NDArray[np.void]
+    initial_values: Float64Array
+    """Those of the segments' samples, in order."""
+    statistics: NDArray[np.void]
+    levels_per_layer: int
+
+
+def create_trait_layout(schema: Schema, initial_payload: Buffer) -> TraitLayout:
+    tensors, initial = schema.declared.list_trained_tensors(), schema.declared.unpack(initial_payload)
+    segments, initial_values = [], []
+    for index, tensor in enumerate(tensors):
+        if isinstance(schema, Int8Schema):
+            location = schema.encoded_tensors[index].blocks.start * BLOCK_BYTES, _INT8_FORMAT
+        else:
+            location = schema.offsets[tensor.name][0], FLOAT_FORMATS.index(tensor.dtype)
+        values = initial[tensor.name].reshape(-1)
+        segment_count = max(1, min(_SEGMENT_COUNT // len(tensors), len(values) // _SAMPLE_SIZE))
+        size = len(values) // segment_count
+        count = min(size, _SAMPLE_SIZE)
+        for start in range(0, size * segment_count, size):
+            segments.append((*location, start, count, size))
+            initial_values.append(values[start : start + count].astype(np.float64))
+    return TraitLayout(
+        np.array(segments, _SEGMENT_DTYPE),
+        np.concatenate(initial_values),
+        *_list_statistics(schema, {tensor.name for tensor in tensors}),
+    )
+
+
+def _list_statistics(schema: Schema, trained_names: set[str]) -> tuple[NDArray[np.void], int]:
+    """Return the float tensors that are blended but not sketched, and the levels that each layer has."""
+    layers: dict[str, int] = {}
+    rows = []
+    for tensor in schema.declared.tensors:
+        if tensor.dtype in FLOAT_DTYPES and tensor.size_bytes and tensor.name not in trained_names:
+            kind = _STATISTIC_KIND.search(tensor.name)
+            layer = layers.setdefault(_STATISTIC_KIND.sub("", tensor.name), len(layers)) % LEVEL_COUNT
+            location = schema.offsets[tensor.name][0], FLOAT_FORMATS.index(tensor.dtype)
+            count = tensor.size_bytes // DTYPES[tensor.dtype].itemsize
+            rows.append((*location, count, layer, bool(kind and kind[1] != "mean")))
+    return np.array(rows, _STATISTIC_DTYPE), max(1, LEVEL_COUNT // len(layers)) if layers else 0
+
+
+def measure_traits(addresses: Sequence[int], layout: TraitLayout, half_values: Float32Array) -> Traits:
+    """Each address is that of a valid payload of the layout's schema."""
+    traits = np.zeros(len(addresses), TRAITS_DTYPE)
+    _measure_payloads(np.array(addresses, np.int64), layout, half_values, traits)
+    return traits
+
+
+@compile_short_kernel
+def _measure_payloads(addresses: Any, layout: TraitLayout, half_values: Float32Array, traits: Traits) -> None:
+    for row, address in enumerate(addresses):
+        share, energy = _measure_foreign_tensors(address, layout, half_values)
+        traits[row]["foreign_share"] = share if 0 <= share <= 1 else 0.0
+        traits[row]["foreign_energy"] = energy if energy < _MAX_ENERGY else _MAX_ENERGY
+        traits[row]["levels_per_layer"] = layout.levels_per_layer
+        _measure_levels(address, layout, half_values, traits[row]["levels"])
+
+
+@compile_short_kernel
+def _measure_foreign_tensors(
+    address: int, layout: TraitLayout, half_values: Float32Array
+) -> tuple[float, float]:
+    """Return `foreign_share` and `foreign_energy`. A tensor that has not changed affects neither."""
+    total_change = foreign_change = foreign_energy = untraceable_energy = 0.0
+    position = 0
+    for segment in layout.segments:
+        count, offset = segment["count"], address + segment["offset"]
+        change = product = initial_energy = total = 0.0
+        for index in range(count):
+            initial, element = layout.initial_values[position + index], segment["start"] + index
+            if segment["format"] == _INT8_FORMAT:
+                block = offset + element // VALUES_PER_BLOCK * BLOCK_BYTES
+                level = load_scalar(block + BLOCK_HEADER_BYTES + element % VALUES_PER_BLOCK, np.int8)
+                exponent = np.int64(load_scalar(block, np.uint8)) - EXPONENT_BIAS
+                difference = level * np.int64(exponent + 1023 << 52).view(np.float64)
+            else:
+                value = load_float(offset, element, segment["format"], half_values)
+                difference = subtract_initial(value, initial)
+            if difference != 0:
+                change, product = change + difference * difference, product + difference * initial
+                initial_energy, total = initial_energy + initial * initial, total + difference
+        position += count
+        if change == 0:
+            continue
+        weight, energy = segment["size"] / count, max(initial_energy + 2 * product + change, 0.0)
+        if initial_energy == 0:
+            # Nearly equal values, such as normalization gains, do not cancel.
+            untraceable_energy += weight * min(change, 4 * max(change - total * total / count, 0.0))
+            continue
+        # The fraction of the initial values that is missing, less the standard deviation of chance.
+        scale = initial_energy + _MIN_TRACEABLE_RATIO**2 * energy
+        deviation = math.sqrt(change / scale * initial_energy / scale / count)
+        missing = min(max((-product / scale - deviation) / max(1 - 3 * deviation, 0.5), 0.0), 1.0)
+        total_change += weight * change
+        foreign_change += weight * missing * change
+        foreign_energy += weight * missing * energy
+    if total_change == 0:
+        return 0.0, untraceable_energy
+    return foreign_change / total_change, foreign_energy if foreign_change > 0 else 0.0
+
+
+@compile_short_kernel
+def _measure_levels(
+    address: int, layout: TraitLayout, half_values: Float32Array, levels: NDArray[np.uint8]
+) -> None:
+    group_count = layout.levels_per_layer
+    for tensor in layout.statistics:
+        for group in range(group_count):
+            start, largest = group * tensor["count"] // group_count, 0.0
+            for index in range(start, max((group + 1) * tensor["count"] // group_count, start + 1)):
+                value = load_float(address + tensor["offset"], index, tensor["format"], half_values)
+                largest = max(largest, abs(value))
+            octaves = math.log2(largest + 1e-300) / (1 + tensor["is_variance"])
+            level = int(min(max(128.5 + LEVELS_PER_OCTAVE * octaves, 1.0), 255.0))
+            index = tensor["layer"] * group_count + group
+            levels[index] = max(levels[index], level)

@@ -1,0 +1,137 @@
+"""Models with several kinds of tensors: constants, normalization gains and running statistics."""
+
+import numpy as np
+import pytest
+
+from fedkin.attention import Attention, Sketcher
+from fedkin.attention.blend import blend_parameters
+from fedkin.protocol.int8 import create_schema
+from fedkin.protocol.messages import FederationSettings
+from fedkin.protocol.schema import Schema
+
+ENCODINGS = ["float32", "int8"]
+
+
+class TensorDriver:
+    """Runs a node's sketch, selection and blend on named tensors."""
+
+    def __init__(self, initial, encoding="float32", **settings):
+        declared = Schema.from_parameters(initial)
+        self.schema = create_schema(encoding, declared, declared.pack(initial))
+        self.attention = Attention(
+            FederationSettings(**settings), Sketcher(self.schema, declared.pack(initial))
+        )
+        self.payloads, self.upload_count = {}, 0
+
+    def sync(self, client, parameters):
+        """Return the model and the weights by client."""
+        self.upload_count += 1
+        payload = self.payloads[client] = self.schema.encode(parameters, str(client), self.upload_count)
+        sketcher = self.attention.sketcher
+        neighbors, weights, profile, _ = self.attention.select_neighbors(
+            client, sketcher.validate_and_sketch(payload), sketcher.measure_traits([payload])
+        )
+        self.attention.set_profile(client, profile, self.upload_count)
+        inputs = [client, *neighbors]
+        model = blend_parameters(self.schema, [self.payloads[index] for index in inputs], weights)
+        return self.schema.decode(model), dict(zip(inputs, weights, strict=True))
+
+
+@pytest.mark.parametrize("encoding", ENCODINGS)
+@pytest.mark.parametrize("dtype", [np.float32, np.float64])
+def test_value_of_a_constant_tensor_changes_no_weight(dtype, encoding):
+    def list_weights(mask_value):
+        generator = np.random.default_rng(0)
+        initial = {
+            "mask": np.triu(np.full((64, 64), mask_value, dtype), 1),
+            "weight": np.zeros(1000, np.float32),
+        }
+        driver, models, all_weights = TensorDriver(initial, encoding), [initial] * 8, []
+        for client in [*range(8)] * 6:
+            target = (-1) ** client + generator.standard_normal(1000)
+            upload = models[client] | {"weight": np.float32((models[client]["weight"] + target) / 2)}
+            models[client], weights = driver.sync(client, upload)
+            all_weights.append(weights)
+        return all_weights
+
+    expected = list_weights(-1)
+    assert (
+        sum(weight for client, weight in expected[-1].items() if client % 2 == 0)
+        < 0.01
+        < len(expected[-1]) - 1
+    )
+    assert list_weights(-1e20) == list_weights(np.finfo(dtype).min) == expected
+
+
+def create_network(generator, shared):
+    matrices = {f"linear{index}.weight": generator.uniform(-0.1, 0.1, (100, 100)) for index in range(3)}
+    return {name: np.float32(values) for name, values in (matrices | shared).items()}
+
+
+@pytest.mark.parametrize("encoding", ENCODINGS)
+@pytest.mark.parametrize("is_initial_zero", [False, True])
+@pytest.mark.parametrize("shared_name", ["norm.weight", "backbone.weight"])
+def test_blend_cancels_a_tenth_of_separately_trained_layers_beside_shared_ones(
+    shared_name, is_initial_zero, encoding
+):
+    generator = np.random.default_rng(0)
+    shared = {
+        shared_name: np.ones(1000) if shared_name == "norm.weight" else generator.standard_normal(50_000)
+    }
+    initial = create_network(generator, shared)
+    if is_initial_zero:
+        initial |= {name: 0 * values for name, values in initial.items() if name != "backbone.weight"}
+    driver, models = TensorDriver(initial, encoding), [create_network(generator, shared) for _ in range(12)]
+    for client in [*range(12)] * 3:
+        upload = models[client]
+        models[client], _ = driver.sync(client, upload)
+        before, after = upload["linear1.weight"].ravel(), models[client]["linear1.weight"].ravel()
+        assert after @ before > 0.88 * before @ before
+
+
+def create_normalized_model(generator, variance, names=("norm.running_mean", "norm.running_var")):
+    """The first layer's statistics are far larger than those of the second, which has `variance`."""
+    tensors = {
+        "weight": 1 + 0.1 * generator.standard_normal(300),
+        "input.running_mean": np.full(50, 1e4),
+        "input.running_var": 1e8 * generator.uniform(0.7, 1.4, 50),
+        names[0]: 0.1 * generator.standard_normal(200),
+        names[1]: variance * generator.uniform(0.7, 1.4, 200),
+    }
+    return {name: np.float32(values) for name, values in tensors.items()}
+
+
+@pytest.mark.parametrize("rule", ["adaptive", "fedamp", "fedaghn"])
+@pytest.mark.parametrize("encoding", ENCODINGS)
+@pytest.mark.parametrize(
+    ("index", "channels", "value"), [(1, slice(None), 1e15), (1, slice(None), 20), (1, 7, 1e4), (0, 7, -1e3)]
+)
+@pytest.mark.parametrize(
+    "names", [("norm.running_mean", "norm.running_var"), ("batch_stats/norm/mean", "batch_stats/norm/var")]
+)
+def test_outlier_in_the_running_statistics_is_no_neighbor(names, index, channels, value, encoding, rule):
+    generator = np.random.default_rng(0)
+    initial = {name: 0 * values for name, values in create_normalized_model(generator, 1, names).items()}
+    parameters = {"sigma": 100.0, "alpha": 20.0} if rule == "fedamp" else {}
+    driver = TensorDriver(initial, encoding, weighting_rule=rule, rule_parameters=parameters)
+    for pass_index in range(3):
+        for client in range(6):
+            upload = create_normalized_model(generator, 1, names)
+            if (pass_index, client) == (2, 0):
+                upload[names[index]][channels] = value
+            _, weights = driver.sync(client, upload)
+            if pass_index and client:
+                assert set(weights) == set(range(pass_index == 2, 6))
+
+
+def test_new_client_with_small_statistics_and_a_constant_channel_gets_neighbors():
+    generator = np.random.default_rng(0)
+    driver = TensorDriver(
+        {name: 0 * values for name, values in create_normalized_model(generator, 1).items()}
+    )
+    for client in [*range(5)] * 2:
+        upload = create_normalized_model(generator, 100)
+        upload["norm.running_var"][:20] *= client == 0
+        driver.sync(client, upload)
+    _, weights = driver.sync(5, create_normalized_model(generator, 1))
+    assert set(weights) == set(range(6))
