@@ -46,8 +46,6 @@ class AdaptiveConstants(NamedTuple):
     """The horizon grows by at most this with each sync, since the first probe rates are unreliable."""
     kinship_smoothing: float = 0.3
     """The weight of the latest measurement of the kinship and the persistence."""
-    neighbor_evidence_weight: float = 0.4
-    """The weight of the neighbors' own kinship beside the client's."""
     min_persistence: float = 0.2
     """Below this, uploads are mostly new noise in each pass, which any average reduces."""
     min_kinship: float = 0.12

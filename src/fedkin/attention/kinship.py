@@ -12,7 +12,7 @@ import numpy as np
 
 from fedkin.attention.constants import AdaptiveConstants
 from fedkin.attention.kernels import compile_kernel, compute_dot, count_nonzero
-from fedkin.attention.profiles import Profile, Profiles, sum_with_signs
+from fedkin.attention.profiles import ClientIndexes, Profile, Profiles, sum_with_signs
 from fedkin.attention.query import Query, Weights
 from fedkin.attention.sketch import SKETCH_SIZE, Sketch
 
@@ -52,7 +52,12 @@ def get_probe_rate(profile: Profile, constants: AdaptiveConstants) -> float:
 
 @compile_kernel
 def update_isolation(
-    rows: Profiles, query: Query, weights: Weights, constants: AdaptiveConstants, profile: Profile
+    rows: Profiles,
+    query: Query,
+    shortlist: ClientIndexes,
+    weights: Weights,
+    constants: AdaptiveConstants,
+    profile: Profile,
 ) -> None:
     """Compare a new upload with the neighbors that `weights` proposes, and begin or end an isolation."""
     history, candidate_count = profile["history"], len(query.candidates.clients)
@@ -68,17 +73,27 @@ def update_isolation(
         return
     if not is_persistent or history["comparison_count"] < constants.min_kinship_count:
         return
-    # A client that differs from neighbors who agree with each other more probably has little data.
-    kinship = own_kinship = _get_kinship(profile)
-    for position, neighbor in enumerate(weights.neighbors):
-        row, weight = rows[neighbor], constants.neighbor_evidence_weight * weights.shares[position]
-        if row["history"]["comparison_count"] and not row["history"]["isolation_count"]:
-            kinship += weight * (max(_get_kinship(row), 0.0) - own_kinship)
     # Among two or three clients, each one's own part of the average looks shared, and there is less to gain.
     margin = constants.small_fleet_margin * max(1 / candidate_count - 0.2, 0)
-    if kinship < constants.min_kinship + margin + constants.chance_gain * chance:
+    min_kinship = constants.min_kinship + margin + constants.chance_gain * chance
+    if _get_kinship(profile) < min_kinship and not _is_noise_level_valid(rows, shortlist, min_kinship):
         # Until its training has undone the blends, a client still resembles its former neighbors.
         history["isolation_count"] = int(2 * history["horizon"]) + 4
+
+
+@compile_kernel
+def _is_noise_level_valid(rows: Profiles, shortlist: ClientIndexes, min_kinship: float) -> bool:
+    """Return whether most candidates have related neighbors, so that their median noise is really noise.
+
+    The objective then judges the client by it. One that differs from them may just have little data.
+    """
+    balance = 0
+    for client_index in shortlist:
+        row = rows[client_index]
+        if row["history"]["comparison_count"]:
+            is_related = not row["history"]["isolation_count"] and _get_kinship(row) >= min_kinship
+            balance += 1 if is_related else -1
+    return balance > 1  # A single candidate is related only to the client itself.
 
 
 @compile_kernel
