@@ -2,9 +2,12 @@
 
 import pytest
 
-from tests.attention.test_kinship import compute_error_after_upgrade
+from tests.attention.test_kinship import compute_error_ratios, create_task
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a model at rest shows no training rate")
-def test_slowly_training_pair_that_an_earlier_release_has_averaged_separates():
-    assert compute_error_after_upgrade(client_count=2, rate=0.1) < 0.01
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the differences look like the noise of few rows"
+)
+def test_distinct_clients_that_share_most_of_their_model_do_as_well_as_alone():
+    task = create_task(range(12), "full batch", 0, shared_fraction=0.7)
+    assert compute_error_ratios(task, 0).mean() < 1.1
