@@ -73,3 +73,13 @@ def test_static_field_keeps_its_value(single_node, create_federation):
         create_federation(single_node, export_parameters(template)).create_client(), template
     )
     assert adapter.sync(Layer(jnp.ones(4), 0.5)).rate == 0.5
+
+
+def test_trained_scalar_with_the_name_of_a_counter_is_uploaded(single_node, create_federation):
+    def create_tree(value):
+        return {"params": {"kernel": jnp.ones(4), "log_step": jnp.float32(value)}, "step": jnp.float32(value)}
+
+    federation = create_federation(single_node, export_parameters(create_tree(0)))
+    JaxAdapter(federation.create_client(), create_tree(0)).sync(create_tree(3))
+    upload = federation.get_upload(1)
+    assert (upload.keys(), upload.get("params.log_step")) == ({"params.kernel", "params.log_step"}, 3)

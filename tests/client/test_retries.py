@@ -17,6 +17,7 @@ from fedkin import (
     ExpiredError,
     ModelPendingError,
     OutcomeUnknownError,
+    SequenceConflictError,
     UnavailableError,
 )
 from fedkin.client import client as client_module
@@ -256,3 +257,13 @@ def test_training_in_place_does_not_change_the_cloud_parameters(federation):
     for model in (client.sync(create_parameters(1)), client.get_model()):
         model.parameters["weights"] += 1
         np.testing.assert_array_equal(model.cloud_parameters["weights"], 1)
+
+
+def test_read_does_not_apply_a_pending_upload_that_another_copy_has_superseded(federation):
+    leave_unsent_upload(federation, create_random_parameters(0))
+    replacement = federation.create_client(state_name="copy")
+    expected = [replacement.sync(create_random_parameters(seed)) for seed in (1, 2)][-1]
+    client = federation.create_client()
+    with pytest.raises(SequenceConflictError, match="upload 1 was never applied"):
+        client.get_model()
+    assert (client.get_model().digest, federation.get_status().highest_sequence) == (expected.digest, 2)

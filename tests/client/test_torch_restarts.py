@@ -384,3 +384,40 @@ def test_saved_layer_that_the_module_lacks_is_refused(federation):
         ConfigurationError, match=r"'second_head\.weight' is saved, but missing in the module"
     ):
         restart(federation)
+
+
+def create_module_with_constant(path, values):
+    module = Network()
+    module.get_submodule(path).register_buffer("product_bias", torch.tensor(values).expand(2, -1))
+    return module
+
+
+def test_constant_buffer_beside_shared_parameters_keeps_the_value_of_the_program(federation):
+    for values in ([0.0, 1.0], [0.0, 1.0], [1.0, 0.0], [1.0, 0.0, 2.0]):
+        module = create_module_with_constant("", values)
+        TorchAdapter(federation.create_client(), module).sync()
+        assert module.product_bias.tolist() == [values] * 2
+
+
+def test_constant_buffer_of_a_personal_head_with_other_values_is_refused(federation):
+    for _ in range(2):
+        TorchAdapter(federation.create_client(), create_module_with_constant("head", [0.0, 1.0])).sync()
+    with pytest.raises(ConfigurationError, match=r"'head\.product_bias' was constant with other values"):
+        restart(federation, create_module_with_constant("head", [1.0, 0.0]))
+    module = restart(federation, create_module_with_constant("head", [1.0, 0.0]), keep_unsaved_tensors=True)
+    assert module.head.product_bias.tolist() == [[1.0, 0.0]] * 2
+
+
+def test_unused_copy_of_a_head_that_peft_saves_does_not_block_a_restart(single_node, create_federation):
+    peft = pytest.importorskip("peft")
+
+    def create_module(seed):
+        torch.manual_seed(0)
+        body = nn.Linear(4, 4)
+        torch.manual_seed(seed)
+        config = peft.LoraConfig(r=2, target_modules=["body"], modules_to_save=["head"])
+        return peft.get_peft_model(nn.ModuleDict({"body": body, "head": nn.Linear(4, 1)}), config)
+
+    federation = create_federation(single_node, export_parameters(create_module(1)))
+    TorchAdapter(federation.create_client(), module := create_module(2)).sync()
+    assert torch.equal(restart(federation, create_module(3)).head(torch.ones(4)), module.head(torch.ones(4)))

@@ -36,11 +36,11 @@ def export_parameters(tree: Any) -> Parameters:
     'batch_stats.', by which a federation recognizes running statistics.
     """
     leaves = _name_leaves(tree)
-    statistic_names = _find_statistic_names(tree)
+    statistic_names, local_names = _find_statistic_names(tree), _find_local_names(tree)
     return {
         _STATISTICS_PREFIX * (name in statistic_names) + name: _convert_to_array(leaf)
         for name, leaf in leaves.items()
-        if not _is_local(name, leaf)
+        if name not in local_names
     }
 
 
@@ -75,7 +75,7 @@ class JaxAdapter(Generic[Tree]):
         self._descriptions = {name: _describe_array(_convert_to_array(leaf)) for name, leaf in leaves.items()}
         # Copies, since a jitted step may donate the template's buffers.
         self._initial_local_arrays = {
-            name: _convert_to_array(leaf).copy() for name, leaf in leaves.items() if _is_local(name, leaf)
+            name: _convert_to_array(leaves[name]).copy() for name in _find_local_names(template)
         }
         self._key_types = {name: jax.random.key_impl(leaf) for name, leaf in leaves.items() if _is_key(leaf)}
         self._statistic_names = _find_statistic_names(template)
@@ -180,30 +180,44 @@ def _name_leaves(tree: Any, is_leaf: Callable[[Any], bool] | None = None) -> dic
     return leaves
 
 
-def _find_statistic_names(tree: Any) -> set[str]:
-    """Return the pairs of `mean` and `var` outside Linen's collections and NNX's trained variables."""
+def _find_trained_names(tree: Any) -> set[str]:
+    """Return the leaves in Linen's collection `params`, and those of NNX's trained variables."""
     nnx = sys.modules.get("flax.nnx")
     variables = _name_leaves(tree, lambda node: isinstance(node, nnx.Variable)) if nnx else {}
     trained_paths = {path for path, node in variables.items() if nnx and isinstance(node, nnx.Param)}
+    return {
+        name
+        for name in _name_leaves(tree)
+        if "params" in name.split(".") or name.removesuffix(".value") in trained_paths
+    }
+
+
+def _find_statistic_names(tree: Any) -> set[str]:
+    """Return the pairs of `mean` and `var` outside Linen's collections and NNX's trained variables."""
     names = _name_leaves(tree).keys()
     statistic_names = set()
-    for name in names:
-        if (match := _VARIANCE_NAME.fullmatch(name)) and (mean_name := match.expand(r"\1mean\2")) in names:
-            is_in_collection = {"batch_stats", "params"} & set(name.split("."))
-            if not is_in_collection and name.removesuffix(".value") not in trained_paths:
-                statistic_names |= {name, mean_name}
+    for name in names - _find_trained_names(tree):
+        match = None if "batch_stats" in name.split(".") else _VARIANCE_NAME.fullmatch(name)
+        if match and (mean_name := match.expand(r"\1mean\2")) in names:
+            statistic_names |= {name, mean_name}
     return statistic_names
+
+
+def _find_local_names(tree: Any) -> list[str]:
+    trained_names = _find_trained_names(tree)
+    return [name for name, leaf in _name_leaves(tree).items() if _is_local(name, leaf, name in trained_names)]
 
 
 def _is_key(leaf: Any) -> bool:
     return isinstance(leaf, jax.Array) and jnp.issubdtype(leaf.dtype, jax.dtypes.prng_key)
 
 
-def _is_local(name: str, leaf: Any) -> bool:
+def _is_local(name: str, leaf: Any, is_trained: bool) -> bool:
+    """Only a float can be trained, whatever collection has it."""
     array = _convert_to_array(leaf)
-    return _is_key(leaf) or (
-        array.dtype.kind != "b" and is_counter(name, array.dtype.kind in "iu", array.size)
-    )
+    is_integer = array.dtype.kind in "iu"
+    may_count = is_integer or (array.dtype.kind != "b" and not is_trained)
+    return _is_key(leaf) or (may_count and is_counter(name, is_integer, array.size))
 
 
 def _convert_to_array(leaf: Any) -> NDArray[Any]:

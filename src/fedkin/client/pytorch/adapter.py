@@ -8,7 +8,7 @@ from fedkin.client.client import Client
 from fedkin.client.model import Model
 from fedkin.client.pytorch.checkpoints import CheckpointLog, install_checkpoint_hooks
 from fedkin.client.pytorch.conversion import convert_to_parameters, convert_to_state_dict
-from fedkin.client.pytorch.digests import is_readable
+from fedkin.client.pytorch.digests import compute_tensor_digest, is_readable
 from fedkin.client.pytorch.local_tensors import LocalTensors, select_local_tensors
 from fedkin.client.pytorch.proximal import compute_proximal_term
 from fedkin.client.pytorch.structure import ModuleStructure, is_binary, read_state_dict
@@ -135,9 +135,25 @@ class TorchAdapter:
             name: tensor
             for name, tensor in local_tensors.items()
             if not structure.is_buffer(local_keys[name])
+            and not structure.is_replaced_by_peft(local_keys[name])
         }
         mismatches = self._local.find_mismatches(parameters, saved, has_uploaded=sequence > 0)
         saved_names = [name for name in saved.tensors if name in local_tensors]
+        # The program computes these at each start. They may be random, and a personal layer then needs them.
+        computed_names = {
+            name
+            for name in saved.constant_names
+            if name in local_tensors and not structure.is_reparametrization_buffer(local_keys[name])
+        }
+        for name in computed_names:
+            tensor, saved_tensor = local_tensors[name], saved.tensors[name]
+            if (
+                self._is_in_personal_layer(structure, local_keys[name])
+                and is_readable(tensor)
+                and tensor.shape == saved_tensor.shape
+                and compute_tensor_digest([tensor]) != compute_tensor_digest([saved_tensor])
+            ):
+                mismatches[name] = "was constant with other values"
         shared_names = [structure.names[key] for key in self._keys.values()]
         tensors = {structure.names[key]: structure.tensors[key] for key in self._keys.values()}
         tensors |= {name: local_tensors[name] for name in (*saved_names, *mismatches)}
@@ -158,7 +174,8 @@ class TorchAdapter:
             for key, tensor in self._cloud_tensors.items()
             if key in blended_keys or not sequence or structure.is_counter(key)
         }
-        restored |= {local_keys[name]: saved.tensors[name] for name in saved_names if name not in mismatches}
+        kept_names = mismatches.keys() | {name for name in computed_names if is_readable(local_tensors[name])}
+        restored |= {local_keys[name]: saved.tensors[name] for name in saved_names if name not in kept_names}
         newer_ids = {id(tensors[name]) for name in newer_names}
         for name in saved.tensors.keys() & slots.keys() - newer_names:
             (layer, attribute), tensor = slots[name], saved.tensors[name]
@@ -173,6 +190,14 @@ class TorchAdapter:
         self._load_tensors(
             {key: tensor for key, tensor in restored.items() if id(structure.tensors[key]) not in newer_ids}
         )
+
+    def _is_in_personal_layer(self, structure: ModuleStructure, key: str) -> bool:
+        """Whether the closest layer around a buffer that has parameters has no shared one."""
+        shared_ids = {id(parameter) for parameter, _ in self._proximal_pairs}
+        for layer in structure.list_enclosing_layers(key):
+            if parameter_ids := set(map(id, layer.parameters())):
+                return parameter_ids.isdisjoint(shared_ids)
+        return False
 
     def _load_tensors(self, tensors: Mapping[str, torch.Tensor]) -> None:
         state_dict = read_state_dict(self._module)

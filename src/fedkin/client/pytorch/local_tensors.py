@@ -41,21 +41,24 @@ class LocalTensors:
             for name, tensor in tensors.items()
             if not tensor.requires_grad
         }
+        self._trained_names: set[str] = set()
+        """The tensors that were saved as changed by training, whatever they start with in this process."""
         self._file = StagedFile(self.path)
 
     def prepare_staging(
         self, structure: ModuleStructure, tensors: Mapping[str, torch.Tensor]
     ) -> StageCallback | None:
         """Copy the tensors of trainable layers, and those that have changed. A backbone has neither."""
+        keys = structure.find_keys(list(tensors))
         # A constant buffer may be random, as the base of an orthogonal weight is.
         buffer_names = {
             name
-            for name, key in structure.find_keys(list(tensors)).items()
+            for name, key in keys.items()
             if structure.is_buffer(key) and not structure.is_in_frozen_layer(key)
         }
         constant_names = [
             name
-            for name in buffer_names
+            for name in buffer_names - self._trained_names
             if compute_tensor_digest([tensors[name]]) == self.initial_digests.get(name)
         ]
         changed_names = {
@@ -115,6 +118,7 @@ class LocalTensors:
             content.get("tensors", {}), content.get("frozen_digests", {}), content.get("constant_names", [])
         )
         self.names = set(saved.tensors)
+        self._trained_names = self.names.difference(saved.constant_names)
         return saved
 
     def find_mismatches(

@@ -1,5 +1,6 @@
 """The layers of a module, and the names and kinds of the tensors in its `state_dict`."""
 
+import itertools
 import sys
 from collections.abc import Iterator
 from contextvars import ContextVar
@@ -78,6 +79,22 @@ class ModuleStructure:
             if flags := [parameter.requires_grad for parameter in layer.parameters()]:
                 return not any(flags)
         return False
+
+    def is_reparametrization_buffer(self, key: str) -> bool:
+        """Whether PyTorch computes a weight from the buffer, as in `orthogonal` and `spectral_norm`."""
+        layers = self.list_enclosing_layers(key)
+        weight_name = (self.get_attribute_name(key) or "").rpartition("_")[0]
+        return hasattr(layers[0], f"{weight_name}_orig") or any(
+            isinstance(layer, torch.nn.utils.parametrize.ParametrizationList) for layer in layers
+        )
+
+    def is_replaced_by_peft(self, key: str) -> bool:
+        """Whether the tensor is in the unused original of one of PEFT's `modules_to_save`."""
+        peft = sys.modules.get("peft")
+        return peft is not None and any(
+            isinstance(outer, peft.utils.ModulesToSaveWrapper) and outer.original_module is inner
+            for inner, outer in itertools.pairwise(self.list_enclosing_layers(key))
+        )
 
     def list_buffer_slots(self) -> dict[str, tuple[torch.nn.Module, str]]:
         """Return the layer and attribute of each buffer by name, also of one that is still `None`."""

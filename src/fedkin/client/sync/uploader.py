@@ -74,7 +74,7 @@ class Uploader:
             if (payload := self._directory.read_pending_payload()) is None:
                 await self._resolve_lost_payload(entry)
             else:
-                await self._send_until_unused(entry, payload, returns_model=False, is_retry=True)
+                await self._send_unless_superseded(entry, payload)
         except UnavailableError as error:
             raise _create_unknown_outcome_error(entry, error) from error
         except ExpiredError as error:
@@ -126,21 +126,31 @@ class Uploader:
                 return entry
         return None
 
+    async def _send_unless_superseded(self, entry: UploadEntry, payload: Bytes) -> None:
+        """No caller passes these parameters now, so they must not displace a later upload of another copy."""
+        try:
+            await self._send_upload(entry, payload, returns_model=False, is_retry=True)
+        except SequenceConflictError as error:
+            await self._reader.reconcile_state()
+            if self._directory.state.highest_sequence > entry.sequence:
+                await self._remove_upload(entry)
+                raise SequenceConflictError(
+                    f"upload {entry.sequence} was never applied, and another copy of this client has made "
+                    f"later ones. Call again to continue without it: {error}"
+                ) from error
+            await self._send_until_unused(entry, payload, returns_model=False, is_retry=True)
+
     async def _send_until_unused(
         self, entry: UploadEntry, payload: Bytes, returns_model: bool, is_retry: bool
     ) -> UploadResult:
         """Take a higher sequence only while the upload is certain not to be applied under its own."""
         client_id = self._directory.state.client_id
         for _ in range(MAX_SEQUENCE_CONFLICT_COUNT):
-            path = f"{self._reader.path}/uploads/{entry.sequence}{'?return=model' if returns_model else ''}"
-            body = (await self._reader.load_schema()).header, payload
-            request = Request("PUT", path, body, may_be_applied=is_retry, digest=entry.digest)
             try:
-                return await self._send_request(entry, request, returns_model)
+                return await self._send_upload(entry, payload, returns_model, is_retry)
             except (SequenceConflictError, ExpiredError) as error:
-                self._reader.invalidate_reconciliation()
                 if isinstance(error, ExpiredError) and is_retry:
-                    return await self._resolve_expired_retry(entry, returns_model, error)
+                    raise
                 _logger.warning("%s: %s; retrying with a higher sequence", client_id, error)
             if not is_retry:
                 await self._remove_upload(entry)
@@ -153,6 +163,20 @@ class Uploader:
             f"{MAX_SEQUENCE_CONFLICT_COUNT} sequences in a row were already used: another process uploads "
             f"as client {client_id!r} with another state_directory"
         )
+
+    async def _send_upload(
+        self, entry: UploadEntry, payload: Bytes, returns_model: bool, is_retry: bool
+    ) -> UploadResult:
+        path = f"{self._reader.path}/uploads/{entry.sequence}{'?return=model' if returns_model else ''}"
+        body = (await self._reader.load_schema()).header, payload
+        request = Request("PUT", path, body, may_be_applied=is_retry, digest=entry.digest)
+        try:
+            return await self._send_request(entry, request, returns_model)
+        except (SequenceConflictError, ExpiredError) as error:
+            self._reader.invalidate_reconciliation()
+            if isinstance(error, ExpiredError) and is_retry:
+                return await self._resolve_expired_retry(entry, returns_model, error)
+            raise
 
     async def _send_request(self, entry: UploadEntry, request: Request, returns_model: bool) -> UploadResult:
         """The upload stays pending exactly as long as its outcome is unknown."""
