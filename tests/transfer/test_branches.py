@@ -12,6 +12,7 @@ from hypothesis import strategies as st
 
 from fedkin.client import transfer
 from fedkin.client.admin import AdminClient
+from fedkin.client.credentials import load_credentials
 from fedkin.protocol.errors import ConflictError
 from fedkin.protocol.names import hash_token
 from fedkin.protocol.transfer import ChangeLogInfo
@@ -333,3 +334,15 @@ def test_rehearsal_on_the_source_of_a_move_does_not_affect_the_move_back(first, 
     run_command(second, "federation", "move", name, "--to", first.admin_path)
     resume_federation(first, name)
     assert get_client_states(first, name) == expected
+
+
+def test_rotation_that_cannot_be_logged_names_the_file_of_its_token(first, name, path, tmp_path, monkeypatch):
+    def raise_disk_error(*arguments):
+        raise OSError("no space left")
+
+    monkeypatch.setattr("fedkin.client.admin.change_tracker.append_entries", raise_disk_error)
+    output = run_command(first, "client", "rotate", name, "a", "--output-directory", tmp_path, exit_code=1)
+    assert str(tmp_path / "a.toml.new") in output
+    assert get_client_states(first, name)["a"][0] == hash_token(
+        load_credentials(tmp_path / "a.toml.new").token
+    )

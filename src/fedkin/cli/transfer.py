@@ -201,7 +201,8 @@ def run_move(
         )
     click.echo(
         f"Federation {name} is at {', '.join(urls)}. "
-        f"Keep the source running while 'fedkin client list {name} --not-followed' lists clients there."
+        f"Keep the source running while 'fedkin client list {name} --not-followed' lists clients there. "
+        "Then delete the source's copy, which no later erasure reaches."
     )
 
 
