@@ -211,3 +211,16 @@ def test_stock_is_judged_by_the_sales(load_store, create_cells, expected_state, 
     rows += [(add_days(day), "h", *cells) for day in range(-600, 0) if (cells := create_cells(day))]
     order = get_orders(load_store(rows, "date,product,units,in_stock"))["h"]
     assert order["state"] == expected_state and min_units <= order["mean_units"] < max_units
+
+
+def test_stray_sale_on_a_closed_weekday_leaves_it_closed():
+    days, columns = np.nonzero(np.ones((57, 40)) * (np.arange(57) % 7 > 0)[:, None])
+    days, columns = np.append(days, 56), np.append(columns, 0)
+    history = SalesHistory.from_rows(np.datetime64(TODAY) + days, columns, np.where(days < 56, 20, 1))
+    assert predict_closures(history, 7, None)[6]
+
+
+def test_stated_stock_out_outlasts_a_missing_row(load_store):
+    rows = create_rows(map(add_days, range(-200, 0)), 20, 1, products=PRODUCTS[:-1])
+    rows += [(add_days(day), "h", 20 * (day < -100), int(day < -100)) for day in range(-200, -1)]
+    assert get_orders(load_store(rows, "date,product,units,in_stock"))["h"]["state"] == "out_of_stock"

@@ -98,7 +98,11 @@ def classify_products(history: SalesHistory, zero_runs: ZeroRuns) -> ProductStat
     is_missing = np.isnan(units[-1]) | zero_runs.get_current_runs(history.period_count).is_out_of_stock
     is_stated = np.zeros(len(is_new), np.bool_)
     if history.stock is not None and is_open.any():
-        is_stated = history.stock[is_open][-1] < 0
+        # A statement holds for a week in which the product has neither another one nor a sale.
+        for stock, period_units in zip(
+            *(each[-7 // history.period_days - 1 :] for each in (history.stock[is_open], units)), strict=True
+        ):
+            is_stated = (stock < 0) | (is_stated & (stock == 0) & ~(period_units > 0))
     missing_day_counts = (units[::-1] > 0).argmax(axis=0) * history.period_days
     max_day_counts = np.where(is_stated, MAX_STATED_OUT_OF_STOCK_DAYS, MAX_OUT_OF_STOCK_DAYS)
     is_discontinued = is_missing & ~is_new & (missing_day_counts > max_day_counts)

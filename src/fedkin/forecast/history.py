@@ -24,6 +24,7 @@ _MISSING_MIN_DAYS = 14
 _MISSING_MIN_EXPECTED_SALE_COUNT = 8
 _MIN_CONTRADICTING_SALE_COUNT, _MIN_CONTRADICTING_DAYS = 7, 42
 _SELLING_DAYS = 42
+_MAX_STRAY_SHARE, _STRAY_REFERENCE_COUNT = 0.05, 28
 _PRICE_LIST_MIN_DORMANT_COUNT, _PRICE_LIST_MIN_SHARE = 3, 0.9
 
 
@@ -105,6 +106,7 @@ class SalesHistory:
             cell_kinds = np.zeros(shape, np.uint8)
             np.maximum.at(cell_kinds.reshape(-1), cells, np.asarray(promotion_kinds, np.uint8)[is_kept])
         cell_units = sum_cells(row_units)[:period_count].clip(0)
+        cell_units[_find_stray_periods(cell_units)] = 0
         stock = None
         row_stock = np.full(len(row_units), np.nan, np.float32) if in_stock is None else np.asarray(in_stock)
         if not np.isnan(row_stock).all():
@@ -221,6 +223,18 @@ def detect_period_days(dates: Dates) -> int:
 def _get_periods(dates: Dates, start_date: np.datetime64, period_days: int) -> Indexes:
     # Rounding keeps a weekly export that is a day early or late in its own week.
     return ((dates - start_date).astype(np.int64) + period_days // 2) // period_days
+
+
+def _find_stray_periods(units: NDArray[np.float64]) -> list[int]:
+    """Return the closed periods with a stray sale, in which nearly all products would seem out of stock."""
+    counts = (units > 0).sum(axis=1)
+    periods = np.flatnonzero(counts)
+    return [
+        period
+        for index, period in enumerate(periods.tolist())
+        if index
+        and counts[period] <= _MAX_STRAY_SHARE * np.median(counts[periods[:index][-_STRAY_REFERENCE_COUNT:]])
+    ]
 
 
 def _clear_contradicted_stock(stock: NDArray[np.int8], units: NDArray[np.float64], period_days: int) -> None:

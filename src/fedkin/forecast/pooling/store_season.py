@@ -25,7 +25,7 @@ _ITERATION_COUNT = 4
 _MIN_SAMPLE_COUNT = 12
 # Of the measured noise. The rest may recur on other days than 364 later, as paydays do.
 _NOISE_SHARE = 0.5
-_ADDED_NOISE_SHARE = 0.5
+_ADDED_NOISE_SHARE = 0.15
 
 
 def list_effect_indexes(reader: WindowReader, periods: Indexes) -> NDArray[np.int32]:
