@@ -35,7 +35,17 @@ The thresholds and the weekday's prior were set with those tests, so they are no
 
 ## Cost
 
-@COST@
+`total_error` in percent, from `fedkin evaluate --sales FILE --stores N --holidays REGION --gains --rounds 20`, one seed. The later run also has this release's
+changes to the weights, so not all of the difference need be the noise.
+
+| Local, 0.3.0, now | Mature stores | New stores | First holidays | New products |
+|---|---|---|---|---|
+| Rossmann, 40 stores, DE | 4.58, 4.56, 5.09 | 8.87, 5.37, 5.53 | 22.37, 11.39, 12.56 | |
+| Favorita, 30 stores, EC | 7.51, 7.03, 7.46 | 11.46, 9.85, 9.83 | 26.06, 15.72, 16.73 | 132.4, 37.6, 36.2 |
+
+Young stores keep nearly all of their gain. Mature stores lose theirs on Favorita, and on Rossmann, with one product per store, they are now 11% worse than alone.
+Two variants on Rossmann: telling the season's fit of half of the noise instead of 0.15 gave 5.03, 5.74 and 13.82. Training no dates in the network gave 4.86, 5.60 and 13.15.
+The next thing to try is that a mature store, which knows its own noise, removes its own share of it from the blend.
 
 The evaluation's local baseline first got the noise too, and became worse than no training (6.61% against 5.82% on Rossmann, at the larger ratio). That would have flattered the federation, so
 it now trains without. It also shows the cost for a mature store that is alone in its federation: nobody averages its noise away.
