@@ -22,6 +22,7 @@ __all__ = ["Comparison", "compare_methods"]
 
 CHECKPOINT_COUNT = 10
 FINE_TUNING_PASS_COUNT = 4
+"""Fine-tuning ends after this many passes without a lower error, or after `round_count` if that is more."""
 
 
 @dataclass(frozen=True)
@@ -81,29 +82,42 @@ def compare_methods(
     if not 0 < online_probability <= 1:
         raise ConfigurationError(f"online_probability is {online_probability}, expected above 0 and up to 1")
     aggregators = {"float32": ServerAggregator, "int8": EncodedAggregator}
+    if settings and settings.encoding == "int8" and encoding == "float32":
+        encoding = "int8"
     if encoding not in aggregators:
         raise ConfigurationError(f"encoding is {encoding!r}, expected one of {list(aggregators)}")
 
     client_errors, curves = {}, {}
 
-    def run_method(
-        name: str, aggregator: Aggregator, task: FunctionTask, stops_at_best: bool = False
-    ) -> None:
-        task.error_history.clear()
-        curves[name] = run_rounds(aggregator, max(1, aggregator.fleet.round_count // CHECKPOINT_COUNT)).curve
-        index = int(np.argmin(list(curves[name].values()))) if stops_at_best else -1
-        client_errors[name] = task.error_history[index]
+    def run_method(name: str, aggregator: Aggregator, task: FunctionTask) -> None:
+        curves[name] = run_rounds(aggregator, max(1, round_count // CHECKPOINT_COUNT)).curve
+        client_errors[name] = task.error_history[-1]
+
+    def find_best_pass(name: str, aggregator: Aggregator, max_idle_count: int) -> None:
+        """Test after every round, until `max_idle_count` of them have not lowered the error."""
+        curves[name], best_count = {}, 1
+        for count in range(1, aggregator.fleet.round_count + 1):
+            aggregator.run_round(count - 1)
+            errors = np.asarray(
+                aggregator.fleet.task.compute_errors(aggregator.stack(aggregator.models)), np.float64
+            )
+            curves[name][count] = float(errors.mean())
+            if count == 1 or curves[name][count] < curves[name][best_count]:
+                client_errors[name], best_count = errors, count
+            if count - best_count >= max_idle_count:
+                break
 
     patterns = [exclude] if isinstance(exclude, str) else list(exclude)
     tasks = [FunctionTask(initial_parameters, train, compute_error, client_count, patterns) for _ in range(3)]
     fleets = [Fleet(task, seed, round_count, online_probability=online_probability) for task in tasks]
     # Created first, so that invalid settings are reported before any training.
     fedkin = OwnRowsAggregator(aggregators[encoding](fleets[2], settings))
-    run_method("local", LocalOnly(fleets[0], np.inf), tasks[0], stops_at_best=True)
+    find_best_pass("local", LocalOnly(fleets[0], np.inf), round_count)
     fedavg = FedAvg(fleets[1])
     run_method("fedavg", fedavg, tasks[1])
-    fine_tuning = LocalOnly(Fleet(tasks[1], seed, FINE_TUNING_PASS_COUNT, online_probability=1.0), np.inf)
+    pass_count = max(round_count, FINE_TUNING_PASS_COUNT)
+    fine_tuning = LocalOnly(Fleet(tasks[1], seed, pass_count, online_probability=1.0), np.inf)
     fine_tuning.models = fedavg.models
-    run_method("fedavg_finetuned", fine_tuning, tasks[1], stops_at_best=True)
+    find_best_pass("fedavg_finetuned", fine_tuning, FINE_TUNING_PASS_COUNT)
     run_method("fedkin", fedkin, tasks[2])
     return Comparison(client_errors, curves)

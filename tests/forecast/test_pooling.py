@@ -22,6 +22,7 @@ from fedkin.forecast.model import (
     create_initial_parameters,
     forecast_demand,
 )
+from fedkin.forecast.pooling.product_seasons import create_design
 from fedkin.forecast.pooling.tables import (
     LAUNCH_COURSE_NAME,
     PRODUCT_SEASONS_NAME,
@@ -294,3 +295,25 @@ def test_upload_to_a_0_2_0_federation_has_noise_that_holds_no_sales_and_changes_
     np.testing.assert_array_equal(
         *(forecast_demand(each, tables[0], 7) for each in (uploads[0], other_noise))
     )
+
+
+@pytest.mark.parametrize("name", [STORE_SEASON_NAME, PRODUCT_SEASONS_NAME])
+@pytest.mark.parametrize("sign", [1, -1])
+def test_one_store_cannot_multiply_the_coming_week_of_another(name, sign):
+    histories = [create_history(np.full((120, 8), 20), seed) for seed in range(4)]
+    honest, poisoned = blend_tables(histories[:3]), write_tables(histories[3])[name].copy()
+    reader = FeatureTable(histories[0]).reader
+    if name == STORE_SEASON_NAME:
+        poisoned[reader.calendar.indexes[120:127]] = sign * 3e-3
+    else:
+        poisoned[:, :-1] = sign * 3e-3 * (create_design(reader, np.arange(120, 134)).sum(axis=0) > 1)[:54]
+    poisoned[..., -1] = 1e-3
+    forecast = forecast_demand(honest | {name: (honest[name] + poisoned) / 2}, FeatureTable(histories[0]), 14)
+    assert forecast.mean() == pytest.approx(20, rel=0.3)
+
+
+def test_jump_that_the_store_had_a_year_before_is_forecast():
+    means = np.full((800, 8), 20)
+    means[72:79] = means[436:443] = 120
+    histories = [create_history(means, seed) for seed in range(3)]
+    assert forecast_demand(blend_tables(histories), FeatureTable(histories[0]), 7).mean() > 55

@@ -5,6 +5,7 @@ import pytest
 
 from fedkin import ConfigurationError, InvalidUploadError
 from fedkin.evaluation import compare_methods
+from fedkin.protocol.messages import FederationSettings
 
 CLIENT_COUNT = 12
 INITIAL_PARAMETERS = {"weights": np.zeros(40), "steps": np.array(0), "bias": np.zeros(1, np.float16)}
@@ -52,7 +53,7 @@ def test_each_method_and_client_keeps_its_own_integer_tensors():
         round_count=5,
         online_probability=1,
     )
-    assert comparison.errors == {"local": -5, "fedavg": -5, "fedavg_finetuned": -9, "fedkin": -5}
+    assert comparison.errors == {"local": -5, "fedavg": -5, "fedavg_finetuned": -10, "fedkin": -5}
 
 
 def test_embedding_rows_of_one_client_are_kept_as_the_client_library_does():
@@ -119,3 +120,30 @@ def test_invalid_result_of_train_names_the_client_and_the_cause(train, message):
 def test_invalid_argument_is_named(arguments):
     with pytest.raises(ConfigurationError, match=next(iter(arguments))):
         compare_methods(INITIAL_PARAMETERS, *create_functions(), **{"client_count": 4} | arguments)
+
+
+def test_local_training_and_fine_tuning_stop_at_their_best_pass():
+    """Each pass moves the two clients apart by 1, which is best after 7 passes."""
+
+    def train(client_index, parameters):
+        return {"weights": parameters["weights"] + (-1) ** client_index}
+
+    def compute_error(client_index, parameters):
+        return abs(parameters["weights"][0] - 7 * (-1) ** client_index)
+
+    initial = {"weights": np.zeros(1)}
+    errors = compare_methods(initial, train, compute_error, 2, round_count=100, online_probability=1).errors
+    assert errors["local"] == errors["fedavg_finetuned"] == 0
+
+
+def test_encoding_of_the_settings_is_evaluated():
+    def compute_error(**arguments):
+        return compare_methods(INITIAL_PARAMETERS, *create_functions(), 4, round_count=3, **arguments).errors[
+            "fedkin"
+        ]
+
+    assert (
+        compute_error(settings=FederationSettings(encoding="int8"))
+        == compute_error(encoding="int8")
+        != compute_error()
+    )

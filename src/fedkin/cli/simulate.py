@@ -168,9 +168,10 @@ async def _run_rounds(
     task: StoreTask, simulator: Simulator, sync_log: _SyncLog, round_count: int, round_interval_s: float
 ) -> None:
     fleet = Fleet(task, task.seed)
-    start_s = time.monotonic()
+    start_s = next_round_s = time.monotonic()
     for round_index in range(round_count):
-        await asyncio.sleep(start_s + round_index * round_interval_s - time.monotonic())
+        await asyncio.sleep(next_round_s - time.monotonic())
+        next_round_s = time.monotonic() + round_interval_s
         await simulator.run_round(round_index, fleet.draw_sync_order(round_index).tolist())
         click.echo(
             f"round {round_index + 1}/{round_count}: {sync_log.sync_count} syncs, "

@@ -1,8 +1,10 @@
 """Turns the tables of a cloud model into the priors of one store's forecast."""
 
 import numpy as np
+import polars as pl
 
 from fedkin.forecast.features import FeatureTable
+from fedkin.forecast.history import Floats, SalesHistory
 from fedkin.forecast.local_effects import COVARIATE_COUNT
 from fedkin.forecast.pooling.launch_course import find_launch_periods
 from fedkin.forecast.pooling.product_seasons import PRIOR_SLOPES, create_design, split_seasons
@@ -18,6 +20,7 @@ from fedkin.forecast.pooling.tables import (
     RELATIVE_LEVELS_NAME,
     SEASON_SLOPES_NAME,
     STORE_SEASON_NAME,
+    YEAR_DAY_COUNT,
     decode_evidence,
 )
 from fedkin.forecast.priors import Priors
@@ -28,6 +31,9 @@ _STORE_SEASON_SHARE = 0.8
 _MAX_EFFECT = 3.0
 # Levels differ so much between products that even a coarsely rounded one is better than none.
 _MIN_LEVEL_SHARE = 0.3
+_MAX_WEEKLY_RATIO = 2.5
+"""By this factor other stores' evidence may move a whole store's coming week from the four before it."""
+_REFERENCE_WEEK_COUNT = 4
 
 
 def decode_priors(parameters: Parameters, table: FeatureTable, prior_lift: float) -> Priors:
@@ -36,16 +42,22 @@ def decode_priors(parameters: Parameters, table: FeatureTable, prior_lift: float
     periods = np.arange(len(reader.dates))
     store_season, known_share = decode_evidence(parameters[STORE_SEASON_NAME], MAX_LOG_INDEX)
     store_log_indexes = store_season[list_effect_indexes(reader, periods)].sum(axis=2).mean(axis=1)
+    if not _is_plausible(_STORE_SEASON_SHARE * store_log_indexes, table.history):
+        store_log_indexes, known_share = 0 * store_log_indexes, 0 * known_share
     seasons, _ = decode_evidence(parameters[PRODUCT_SEASONS_NAME][product_indexes], MAX_LOG_INDEX)
     slopes, known_slope_share = decode_evidence(parameters[SEASON_SLOPES_NAME], 2)
     effects = decode_evidence(parameters[PRODUCT_EFFECTS_NAME][product_indexes], _MAX_EFFECT)[0][..., 0]
     levels, known_level_shares = decode_evidence(parameters[RELATIVE_LEVELS_NAME][product_indexes], 1)
     lifts, known_lift_shares = decode_evidence(parameters[PROMOTION_KINDS_NAME], MAX_LOG_INDEX)
+    season_design = create_design(reader, periods)
+    seasons = split_seasons(seasons) @ (slopes + (1 - known_slope_share) * PRIOR_SLOPES)
+    if not _is_plausible(season_design @ seasons.mean(axis=0), table.history):
+        seasons = 0 * seasons
     return Priors(
         store_log_indexes=_STORE_SEASON_SHARE * store_log_indexes,
         date_share=1 - _STORE_SEASON_SHARE * float(known_share),
-        season_design=create_design(reader, periods),
-        seasons=split_seasons(seasons) @ (slopes + (1 - known_slope_share) * PRIOR_SLOPES),
+        season_design=season_design,
+        seasons=seasons,
         effects=np.pad(effects, ((0, 0), (0, COVARIATE_COUNT - effects.shape[1]))),
         relative_levels=MAX_LOG_LEVEL
         * (levels[:, 0] / known_level_shares.clip(_MIN_LEVEL_SHARE)).clip(-1, 1),
@@ -56,3 +68,28 @@ def decode_priors(parameters: Parameters, table: FeatureTable, prior_lift: float
         launch_course=decode_evidence(parameters[LAUNCH_COURSE_NAME], MAX_LOG_INDEX)[0],
         launch_periods=find_launch_periods(table.history),
     )
+
+
+def _is_plausible(store_log_indexes: Floats, history: SalesHistory) -> bool:
+    """Return whether no coming week has a jump far beyond the store's own of a year before.
+
+    Held-out days cannot judge coming dates, and the table hardly counts in the choice of neighbors.
+    """
+    week_length, year_length = 7 // history.period_days, YEAR_DAY_COUNT // history.period_days
+    shared_jumps = _measure_weekly_jumps(np.exp(store_log_indexes), week_length)
+    totals = np.where(history.is_open, np.nansum(history.units, axis=1), np.nan)
+    own_jumps = _measure_weekly_jumps(totals, week_length)
+    for period in range(history.period_count, len(shared_jumps)):
+        # A movable holiday may have been up to five weeks earlier or later.
+        start, stop = (max(period - year_length + weeks * week_length, 0) for weeks in (-5, 6))
+        if shared_jumps[period] > np.log(_MAX_WEEKLY_RATIO) + own_jumps[start:stop].max(initial=0):
+            return False
+    return True
+
+
+def _measure_weekly_jumps(values: Floats, week_length: int) -> Floats:
+    """Return by period the absolute log ratio of its last week's mean to that of the weeks before, or 0."""
+    series = pl.Series(values, nan_to_null=True)
+    weeks = series.rolling_mean(week_length, min_samples=1)
+    references = series.rolling_mean(_REFERENCE_WEEK_COUNT * week_length, min_samples=1).shift(week_length)
+    return (weeks / references).log().abs().fill_nan(0).fill_null(0).to_numpy()

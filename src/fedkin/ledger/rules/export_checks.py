@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fedkin.attention.published_rules import validate_profile
 from fedkin.ledger.rules.imports import CLIENT_DECODER, MODEL_DECODER
 from fedkin.ledger.rules.validation import (
     check_client,
@@ -29,6 +30,7 @@ from fedkin.protocol.transfer import (
 
 _HASH_PATTERN = re.compile(r"[0-9a-f]{64}")
 _MAX_ROW_BYTES = 64 * 2**10
+_MAX_WEIGHT_SUM_ERROR = 1e-3
 
 
 def check_export_definition(definition: ExportDefinition) -> Schema:
@@ -81,11 +83,22 @@ def decode_rows(name: str, settings: FederationSettings, rows: PageRows) -> tupl
         check_client(name, client)
         if not client.upload and (client.model or client.profile):
             raise ValueError(f"client {client.client_id!r} has a model or a profile, but no upload")
+        if client.upload:
+            validate_profile(client.index, client.profile)
         if client.token_hash is not None and not _HASH_PATTERN.fullmatch(client.token_hash):
             raise ValueError(f"the token hash of client {client.client_id!r} is not a hexadecimal SHA-256")
     all_models = [*models, *(client.model for client in clients if client.model)]
     if not np.isfinite(np.frombuffer(b"".join(model.blend.weights for model in all_models))).all():
         raise ValueError("a model has a weight that is not finite")
+    for model in all_models:
+        if not _HASH_PATTERN.fullmatch(model.blend.digest):
+            raise ValueError(
+                f"the digest of a model of client {model.client_id!r} is not 64 hexadecimal digits"
+            )
+        if min(weights := model.get_weights()) < 0 or abs(sum(weights) - 1) > _MAX_WEIGHT_SUM_ERROR:
+            raise ValueError(
+                f"the weights of a model of client {model.client_id!r} are negative or do not sum to 1"
+            )
     return models, clients
 
 
