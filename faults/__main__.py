@@ -22,6 +22,7 @@ from faults.injector import IsolatedInjector
 from faults.report import Report, create_report, format_report
 from faults.runner import LAUNCHER, run_faults
 from faults.schedule import DISK_FAULTS, NETWORK_FAULTS, generate_episodes
+from faults.suite import STAGE_NAMES, create_stages, run_stage
 from faults.traffic import TrafficSettings, open_traffic, verify_durability
 from fedkin.cli.options.bench import add_load_options, list_failing_nodes
 from fedkin.client.admin import AdminClient
@@ -35,9 +36,6 @@ from fedkin.simulation.burst.target import enroll_fleet
 from fedkin.simulation.burst.workload import Partition, Workload
 from fedkin.testing import LocalCluster
 
-SUITE_SYNC_COUNTS = {3: 95_000, 5: 65_000, 9: 40_000}
-"""By node count. A sync costs more CPU on more nodes."""
-SUITE_DURATION_S = 900
 LATE_SYNC_STATUS = 3
 BURST_FAULTS = (*NETWORK_FAULTS, *DISK_FAULTS, "wipe", "throttle_cpu", "throttle_link", "throttle_disk")
 BURST_DISK_SIZE_BYTES = 32 * 2**30
@@ -132,6 +130,7 @@ def run_local(
         min_fault_count=fault_count,
         min_sync_count=sync_count,
         min_duration_s=duration_s,
+        checks_timing=True,
     )
     _exit_with_report(report)
 
@@ -140,31 +139,11 @@ def run_local(
 @click.argument("output_directory", type=click.Path(path_type=Path))
 @click.option("--seed", default=1)
 @click.option("--encoding", default="float32", type=click.Choice(get_args(Encoding)))
-def run_suite(output_directory: Path, seed: int, encoding: Encoding) -> None:
-    """Run at least 210 faults and 200,000 syncs on clusters of 3, 5 and 9 nodes in parallel. Needs root."""
-    output_directory = _create_output_directory(output_directory)
-    processes = {}
-    for node_count, sync_count in SUITE_SYNC_COUNTS.items():
-        directory = output_directory / f"nodes-{node_count}"
-        options = [
-            f"--nodes={node_count}",
-            "--faults=70",
-            f"--encoding={encoding}",
-            f"--syncs={sync_count}",
-            f"--syncs-per-s={1.3 * sync_count / SUITE_DURATION_S:.0f}",
-            f"--seed={100 * seed + node_count}",
-        ]
-        with (
-            directory.with_suffix(".json").open("w") as report,
-            directory.with_suffix(".log").open("w") as log,
-        ):
-            processes[directory] = subprocess.Popen(
-                [*_COMMAND, "run", directory, *options], stdout=report, stderr=log
-            )
-    for directory, process in processes.items():
-        click.echo(f"{directory} exited with status {process.wait()}")
-        click.echo(directory.with_suffix(".json").read_text())
-    statuses = {process.returncode for process in processes.values()}
+@click.option("--stage", "stage_names", multiple=True, type=click.Choice(STAGE_NAMES), default=STAGE_NAMES)
+def run_suite(output_directory: Path, seed: int, encoding: Encoding, stage_names: tuple[str, ...]) -> None:
+    """Run the stages in turn, each on several clusters in parallel. Needs root."""
+    stages = create_stages(_create_output_directory(output_directory), seed, encoding)
+    statuses = set().union(*(run_stage(stages[name]) for name in stage_names))
     sys.exit(1 if statuses - {0, LATE_SYNC_STATUS} else max(statuses))
 
 
@@ -231,7 +210,8 @@ def load_cluster(
             await asyncio.wait_for(event.wait(), timeout_s)
 
     async def run_traffic(admin: AdminClient) -> None:
-        async with open_traffic(admin, settings, history_path) as traffic:
+        admin_token = load_admin_file(admin_file).admin_token
+        async with open_traffic(admin, settings, history_path, admin_token) as traffic:
             async with traffic.run_clients():
                 await wait_for_signal(duration_s)
             click.echo("the traffic has ended", err=True)
@@ -250,9 +230,12 @@ def load_cluster(
 
 @main.command("check")
 @click.argument("history_paths", nargs=-1, required=True, type=_EXISTING_FILE)
-def check_files(history_paths: tuple[Path, ...]) -> None:
+@click.option(
+    "--timing", is_flag=True, help="Add the checks of timing.py. The histories must list every fault."
+)
+def check_files(history_paths: tuple[Path, ...], timing: bool) -> None:
     """Merge saved histories of one federation and check them."""
-    _exit_with_report(create_report(load_history(history_paths)))
+    _exit_with_report(create_report(load_history(history_paths), timing))
 
 
 if __name__ == "__main__":

@@ -4,6 +4,7 @@ Times are Unix times. All requests of one client come from one machine, so the c
 times of one client exactly, and those of different clients with `CLOCK_UNCERTAINTY_S` of slack.
 """
 
+import statistics
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Literal, Self, TypeAlias, TypeVar
@@ -41,6 +42,8 @@ class Header(msgspec.Struct, frozen=True, tag=True, kw_only=True):
     initial_digest: str
     upload_retention_s: float
     history_retention_s: float
+    exact_neighbor_count: int | None = None
+    """The number of neighbors in every model, if the weighting rule and the workload determine it."""
 
 
 class Operation(msgspec.Struct, tag=True, kw_only=True, omit_defaults=True, gc=False):
@@ -69,6 +72,18 @@ class Operation(msgspec.Struct, tag=True, kw_only=True, omit_defaults=True, gc=F
     status: ClientStatus | None = None
     is_final: bool = False
     """Whether the request was sent after the traffic and the faults had ended."""
+    is_abandoned: bool = False
+    """Whether the sender stopped waiting for the response before the default timeout."""
+    has_old_token: bool = False
+    """Whether the request was sent after a `CredentialChange` had ended its token."""
+    is_proxied: bool = False
+    """Whether the request came from the client library, which may not have received the response."""
+
+    def __str__(self) -> str:
+        return (
+            f"{self.kind} of {self.client_id} (sequence {self.sequence}, node {self.node_index}, "
+            f"{self.start_s:.3f} to {self.end_s:.3f})"
+        )
 
 
 class Completion(msgspec.Struct, frozen=True, tag=True, kw_only=True, gc=False):
@@ -82,16 +97,46 @@ class Completion(msgspec.Struct, frozen=True, tag=True, kw_only=True, gc=False):
     error: str | None = None
 
 
+class LibraryCall(msgspec.Struct, frozen=True, tag=True, kw_only=True, gc=False):
+    """A call of the library with its default timeout: each `get_model`, and any other that raised."""
+
+    client_id: str
+    start_s: float
+    end_s: float
+    version: int | None = None
+    error: str | None = None
+    is_retryable: bool = True
+    is_admin: bool = False
+
+
+class CredentialChange(msgspec.Struct, frozen=True, tag=True, kw_only=True):
+    """The end of a client's first token. `end_s` is the time at which the admin's call returned."""
+
+    kind: Literal["revoke", "rotate", "erase"]
+    client_id: str
+    start_s: float
+    end_s: float
+
+
 class FaultEvent(msgspec.Struct, frozen=True, tag=True, kw_only=True):
     """A set of simultaneous faults, all of which are in force from `injected_s` to `healing_s`."""
 
     names: list[str]
     node_indexes: list[int]
+    """The failed nodes. A skewed clock is no failure."""
     has_quorum: bool
     start_s: float
     injected_s: float
     healing_s: float
     recovered_s: float
+    ready_times_s: list[float] = []
+    """By node, the time after `healing_s` from which it was ready. If empty, each is `recovered_s`."""
+
+    def get_ready_s(self, node_index: int) -> float:
+        return self.ready_times_s[node_index] if self.ready_times_s else self.recovered_s
+
+    def get_majority_ready_s(self) -> float:
+        return statistics.median_high(self.ready_times_s or [self.recovered_s])
 
 
 class DurabilityEvent(msgspec.Struct, frozen=True, tag=True, kw_only=True):
@@ -115,7 +160,16 @@ class ResourceSample(msgspec.Struct, frozen=True, tag=True, kw_only=True):
     sizes_bytes: dict[str, int]
 
 
-Event: TypeAlias = Operation | Completion | FaultEvent | DurabilityEvent | Incident | ResourceSample
+Event: TypeAlias = (
+    Operation
+    | Completion
+    | LibraryCall
+    | CredentialChange
+    | FaultEvent
+    | DurabilityEvent
+    | Incident
+    | ResourceSample
+)
 EventT = TypeVar("EventT", bound=Event)
 
 

@@ -7,9 +7,14 @@ from collections.abc import Iterable, Iterator
 
 from faults.history import (
     CLOCK_UNCERTAINTY_S,
+    Completion,
+    CredentialChange,
+    FaultEvent,
     History,
+    LibraryCall,
     Operation,
 )
+from faults.schedule import RESTORE_FAULT
 from fedkin.protocol.messages import LineageEntry, Receipt
 
 UploadKey = tuple[str, int | None]
@@ -50,6 +55,24 @@ class HistoryIndex:
         self.versions = RunningMaximum(
             (operation.client_id, operation.end_s, model.version) for operation, model in self.models
         )
+        self.returned_versions = RunningMaximum(
+            (event.client_id, event.end_s, version)
+            for event in history.events
+            if isinstance(event, Operation | Completion | LibraryCall)
+            and (version := _get_returned_version(event))
+        )
+        """Like `versions`, without the responses that the proxy or the library may have dropped."""
+        self.changes = {change.client_id: change for change in history.select_events(CredentialChange)}
+        self._restores = [
+            fault for fault in history.select_events(FaultEvent) if RESTORE_FAULT in fault.names
+        ]
+
+    def has_restore(self, start_s: float, end_s: float) -> bool:
+        return any(start_s < fault.recovered_s and fault.start_s < end_s for fault in self._restores)
+
+    def may_be_erased(self, client_id: str, time_s: float) -> bool:
+        change = self.changes.get(client_id)
+        return change is not None and change.kind == "erase" and change.start_s < time_s
 
     def find_attempts(self, key: UploadKey, digest: str) -> list[Operation]:
         return [item for item in self.attempts.get(key, []) if item.sent and item.sent.digest == digest]
@@ -68,6 +91,12 @@ class HistoryIndex:
                 slack_s = 0 if witness.client_id == operation.client_id else CLOCK_UNCERTAINTY_S
                 if witness.end_s + slack_s < operation.start_s:
                     yield operation, commit
+
+
+def _get_returned_version(event: Operation | Completion | LibraryCall) -> int | None:
+    if isinstance(event, Operation):
+        return event.model.version if event.model and not event.is_proxied else None
+    return event.version
 
 
 def list_commits(operation: Operation) -> list[Receipt | LineageEntry]:

@@ -46,7 +46,7 @@ class HttpClient:
 
     async def probe_once(self) -> None:
         """Send a new upload without any retry, so that a refusal stays the only answer to it."""
-        await self._send_request(self._create_upload(self._random.choice(["upload", "sync"])))
+        await self._send_request(self.create_upload(self._random.choice(["upload", "sync"])))
 
     async def read_once(self) -> None:
         """Send one randomly chosen read."""
@@ -66,7 +66,7 @@ class HttpClient:
 
     async def sync(self) -> None:
         start_s = time.time()
-        operation = await self.send_with_retries(self._create_upload("sync"))
+        operation = await self.send_with_retries(self.create_upload("sync"))
         self._recorder.writer.write_event(
             Completion(
                 client_id=self.client_id,
@@ -83,15 +83,15 @@ class HttpClient:
     ) -> Request:
         return Request(kind, self.client_id, self._token, sequence, version)
 
-    async def send_with_retries(self, request: Request) -> Operation:
+    async def send_with_retries(self, request: Request, node_indexes: list[int] | None = None) -> Operation:
         """Try the nodes in turn until one gives a final answer. Slow attempts overlap with later ones."""
         deadline_s = time.monotonic() + 2 * STALL_TIMEOUT_S
-        node_indexes = self._random.sample(range(self._node_count), self._node_count)
+        node_indexes = node_indexes or self._random.sample(range(self._node_count), self._node_count)
         attempts: set[asyncio.Task[Operation]] = set()
         attempt_count = 0
         try:
             while True:
-                node_index = node_indexes[attempt_count % self._node_count]
+                node_index = node_indexes[attempt_count % len(node_indexes)]
                 attempts.add(asyncio.create_task(self._send_request(request, node_index)))
                 attempt_count += 1
                 finished, attempts = await asyncio.wait(
@@ -106,7 +106,7 @@ class HttpClient:
                 task.cancel()
             await asyncio.gather(*attempts, return_exceptions=True)
 
-    def _create_upload(self, kind: OperationKind, sequence: int | None = None, variant: int = 0) -> Request:
+    def create_upload(self, kind: OperationKind, sequence: int | None = None, variant: int = 0) -> Request:
         if sequence is None:
             sequence = self.sequence = self.sequence + 1
         body = self._recorder.workload.create_body(self.client_id, 2 * sequence + variant)
@@ -124,30 +124,30 @@ class HttpClient:
         return operation
 
     async def _upload_then_read(self) -> None:
-        await self.send_with_retries(self._create_upload("upload"))
+        await self.send_with_retries(self.create_upload("upload"))
         await self.send_with_retries(self.create_read("get_model"))
 
     async def _send_to_all_nodes(self) -> None:
-        request = self._create_upload("sync")
+        request = self.create_upload("sync")
         await asyncio.gather(
             *(self._send_request(request, index, HEDGE_DELAY_S) for index in range(self._node_count))
         )
 
     async def _send_conflicting_uploads(self) -> None:
         """Act as two copies of one client, which use one sequence for different parameters."""
-        requests = [self._create_upload("sync"), self._create_upload("sync", self.sequence, variant=1)]
+        requests = [self.create_upload("sync"), self.create_upload("sync", self.sequence, variant=1)]
         await asyncio.gather(*map(self.send_with_retries, requests))
 
     async def _lose_acknowledgement(self) -> None:
         """Disconnect during an attempt. Then retry it, or go on to the next sequence."""
-        request = self._create_upload("sync")
+        request = self.create_upload("sync")
         await self._send_request(request, timeout_s=self._random.uniform(0.001, 0.03))
         await (self.send_with_retries(request) if self._random.random() < 0.7 else self.sync())
 
     async def _retry_old_upload(self) -> None:
         if self.sequence:
             sequence = self._random.randint(1, self.sequence)
-            request = self._create_upload("sync", sequence, variant=self._random.randrange(2))
+            request = self.create_upload("sync", sequence, variant=self._random.randrange(2))
             if request.body and self._variation_random.random() < 0.5:
                 request = replace(
                     request, headers={"fedkin-digest": compute_digest(get_payload(request.body))}

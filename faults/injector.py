@@ -7,15 +7,18 @@ import random
 import shutil
 import signal
 import ssl
+import subprocess
 import time
 import urllib.request
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 
 from faults.disk import LoopDisk, run_command
 from faults.launcher import get_clock_offset_path
 from faults.network import CLIENTS, Link, Network
+from fedkin.client.admin.audit import iterate_fragment_reports
 from fedkin.testing.local_cluster import LocalCluster
 from fedkin.testing.node_faults import kill_nodes, pause_nodes, start_nodes, throttle_nodes, throttle_resource
 from fedkin.testing.node_process import wait_until
@@ -25,6 +28,7 @@ FLIPPED_BITS_PER_SEGMENT = 15
 DISK_THROTTLE_PERIOD_S = 0.1
 THROTTLED_LINK_MBIT_PER_S = 400
 """A quarter of the 200 MB/s that the machines of journal/roofline.md send."""
+_FAIL_READS_COMMAND = ("strace", "-f", "-o", os.devnull, "--trace=pread64", "--inject=pread64:error=EIO")
 
 
 class Injector:
@@ -106,6 +110,20 @@ class Injector:
         time.sleep(self._random.uniform(0.5, 3))
         with self.wipe(nodes):
             for directory in directories:
+                _copy_directory(directory.with_suffix(".backup"), directory)
+                shutil.rmtree(directory.with_suffix(".backup"))
+            yield
+
+    @contextmanager
+    def restart_from_copies(self, nodes: list[int]) -> Iterator[None]:
+        """Kill the nodes at once, and replace every file by a copy."""
+        for index in nodes:
+            self.cluster.pause_node(index)
+        with self.kill(nodes):
+            for index in nodes:
+                directory = self.cluster.get_data_directory(index)
+                _copy_directory(directory, directory.with_suffix(".backup"))
+                self.cluster.wipe_node(index)
                 _copy_directory(directory.with_suffix(".backup"), directory)
                 shutil.rmtree(directory.with_suffix(".backup"))
             yield
@@ -194,6 +212,22 @@ class IsolatedInjector(Injector):
             for index in nodes:
                 self._disks[index].freeze()
                 stack.callback(self._disks[index].unfreeze)
+            yield
+
+    @contextmanager
+    def fail_reads(self, nodes: list[int]) -> Iterator[None]:
+        """Fail each read of the existing segments with EIO. An audit causes reads that no cache serves."""
+        with contextlib.ExitStack() as stack:
+            executor = stack.enter_context(ThreadPoolExecutor(1))
+            for index in nodes:
+                paths = [f"--trace-path={path}" for path in self._list_segments(index)]
+                command = [*_FAIL_READS_COMMAND, *paths, f"--attach={self.cluster.get_node_pid(index)}"]
+                tracer = stack.enter_context(subprocess.Popen(command, stderr=subprocess.PIPE, text=True))
+                stack.callback(tracer.terminate)
+                if not paths or not tracer.stderr or "attached" not in tracer.stderr.readline():
+                    raise RuntimeError(f"cannot fail the reads of {len(paths)} segments of node {index}")
+            # The audit's result is of no use during the fault. The runner repeats it afterwards.
+            executor.submit(list, iterate_fragment_reports(self.cluster.admin))
             yield
 
     def slow_disk(self, nodes: list[int]) -> AbstractContextManager[None]:

@@ -7,15 +7,17 @@ import random
 import shutil
 import signal
 import time
+from collections.abc import Awaitable
 from pathlib import Path
 
-from faults.checker import STALL_TIMEOUT_S
-from faults.client_process import run_sync
-from faults.history import Completion, Incident
+from faults.client_process import create_call, run_sync, should_repeat
+from faults.history import Completion, HistoryWriter, Incident, LibraryCall
 from faults.recorder import Recorder
 from fedkin import AsyncClient, FedkinError
 from fedkin.client.credentials import Credentials
+from fedkin.client.model import Model
 
+SYNCS_PER_READ = 4
 # A fork of a process that has imported the library starts in milliseconds instead of a second.
 _PROCESSES = multiprocessing.get_context("forkserver")
 _PROCESSES.set_forkserver_preload([run_sync.__module__])
@@ -25,30 +27,45 @@ class LibraryClient:
     """An `AsyncClient` whose syncs give the latency that an application sees."""
 
     def __init__(self, recorder: Recorder, credentials: Credentials, directory: Path) -> None:
-        self.client = AsyncClient(
-            credentials, directory / credentials.client_id, timeout_s=2 * STALL_TIMEOUT_S
-        )
+        self.client = AsyncClient(credentials, directory / credentials.client_id)
         self._recorder = recorder
         self._client_id = credentials.client_id
         self._nonces = itertools.count()
 
-    async def sync(self) -> None:
-        parameters = self._recorder.workload.create_parameters(self._client_id, next(self._nonces))
-        start_s, version, error = time.time(), None, None
+    async def read_and_sync(self) -> None:
+        """Read the model before every `SYNCS_PER_READ`th sync."""
+        nonce = next(self._nonces)
+        if nonce % SYNCS_PER_READ == 1:
+            self._recorder.writer.write_event(await self._record_call(self.client.get_model()))
+        parameters = self._recorder.workload.create_parameters(self._client_id, nonce)
+        calls = [await self._record_call(self.client.sync(parameters))]
+        while should_repeat(calls):
+            calls.append(await self._record_call(self.client.sync(parameters)))
+        write_sync(self._recorder.writer, calls)
+
+    async def _record_call(self, call: Awaitable[Model]) -> LibraryCall:
+        start_s = time.time()
         try:
-            version = (await self.client.sync(parameters)).version
-        except FedkinError as exception:
-            error = f"{exception.code}: {exception}"
-        self._recorder.writer.write_event(
-            Completion(
-                client_id=self._client_id,
-                source="library",
-                start_s=start_s,
-                end_s=time.time(),
-                version=version,
-                error=error,
-            )
+            return create_call(self._client_id, start_s, await call)
+        except FedkinError as error:
+            return create_call(self._client_id, start_s, error)
+
+
+def write_sync(writer: HistoryWriter, calls: list[LibraryCall]) -> None:
+    """Write the calls of one sync that raised, and its completion."""
+    for call in calls:
+        if call.error:
+            writer.write_event(call)
+    writer.write_event(
+        Completion(
+            client_id=calls[0].client_id,
+            source="library",
+            start_s=calls[0].start_s,
+            end_s=calls[-1].end_s,
+            version=calls[-1].version,
+            error=calls[-1].error,
         )
+    )
 
 
 class FaultyClient:
@@ -98,8 +115,8 @@ class FaultyClient:
             await asyncio.to_thread(process.start)
             await asyncio.to_thread(process.join)
             if process.exitcode == 0:
-                completion, line_count = receiver.recv()
-                self._recorder.writer.write_event(completion)
+                calls, line_count = receiver.recv()
+                write_sync(self._recorder.writer, calls)
                 self.line_count = min(line_count, self.line_count or line_count)
             elif process.exitcode != -signal.SIGKILL:
                 message = f"the process of {self._credentials.client_id} exited with {process.exitcode}"

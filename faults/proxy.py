@@ -95,4 +95,5 @@ async def _parse_request(http_request: web.Request, recorder: Recorder) -> Reque
             name: http_request.headers[name] for name in _FORWARDED_HEADERS if name in http_request.headers
         },
         extra_fields=tuple(sorted(fields - _NECESSARY_FIELDS)),
+        is_proxied=True,
     )

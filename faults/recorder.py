@@ -1,5 +1,6 @@
 """Sends single HTTP requests and records them. It has no retries and no checks that could hide a fault."""
 
+import asyncio
 import copy
 import ssl
 import time
@@ -31,6 +32,8 @@ class Request(msgspec.Struct, frozen=True):
     body: bytes | None = None
     extra_fields: tuple[str, ...] = ()
     headers: dict[str, str] = {}
+    has_old_token: bool = False
+    is_proxied: bool = False
 
     @property
     def path(self) -> str:
@@ -98,6 +101,8 @@ class Recorder:
             end_s=0.0,
             error=NO_RESPONSE,
             is_final=self.is_final,
+            has_old_token=request.has_old_token,
+            is_proxied=request.is_proxied,
         )
         if request.body and operation.sent:
             self._keep_payload(operation.sent.digest, get_payload(request.body))
@@ -121,6 +126,10 @@ class Recorder:
             operation.error, operation.message = NOT_SENT, repr(error.os_error)
         except (aiohttp.ClientError, TimeoutError) as error:
             operation.message = repr(error)[:200]
+            operation.is_abandoned = isinstance(error, TimeoutError) and timeout_s < REQUEST_TIMEOUT_S
+        except asyncio.CancelledError:
+            operation.is_abandoned = True
+            raise
         except (msgspec.DecodeError, ValueError, KeyError) as error:
             operation.error = INVALID_RESPONSE
             operation.message = f"status {response.http_status}, body {response.body[:100]!r}: {error!r}"

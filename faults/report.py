@@ -9,12 +9,14 @@ import numpy as np
 from faults.checker import SYNC_TARGET_S, Violation, check_history, compute_outage_s, iterate_outage_waits
 from faults.history import (
     Completion,
+    CredentialChange,
     DurabilityEvent,
     FaultEvent,
     History,
     Operation,
     ResourceSample,
 )
+from faults.timing import check_timing
 
 MAX_LISTED_VIOLATIONS = 5
 RESOURCE_INTERVAL_COUNT = 6
@@ -33,6 +35,7 @@ class Report(msgspec.Struct, kw_only=True):
     sync_count: int
     """The number of distinct uploads that were acknowledged together with a model."""
     fault_count: int
+    credential_change_count: int
     outcome_counts: dict[str, int]
     stale_read_count: int
     read_back_count: int
@@ -52,7 +55,7 @@ class Report(msgspec.Struct, kw_only=True):
     violations: list[Violation]
 
 
-def create_report(history: History) -> Report:
+def create_report(history: History, checks_timing: bool = False) -> Report:
     operations = history.select_events(Operation)
     faults = history.select_events(FaultEvent)
     outages = [fault for fault in faults if not fault.has_quorum]
@@ -62,7 +65,7 @@ def create_report(history: History) -> Report:
         for item in completions
         if not any(_overlaps_fault(item, fault) for fault in outages)
     ]
-    violations = check_history(history)
+    violations = check_history(history) + (check_timing(history) if checks_timing else [])
     listed_violations: dict[str, list[Violation]] = defaultdict(list)
     for violation in violations:
         listed_violations[violation.promise].append(violation)
@@ -73,6 +76,7 @@ def create_report(history: History) -> Report:
             {(item.client_id, item.sequence) for item in operations if item.receipt and item.model}
         ),
         fault_count=sum(len(fault.names) for fault in faults),
+        credential_change_count=len(history.select_events(CredentialChange)),
         outcome_counts=dict(
             sorted(Counter(f"{item.kind}: {item.error or 'ok'}" for item in operations).items())
         ),

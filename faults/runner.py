@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import random
 import sys
+import threading
 import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
@@ -13,7 +14,7 @@ import psutil
 from faults.history import FaultEvent, HistoryWriter, Incident, ResourceSample, load_history
 from faults.injector import Injector, IsolatedInjector
 from faults.report import Report, create_report
-from faults.schedule import DATA_FAULTS, Episode
+from faults.schedule import DATA_FAULTS, RESTORE_FAULT, Episode
 from faults.traffic import Traffic, TrafficSettings, open_traffic, verify_durability
 from fedkin.protocol.errors import FedkinError
 from fedkin.testing.local_cluster import LocalCluster
@@ -25,7 +26,7 @@ NODE_SETTINGS = {"disk_reserve_bytes": 256 * 2**20, "cache_bytes": 32 * 2**20}
 LAUNCHER = [sys.executable, "-m", "faults.launcher"]
 # Like a reboot, each start gives the node's monotonic clock another origin.
 _TIME_NAMESPACE = ["sh", "-c", 'exec unshare --time --monotonic=$(($$ % 97 * 86400)) "$@"', "sh"]
-_CORRUPTING_FAULTS = frozenset({"flip_bits", "tear_tail"})
+_CORRUPTING_FAULTS = frozenset({"flip_bits", "tear_tail", "fail_reads"})
 
 
 class RecoveryError(Exception):
@@ -39,6 +40,7 @@ class EpisodeRunner:
         self._node_count = len(self._cluster.configs)
         self._writer = writer
         self._random = random.Random(seed)
+        self._ready_times_s: dict[int, float] = {}
 
     def run_episode(self, episode: Episode) -> None:
         order = self._random.sample(range(self._node_count), self._node_count)
@@ -55,28 +57,46 @@ class EpisodeRunner:
             injected_s = time.time()
             time.sleep(episode.duration_s)
             healing_s = time.time()
+        self._ready_times_s.clear()
         try:
+            if RESTORE_FAULT in names:
+                self._resume_federation()
             self._wait_until("recover", self._describe_cluster_problem)
         finally:
+            recovered_s = time.time()
             event = FaultEvent(
                 names=names,
-                node_indexes=sorted({index for _, nodes in faults for index in nodes}),
+                node_indexes=sorted(
+                    {index for name, nodes in faults if name != "skew_clock" for index in nodes}
+                ),
                 has_quorum=episode.has_quorum,
                 start_s=start_s,
                 injected_s=injected_s,
                 healing_s=healing_s,
-                recovered_s=time.time(),
+                recovered_s=recovered_s,
+                ready_times_s=[
+                    self._ready_times_s.get(index, recovered_s) for index in range(self._node_count)
+                ],
             )
             self._writer.write_event(event)
         if _CORRUPTING_FAULTS.intersection(names):
             # The status cannot show corruption that no node has read yet.
             self._wait_until("repair corruption", lambda: verify_durability(self._cluster.admin).failures[:3])
-        elif {*DATA_FAULTS, "cut_power"}.intersection(names):
+        elif {*DATA_FAULTS, "cut_power", RESTORE_FAULT}.intersection(names):
             self._writer.write_event(verify_durability(self._cluster.admin))
         time.sleep(1)
 
+    def _resume_federation(self) -> None:
+        admin, name = self._cluster.admin, self._writer.header.federation
+        self._wait_until("suspend the federation", lambda: admin.get_phase(name).phase != "suspended")
+        self._wait_until("resume the federation", lambda: admin.resume_federation(name, confirm=name))
+
     def _describe_cluster_problem(self) -> object:
         for index in range(self._node_count):
+            if self._cluster.is_node_ready(index):
+                self._ready_times_s.setdefault(index, time.time())
+            else:
+                self._ready_times_s.pop(index, None)
             if not self._cluster.is_node_running(index):
                 self._writer.write_event(
                     Incident(time_s=time.time(), message=f"node {index} exited by itself")
@@ -84,6 +104,7 @@ class EpisodeRunner:
                 self._cluster.start_node(index, wait=False)
         status = self._cluster.admin.get_cluster_status()
         is_healthy = all(node.state == "ready" for node in status.nodes)
+        is_healthy &= len(self._ready_times_s) == self._node_count
         return None if is_healthy and status.tolerable_failure_count == self._node_count // 2 else status
 
     def _wait_until(self, expectation: str, describe_problem: Callable[[], object]) -> None:
@@ -113,12 +134,16 @@ def run_faults(
     min_fault_count: int | None = None,
     min_sync_count: int = 0,
     min_duration_s: float = 0.0,
+    checks_timing: bool = False,
 ) -> Report:
     """Run `episodes` under load and check the history, which stays in `directory` with the nodes' logs.
 
     Without `min_fault_count` all episodes are run. With it they are run until every minimum is reached.
     `is_isolated` must only be set for root in private network and mount namespaces.
+    `checks_timing` adds the checks of timing.py, which a starved machine fails.
     """
+
+    has_traffic_ended = threading.Event()
 
     def inject_faults(injector: Injector, traffic: Traffic) -> None:
         writer = traffic.recorder.writer
@@ -131,15 +156,19 @@ def run_faults(
         fault_count = 0
         time.sleep(settings.client_count / settings.syncs_per_s)
         for episode in episodes:
-            if min_fault_count is not None and fault_count >= min_fault_count and has_enough_load():
+            has_enough_faults = min_fault_count is not None and fault_count >= min_fault_count
+            if has_traffic_ended.is_set() or (has_enough_faults and has_enough_load()):
                 break
             runner.run_episode(episode)
             fault_count += len(episode.faults)
-        while not has_enough_load():
-            time.sleep(0.25)
+        while not has_enough_load() and not has_traffic_ended.wait(0.25):
+            pass
 
     async def run_traffic(injector: Injector) -> None:
-        async with open_traffic(injector.cluster.admin, settings, directory / HISTORY_NAME) as traffic:
+        cluster = injector.cluster
+        async with open_traffic(
+            cluster.admin, settings, directory / HISTORY_NAME, cluster.admin_token
+        ) as traffic:
             writer = traffic.recorder.writer
             sampler = asyncio.create_task(_sample_resources(injector.cluster, writer))
             try:
@@ -150,6 +179,7 @@ def run_faults(
             except* (RecoveryError, FedkinError) as errors:
                 writer.write_event(Incident(time_s=time.time(), message=repr(errors.exceptions)))
             finally:
+                has_traffic_ended.set()
                 sampler.cancel()
 
     with LocalCluster(
@@ -160,7 +190,7 @@ def run_faults(
         node_command=_TIME_NAMESPACE * is_isolated + LAUNCHER,
     ) as cluster:
         asyncio.run(run_traffic((IsolatedInjector if is_isolated else Injector)(cluster, settings.seed)))
-    return create_report(load_history([directory / HISTORY_NAME]))
+    return create_report(load_history([directory / HISTORY_NAME]), checks_timing)
 
 
 async def _sample_resources(cluster: LocalCluster, writer: HistoryWriter) -> None:

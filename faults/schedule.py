@@ -9,11 +9,13 @@ import msgspec
 # Each name is a method of `IsolatedInjector`. One node can have one fault of each group at a time.
 PROCESS_FAULTS = ("kill", "terminate", "pause", "pause_server", "pause_etcd", "kill_etcd")
 DATA_FAULTS = ("wipe", "wipe_and_interrupt", "roll_back", "flip_bits", "tear_tail")
-DISK_FAULTS = ("cut_power", "fill_disk_reserve", "fill_disk", "freeze_disk", "slow_disk")
+DISK_FAULTS = ("cut_power", "fill_disk_reserve", "fill_disk", "freeze_disk", "slow_disk", "fail_reads")
 NETWORK_FAULTS = (
     *("partition", "isolate", "cut_one_link", "drop_outbound", "drop_inbound"),
     *("block_outbound_connections", "block_inbound_connections"),
 )
+RESTORE_FAULT = "restart_from_copies"
+"""It suspends the federation, which the runner resumes."""
 OUTAGE_DURATION_S = 7.0
 """Longer than the 5 s within which an upload must be refused."""
 SNAPSHOT_DURATION_S = 75.0
@@ -87,11 +89,15 @@ def _create_majority_episodes(node_count: int, is_isolated: bool, generator: ran
         [Fault(crash, all_nodes)],
         [Fault("wipe", minority), Fault(crash, majority)],
         [Fault("roll_back", minority), Fault(crash, majority)],
+        [Fault("wipe", minority), Fault(RESTORE_FAULT, majority)],
+        [Fault(RESTORE_FAULT, all_nodes)],
     ]
     if is_isolated:
         fault_lists += [[Fault(name, all_nodes)] for name in ("split_all", "fill_disk_reserve", "fill_disk")]
         fault_lists.append([Fault("freeze_disk", majority)])
-    return [
+    episodes = [
         Episode(faults, OUTAGE_DURATION_S, has_quorum=False, is_leader_first=generator.random() < 0.5)
         for faults in fault_lists
     ]
+    # Nodes that cannot read still store uploads.
+    return episodes + [Episode([Fault("fail_reads", all_nodes)], OUTAGE_DURATION_S)] * is_isolated

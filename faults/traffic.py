@@ -9,11 +9,12 @@ import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from concurrent.futures import Future
 from pathlib import Path
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
+from faults.credential_traffic import CredentialChanger
 from faults.history import DurabilityEvent, Header, HistoryWriter, Operation, load_history
 from faults.http_traffic import HttpClient
 from faults.library_traffic import FaultyClient, LibraryClient
@@ -39,7 +40,11 @@ class TrafficSettings(msgspec.Struct, frozen=True, kw_only=True):
     syncs_per_s: float = 100.0
     parameter_count: int = 2048
     encoding: Encoding = "float32"
+    weighting_rule: Literal["adaptive", "fedamp"] = "adaptive"
+    """`fedamp` is set up to choose exactly `neighbor_count` neighbors, which the checker then requires."""
     neighbor_count: int = 8
+    credential_change_interval_s: float = 0.0
+    """The mean time between two revocations, rotations or erasures. 0 disables them."""
     upload_retention_s: float = 20.0
     history_retention_s: float = 300.0
     seed: int = 1
@@ -57,8 +62,14 @@ class Traffic:
     """Of each 8 clients, 5 sync over raw HTTP, 2 use the library, and 1 never retries."""
 
     def __init__(
-        self, recorder: Recorder, credentials: list[Credentials], settings: TrafficSettings, path: Path
+        self,
+        changer: CredentialChanger,
+        recorder: Recorder,
+        credentials: list[Credentials],
+        settings: TrafficSettings,
+        path: Path,
     ) -> None:
+        self._changer = changer
         self.recorder = recorder
         self.credentials = credentials
         self._settings = settings
@@ -107,6 +118,7 @@ class Traffic:
             async with semaphore:
                 await client.send_with_retries(client.create_read("get_upload", sequence))
 
+        await self._changer.read_back()
         await asyncio.gather(*map(read_model, self._http_clients.values()))
         await asyncio.gather(
             *(
@@ -126,6 +138,8 @@ class Traffic:
                     _Action(write_once, self._interval_s, self._action_numbers[index]),
                     _Action(client.read_once, 3 * self._interval_s, self._action_numbers[index] + 1),
                 ]
+        if interval_s := self._settings.credential_change_interval_s:
+            actions.append(_Action(self._changer.change_credential, interval_s, -1))
         await self._repeat_actions(actions, is_stopped)
 
     async def _run_library_clients(self, is_stopped: Future[None]) -> None:
@@ -143,7 +157,9 @@ class Traffic:
                 else:
                     client = LibraryClient(recorder, proxied, directory)
                     stack.push_async_callback(client.client.close)
-                    actions.append(_Action(client.sync, self._interval_s, self._action_numbers[index]))
+                    actions.append(
+                        _Action(client.read_and_sync, self._interval_s, self._action_numbers[index])
+                    )
             await self._repeat_actions(actions, is_stopped)
 
     async def _repeat_actions(self, actions: list[_Action], is_stopped: Future[None]) -> None:
@@ -164,10 +180,20 @@ def _uses_library(client_index: int) -> bool:
 
 
 @contextlib.asynccontextmanager
-async def open_traffic(admin: AdminClient, settings: TrafficSettings, path: Path) -> AsyncIterator[Traffic]:
-    """Create the federation, enroll the clients, and record their history in the new file `path`."""
+async def open_traffic(
+    admin: AdminClient, settings: TrafficSettings, path: Path, admin_token: str = ""
+) -> AsyncIterator[Traffic]:
+    """Create the federation, enroll the clients, and record their history in the new file `path`.
+
+    Only `credential_change_interval_s` needs `admin_token`, to read the uploads of revoked clients.
+    """
     workload = Workload(settings.parameter_count, settings.encoding)
+    is_count_exact = settings.weighting_rule == "fedamp"
+    # Squared distances are about 2 for each parameter, so this sigma gives every candidate a large weight.
+    sigma = 100.0 * settings.parameter_count
     federation_settings = FederationSettings(
+        weighting_rule=settings.weighting_rule,
+        rule_parameters={"sigma": sigma, "alpha": sigma} if is_count_exact else {},
         encoding=settings.encoding,
         neighbor_count=settings.neighbor_count,
         upload_retention_s=settings.upload_retention_s,
@@ -183,10 +209,24 @@ async def open_traffic(admin: AdminClient, settings: TrafficSettings, path: Path
         initial_digest=workload.initial_digest,
         upload_retention_s=settings.upload_retention_s,
         history_retention_s=settings.history_retention_s,
+        exact_neighbor_count=settings.neighbor_count if is_count_exact else None,
     )
     with HistoryWriter(path, header) as writer:
         async with Recorder(endpoints, credentials[0].ca_certificate, workload, writer) as recorder:
-            yield Traffic(recorder, credentials, settings, path)
+            if is_count_exact:
+                await _add_candidates(admin, recorder, settings)
+            changer = CredentialChanger(admin, admin_token, recorder, settings.client_prefix, settings.seed)
+            yield Traffic(changer, recorder, credentials, settings, path)
+
+
+async def _add_candidates(admin: AdminClient, recorder: Recorder, settings: TrafficSettings) -> None:
+    """Put `neighbor_count` uploads into every node's replica, from clients that request no model."""
+    client_ids = [f"{settings.client_prefix}-candidate-{index}" for index in range(settings.neighbor_count)]
+    for item in admin.enroll_clients(settings.federation, client_ids):
+        client = HttpClient(recorder, item.client_id, item.token, settings.seed)
+        await client.send_with_retries(client.create_upload("upload"))
+    for node_index in range(len(recorder.endpoints)):
+        await client.send_with_retries(client.create_read("get_status"), [node_index])
 
 
 def verify_durability(admin: AdminClient) -> DurabilityEvent:

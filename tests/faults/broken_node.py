@@ -4,6 +4,8 @@ import itertools
 import os
 import sys
 
+from msgspec.structs import replace
+
 from fedkin.attention import Attention, Selection
 from fedkin.cli import main
 from fedkin.ledger.rules import uploads
@@ -92,6 +94,14 @@ def move_neighbor_weight_to_self() -> None:
 def drop_all_neighbors_at_times() -> None:
     is_dropped = itertools.cycle([False] * 6 + [True])
     remove_neighbors(lambda weights: [1.0] if next(is_dropped) else weights)
+
+
+def choose_one_neighbor_less() -> None:
+    """The weights then have the count of the shorter lineage."""
+    apply_rule = Attention._apply_published_rule
+    Attention._apply_published_rule = lambda self, settings, *arguments: apply_rule(
+        self, replace(settings, neighbor_count=settings.neighbor_count - 1), *arguments
+    )
 
 
 if __name__ == "__main__":

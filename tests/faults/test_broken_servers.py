@@ -22,7 +22,11 @@ def get_node_command(defect: str | None) -> list[str] | None:
 
 
 async def find_violated_promises(
-    directory: Path, defect: str | None, has_power_loss: bool = False, client_count: int = 4
+    directory: Path,
+    defect: str | None,
+    has_power_loss: bool = False,
+    client_count: int = 4,
+    **settings: object,
 ) -> set[str]:
     """Run seeded traffic on one node, crash the node, and check the history."""
     command = get_node_command(defect)
@@ -38,7 +42,9 @@ async def find_violated_promises(
             disks.append(LoopDisk(mount_point, directory / f"disk-{len(disks)}.image", 2**29))
             stack.callback(disks[-1].unmount)
         stack.enter_context(cluster)
-        async with open_traffic(cluster.admin, TrafficSettings(client_count=client_count), path) as traffic:
+        async with open_traffic(
+            cluster.admin, TrafficSettings(client_count=client_count, **settings), path
+        ) as traffic:
             *clients, prober = (
                 HttpClient(traffic.recorder, item.client_id, item.token, seed=1)
                 for item in traffic.credentials
@@ -84,6 +90,15 @@ async def test_defect_is_detected(tmp_path: Path, defect: str, promise: str) -> 
 async def test_dropped_neighbor_is_detected(tmp_path: Path, defect: str | None, expected: set[str]) -> None:
     """Clients 0, 3 and 10 are alike, so each has two neighbors."""
     assert await find_violated_promises(tmp_path, defect, client_count=12) == expected
+
+
+@pytest.mark.parametrize(
+    ("defect", "expected"), [(None, set()), ("choose_one_neighbor_less", {"complete_models"})]
+)
+async def test_missing_neighbor_with_a_matching_count_is_detected(
+    tmp_path: Path, defect: str | None, expected: set[str]
+) -> None:
+    assert await find_violated_promises(tmp_path, defect, weighting_rule="fedamp") == expected
 
 
 def test_burst_detects_a_dropped_neighbor() -> None:

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from faults.checker import INVARIANTS, check_history
 from faults.history import (
     Completion,
+    CredentialChange,
     DurabilityEvent,
     Event,
     FaultEvent,
@@ -17,10 +18,12 @@ from faults.history import (
     History,
     HistoryWriter,
     Incident,
+    LibraryCall,
     Operation,
     load_history,
 )
 from faults.report import create_report
+from faults.timing import TIMING_INVARIANTS, check_timing
 from fedkin import ConfigurationError
 from fedkin.protocol.messages import ClientStatus, FragmentReport, LineageEntry, ModelInfo, Receipt
 from tests.faults.weights import add_neighbor_count
@@ -85,6 +88,14 @@ def create_completion(start_s: float, end_s: float, **fields: object) -> Complet
     return Completion(client_id="a", source="library", start_s=start_s, end_s=end_s, **fields)
 
 
+def create_call(start_s: float, end_s: float, **fields: object) -> LibraryCall:
+    return LibraryCall(client_id="a", start_s=start_s, end_s=end_s, **fields)
+
+
+def create_change(kind: str, client_id: str = "b") -> CredentialChange:
+    return CredentialChange(kind=kind, client_id=client_id, start_s=5, end_s=6)
+
+
 def read_changed_model(change: Callable[[ModelInfo], ModelInfo]) -> list[Event]:
     """Return a correct upload, and a first read of its model that `change` has altered."""
     fields = create_model(3, "a3", "b1")
@@ -105,7 +116,37 @@ CORRECT_EVENTS = [
 PERMITTED_EVENTS: dict[str, list[Event]] = {
     "retry of an old upload": [create_upload("a1", **VERSION_2)],
     "conflict": [create_upload("a2", sent=OTHER_BYTES, error="sequence_conflict")],
-    "stale read at min_version": [create_operation("get_model", version=1, is_stale=True, **VERSION_1)],
+    "stale read at min_version": [
+        create_upload("a3", 8),
+        create_operation("get_model", version=2, is_stale=True, **VERSION_2),
+    ],
+    "stale read below a version that the library may have dropped": [
+        create_upload("a3", 8, is_proxied=True, **create_model(3, "a3", "b1")),
+        create_operation("get_model", version=2, is_stale=True, **VERSION_2),
+    ],
+    "rejected old token": [
+        create_change("rotate"),
+        create_upload("b2", error="authentication_failed", has_old_token=True),
+    ],
+    "input of a rotated client": [
+        create_change("rotate"),
+        create_upload("a3", **create_model(3, "a3", "b1")),
+    ],
+    "older model with an input of a revoked client": [
+        create_change("revoke"),
+        create_operation("get_model", **VERSION_2),
+    ],
+    "second version after an erasure": [
+        create_change("erase"),
+        create_operation("get_model", **create_model(3, "a2")),
+        create_operation("get_lineage", 11, version=2, **VERSION_2),
+        create_operation("get_upload", client_id="b", sequence=1, error="expired"),
+    ],
+    "higher versions after a restore": [
+        create_outage(5, 9, "restart_from_copies"),
+        create_operation("get_model", **create_model(1000, "a2", "b1")),
+        create_operation("get_model", client_id="c", model=ModelInfo("c", 1000, "initial", [])),
+    ],
     "read concurrent with a sync": [create_operation("get_model", 3.2, **VERSION_1)],
     "unknown outcome, refusal, commit": [
         create_upload("a3", 8, error="outcome_unknown"),
@@ -167,6 +208,8 @@ BROKEN_EVENTS: dict[str, list[Event]] = {
     "never_backward: reused version": [create_operation("get_model", **create_model(2, "a2"))],
     "never_backward: lost version": [create_operation("get_lineage", version=2, error="not_found")],
     "never_backward: library": [create_completion(9, 10, version=1)],
+    "never_backward: stale read": [create_operation("get_model", version=1, is_stale=True, **VERSION_1)],
+    "never_backward: the library's get_model": [create_call(9, 10, version=1)],
     "lineage: other payload": read_changed_model(lambda model: replace(model, digest="other")),
     "lineage: other weights": read_changed_model(
         lambda model: replace(model, lineage=create_lineage(a3=0.501, b1=0.499))
@@ -205,14 +248,31 @@ BROKEN_EVENTS: dict[str, list[Event]] = {
     ],
     "availability: stall": [create_completion(10, 100, version=3)],
     "availability: failed sync": [create_completion(10, 11, error="upload_refused")],
+    "availability: sync that fails for good in an outage": [
+        create_outage(9, 20),
+        create_completion(10, 11, error="upload_refused"),
+    ],
+    "availability: stall until the last node has recovered": [
+        replace(create_outage(9, 20), recovered_s=100, ready_times_s=[21, 100, 21]),
+        create_completion(10, 100, version=3),
+    ],
+    "availability: the library's error is final": [create_call(9, 10, error="conflict", is_retryable=False)],
+    "availability: an admin's conflict after the restore": [
+        create_outage(5, 8, "restart_from_copies"),
+        create_call(9, 10, error="conflict", is_retryable=False, is_admin=True),
+    ],
+    "availability: valid token rejected": [create_operation("get_model", error="authentication_failed")],
     "availability: internal error": [create_operation("get_model", error="internal_error")],
     "availability: incident": [Incident(time_s=9, message="node 1 exited by itself")],
     "older_reads: no min_version": [create_operation("get_model", is_stale=True, **VERSION_2)],
-    "older_reads: below min_version": [create_operation("get_model", version=2, is_stale=True, **VERSION_1)],
+    "older_reads: below min_version": [create_operation("get_model", version=3, is_stale=True, **VERSION_2)],
     "older_reads: not labeled": [create_upload("a3", 8), create_operation("get_model", **VERSION_2)],
     "only_parameters: header": [create_upload("a3", extra_fields=("sample-count",))],
     "no_global_model: changed initial parameters": [
         create_operation("get_model", 0, model=ModelInfo("a", 0, "average", []))
+    ],
+    "no_global_model: a version without inputs or a restore": [
+        create_operation("get_model", client_id="c", model=ModelInfo("c", 1000, "initial", []))
     ],
     "no_global_model: another client's model": [create_operation("get_model", client_id="c", **VERSION_2)],
     "complete_models: omitted input": read_changed_model(
@@ -222,6 +282,63 @@ BROKEN_EVENTS: dict[str, list[Event]] = {
         create_upload("a3", **create_model(3, "a3"))
     ],
     "complete_models: second version of an upload": [create_operation("get_model", **create_model(3, "a2"))],
+    "complete_models: second version after a revocation": [
+        create_change("revoke"),
+        create_operation("get_model", **create_model(3, "a2")),
+    ],
+    "complete_models: second version of an upload that followed the restore": [
+        create_outage(0, 0.5, "restart_from_copies"),
+        create_operation("get_model", **create_model(3, "a2", "b1")),
+    ],
+    "revocation: stale read with an old token": [
+        create_change("rotate", "a"),
+        create_operation("get_model", version=0, is_stale=True, has_old_token=True, **VERSION_2),
+    ],
+    "revocation: upload with an old token is applied": [
+        create_change("rotate"),
+        create_upload("b2", 8, error="outcome_unknown", has_old_token=True),
+        create_upload("a3", **create_model(3, "a3", "b2")),
+    ],
+    "revocation: new model with a revoked input": [
+        create_change("revoke"),
+        create_upload("a3", **create_model(3, "a3", "b1")),
+    ],
+    "revocation: current model with an erased input": [
+        create_change("erase"),
+        create_operation("get_model", **VERSION_2),
+    ],
+    "revocation: erased upload is returned": [
+        create_change("erase"),
+        create_operation("get_upload", client_id="b", sequence=1, received=Fingerprint("b1", 2, 1)),
+    ],
+}
+SLOW_RECOVERY = replace(create_outage(9, 20), recovered_s=60, ready_times_s=[21, 60, 22])
+"""Nodes 0 and 2 are a ready majority at 22 s."""
+MINORITY_FAULT = replace(create_outage(9, 20), node_indexes=[1], has_quorum=True)
+TIMELY_EVENTS: dict[str, list[Event]] = {
+    "call that fails in an outage": [SLOW_RECOVERY, create_call(9.5, 24.5, error="unavailable")],
+    "sync that waits for a majority": [SLOW_RECOVERY, create_completion(10, 36, version=3)],
+    "refusal before a majority is ready": [SLOW_RECOVERY, create_refusal(21.5, 21.6, node_index=0)],
+    "refusal by the node that is still repairing": [SLOW_RECOVERY, create_refusal(50, 51, node_index=1)],
+    "refusal by the failed node": [MINORITY_FAULT, create_refusal(10, 11, node_index=1)],
+    "abandoned request": [create_upload("a3", error="no_response", is_abandoned=True)],
+}
+UNTIMELY_EVENTS: dict[str, list[Event]] = {
+    "default_timeout: failed call": [MINORITY_FAULT, create_call(10, 11, error="unavailable")],
+    "default_timeout: call that fails after the outage": [
+        SLOW_RECOVERY,
+        create_call(11, 26, error="unavailable"),
+    ],
+    "default_timeout: sync of 16 s": [create_completion(10, 26, version=3)],
+    "default_timeout: sync that waits for the last node": [
+        SLOW_RECOVERY,
+        create_completion(10, 38, version=3),
+    ],
+    "healthy_nodes: refusal without a fault": [create_refusal(10, 11)],
+    "healthy_nodes: no response": [create_refusal(10, 25, error="no_response")],
+    "healthy_nodes: refusal while another node is down": [MINORITY_FAULT, create_refusal(10, 11)],
+    "healthy_nodes: refusal while another node repairs": [SLOW_RECOVERY, create_refusal(30, 31)],
+    "healthy_nodes: stale read": [create_operation("get_model", version=2, is_stale=True, **VERSION_2)],
 }
 
 
@@ -238,6 +355,19 @@ def test_broken_history_violates_exactly_its_promise(name: str) -> None:
 
 def test_every_invariant_has_a_broken_history() -> None:
     assert {name.partition(":")[0] for name in BROKEN_EVENTS} == set(INVARIANTS)
+    assert {name.partition(":")[0] for name in UNTIMELY_EVENTS} == set(TIMING_INVARIANTS)
+
+
+@pytest.mark.parametrize("name", TIMELY_EVENTS)
+def test_timely_history_has_no_timing_violation(name: str) -> None:
+    assert check_timing(History(HEADER, CORRECT_EVENTS + TIMELY_EVENTS[name])) == []
+
+
+@pytest.mark.parametrize("name", UNTIMELY_EVENTS)
+def test_untimely_history_fails_only_a_report_that_checks_timing(name: str) -> None:
+    history = History(HEADER, CORRECT_EVENTS + UNTIMELY_EVENTS[name])
+    assert set(create_report(history, checks_timing=True).violation_counts) == {name.partition(":")[0]}
+    assert create_report(history).violations == []
 
 
 def test_report_counts_syncs_above_the_target_without_the_time_of_outages() -> None:

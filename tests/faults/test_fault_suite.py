@@ -46,6 +46,17 @@ def test_promises_hold_under_faults(name: str, encoding: str, tmp_path: Path) ->
     assert report.read_back_count >= SETTINGS.client_count // 2
 
 
+def test_revocations_and_neighbor_counts_hold_across_a_restart_from_copies(tmp_path: Path) -> None:
+    episodes = [
+        Episode([Fault("kill", [0])], 1, is_leader_first=True),
+        Episode([Fault("wipe", [0]), Fault("restart_from_copies", [1, 2])], 1, has_quorum=False),
+    ]
+    settings = replace(SETTINGS, weighting_rule="fedamp", credential_change_interval_s=0.5)
+    report = run_faults(tmp_path, 3, episodes, settings, min_sync_count=200)
+    assert not report.violations, format_report(report)
+    assert report.credential_change_count > 0
+
+
 @pytest.mark.parametrize("is_isolated", [False, True])
 @pytest.mark.parametrize("node_count", [3, 5, 9])
 def test_schedule_is_seeded_and_within_the_tolerated_failures(node_count: int, is_isolated: bool) -> None:
@@ -56,6 +67,7 @@ def test_schedule_is_seeded_and_within_the_tolerated_failures(node_count: int, i
             hasattr(IsolatedInjector if is_isolated else Injector, item.name) for item in episode.faults
         )
         damaged = {rank for fault in episode.faults if fault.name in DATA_FAULTS for rank in fault.ranks}
+        is_read_only_fault = [fault.name for fault in episode.faults] == ["fail_reads"]
         failed = {rank for fault in episode.faults if fault.name != "skew_clock" for rank in fault.ranks}
         assert len(damaged) <= node_count // 2
-        assert episode.has_quorum == (len(failed) <= node_count // 2)
+        assert episode.has_quorum == (len(failed) <= node_count // 2 or is_read_only_fault)

@@ -27,7 +27,7 @@ def test_replaced_machine_rejoins_without_a_data_directory() -> None:
 def test_write_is_refused_as_soon_as_another_program_takes_the_reserve(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    statistics = SimpleNamespace(f_frsize=4096, f_blocks=2**30, f_bavail=2**30)
+    statistics = SimpleNamespace(f_frsize=4096, f_blocks=2**30, f_bavail=2**30, f_files=2**20, f_favail=2**20)
     monkeypatch.setattr(os, "statvfs", lambda path: statistics)
     fatal_errors = []
     store = open_store(tmp_path, reserve_bytes=2**30, on_fatal_error=fatal_errors.append)

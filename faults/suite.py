@@ -1,0 +1,58 @@
+"""The runs of the long suite. Those of one stage run in parallel, each in its own network namespace."""
+
+import subprocess
+import sys
+from pathlib import Path
+from typing import TypeAlias
+
+SYNC_COUNTS = {3: 95_000, 5: 65_000, 9: 40_000}
+"""By node count. A sync costs more CPU on more nodes."""
+DURATION_S = 900
+LARGE_PARAMETER_COUNT = 4_200_000
+"""Above 16 MB in float32, at which the nodes extend their timeouts."""
+STAGE_NAMES = ("faults", "models", "transfers")
+_ISOLATION_COMMAND = ("unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh")
+
+Stage: TypeAlias = dict[Path, list[str]]
+"""The command of each run, by its output directory."""
+
+
+def create_stages(output_directory: Path, seed: int, encoding: str) -> dict[str, Stage]:
+    def create_fault_run(name: str, node_count: int, *options: str) -> Stage:
+        command = [sys.executable, "-m", "faults", "run", str(output_directory / name), "--faults=70"]
+        command += [f"--nodes={node_count}", f"--encoding={encoding}", f"--seed={100 * seed + node_count}"]
+        return {output_directory / name: [*command, "--credential-change-interval-s=3", *options]}
+
+    def create_scenario_run(name: str) -> Stage:
+        command = [sys.executable, "-m", "experiments.promise_check.run_local", name]
+        options = ["--duration-s=150", "--writes-per-s=6"]
+        return {
+            output_directory / name: [*_ISOLATION_COMMAND, *command, str(output_directory / name), *options]
+        }
+
+    faults: Stage = {}
+    for node_count, sync_count in SYNC_COUNTS.items():
+        load = (f"--syncs={sync_count}", f"--syncs-per-s={1.3 * sync_count / DURATION_S:.0f}")
+        faults |= create_fault_run(f"nodes-{node_count}", node_count, *load)
+    large_load = (f"--parameter-count={LARGE_PARAMETER_COUNT}", "--client-count=12", "--syncs-per-s=1")
+    return {
+        "faults": faults,
+        "models": create_fault_run("large", 3, *large_load)
+        | create_fault_run("fedamp", 7, "--weighting-rule=fedamp", "--syncs-per-s=50"),
+        "transfers": create_scenario_run("move") | create_scenario_run("restore"),
+    }
+
+
+def run_stage(stage: Stage) -> set[int]:
+    """Print each run's report, and return the exit statuses."""
+    processes = {}
+    for directory, command in stage.items():
+        with (
+            directory.with_suffix(".report").open("w") as report,
+            directory.with_suffix(".log").open("w") as log,
+        ):
+            processes[directory] = subprocess.Popen(command, stdout=report, stderr=log)
+    for directory, process in processes.items():
+        print(f"{directory} exited with status {process.wait()}")
+        print(directory.with_suffix(".report").read_text(), flush=True)
+    return {process.returncode for process in processes.values()}
