@@ -5,16 +5,14 @@ import itertools
 import math
 import struct
 from collections import defaultdict
-from dataclasses import replace
 from typing import NamedTuple
 
 from experiments.promise_check.connection import RETRYABLE_STATUSES
-from experiments.promise_check.history import Checker
+from experiments.promise_check.history import DEFAULT_TIMEOUT_S, Checker
 from experiments.promise_check.uploads import get_group
 
 MAX_REFUSAL_S = 5
 MAX_STALE_READ_S = 60
-MAX_COMPLETION_S = 60
 NEIGHBOR_COUNT = 32
 COUNT_MODULUS = 2**9
 REFUSAL_CODES = (
@@ -43,9 +41,6 @@ def get_floor(observations, event):
 class HttpChecker(Checker):
     def __init__(self, events, faults):
         super().__init__(events, faults)
-        polls = [event for event in self.events if event["kind"] == "readiness"]
-        self.events = [event for event in self.events if event["kind"] != "readiness"]
-        self.faults = [replace(fault, recovered_s=self.find_recovery(fault, polls)) for fault in faults]
         self.counted_from_s = max((each.injected_s for each in faults if each.name == "upgrade"), default=0)
         """Release 0.2.0 wrote no neighbor count into its weights."""
         self.attempts, self.commits, self.models, self.revoked_at = defaultdict(list), {}, {}, {}
@@ -53,11 +48,6 @@ class HttpChecker(Checker):
         self.erasures = {}
         """By client, the start of the first request and the end of the acknowledged one."""
         self.final_reads = {}
-
-    @staticmethod
-    def find_recovery(fault, polls):
-        polls = (each for each in polls if each["start"] > fault.healing_s)
-        return next((each["end"] for each in polls if set(fault.cluster) <= set(each["ready"])), math.inf)
 
     def run_checks(self):
         for event in self.events:
@@ -117,6 +107,13 @@ class HttpChecker(Checker):
 
     def find_faults(self, start_s, end_s):
         return [fault for fault in self.faults if fault.start_s < end_s and start_s < fault.recovered_s]
+
+    def is_healthy(self, endpoint, start_s, end_s):
+        """Whether the node and a majority were healthy throughout, and no federation was being moved."""
+        return not any(
+            endpoint in fault.failed_nodes or not fault.has_quorum or not fault.failed_nodes
+            for fault in self.find_faults(start_s, end_s)
+        )
 
     def find_earlier_commit(self, event):
         commit = self.commits.get((event["client"], event["number"]))
@@ -252,10 +249,8 @@ class HttpChecker(Checker):
         faults = self.find_faults(event["start"], event["end"])
         outages = [fault for fault in faults if not fault.has_quorum]
         duration_s = event["end"] - event["start"]
-        outage_s = sum(
-            min(event["end"], fault.recovered_s) - max(event["start"], fault.start_s) for fault in outages
-        )
-        is_complete = event["status"] in (200, 204) and duration_s - outage_s < MAX_COMPLETION_S
+        outage_s = self.compute_outage_s(event)
+        is_complete = event["status"] in (200, 204) and duration_s - outage_s < DEFAULT_TIMEOUT_S
         self.expect("6 requests succeed with a quorum", is_complete, event)
         if "client" not in event:
             self.figures[f"sync_s, {(outages or faults)[-1].name if faults else 'no fault'}"].append(
@@ -272,13 +267,13 @@ class HttpChecker(Checker):
             self.expect("API errors are documented", is_documented, event)
             has_retry_after = "Retry-After" in event["headers"]
             self.expect("API Retry-After if retryable", has_retry_after == (status >= 429), event)
+        is_error = status in (503, 504) and event.get("code") != "model_pending"
+        if (is_error or status == 200) and self.is_healthy(event["endpoint"], event["start"], event["end"]):
+            self.expect("6 a healthy node in a healthy majority answers", not is_error, event)
         if tag == "foreign":
             self.expect("another party's token is rejected", status in (401, None, 421, 429, 503), event)
         elif tag == "old_token":
-            # docs/threat-model.md allows a stale model.
             is_allowed = status in (401, *RETRYABLE_STATUSES) and "receipt" not in event
-            if event.get("headers", {}).get("Fedkin-Stale") == "true":
-                is_allowed = self.find_faults(event["start"], event["end"])
             self.expect("an old token is rejected", is_allowed and (client, 2) not in self.commits, event)
         elif status is not None and (tag == "new_token" or client.startswith(("writer", "probe"))):
             self.expect("a valid token is accepted", status != 401, event)
@@ -333,7 +328,7 @@ class HttpChecker(Checker):
             self.expect("6 a refused upload does not exist", event["status"] == 404, event)
         # An upload whose connection failed, as after a declined handshake, was never sent.
         was_sent = event.get("tag") == "after_disconnect" and "message" not in attempts[0]
-        if was_sent and not self.find_faults(attempts[0]["start"], event["end"]):
+        if was_sent and self.is_healthy(attempts[0]["endpoint"], attempts[0]["start"], event["end"]):
             self.expect("3 applied after a disconnect", event.get("received") == attempts[0]["sent"], event)
 
     def check_freshness(self, event):
@@ -343,7 +338,11 @@ class HttpChecker(Checker):
             self.expect("7 at least min_version", model["version"] >= event["number"], event)
         if event["is_stale"]:
             self.expect("7 stale only with min_version", has_min_version, event)
-            self.expect("7 stale only during a fault", self.find_faults(event["start"], event["end"]), event)
+            self.expect(
+                "7 stale only during a fault",
+                not self.is_healthy(event["endpoint"], event["start"], event["end"]),
+                event,
+            )
             return
         is_excluded = all(
             self.erasures.get(each["client_id"], (0, math.inf))[1] > event["start"]

@@ -3,7 +3,7 @@
 import re
 from collections import defaultdict
 
-from experiments.promise_check.history import Checker
+from experiments.promise_check.history import SYNC_TARGET_S, Checker
 
 REQUEST_LINE = (
     r"(GET /servingz|(GET|PUT) /v1/federations/[\w-]+/clients/store-\d+"
@@ -59,5 +59,9 @@ class LibraryChecker(Checker):
             self.expect("2 a returned sync is read back", event["sequence"] in stored_sequences, event)
         if error := event.get("error"):
             self.expect("API the library's errors are retryable", error in RETRYABLE_ERRORS, event)
+        if event["has_default_timeout"]:
+            outage_s = self.compute_outage_s(event)
+            is_allowed = not error or (outage_s and event["end"] - event["start"] - outage_s <= SYNC_TARGET_S)
+            self.expect("6 a call with the default timeout succeeds with a quorum", is_allowed, event)
         if error == "UploadRefusedError":
             self.expect("6 a refused call is not applied", not stored_sequences, event)

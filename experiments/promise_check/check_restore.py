@@ -19,8 +19,8 @@ class RestoreChecker(Checker):
     def run_checks(self):
         lost_s = self.restore.injected_s
         earlier_events = [event for event in self.events if event["start"] < lost_s]
-        earlier = HttpChecker([self.header, *earlier_events], self.faults).run_checks()
-        kept = HttpChecker([self.header, *self.list_kept_events()], self.faults).run_checks()
+        earlier = HttpChecker([self.header, *self.polls, *earlier_events], self.faults).run_checks()
+        kept = HttpChecker([self.header, *self.polls, *self.list_kept_events()], self.faults).run_checks()
         for checker in (earlier, kept):
             self.case_counts += checker.case_counts
             for name, cases in checker.failures.items():
@@ -34,19 +34,9 @@ class RestoreChecker(Checker):
         return self
 
     def list_kept_events(self):
-        unlogged_clients = {
-            event.get("client")
-            for event in self.events
-            if event["kind"] in CREDENTIAL_CHANGES
-            and event["end"] > self.restore.change_log_s
-            and event["start"] < self.restore.start_s + 1
-        }
         for event in self.events:
-            if event["kind"] == "readiness" or (event.get("code") in REFUSAL_CODES and not event.get("tag")):
+            if event.get("code") in REFUSAL_CODES and not event.get("tag"):
                 yield event
-            elif event.get("client", "") in unlogged_clients and event["end"] > self.restore.backup_start_s:
-                if event["kind"] != "completion":
-                    yield remove_response(event)
             elif self.is_after_backup(event) and event["kind"] not in ("completion", *CREDENTIAL_CHANGES):
                 yield event if event.get("code") in REFUSAL_CODES else remove_response(event)
             else:

@@ -109,6 +109,7 @@ class Cluster:
     def record_fault(self, name, indexes, inject_fault, **fields):
         """Call `inject_fault(indexes)`. The fault is written when the context closes, before it is healed."""
         fault = {"name": name, "cluster": self.endpoints, "start_s": time.time()}
+        fault["failed_nodes"] = [self.endpoints[index] for index in indexes]
         if len(indexes) > self.fault_tolerance:
             running_nodes = [self.endpoints[index] for index in self.nodes if index not in indexes]
             fault |= {"has_quorum": False, "isolated_nodes": running_nodes}

@@ -1,8 +1,11 @@
 """Sends HTTP requests as docs/api.md describes them, and writes each exchange to the history."""
 
 import asyncio
+import contextlib
+import fcntl
 import itertools
 import json
+import math
 import random
 import ssl
 import time
@@ -12,6 +15,7 @@ import aiohttp
 
 REQUEST_TIMEOUT_S = 20
 RETRY_TIMEOUT_S = 180
+CHANGE_LOCK_NAME = "changes.lock"
 RETRYABLE_STATUSES = (None, 421, 429, 503, 504)
 RECORDED_HEADERS = ("Fedkin-Version", "Fedkin-Stale", "Fedkin-Round-Id", "Retry-After", "ETag")
 
@@ -33,6 +37,7 @@ class Connection:
         certificates = "\n".join(each["ca_certificate"] for each in self.admin_files)
         self.tls_context = ssl.create_default_context(cadata=certificates)
         self.random = random.Random(history_path.stem)
+        self._lock_path = history_path.with_name(CHANGE_LOCK_NAME)
         self._file = history_path.open("a", buffering=1)
         self.retry_timeout_s, self._tasks = RETRY_TIMEOUT_S, set()
 
@@ -92,10 +97,7 @@ class Connection:
             done, attempts = await asyncio.wait(attempts, timeout=1, return_when=asyncio.FIRST_COMPLETED)
             for event in (task.result() for task in done):
                 is_saved = event.get("code") == "model_pending"
-                # The destination of a move refuses admin changes until it is active.
-                is_importing = event["status"] == 409 and "until its import is complete" in event["message"]
-                is_retryable = is_importing or event["status"] in RETRYABLE_STATUSES
-                if is_saved or not is_retryable or time.time() > deadline:
+                if is_saved or event["status"] not in RETRYABLE_STATUSES or time.time() > deadline:
                     return event
             await asyncio.sleep(0.2)
 
@@ -113,6 +115,28 @@ class Connection:
             return self.write_event(event)
 
         return await self.retry_request(send_once)
+
+    async def send_change(self, method, path, body=None, **fields):
+        """Change a credential, but not between the last change log and the loss of the cluster.
+
+        docs/backup-and-move.md requires `cluster status` after a change by HTTP, and run_local.py holds this
+        lock from that command until the loss. So the restore must keep every acknowledged change.
+        """
+        with self._lock_path.open("a") as lock:
+            while True:
+                with contextlib.suppress(BlockingIOError):
+                    fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
+                    break
+                await asyncio.sleep(0.1)
+            return await self.send_admin_request(method, path, body, **fields)
+
+    async def wait_for_stale_reads(self):
+        """Return once every node has the earlier changes or has stopped answering, by the cluster's claim."""
+        deadline = math.inf
+        while time.time() < deadline:
+            event = await self.send_admin_request("GET", "/v1/cluster/stale-reads", kind="stale_reads")
+            deadline = min(deadline, time.time() + event.get("result", {}).get("remaining_s", 0))
+            await asyncio.sleep(min(1, deadline - time.time()))
 
     async def poll_readiness(self, deadline):
         """Record each second which nodes of all clusters answer /readyz with 200."""

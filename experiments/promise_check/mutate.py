@@ -128,6 +128,11 @@ MUTATIONS = {
     "5 the lineage reproduces every bit": (select(has_field="reproduced"), update(reproduced=OTHER_DIGEST)),
     "5 the own upload leads, and no client repeats": (SYNC, update("model", "lineage", 0, client_id="other")),
     "5 weights are positive with sum 1": (SYNC, update("model", "lineage", 0, weight=2.0)),
+    "6 a call with the default timeout succeeds with a quorum": (
+        select("call", status=None, has_field="has_default_timeout"),
+        update(error="UnavailableError"),
+    ),
+    "6 a healthy node in a healthy majority answers": (PROBE, update(status=503, code="unavailable")),
     "6 a refused call is not applied": (CALL, refuse_call),
     "6 a refused upload does not exist": (select("download", "final", 404), update(status=200)),
     "6 an answer within 5 s without a quorum": (ISOLATED_UPLOAD, delay_response(5.1)),
@@ -172,7 +177,10 @@ MUTATIONS = {
         select("download", "final", 410, client="revoked"),
         update(status=200),
     ),
-    "an old token is rejected": (select("status", "old_token", 401), update(status=200)),
+    "an old token is rejected": (
+        select("model", "old_token", 401),
+        update(status=200, headers={"Fedkin-Stale": "true"}),
+    ),
     "another party's token is rejected": (select("status", "foreign", 401), update(status=200)),
     "current models exclude erased clients": (FINAL_MODEL, add_input_of("erase")),
     "new models exclude revoked clients": (SYNC, add_input_of("revoke")),

@@ -28,11 +28,12 @@ DELETION_INTERVAL_S = 15
 FULL_COMPARISON_SHARE = 0.25
 READ_BACK_CONCURRENCY = 24
 READ_BACK_RETRY_TIMEOUT_S = 60
+STALE_READ = ("model", 0)
 REQUESTS = [
     ("sync", 2),
     ("upload", 1),
     ("model",),
-    ("model", 0),
+    STALE_READ,
     ("status",),
     ("lineage", 1),
     ("download", 1),
@@ -123,7 +124,7 @@ class Recorder(Connection):
             name: hashlib.sha256(self.get_token(name, generation).encode()).hexdigest() for name in clients
         }
         body = json.dumps({"token_hashes": hashes, "replace": generation > 0}).encode()
-        return self.send_admin_request("POST", self.get_path(clients[0]) + "/credentials", body, **event)
+        return self.send_change("POST", self.get_path(clients[0]) + "/credentials", body, **event)
 
     async def upload_and_disconnect(self, client, sequence):
         """Send an admitted upload, close the connection without reading, and look for the upload 5 s later.
@@ -215,21 +216,27 @@ class Recorder(Connection):
             event = await self.set_credentials([client], 1, kind="rotate", client=client)
         elif index % 4:
             path += f"/data?confirm={client}"
-            event = await self.send_admin_request("DELETE", path, kind="erase", client=client)
+            event = await self.send_change("DELETE", path, kind="erase", client=client)
         else:
-            event = await self.send_admin_request(
-                "DELETE", path + "/credential", kind="revoke", client=client
-            )
+            event = await self.send_change("DELETE", path + "/credential", kind="revoke", client=client)
         if is_not_restored(event):
             return
         self.write_event(event | {"kind": "completion"})
+        if event["status"] not in (200, 204):
+            return
+        for endpoint in self.endpoints * (index % 2):
+            self.start_request(endpoint, "status", client, token=self.get_token(client, 1), tag="new_token")
+        await self.send_old_token(client, index, etag)
+
+    async def send_old_token(self, client, index, etag=None):
+        """Send linearizable requests at once, and stale reads when `AdminClient` would have returned."""
+        requests = [request for request in REQUESTS if request != STALE_READ]
         for offset, endpoint in enumerate(self.endpoints):
-            kind, *numbers = REQUESTS[(index + offset) % len(REQUESTS)]
+            kind, *numbers = requests[(index + offset) % len(requests)]
             self.start_request(endpoint, kind, client, *numbers, tag="old_token", etag=etag)
-            if index % 2:
-                self.start_request(
-                    endpoint, "status", client, token=self.get_token(client, 1), tag="new_token"
-                )
+        await self.wait_for_stale_reads()
+        for endpoint in self.endpoints:
+            self.start_request(endpoint, "model", client, 0, tag="old_token", etag=etag)
 
     async def delete_federation(self, index):
         """Create, use and delete a federation, and then use its token and its name again."""
@@ -240,9 +247,7 @@ class Recorder(Connection):
         path = f"{self.get_path(client)}?confirm={self.federation}-{client}"
         event = await self.send_admin_request("DELETE", path, kind="delete", client=client)
         if event["status"] in (200, 204):
-            for offset, endpoint in enumerate(self.endpoints):
-                kind, *numbers = REQUESTS[(index + offset) % len(REQUESTS)]
-                self.start_request(endpoint, kind, client, *numbers, tag="old_token")
+            self.start_task(self.send_old_token(client, index))
             await self.create_federation(client=client, deleted_in=creation["cluster_index"])
 
     async def repeat_action(self, run_action, interval_s, deadline):

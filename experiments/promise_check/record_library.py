@@ -23,12 +23,17 @@ import fedkin
 from experiments.promise_check.history import load_events
 from experiments.promise_check.record import Recorder, create_parser
 
-CLIENT_COUNT = 6
+CLIENT_COUNT = 12
 CALLS_PER_START = 4
 CALL_INTERVAL_S = 0.5
 CALL_TIMEOUT_S = 6
+"""Of every other client, so that calls fail in short outages too. The others have the default."""
 
 _is_library_task = contextvars.ContextVar("is_library_task", default=False)
+
+
+def has_default_timeout(client):
+    return int(client.rpartition("-")[2]) % 2 == 0
 
 
 class LibraryRecorder(Recorder):
@@ -91,7 +96,8 @@ class LibraryRecorder(Recorder):
         path.write_text(tomli_w.dumps(fields | {"token": self.get_token(name)}))
         call_number = 0
         while time.time() < deadline:
-            client = fedkin.AsyncClient.from_credentials(path, directory / name, timeout_s=CALL_TIMEOUT_S)
+            options = {} if has_default_timeout(name) else {"timeout_s": CALL_TIMEOUT_S}
+            client = fedkin.AsyncClient.from_credentials(path, directory / name, **options)
             async with client:
                 for _ in range(CALLS_PER_START):
                     call_number += 1
@@ -100,6 +106,7 @@ class LibraryRecorder(Recorder):
 
     async def record_call(self, client, name, call_number):
         event = {"kind": "call", "client": name, "call_number": call_number, "start": time.time()}
+        event["has_default_timeout"] = has_default_timeout(name)
         try:
             if self.random.random() < 0.3:
                 model = await client.get_model()
@@ -124,7 +131,9 @@ class LibraryRecorder(Recorder):
             names := [f"store-{index}" for index in range(CLIENT_COUNT)], kind="enroll"
         )
         streams, deadline = self.observe_library(), time.time() + duration_s
-        await asyncio.gather(*(self.run_client(name, directory, deadline) for name in names))
+        await asyncio.gather(
+            *(self.run_client(name, directory, deadline) for name in names), self.poll_readiness(deadline)
+        )
         for stream in streams.values():
             self.record_requests(stream)
 

@@ -5,6 +5,7 @@ With --defect the exit status is 0 only if the check that the defect names fails
 
 import argparse
 import contextlib
+import fcntl
 import os
 import signal
 import subprocess
@@ -15,6 +16,7 @@ from pathlib import Path
 from experiments.promise_check.check import check_directory
 from experiments.promise_check.check_http import MAX_STALE_READ_S
 from experiments.promise_check.cluster import Cluster, run_fedkin
+from experiments.promise_check.connection import CHANGE_LOCK_NAME
 from experiments.promise_check.defects import DEFECTS
 
 PACKAGE = "experiments.promise_check"
@@ -178,9 +180,12 @@ def run_restore(run, options):
             "federation", "backup", name, lost.directory / f"{name}.backup", "--admin-file", lost.admin_path
         )
     time.sleep(15)
-    times = {"backup_start_s": backup_start_s, "change_log_s": time.time()}
+    lock = run.enter_context((options.directory / CHANGE_LOCK_NAME).open("a"))
+    fcntl.flock(lock, fcntl.LOCK_EX)
     run_fedkin("cluster", "status", "--admin-file", lost.admin_path, check=False)
-    with lost.record_fault("restore", lost.nodes, lost.wipe_nodes, cluster=new.endpoints, **times):
+    fields = {"cluster": new.endpoints, "backup_start_s": backup_start_s}
+    with lost.record_fault("restore", lost.nodes, lost.wipe_nodes, **fields):
+        lock.close()
         new.start_nodes(new.nodes)
         new.wait_until_ready()
         for name in options.recorders:
