@@ -4,10 +4,10 @@ import json
 
 import pytest
 
-from fedkin.protocol.errors import FedkinError
+from fedkin.protocol.errors import AuthenticationError, FedkinError
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import reserve_port
-from tests.http.raw_client import read_metrics
+from tests.http.raw_client import RawClient, read_metrics
 from tests.transfer.backups import create_history, sync_client
 from tests.transfer.commands import get_status, run_command
 from tests.transfer.interruptions import move_until
@@ -137,3 +137,15 @@ def test_one_cluster_takes_over_when_the_other_is_lost_after_the_hand_over(survi
     assert [each.sequence for each in first.admin.list_clients(name)] == [2, 2, 2]
     assert sync_client(first.create_client(name, "new"), 10).version > 10**12
     get_status(first)
+
+
+def test_revocation_at_the_destination_is_retryable_until_the_move_is_finished(
+    first, second, name, client, run_move
+):
+    move_until(first, second, b'"moved"', None, name)
+    path = f"/v1/federations/{name}/clients/a/credential"
+    RawClient(second, second.admin_token).send("DELETE", path).assert_error(503, "unavailable", "its import")
+    run_move()
+    second.admin.revoke_client(name, "a")
+    with pytest.raises(AuthenticationError):
+        client.get_model()

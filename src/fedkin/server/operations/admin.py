@@ -158,7 +158,8 @@ class AdminService:
         federation = await self.read_federation(name)
         check_not_moved(self._context.state, name)
         if federation.lifecycle.phase == "importing":
-            raise ConflictError(f"federation {name!r} cannot be changed until its import is complete")
+            # A move's source sends its callers here before the activation, so they must be told to retry.
+            raise UnavailableError(f"federation {name!r} cannot be changed until its import is complete")
         precondition.check_history(self._context, federation)
         return federation
 
