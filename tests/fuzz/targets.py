@@ -240,13 +240,18 @@ def create_attention(weighting_rule):
 
 
 def check_profile(data):
-    """A profile is rejected, or the kernels, which check no bounds, can read it."""
-    for weighting_rule in ("adaptive", "fedaghn"):
+    """A profile is rejected when it is stored, or every rule can select from it without an error."""
+    for weighting_rule in ("adaptive", "fedamp", "fedaghn"):
         attention = create_attention(weighting_rule)
-        with contextlib.suppress(ValueError, ArithmeticError, IndexError), np.errstate(all="ignore"):
+        try:
             attention.set_profile(3, data, 5)
-            attention.select_neighbors(0, None)
-            attention.select_neighbors(3, None)
+        except ValueError:
+            continue
+        for client_index in (0, 3):
+            selection = attention.select_neighbors(client_index, None)
+            assert set(selection.neighbors) <= {0, 1, 2, 3} - {client_index}
+            assert min(selection.weights) > 0 and abs(sum(selection.weights) - 1) < 1e-6
+            attention.set_profile(client_index, selection.profile, 6)
 
 
 TARGETS = {

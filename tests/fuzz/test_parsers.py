@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from fedkin.attention.profiles import LINK_COUNT, PROFILE_DTYPE
+from fedkin.attention.published_rules import _FEDAGHN_DTYPE
 from fedkin.protocol.errors import ConfigurationError
 from tests.fuzz.grpc_target import read_calls
 from tests.fuzz.targets import TARGETS, create_attention, load_client_state
@@ -67,3 +68,14 @@ def test_profile_with_more_links_than_its_row_holds_is_rejected():
     profile["link_count"] = LINK_COUNT + 1
     with pytest.raises(ValueError, match="links"):
         attention.set_profile(3, profile.tobytes(), 5)
+
+
+@pytest.mark.parametrize("value", [np.nan, np.inf, -np.inf, 3e38, -3e38, -1.0])
+def test_profile_with_an_extreme_float_in_any_field_is_rejected_or_usable(value):
+    """Most random mutations change a profile's size, which is rejected before any field is read."""
+    check_profile, (_, seed) = TARGETS["profile"]
+    for dtype, start in ((PROFILE_DTYPE, 0), (_FEDAGHN_DTYPE, PROFILE_DTYPE.itemsize)):
+        for field_dtype, offset in dtype.fields.values():
+            if field_dtype.base == np.float32:
+                end = start + offset + field_dtype.itemsize
+                check_profile(seed[: end - 4] + np.float32(value).tobytes() + seed[end:])

@@ -1,13 +1,14 @@
 """The per-client state of attention, as the bytes that travel in ledger records."""
 
 import math
+import struct
 from typing import Any, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedkin.attention.kernels import compile_kernel, compute_dot, quantize_vector
-from fedkin.attention.sketch import SKETCH_SIZE, Sketch
+from fedkin.attention.sketch import MAX_SKETCH_MAGNITUDE, SKETCH_SIZE, Sketch
 from fedkin.attention.traits import TRAITS_DTYPE
 from fedkin.compiled.vectors import count_bits
 
@@ -87,6 +88,13 @@ _VERSION_1_DTYPE = np.dtype(
     }
 )
 
+_SKETCH_OFFSET = PROFILE_DTYPE.fields["sketch"][1]  # type: ignore[index]
+# NumPy would release the GIL to compare the elements, so only the high byte of each is checked.
+_SKETCH_HIGH_BYTES = slice(_SKETCH_OFFSET + 3, _SKETCH_OFFSET + 4 * SKETCH_SIZE, 4)
+_VALID_HIGH_BYTES = bytes(
+    byte for byte in range(256) if byte & 0x7F <= struct.pack("<f", MAX_SKETCH_MAGNITUDE)[3]
+)
+
 Profile: TypeAlias = np.void
 Profiles: TypeAlias = NDArray[np.void]
 ClientIndexes: TypeAlias = NDArray[np.int64]
@@ -105,8 +113,8 @@ def upgrade_profile(client_index: int, data: bytes) -> bytes:
         for name in _VERSION_1_DTYPE.names or ():
             profile[name] = stored[name]
         profile["version"], profile["link_count"] = PROFILE_VERSION, min(data[2], LINK_COUNT)
-        return profile.tobytes() + data[_VERSION_1_DTYPE.itemsize :]
-    if version == 2 and len(data) >= _VERSION_2_SIZE:
+        data = profile.tobytes() + data[_VERSION_1_DTYPE.itemsize :]
+    elif version == 2 and len(data) >= _VERSION_2_SIZE:
         row = PROFILE_VERSION.to_bytes(2, "little") + data[2:_VERSION_2_SIZE]
         data = row.ljust(PROFILE_SIZE, b"\0") + data[_VERSION_2_SIZE:]
     elif version != PROFILE_VERSION or len(data) < PROFILE_SIZE:
@@ -116,6 +124,8 @@ def upgrade_profile(client_index: int, data: bytes) -> bytes:
         )
     if data[2] > LINK_COUNT:  # The kernels check no bounds.
         raise ValueError(f"profile of client {client_index} has {data[2]} links; the limit is {LINK_COUNT}")
+    if data[_SKETCH_HIGH_BYTES].translate(None, _VALID_HIGH_BYTES):
+        raise ValueError(f"profile of client {client_index} has a sketch with NaN or a magnitude above 2**51")
     return data
 
 
