@@ -33,6 +33,13 @@ groups:
         annotations:
           summary: More than one upload attempt fails for every ten that succeed.
 
+      - alert: FedkinModelsPending
+        expr: sum(rate(fedkin_request_errors_total{code="model_pending"}[10m])) > sum(rate(fedkin_sync_duration_seconds_count[10m]))
+        for: 15m
+        labels: {severity: page}
+        annotations:
+          summary: Uploads are saved, but most syncs end without their model.
+
       - alert: FedkinCertificateExpiresThisWeek
         expr: fedkin_certificate_expiry_timestamp_seconds - time() < 7 * 86400
         labels: {severity: page}

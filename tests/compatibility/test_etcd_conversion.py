@@ -1,6 +1,7 @@
 """`cluster up` converts the etcd of a released loopback cluster to TLS."""
 
 import asyncio
+import shutil
 import signal
 
 import pytest
@@ -47,3 +48,20 @@ def test_up_finishes_an_interrupted_conversion_with_a_wiped_node(cluster, histor
         monkeypatch.setattr(cluster, "is_node_running", lambda index: True)
         check_cluster(cluster, histories, "g")
     assert not any("etcd_member_abandoned" in cluster.get_log_path(index).read_text() for index in range(3))
+
+
+@pytest.mark.parametrize(("release", "node_count"), [("0.2.0", 3)])
+def test_conversion_leaves_node_toml_to_the_old_release_and_is_repeated_on_old_copies(
+    cluster, tmp_path_factory
+):
+    files, copies = ClusterDirectory(cluster.directory), tmp_path_factory.mktemp("copies")
+    expected_text = files.get_config_path(0).read_text()
+    for index in range(3):
+        shutil.copytree(cluster.get_data_directory(index), copies / str(index))
+    for _ in range(2):
+        with run_cluster_up(cluster.directory, signal.SIGTERM):
+            asyncio.run(check_members(files.load_configs()))
+        assert files.get_config_path(0).read_text() == expected_text
+        for index in range(3):
+            shutil.rmtree(cluster.get_data_directory(index))
+            shutil.copytree(copies / str(index), cluster.get_data_directory(index))

@@ -1,6 +1,7 @@
 """A node converts nothing while a node of an earlier release runs."""
 
 import contextlib
+import shutil
 import socketserver
 import tarfile
 import threading
@@ -60,3 +61,17 @@ def test_data_stays_unchanged_until_the_last_earlier_node_stops(tmp_path, releas
         cluster.start_node(0)
         for index in range(3):
             cluster.kill_node(index)
+
+
+@pytest.mark.parametrize(("release", "node_count"), [("0.2.0", 3)])
+def test_node_that_has_missed_the_uploads_is_refused_by_the_size_of_its_peers(cluster):
+    shutil.rmtree(cluster.get_data_directory(2) / "fragments")
+    path = cluster.get_log_path(2).with_name("node.toml")
+    path.write_text("max_fragment_bytes = 50000\n" + path.read_text())
+    expected_files = list_files(cluster.get_data_directory(2))
+    for index in (2, 1, 0):
+        cluster.start_node(index, wait=False)
+    cluster.wait_until_ready([0, 1])
+    wait_until(lambda: not cluster.is_node_running(2), "node 2 exits", 20)
+    assert "Nothing was changed" in cluster.get_log_tail(2)
+    assert list_files(cluster.get_data_directory(2)) == expected_files

@@ -264,3 +264,13 @@ def test_deletion_needs_the_name_again_and_can_be_repeated(cluster, run_command,
     assert federation not in run_command("federation list")
     assert "was deleted" in run_command(f"federation show {federation}", 1)
     assert "does not exist" in run_command("federation delete absent --confirm absent", 1)
+
+
+def test_show_has_no_erased_input_in_the_current_model(cluster, run_command, federation, admin):
+    for client_id in ("erased", "kept"):
+        model = cluster.create_client(federation, client_id).sync(create_parameters(1.0, size=4))
+    assert [entry.client_id for entry in model.lineage] == ["kept", "erased"]
+    assert admin.send("DELETE", f"/v1/federations/{federation}/clients/erased/data?confirm=erased").json == [
+        "kept"
+    ]
+    assert "erased" not in run_command(f"client show {federation} kept")

@@ -1,6 +1,7 @@
 """A node's memory stays within its limits, whatever callers send or fail to read."""
 
 import contextlib
+import json
 from types import SimpleNamespace
 
 import numpy as np
@@ -101,3 +102,26 @@ def test_model_does_not_refer_to_the_other_models_of_its_round():
     for model in assembly._join_slices():
         assert model.payload.tolist() == [1] * 1024
         assert model.payload.base is None
+
+
+def test_upload_quota_survives_a_stop_and_a_kill():
+    body = create_body(1.0, size=25_000)
+    with LocalCluster(1, node_settings={"client_upload_bytes_per_day": 250_000}) as cluster:
+        cluster.create_federation("chain", create_parameters(size=25_000))
+        first, second = RawClient.enroll(cluster, "chain"), RawClient.enroll(cluster, "chain")
+        assert [first.send("PUT", f"/uploads/{each}", body).status for each in (1, 2, 3, 4)] == [
+            200,
+            200,
+            200,
+            429,
+        ]
+        cluster.stop_node(0)
+        cluster.start_node(0)
+        assert first.send("PUT", "/uploads/4", body).status == 429
+        assert [second.send("PUT", f"/uploads/{each}", body).status for each in (1, 2, 3)] == [200] * 3
+        path = cluster.get_data_directory(0) / "upload-quota.json"
+        wait_until(lambda: len(json.loads(path.read_text())["refill_durations_s"]) == 2, "both are saved", 30)
+        assert second.client_id not in path.read_text()
+        cluster.kill_node(0)
+        cluster.start_node(0)
+        assert first.send("PUT", "/uploads/4", body).status == 429

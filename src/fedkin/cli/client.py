@@ -202,6 +202,8 @@ def show_client(
     admin: AdminClient, federation: str, client_id: str, version: int | None, as_json: bool
 ) -> None:
     """Show a client's model and the uploads that it was blended from."""
+    if version is None:
+        admin.rebuild_erased_model(federation, client_id)
     status = admin.get_client_status(federation, client_id)
     model = admin.get_lineage(federation, client_id, status.version if version is None else version)
     if as_json:

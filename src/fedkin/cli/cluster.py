@@ -274,7 +274,7 @@ def _print_status(status: ClusterStatus) -> None:
         elif node.purge_state == "failing":
             click.echo(f"PURGE FAILING: node {node.index} holds erased or deleted data. See its log.")
     for name in status.suspended_federations:
-        click.echo(f"SUSPENDED: {name} was restored, and serves no client until 'fedkin federation resume'.")
+        click.echo(f"SUSPENDED: {name} serves no client until 'fedkin federation resume'.")
     for name in status.importing_federations:
         click.echo(f"IMPORTING: {name} serves no client here. If its move or restore has stopped, repeat it.")
     for name in status.paused_federations:

@@ -17,6 +17,9 @@ Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 Text = Annotated[str, msgspec.Meta(min_length=1)]
 PositiveBytes = Annotated[int, msgspec.Meta(ge=1, le=_MAX_BYTES)]
 
+ETCD_TLS_FILE_NAME = "etcd-tls.toml"
+"""Holds `etcd_tls` beside a file of format 1, which so stays readable for the release that wrote it."""
+
 
 class Member(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The addresses of one node."""
@@ -176,6 +179,8 @@ def read_config_file(path: Path) -> NodeConfig:
         fields = msgspec.toml.decode(path.read_text("utf-8-sig"))
         if fields.get("format_version") == 1:
             fields.pop("worker_count", None)  # Release 0.1.0 wrote it for local clusters.
+            if (etcd_tls_path := path.with_name(ETCD_TLS_FILE_NAME)).exists():
+                fields["etcd_tls"] = msgspec.toml.decode(etcd_tls_path.read_text("utf-8-sig"))
         return msgspec.convert(fields, NodeConfig)
     except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
         raise ConfigurationError(

@@ -8,7 +8,7 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from fedkin.cluster.config import Host, Member, NodeConfig, load_config, read_config_file
+from fedkin.cluster.config import ETCD_TLS_FILE_NAME, Host, Member, NodeConfig, load_config, read_config_file
 from fedkin.cluster.network.tls import (
     KeyPair,
     create_authority,
@@ -109,7 +109,7 @@ class ClusterDirectory:
             self._write_authority(create_authority(configs[0].cluster_id))
         for config in configs:
             self._write_certificate(config, ())
-        self.update_settings({"format_version": 2, "etcd_tls": _TLS_FILES})
+        self.update_settings({"etcd_tls": _TLS_FILES})
 
     def renew_certificates(self, extra_names: Sequence[str] = ()) -> None:
         """Give every node a new key and certificate, for its present names and `extra_names`."""
@@ -137,7 +137,13 @@ class ClusterDirectory:
         _write_secret(self.path / "ca.pem", authority.certificate.encode())
 
     def _write_config(self, config: NodeConfig) -> None:
-        _write_secret(self.get_config_path(config.node_index), msgspec.toml.encode(config))
+        path = self.get_config_path(config.node_index)
+        if config.format_version == 1 and config.etcd_tls:
+            _write_secret(path.with_name(ETCD_TLS_FILE_NAME), msgspec.toml.encode(config.etcd_tls))
+            config = msgspec.structs.replace(config, etcd_tls=None)
+        else:
+            path.with_name(ETCD_TLS_FILE_NAME).unlink(missing_ok=True)
+        _write_secret(path, msgspec.toml.encode(config))
 
     def _get_host_names(self, config: NodeConfig) -> list[str]:
         if config.certificate_files is None:

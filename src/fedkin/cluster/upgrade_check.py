@@ -5,7 +5,8 @@ converted its data among them could neither join them nor return to their releas
 """
 
 import asyncio
-from contextlib import closing
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, closing
 
 import structlog
 
@@ -28,13 +29,20 @@ async def wait_for_upgraded_peers(config: NodeConfig) -> None:
     has_data = (config.data_path / "ledger.sqlite").exists()
     if config.node_count == 1 or not has_data or read_protocol_version(config) >= PROTOCOL_VERSION:
         return
+    async with accept_waiting_peers(config) as endpoint:
+        await _wait_until_no_peer_blocks(config, endpoint)
+
+
+@asynccontextmanager
+async def accept_waiting_peers(config: NodeConfig) -> AsyncIterator[Endpoint]:
+    """Listen on `peer_port` before the node has opened its data."""
     endpoint = Endpoint(config)
     # A proxy accepts connections for a node that does not listen, so waiting nodes must answer each other.
     endpoint.servers[CHANNEL_NAME] = lambda channel: None
     with endpoint.create_listener() as listener:
         accepting = asyncio.create_task(endpoint.accept_channels(listener))
         try:
-            await _wait_until_no_peer_blocks(config, endpoint)
+            yield endpoint
         finally:
             accepting.cancel()
             await asyncio.wait([accepting])

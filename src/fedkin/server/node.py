@@ -1,6 +1,7 @@
 """One node: its parts, its start-up order, and its status."""
 
 import asyncio
+import functools
 import math
 import os
 from contextlib import suppress
@@ -47,6 +48,7 @@ from fedkin.server.sync.coordinator import Coordinator
 from fedkin.server.sync.links import Links
 from fedkin.server.upgrade.chain_layout import ChainLayout, ReadParts
 from fedkin.server.upgrade.old_segments import OldSegments
+from fedkin.server.upgrade.space_check import SPACE_CHANNEL_NAME, send_estimate
 from fedkin.storage.fragments import FragmentStore
 
 # Longer than an election, so that a change of leader does not take every node out of the load balancer.
@@ -64,7 +66,7 @@ class Node:
         peers = Peers(config)
         self._membership = Membership(config, peers)
         self._old_segments = OldSegments(config)
-        self._old_segments.check_disk_space(config.data_path / "segments")
+        peers.register_channel(SPACE_CHANNEL_NAME, functools.partial(send_estimate, self._old_segments))
         peers.register(ReadParts, self._old_segments.serve_parts)
         replica = open_replica(
             config.data_path / "ledger.sqlite", config.node_count, is_copy=self._membership.was_copied

@@ -13,6 +13,7 @@ import structlog
 import uvloop
 
 from fedkin.cluster.config import NodeConfig
+from fedkin.cluster.etcd.member_state import read_peer_url
 from fedkin.cluster.upgrade_check import wait_for_upgraded_peers
 from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
 from fedkin.protocol.errors import FedkinError
@@ -22,6 +23,7 @@ from fedkin.server.monitoring.certificates import monitor_certificates
 from fedkin.server.node import Node
 from fedkin.server.runtime.gc_pauses import limit_gc_pauses
 from fedkin.server.runtime.log_writer import LogWriter
+from fedkin.server.upgrade.space_check import check_upgrade_space
 
 MAX_OPEN_FILE_COUNT = 2**20
 
@@ -45,7 +47,13 @@ def run_node(config: NodeConfig) -> None:
 
 
 async def _serve_node(config: NodeConfig) -> None:
+    if config.etcd_tls and (read_peer_url(config) or "").startswith("http:"):
+        _logger.warning(
+            "etcd_not_converted",
+            hint="if all nodes have data from before the conversion, run 'fedkin cluster up'",
+        )
     await wait_for_upgraded_peers(config)
+    await check_upgrade_space(config)
     stop_event = asyncio.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signal_number, stop_event.set)

@@ -113,7 +113,8 @@ def _recompute_digest(
                 raise NotFoundError(f"{name} does not exist") from error
             except ExpiredError as error:
                 raise ExpiredError(
-                    f"version {model.version} cannot be recomputed: {name} is older than upload_retention_s"
+                    f"version {model.version} cannot be recomputed: "
+                    f"{name} is older than upload_retention_s, or erased"
                 ) from error
             if (digest := compute_digest(payload)) != entry.digest:
                 problems.append(f"{name} has digest {digest}, expected {entry.digest}")

@@ -158,6 +158,15 @@ class AdminClient(AdminApi):
         self.wait_for_stale_reads()
         return dependent_ids
 
+    def rebuild_erased_model(self, federation: str, client_id: str) -> None:
+        """Rebuild the client's current model if it has an erased input, as the client's next read would."""
+        version = self.get_client_status(federation, client_id).version
+        for entry in self.get_lineage(federation, client_id, version).lineage:
+            if (
+                client := self.find_client(federation, entry.client_id)
+            ) and entry.sequence <= client.erased_sequence:
+                return self._rebuild_models(federation, [client_id])
+
     def find_missing_changes(self, name: str) -> MissingChanges:
         """Return the changes in the change logs that a suspended federation lacks."""
         return self.changes.find_missing_changes(name)

@@ -7,7 +7,7 @@ import os
 import ssl
 import sys
 import tempfile
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Self
@@ -15,7 +15,7 @@ from typing import Any, Self
 import psutil
 
 from fedkin.cluster.config import Member, NodeConfig
-from fedkin.cluster.etcd.member_state import write_bootstrap_marker
+from fedkin.cluster.etcd.member_state import read_peer_url, write_bootstrap_marker
 from fedkin.cluster.etcd.version import find_etcd
 from fedkin.cluster.local.etcd_conversion import add_https_peer_urls
 from fedkin.cluster.local.node_process import (
@@ -80,6 +80,10 @@ class LocalNodes:
 
     def __enter__(self) -> Self:
         try:
+            if any(config.etcd_tls for config in self.configs) and self._has_only_plaintext_members():
+                # The data may have been put back from before the conversion.
+                self._files.update_settings({"etcd_tls": None})
+                self.configs = self._files.load_configs()
             if self.node_count > 1 and not all(config.certificate_files for config in self.configs):
                 self._convert_etcd_to_tls()
             self._start_nodes()
@@ -124,12 +128,23 @@ class LocalNodes:
     ) -> None:
         """Wait until the nodes, by default all started ones, answer /readyz. Raises `NodeStartError`."""
         for index in list(self._processes if indexes is None else indexes):
-            self._wait_for_node(index, timeout_s)
+            self._wait_for_node(index, timeout_s, self.is_node_ready)
 
     def is_node_running(self, index: int) -> bool:
         return index in self._processes and self._processes[index].return_code is None
 
     def is_node_ready(self, index: int) -> bool:
+        return self._fetch_page(index, "/readyz") is not None
+
+    def _is_node_started(self, index: int) -> bool:
+        """A node with a full disk serves reads, and the commands that free its space."""
+        return self.is_node_ready(index) or (
+            self._fetch_page(index, "/servingz") is not None
+            and b"\nfedkin_disk_full 1" in (self._fetch_page(index, "/metrics") or b"")
+        )
+
+    def _fetch_page(self, index: int, path: str) -> bytes | None:
+        """Return None unless the status is 200."""
         member = self.configs[index].member
         connection = (
             http.client.HTTPSConnection(member.host, member.http_port, timeout=1, context=self._ssl_context)
@@ -137,9 +152,10 @@ class LocalNodes:
             else http.client.HTTPConnection(member.host, member.http_port, timeout=1)
         )
         with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
-            connection.request("GET", "/readyz")
-            return connection.getresponse().status == http.client.OK
-        return False
+            connection.request("GET", path)
+            response = connection.getresponse()
+            return response.read() if response.status == http.client.OK else None
+        return None
 
     def get_log_path(self, index: int) -> Path:
         return self._files.get_config_path(index).with_name("node.log")
@@ -152,7 +168,8 @@ class LocalNodes:
     def _start_nodes(self) -> None:
         for index in range(self.node_count):
             self.start_node(index, wait=False)
-        self.wait_until_ready()
+        for index in range(self.node_count):
+            self._wait_for_node(index, _READY_TIMEOUT_S, self._is_node_started)
 
     def _stop_nodes(self) -> None:
         if not self._is_temporary:
@@ -162,6 +179,10 @@ class LocalNodes:
                 process.wait(_STOP_TIMEOUT_S)
         for index in list(self._processes):
             self.kill_node(index)
+
+    def _has_only_plaintext_members(self) -> bool:
+        urls = [url for url in map(read_peer_url, self.configs) if url is not None]
+        return bool(urls) and all(url.startswith("http:") for url in urls)
 
     def _convert_etcd_to_tls(self) -> None:
         """Convert a directory of a release before 0.3.0. Every step may be interrupted and repeated."""
@@ -185,12 +206,10 @@ class LocalNodes:
             raise ValueError(f"node {index} is not running")
         return self._processes[index]
 
-    def _wait_for_node(self, index: int, timeout_s: float) -> None:
+    def _wait_for_node(self, index: int, timeout_s: float, is_ready: Callable[[int], bool]) -> None:
         process = self._get_process(index)
         with contextlib.suppress(TimeoutError):
-            wait_until(
-                lambda: process.return_code is not None or self.is_node_ready(index), "it is ready", timeout_s
-            )
+            wait_until(lambda: process.return_code is not None or is_ready(index), "it is ready", timeout_s)
             if process.return_code is None:
                 return
         cause = (

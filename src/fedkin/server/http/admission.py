@@ -5,6 +5,7 @@ requests that wait for the node rather than for the network. Each kind of reques
 reads get only a part of the bytes, so that reads cannot starve uploads.
 """
 
+import hashlib
 import itertools
 import time
 from collections.abc import Callable, Hashable, Iterable
@@ -27,6 +28,8 @@ REFUSALS_PER_COMPLETION = 0.25
 BURST_DURATION_S = 4.0
 """A client may use this much of its rate at once, and at least as many requests."""
 SLOW_LINK_BYTES_PER_S = 125_000
+_MIN_SAVED_REFILL_S = 864.0
+"""A client that has used less than 1% of its quota is not saved, so that an ordinary fleet writes nothing."""
 
 
 @dataclass(eq=False, slots=True)
@@ -64,6 +67,9 @@ class RateLimiter:
         """Take `amount`. It may exceed what is left, so no amount is too large."""
         self._refill_times[key] = max(self._refill_times.get(key, now), now) + amount / self._rate_per_s
 
+    def get_refill_duration_s(self, key: Hashable, now: float) -> float:
+        return max(0.0, self._refill_times.get(key, now) - now)
+
     def try_acquire(self, key: Hashable, now: float) -> bool:
         if self.is_empty(key, now):
             return False
@@ -78,8 +84,25 @@ class UploadQuota:
         self._bytes_per_day = bytes_per_day
         self._limiter = RateLimiter(bytes_per_day / 86_400, bytes_per_day)
         self._charged_sequences: dict[Hashable, int] = {}
+        self._saved_refill_times: dict[str, float] = {}
+
+    def export_durations_s(self) -> dict[str, float]:
+        """Return the time until each heavy user's quota is full again, by the hash of its key."""
+        now = time.monotonic()
+        self._saved_refill_times = {
+            key: end for key, end in self._saved_refill_times.items() if end - now > _MIN_SAVED_REFILL_S
+        }
+        return {key: end - now for key, end in self._saved_refill_times.items()}
+
+    def restore_durations(self, durations_s: dict[str, float]) -> None:
+        self._saved_refill_times = {key: time.monotonic() + each for key, each in durations_s.items()}
 
     def check(self, client_key: Hashable, sequence: int) -> None:
+        if self._saved_refill_times and not self._limiter.get_refill_duration_s(
+            client_key, now := time.monotonic()
+        ):
+            remaining_s = max(0.0, self._saved_refill_times.get(_hash_key(client_key), now) - now)
+            self._limiter.consume(client_key, now, remaining_s * self._bytes_per_day / 86_400)
         is_charged = self._charged_sequences.get(client_key) == sequence
         if not is_charged and self._limiter.is_empty(client_key, time.monotonic()):
             raise RateLimitedError(f"client exceeds client_upload_bytes_per_day, {self._bytes_per_day}")
@@ -87,7 +110,9 @@ class UploadQuota:
     def charge(self, client_key: Hashable, sequence: int, size_bytes: int) -> None:
         if self._charged_sequences.get(client_key) != sequence:
             self._charged_sequences[client_key] = sequence
-            self._limiter.consume(client_key, time.monotonic(), size_bytes)
+            self._limiter.consume(client_key, now := time.monotonic(), size_bytes)
+            if (duration_s := self._limiter.get_refill_duration_s(client_key, now)) > _MIN_SAVED_REFILL_S:
+                self._saved_refill_times[_hash_key(client_key)] = now + duration_s
 
 
 class Admission:
@@ -260,6 +285,10 @@ class Admission:
         self._update_totals(reservation, -1)
         reservation.is_evicted = True
         abort_transfer()
+
+
+def _hash_key(client_key: Hashable) -> str:
+    return hashlib.sha256(repr(client_key).encode()).hexdigest()[:32]
 
 
 def _find_overdue(transfers: Iterable[tuple[Reservation, _Transfer]], now: float) -> Reservation | None:

@@ -24,12 +24,13 @@ from fedkin.protocol.errors import (
 from fedkin.protocol.messages import ErrorBody
 from fedkin.protocol.names import hash_token
 from fedkin.server.http.admin_routes import AdminRoutes
-from fedkin.server.http.admission import Admission, QueueFullError
+from fedkin.server.http.admission import Admission, QueueFullError, UploadQuota
 from fedkin.server.http.client_routes import ClientRoutes
 from fedkin.server.http.dashboard_routes import DashboardRoutes
 from fedkin.server.http.exchange import Request, Response, create_json_response
 from fedkin.server.http.io_thread import Connection, IoThread
 from fedkin.server.http.monitoring_routes import MonitoringRoutes
+from fedkin.server.http.quota_file import QuotaFile
 from fedkin.server.http.routing import Access, MethodNotAllowedError, Router
 from fedkin.server.http.steering import MIN_EXCESS_DELAY_S, RedirectedError, choose_redirect_target
 from fedkin.server.http.tokenless import TokenlessRequests
@@ -60,10 +61,12 @@ class Application:
         self.admission = Admission(config.max_admitted_bytes, config.client_rate_per_s, connection_count // 2)
         if config.tls:
             self.admission.set_shedding = self._set_shedding
+        quota = UploadQuota(config.client_upload_bytes_per_day)
+        self.quota_file = QuotaFile(quota, config.data_path)
         self._dashboard = DashboardRoutes(node)
         self._router = Router(
             [
-                ClientRoutes(node, self.admission),
+                ClientRoutes(node, self.admission, quota),
                 AdminRoutes(node),
                 TransferRoutes(node),
                 MonitoringRoutes(node, self.admission, lambda: self._router),
@@ -77,7 +80,7 @@ class Application:
 
     async def run(self) -> None:
         """Do the periodic work until cancelled."""
-        await asyncio.gather(self._dashboard.run(), self._measure_load())
+        await asyncio.gather(self._dashboard.run(), self.quota_file.run(), self._measure_load())
 
     async def finish_requests(self) -> None:
         self._is_stopping = True

@@ -29,10 +29,10 @@ CLIENT_PATH = "/v1/federations/{federation}/clients/{client_id}"
 
 
 class ClientRoutes:
-    def __init__(self, node: Node, admission: Admission) -> None:
+    def __init__(self, node: Node, admission: Admission, quota: UploadQuota) -> None:
         self._node = node
         self._admission = admission
-        self._quota = UploadQuota(node.config.client_upload_bytes_per_day)
+        self._quota = quota
 
     @route("PUT", CLIENT_PATH + "/uploads/{sequence}", "client", Receipt | bytes, bytes, query=("return",))
     async def put_upload(self, request: Request) -> Response:
@@ -99,7 +99,7 @@ class ClientRoutes:
         if reply.envelope.is_stale and request.has_preference("failover"):
             raise UnavailableError("this node has no quorum, so its model may be stale")
         response = self._create_model_response(caller, reply)
-        if ("etag", etag) in response.headers:
+        if etag and _matches_etag(etag, dict(response.headers)["etag"]):
             response.status = 304
         return response
 
@@ -173,7 +173,7 @@ class ClientRoutes:
             return None
         runtime, client = get_client(self._node.context, caller)
         digest = client.model.blend.digest if client.model else runtime.federation.definition.initial_digest
-        is_current = not client.needs_model and etag == format_etag(client.version, digest)
+        is_current = not client.needs_model and _matches_etag(etag, format_etag(client.version, digest))
         if not is_current or client.version < (min_version or 0):
             return None
         return self._create_model_headers(client.version, digest, is_stale=False)
@@ -206,6 +206,13 @@ class ClientRoutes:
 
     def _create_endpoints_header(self) -> tuple[str, str]:
         return "fedkin-endpoints", ",".join(self._node.get_healthy_endpoints())
+
+
+def _matches_etag(condition: str, etag: str) -> bool:
+    """Evaluate `If-None-Match` by the weak comparison (RFC 9110, 13.1.2). No tag of a model has a comma."""
+    return any(
+        each.strip().removeprefix("W/") in ("*", etag.removeprefix("W/")) for each in condition.split(",")
+    )
 
 
 def _admit_read(request: Request, *, returns_payload: bool) -> Caller:

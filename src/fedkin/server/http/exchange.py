@@ -128,7 +128,7 @@ class Request:
         return self._connection.is_closed_by_peer()
 
     def has_preference(self, name: str) -> bool:
-        return name in self.headers.get("prefer", "").replace(",", " ").split()
+        return name in re.split(r"[\s,;]+", self.headers.get("prefer", "").lower())
 
     def get_name(self, name: str) -> str:
         validate_name(name, self.parameters[name])

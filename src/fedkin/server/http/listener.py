@@ -27,6 +27,7 @@ async def serve_http(node: Node, stop_event: asyncio.Event) -> None:
     thread_count = min(MAX_TLS_THREAD_COUNT, (len(os.sched_getaffinity(0)) + 1) // 2) if config.tls else 1
     connection_count = min(MAX_CONNECTION_COUNT, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2)
     application = Application(node, thread_count, connection_count)
+    await application.quota_file.load_quota()
     listener, context = _create_listener(config)
     _logger.info("http_listening", endpoint=config.get_endpoint(config.node_index), thread_count=thread_count)
     with listener:
@@ -39,6 +40,7 @@ async def serve_http(node: Node, stop_event: asyncio.Event) -> None:
             await application.finish_requests()
             for task in running:
                 task.cancel()
+    await application.quota_file.save_quota()
     _logger.info("http_stopped", unfinished_request_count=application.admission.request_count)
 
 
@@ -50,6 +52,10 @@ def _create_listener(config: NodeConfig) -> tuple[socket.socket, HttpsContext | 
     except OSError as error:
         raise ConfigurationError(f"cannot listen for HTTP on {host}:{port}: {error}") from error
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, round(config.client_timeout_s * 1000))
+    # That timeout needs unacknowledged data, of which a wait for a body over a failed link has none.
+    listener.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
+        listener.setsockopt(socket.IPPROTO_TCP, option, max(1, round(config.client_timeout_s / 3)))
     # A connection stays in the kernel until its first bytes arrive, which saves a wake-up for each one.
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 1)
     return listener, context

@@ -7,7 +7,7 @@ import asyncio
 import contextlib
 from collections.abc import AsyncIterator
 
-from fedkin.protocol.errors import OverloadedError
+from fedkin.protocol.errors import UploadRefusedError
 from fedkin.server.http.exchange import Request
 
 
@@ -28,7 +28,7 @@ class TokenlessRequests:
 
     @contextlib.asynccontextmanager
     async def allow_displacement(self, request: Request) -> AsyncIterator[None]:
-        """Enclose a wait without a token. Raises `OverloadedError` if newer requests displace it."""
+        """Enclose a wait without a token. Raises `UploadRefusedError` if newer requests displace it."""
         if len(self._timeouts) >= self._max_count:
             self._timeouts.pop(next(iter(self._timeouts))).reschedule(0)
         try:
@@ -37,7 +37,7 @@ class TokenlessRequests:
         except TimeoutError as error:
             if request in self._timeouts:
                 raise
-            raise OverloadedError(f"node has {self._max_count} newer requests without a token") from error
+            raise UploadRefusedError(f"node has {self._max_count} newer requests without a token") from error
         finally:
             self._timeouts.pop(request, None)
 

@@ -198,6 +198,10 @@ def _parse_initial_parameters(body: Buffer) -> tuple[Schema, Bytes, str]:
 def _check_catalog_extension(current: FederationSettings, changed: FederationSettings) -> None:
     """Refuse all but appending one fingerprint, so that two extensions of one catalog cannot both succeed."""
     old, new = current.catalog_fingerprints or (), changed.catalog_fingerprints or ()
+    if any(each not in old and each != each.strip() for each in new):
+        raise InvalidRequestError(
+            "a catalog fingerprint ends with a line break: expected 80 hexadecimal digits"
+        )
     if new not in (old, (*old, *new[-1:])[-MAX_CATALOG_FINGERPRINT_COUNT:]):
         raise ConflictError("catalog_fingerprints must be the current entries and at most one more")
 

@@ -6,7 +6,6 @@ the old parts. So a kill at any point loses nothing.
 
 import asyncio
 import shutil
-from pathlib import Path
 
 import numpy as np
 import structlog
@@ -41,13 +40,11 @@ class OldSegments:
         entries = b"".join(segment.load_entries().tobytes() for segment in segments)
         self._index = FragmentIndex(np.frombuffer(entries, ENTRY_DTYPE))
 
-    def check_disk_space(self, new_directory: Path) -> None:
+    def check_disk_space(self, required_bytes: int) -> None:
         """Raise `ConfigurationError` before an upgrade for which the disk has no room."""
-        if not self.is_present or new_directory.exists():
-            return
-        config, required_bytes = self._config, self._estimate_required_bytes()
+        config = self._config
         free_bytes = shutil.disk_usage(config.data_path).free - config.disk_reserve_bytes
-        if required_bytes > min(free_bytes, config.max_fragment_bytes or free_bytes):
+        if required_bytes > max(0, min(free_bytes, config.max_fragment_bytes or free_bytes)):
             raise ConfigurationError(
                 f"the upgrade writes up to {required_bytes} bytes beside {self._directory} before it deletes "
                 f"that directory, but {max(free_bytes, 0)} bytes are free beyond disk_reserve_bytes and "
@@ -89,7 +86,7 @@ class OldSegments:
             record[HEADER_BYTES:] if segment.decode_record(memoryview(record), offset) == (key, size) else b""
         )
 
-    def _estimate_required_bytes(self) -> int:
+    def estimate_required_bytes(self) -> int:
         """A raw slice is an N-th of its payload, and a fragment of 0.1.0 at least a quorum-th."""
         node_count, entries = self._config.node_count, self._index.copy_entries()
         keys = np.ascontiguousarray(entries["key"]).view(np.uint8).reshape(-1, KEY_DTYPE.itemsize)
