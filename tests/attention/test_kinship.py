@@ -103,7 +103,9 @@ def test_clients_whose_uploads_are_new_noise_in_each_pass_are_not_isolated():
 
 
 def test_no_weight_is_below_a_thousandth():
-    generator, driver = np.random.default_rng(0), AttentionDriver(np.zeros(300))
-    for _ in range(10):
-        weights = driver.sync_all(1 + 0.1 * generator.standard_normal((40, 300)))
+    """The limit for separately trained networks lowers all weights after they are chosen."""
+    generator = np.random.default_rng(0)
+    driver, uploads = AttentionDriver(generator.standard_normal(2000)), generator.standard_normal((40, 2000))
+    for _ in range(3):
+        weights = driver.sync_all(uploads)
         assert weights[weights > 0].min() > 0.000999999

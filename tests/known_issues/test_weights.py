@@ -1,13 +1,65 @@
 """Fleets that the default rule still averages although their clients differ."""
 
+import numpy as np
 import pytest
 
+from tests.attention import test_weights
+from tests.attention.classification import (
+    CLASS_COUNT,
+    ClassificationTask,
+    Optimizer,
+    create_permuted_labels_task,
+)
 from tests.attention.test_kinship import compute_error_ratios, create_task
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the differences look like the noise of few rows"
-)
+def expect_failure(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+def create_conflicting_pairs_task(seed):
+    """Twelve classifiers in six pairs, of which five each rotate four of the ten labels."""
+    generator = np.random.default_rng(seed)
+    centers = generator.standard_normal((CLASS_COUNT, 32))
+    label_maps = np.tile(np.arange(CLASS_COUNT), (6, 1))
+    for label_map in label_maps[1:]:
+        rotated = generator.permutation(CLASS_COUNT)[:4]
+        label_map[rotated] = np.roll(rotated, 1)
+
+    def draw_rows(*shape):
+        classes = generator.integers(CLASS_COUNT, size=shape)
+        features = np.float32(0.3 * (centers[classes] + 1.2 * generator.standard_normal((*shape, 32))))
+        return features, label_maps[np.arange(12)[:, None] % 6, classes]
+
+    return ClassificationTask(draw_rows(12, 120), draw_rows(1000), Optimizer(0.1, 5), seed, hidden_size=16)
+
+
+@expect_failure("the differences look like the noise of few rows")
 def test_distinct_clients_that_share_most_of_their_model_do_as_well_as_alone():
     task = create_task(range(12), "full batch", 0, shared_fraction=0.7)
     assert compute_error_ratios(task, 0).mean() < 1.1
+
+
+@expect_failure("networks with unrelated labels learn the same features")
+def test_classifiers_with_unrelated_labels_do_as_well_as_alone():
+    for seed in range(4):
+        assert (
+            compute_error_ratios(create_permuted_labels_task(30, Optimizer(0.5, 5), seed), seed).mean() < 1.1
+        )
+
+
+@expect_failure("groups that descend together are pooled, and their difference then counts as noise")
+def test_pairs_with_conflicting_labels_do_as_well_as_alone():
+    for seed in range(8):
+        assert (
+            compute_error_ratios(create_conflicting_pairs_task(seed), seed, online_probability=1.0).mean()
+            < 1.1
+        )
+
+
+@expect_failure(
+    "in 50 dimensions a client's only peer can get 0.29 at the first sync, below the expected 0.3"
+)
+def test_untrained_groups_blend_within_their_group_for_every_seed():
+    test = test_weights.test_untrained_groups_blend_within_their_group_from_the_first_sync
+    test.hypothesis.inner_test(seed=11, group_count=3, size=7, dimension=50, noise=0.05)

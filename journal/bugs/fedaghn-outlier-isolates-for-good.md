@@ -1,0 +1,12 @@
+# One large upload isolated `fedaghn` clients for good
+
+**Found by** an independent tester (a model) who tested the weights.
+
+**Symptom.** 59 passes after one upload that was 100 times too large, three other clients had no neighbor.
+
+**Cause.** The rule's weights ignore distances, so the outlier was blended. The next gradient step took `p` to 1000, where all neighbors are dropped and the gradient is 0.
+
+**Fix.** An upload over ten times as distant as both the median candidate and the initial parameters is no neighbor. A step at most doubles 1 + `p` and 1 + `q`, and learning does not raise `p` above 100.
+The upgrade [resets stored states](fedaghn-ignores-new-parameters.md).
+
+**Test.** `test_one_large_upload_reaches_no_other_model_and_isolates_nobody`.
