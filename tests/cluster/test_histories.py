@@ -1,5 +1,6 @@
 """Disks of different histories never mix, and a member with other positions is replaced."""
 
+import asyncio
 import contextlib
 import shutil
 import struct
@@ -8,7 +9,8 @@ import time
 import pytest
 
 from fedkin.cluster.config import load_config
-from fedkin.cluster.etcd.member_state import write_bootstrap_marker
+from fedkin.cluster.etcd.member_state import Founder, History, StateFile, write_bootstrap_marker
+from fedkin.cluster.membership.history import DiskReport, choose_history
 from fedkin.ledger.etcd.connection import EtcdError
 from fedkin.ledger.log.interface import LogTimeoutError, LogUnavailableError
 from fedkin.testing.local_cluster import NodeStartError
@@ -164,3 +166,38 @@ def test_node_uses_no_member_of_another_cluster_at_the_address_of_a_peer():
         with pytest.raises((LogUnavailableError, LogTimeoutError)):
             cluster.append_entry(2, "foreign", timeout_s=6)
         assert cluster.read_entries(0) == []
+
+
+def create_report(index, node_count, history, *, is_restore):
+    versions = [(1, 9 if is_restore else 0)] * node_count
+    return DiskReport(index, "member" if is_restore else "bootstrap", history, "", versions, {})
+
+
+@pytest.mark.parametrize("is_restore", [False, True])
+@pytest.mark.parametrize("history_ids", ["abb", "baa", "abc", "aabbc", "ccbba", "bbbbaaaac"])
+def test_nodes_that_proposed_at_once_agree_and_keep_their_members(history_ids, is_restore):
+    node_count = len(history_ids)
+    founders = {index: Founder(f"copy-{index}", (1, 9)) for index in range(node_count)}
+    histories = [History(each, "parent", founders) if is_restore else History(each) for each in history_ids]
+    for _ in range(2):
+        for index in range(node_count):
+            reports = {
+                other: create_report(other, node_count, history, is_restore=is_restore)
+                for other, history in enumerate(histories)
+            }
+            decision = choose_history(reports.pop(index), reports, is_waiting_over=True)
+            assert decision.action in ("keep", "wait")
+            histories[index] = decision.history or histories[index]
+    assert histories == [histories[0]] * node_count
+
+
+def test_node_that_has_lost_the_proposal_joins_the_bootstrap():
+    with contextlib.closing(LogCluster()) as cluster:
+        for config, history_id in zip(cluster.configs, "abb", strict=True):
+            state_file = StateFile(config)
+            state_file.state.history = History(history_id)
+            asyncio.run(state_file.save())
+        start_nodes(cluster, range(3))
+        cluster.commit_entries(0)
+        cluster.assert_consistent()
+        assert [cluster.get_incarnation(index) for index in range(3)] == [1, 1, 1]

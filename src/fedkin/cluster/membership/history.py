@@ -46,12 +46,18 @@ def choose_history(own: DiskReport, peers: Mapping[int, DiskReport], *, is_waiti
     """Decide from the reports of the reachable `peers`. No history is founded before `is_waiting_over`."""
     node_count = len(own.disk_versions)
     if other := find_other_history(own, peers):
-        if is_founder(own, other) or (own.history is None and own.phase == "bootstrap"):
+        if is_founder(own, other) or _can_found(own, other):
             return Decision("keep", other)
         return Decision("replace" if _is_contained(own, other) else "refuse", other)
     if own.copy_id:
         return _choose_for_copy(own, peers, is_waiting_over)
     if own.history:
+        histories = [own.history, *_list_histories(peers)]
+        # Nodes that stall can propose at once. If all have chosen and no quorum has, they take the lowest id.
+        if len(histories) == node_count and histories.count(own.history) < get_quorum_size(node_count):
+            lowest = min(histories, key=lambda each: each.id)
+            if lowest != own.history and _can_found(own, lowest):
+                return Decision("keep", lowest)
         peer_count = sum(peer.history == own.history and not peer.copy_id for peer in peers.values())
         return Decision("keep" if peer_count >= get_fault_tolerance(node_count) else "wait", own.history)
     if own.phase != "bootstrap":
@@ -99,6 +105,19 @@ def _choose_for_copy(own: DiskReport, peers: Mapping[int, DiskReport], is_waitin
     return Decision("keep", History(secrets.token_hex(8), own.history.id, founders, time.time_ns() // 10**6))
 
 
+def _can_found(own: DiskReport, history: History) -> bool:
+    """Whether the disk has not run since it was bootstrapped, or was chosen as a founder of `history` too."""
+    if own.phase == "bootstrap":
+        return own.disk_version == (1, 0)
+    founder = _get_unused_founder(own)
+    return founder is not None and founder == history.founders.get(own.node_index)
+
+
+def _get_unused_founder(own: DiskReport) -> Founder | None:
+    founder = own.history.founders.get(own.node_index) if own.history and not own.copy_id else None
+    return founder if founder and founder.disk_version == own.disk_version else None
+
+
 def _is_proposer(own: DiskReport, candidates: list[DiskReport]) -> bool:
     """The candidate with the lowest index chooses the id. The others adopt it."""
     indexes = [each.node_index for each in candidates]
@@ -112,7 +131,8 @@ def _is_contained(own: DiskReport, history: History) -> bool:
     """
     if own.history is None or own.phase == "bootstrap":
         return True
-    return history.parent_id == own.history.id and all(
+    history_id = own.history.parent_id if _get_unused_founder(own) else own.history.id
+    return history.parent_id == history_id and all(
         own.disk_versions[index] <= founder.disk_version for index, founder in history.founders.items()
     )
 

@@ -94,6 +94,11 @@ class DiskWitness:
                     "unchanged, and may hold acknowledged uploads that the others lack. Move it away, and "
                     "start this node on an empty data directory"
                 )
+            if action == "keep" and history != self._state.history:
+                # It is final once a quorum has chosen it.
+                self._state.history, self._copy_id = history, ""
+                await self._state_file.save()
+                continue
             if action != "wait":
                 break
             if not has_logged_rejoin and (self._state.phase == "replace" or self._is_disk_old(reports)):
