@@ -12,4 +12,4 @@
 
 **Cost.** One pass over the current models at each start, only in federations with an erased client.
 
-**Test.** `test_start_of_a_node_marks_the_models_that_an_earlier_release_gave_an_erased_input`.
+**Test.** `test_start_of_a_node_marks_the_models_that_an_earlier_release_gave_an_erased_input`. It was also checked once with real nodes: in three federations on which release 0.3.0 had the bug, every backup failed before the upgrade and succeeded after it.
