@@ -12,4 +12,7 @@ its index. Comparing the peers' configured addresses would not do: in a correct 
 superseded exits. The first version asked only peers with a heartbeat, which arrives a tick after calls work, and so missed the successor. An old machine with an *empty*
 disk, while the successor is down, is the same as a move back.
 
-**Test.** `test_old_machine_of_a_moved_node_changes_nothing`.
+Once readiness required links in both directions, a moved node stayed `partitioned` until the others had restarted, although restarting one then cost the quorum.
+A running node now follows a peer whose current disk reports another address than before. An old or empty disk cannot redirect it.
+
+**Test.** `test_moved_node_is_ready_before_the_others_restart`, `test_old_machine_of_a_moved_node_changes_nothing`.

@@ -15,6 +15,7 @@ from fedkin.ledger.database.tables import ClusterRow
 from fedkin.testing import LocalCluster
 from fedkin.testing.local_cluster import NodeStartError
 from fedkin.testing.node_process import wait_until
+from tests.cluster.test_member_changes import move_nodes
 from tests.http.raw_client import create_parameters
 from tests.ledger.records import LedgerDriver
 from tests.ledger.test_replica import add_syncs, open_replica
@@ -130,3 +131,13 @@ def test_one_node_refuses_a_log_that_ends_before_its_ledger():
         cluster.start_node(0, wait=False)
         with pytest.raises(NodeStartError, match="before the ledger's position"):
             cluster.wait_until_ready(timeout_s=60)
+
+
+def test_moved_node_is_ready_before_the_others_restart():
+    with LocalCluster(3) as cluster:
+        cluster.create_federation("chain", create_parameters(size=4))
+        cluster.wipe_node(2)
+        move_nodes(cluster, [2])
+        cluster.start_node(2)
+        cluster.kill_node(0)
+        assert sync_client(cluster, 1).version == 1

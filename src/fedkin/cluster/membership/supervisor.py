@@ -55,6 +55,9 @@ class EtcdSupervisor:
         self._leadership = Leadership(self.connections, peers, witness.commit_delays)
         self._maintenance = EtcdMaintenance(config, self.connections[config.node_index], self._leadership)
         self.reachability = EtcdReachability(config, self.connections[config.node_index])
+        witness.on_peer_moved = lambda index: self.connections[index].set_address(
+            config.members[index].host, config.members[index].etcd_client_port
+        )
         self._is_verified = False
         self._has_joined = asyncio.Event()
         self.task = asyncio.create_task(self._supervise_member())

@@ -7,12 +7,12 @@ reason it also carries each node's history and etcd version.
 import asyncio
 import contextlib
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 import msgspec
 import structlog
 
-from fedkin.cluster.config import NodeConfig
+from fedkin.cluster.config import Member, NodeConfig
 from fedkin.cluster.etcd.leadership import CommitDelays
 from fedkin.cluster.etcd.member_state import StateFile
 from fedkin.cluster.etcd.version import EtcdVersion, check_version
@@ -35,6 +35,8 @@ _logger = structlog.get_logger()
 class ExchangeDiskVersions(msgspec.Struct, frozen=True):
     report: DiskReport
     should_save: bool
+    address: Member | None = None
+    """The sender's own."""
 
 
 class DiskVersionsReply(msgspec.Struct, frozen=True):
@@ -71,6 +73,8 @@ class DiskWitness:
         may_vote = self._state.phase == "member" or self._state.may_resume_member
         if not may_vote or is_founder(self._get_report(), self._state.history):
             self._copy_id = ""
+        self._peer_addresses: dict[int, Member] = {}
+        self.on_peer_moved: Callable[[int], None] = lambda node_index: None
         self.commit_delays = CommitDelays()
         peers.register(ExchangeDiskVersions, self._handle_exchange)
 
@@ -229,7 +233,7 @@ class DiskWitness:
     async def _exchange_with_peers(
         self, *, should_save: bool, arrival_times: list[float] | None = None
     ) -> dict[int, DiskVersionsReply]:
-        request = ExchangeDiskVersions(self._get_report(), should_save)
+        request = ExchangeDiskVersions(self._get_report(), should_save, self._config.member)
         replies = {}
 
         async def call_peer(index: int) -> None:
@@ -251,6 +255,7 @@ class DiskWitness:
         self, request: ExchangeDiskVersions, buffers: Sequence[object]
     ) -> tuple[DiskVersionsReply, Sequence[bytes]]:
         self._merge_versions(request.report)
+        self._follow_move(request)
         if request.should_save:
             # A full or slow disk here must not keep the peer from starting. The version is then only in
             # memory.
@@ -258,6 +263,20 @@ class DiskWitness:
                 await asyncio.wait_for(asyncio.shield(self._state_file.save()), _CALL_TIMEOUT_S / 2)
         installed_version = self._installed_etcd_versions[self._config.node_index]
         return DiskVersionsReply(self._get_report(), installed_version, self.commit_delays.worst_s), ()
+
+    def _follow_move(self, request: ExchangeDiskVersions) -> None:
+        """Use a peer's new address until the next start. Only a change counts: `members` may name a proxy."""
+        report, index = request.report, request.report.node_index
+        is_current = (
+            report.is_witness_of(self._state.history)
+            and report.disk_version >= self._state.disk_versions[index]
+        )
+        if request.address and is_current:
+            if self._peer_addresses.get(index, request.address) != request.address:
+                _logger.info("peer_moved", peer_index=index, host=request.address.host)
+                self._config.members[index] = request.address
+                self.on_peer_moved(index)
+            self._peer_addresses[index] = request.address
 
     def _get_report(self) -> DiskReport:
         state, versions = self._state, list(self._state.disk_versions)

@@ -116,6 +116,10 @@ class EtcdConnection:
         request = {"key": key, "start_revision": start_revision, "fragment": True}
         return EtcdWatch(_send_request(self._protocol, "Watch/Watch", False, {"create_request": request}))
 
+    def set_address(self, host: str, port: int) -> None:
+        self.target, self._host, self._port = f"{host}:{port}", host, port
+        self.close()
+
     def close(self) -> None:
         if self._protocol:
             self._protocol.close()
