@@ -131,6 +131,9 @@ def test_malformed_uploads_are_refused_and_change_nothing(cluster, federation):
     ]:
         response = raw_client.send("PUT", "/uploads/2", safetensors.numpy.save(tensors | changes))
         response.assert_error(400, "invalid_upload", message)
+    renamed = {name[:-1] + "x" if name == blocks_name else name: array for name, array in tensors.items()}
+    response = raw_client.send("PUT", "/uploads/2", safetensors.numpy.save(renamed))
+    response.assert_error(400, "invalid_upload", "relative to other initial parameters")
     assert federation.get_status().highest_sequence == 1
     # The safetensors library orders the tensors differently.
     assert raw_client.send("PUT", "/uploads/1", safetensors.numpy.save(tensors)).json["sequence"] == 1
