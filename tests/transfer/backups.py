@@ -18,9 +18,11 @@ def sync_client(client, nonce):
 def create_history(cluster, name, client_ids="abc", sync_count=2, **settings):
     """Let similar clients sync in turn, so that the models have neighbors. Return the clients by id."""
     cluster.create_federation(name, WORKLOAD.initial_parameters, **settings)
-    clients = {each: cluster.create_client(name, each, timeout_s=2) for each in client_ids}
+    clients = {each: cluster.create_client(name, each, timeout_s=60) for each in client_ids}
     for nonce, client in enumerate([*clients.values()] * sync_count):
         sync_client(client, nonce)
+    for client in clients.values():
+        client.transport.timeout_s = 2  # For the calls that a test expects to fail.
     return clients
 
 
