@@ -15,3 +15,4 @@ I rejected a check on the server on paper. A mature store among new ones has tab
 The agent does not report an ignored table.
 
 **Tests.** `test_one_store_cannot_multiply_the_coming_week_of_another`, and `test_jump_that_the_store_had_a_year_before_is_forecast` for the other side.
+`test_one_store_cannot_double_the_coming_week_of_another` is expected to fail.

@@ -1,8 +1,11 @@
-"""Fleets that the default rule still averages although their clients differ."""
+"""Uploads that are still blended although they should not be."""
 
 import numpy as np
 import pytest
 
+from fedkin.forecast.features import FeatureTable
+from fedkin.forecast.model import forecast_demand
+from fedkin.forecast.pooling.tables import STORE_SEASON_NAME
 from tests.attention import test_weights
 from tests.attention.classification import (
     CLASS_COUNT,
@@ -11,6 +14,7 @@ from tests.attention.classification import (
     create_permuted_labels_task,
 )
 from tests.attention.test_kinship import compute_error_ratios, create_task
+from tests.forecast.test_pooling import blend_tables, create_history, write_tables
 
 
 def expect_failure(reason):
@@ -63,3 +67,13 @@ def test_pairs_with_conflicting_labels_do_as_well_as_alone():
 def test_untrained_groups_blend_within_their_group_for_every_seed():
     test = test_weights.test_untrained_groups_blend_within_their_group_from_the_first_sync
     test.hypothesis.inner_test(seed=11, group_count=3, size=7, dimension=50, noise=0.05)
+
+
+@expect_failure("a doubled week looks like a real season")
+def test_one_store_cannot_double_the_coming_week_of_another():
+    histories = [create_history(np.full((120, 8), 20), seed) for seed in range(4)]
+    honest, poisoned = blend_tables(histories[:3]), write_tables(histories[3])[STORE_SEASON_NAME].copy()
+    table = FeatureTable(histories[0])
+    poisoned[table.reader.calendar.indexes[120:127]] = poisoned[-1] = 1e-3
+    blend = honest | {STORE_SEASON_NAME: (honest[STORE_SEASON_NAME] + poisoned) / 2}
+    assert forecast_demand(blend, table, 7).mean() < 1.3 * 20
