@@ -93,7 +93,8 @@ def compute_fedaghn_weights(
     median_distance = np.sort(np.append(distances, 0))[len(distances) // 2]
     max_distance = _MAX_DISTANCE_RATIO * max(median_distance, np.square(query.sketch, dtype=np.float64).sum())
     nearest = find_smallest(distances, neighbor_count)
-    neighbors = clients[nearest[distances[nearest] <= max_distance]]
+    # An untrained client among untrained ones has no scale to judge by.
+    neighbors = clients[nearest[distances[nearest] <= (max_distance or np.inf)]]
     if not len(neighbors):
         return create_empty_weights(), state.tobytes()
     suffixes = b"".join(_get_fedaghn_state(table, client_index) for client_index in neighbors.tolist())
