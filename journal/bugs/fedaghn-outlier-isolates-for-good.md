@@ -9,4 +9,6 @@
 **Fix.** An upload over ten times as distant as both the median candidate and the initial parameters is no neighbor. A step at most doubles 1 + `p` and 1 + `q`, and learning does not raise `p` above 100.
 The upgrade [resets stored states](fedaghn-ignores-new-parameters.md).
 
+My first bound was 0 for an untrained client with one candidate, which then got no neighbor. An existing test of the PyTorch adapter showed it. Such a client now drops nobody.
+
 **Test.** `test_one_large_upload_reaches_no_other_model_and_isolates_nobody`.

@@ -11,6 +11,8 @@ The bound rises by the largest such jump that the store itself had around the sa
 
 I rejected a check on the server on paper. A mature store among new ones has tables ten times as large as theirs, and that is what they are to learn from.
 
+**Cost.** With this bound and the changes of the default rule, 12 stores over 25 rounds keep their WAPE of 8.92% on Rossmann, and go from 16.71% to 16.74% on Favorita (one seed).
+
 **Limits.** A change within the bound, a slow ramp, or a change for a few products still passes: it looks like a real season. A new store does not get a true store-wide jump beyond the bound.
 The agent does not report an ignored table.
 
