@@ -6,12 +6,14 @@ import tracemalloc
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from fedkin.attention.profiles import LINK_COUNT, PROFILE_DTYPE
 from fedkin.attention.published_rules import _FEDAGHN_DTYPE
 from fedkin.protocol.errors import ConfigurationError
 from tests.fuzz.grpc_target import read_calls
 from tests.fuzz.targets import TARGETS, create_attention, load_client_state
+from tests.ledger.records import LedgerDriver
 
 MUTATION_COUNT = 400
 # MessagePack headers of the largest array, map and string, JSON nesting, and extreme numbers.
@@ -79,3 +81,17 @@ def test_profile_with_an_extreme_float_in_any_field_is_rejected_or_usable(value)
             if field_dtype.base == np.float32:
                 end = start + offset + field_dtype.itemsize
                 check_profile(seed[: end - 4] + np.float32(value).tobytes() + seed[end:])
+
+
+@pytest.mark.parametrize(("version", "sketch_offset", "size"), [(1, 192, 2752), (2, 180, 2744)])
+def test_old_profile_with_an_invalid_sketch_is_applied_and_is_no_neighbor(version, sketch_offset, size):
+    profile = bytearray(version.to_bytes(2, "little").ljust(size, b"\0"))
+    profile[sketch_offset + 4 : sketch_offset + 8] = np.float32(np.nan).tobytes()
+    driver = LedgerDriver(3)
+    driver.apply(replace(driver.create_upload("a", 1, []), profile=bytes(profile)))
+    assert driver.federation.clients["a"].upload.sequence == 1
+
+    attention = create_attention("fedamp")
+    attention.set_profile(3, bytes(profile), 5)
+    assert sorted(attention.select_neighbors(0, None).neighbors) == [1, 2]
+    assert attention.select_neighbors(3, None).weights == [1.0]

@@ -88,6 +88,7 @@ _VERSION_1_DTYPE = np.dtype(
     }
 )
 
+_SATURATED_SKETCH = struct.pack("<f", MAX_SKETCH_MAGNITUDE) * SKETCH_SIZE
 _SKETCH_OFFSET = PROFILE_DTYPE.fields["sketch"][1]  # type: ignore[index]
 # NumPy would release the GIL to compare the elements, so only the high byte of each is checked.
 _SKETCH_HIGH_BYTES = slice(_SKETCH_OFFSET + 3, _SKETCH_OFFSET + 4 * SKETCH_SIZE, 4)
@@ -125,7 +126,12 @@ def upgrade_profile(client_index: int, data: bytes) -> bytes:
     if data[2] > LINK_COUNT:  # The kernels check no bounds.
         raise ValueError(f"profile of client {client_index} has {data[2]} links; the limit is {LINK_COUNT}")
     if data[_SKETCH_HIGH_BYTES].translate(None, _VALID_HIGH_BYTES):
-        raise ValueError(f"profile of client {client_index} has a sketch with NaN or a magnitude above 2**51")
+        if version == PROFILE_VERSION:
+            raise ValueError(
+                f"profile of client {client_index} has NaN or a magnitude above 2**51 in its sketch"
+            )
+        # Earlier releases applied and stored it. Saturated, it is no neighbor until the client's next upload.
+        return data[:_SKETCH_OFFSET] + _SATURATED_SKETCH + data[_SKETCH_OFFSET + len(_SATURATED_SKETCH) :]
     return data
 
 
