@@ -9,9 +9,11 @@ from contextlib import ExitStack, suppress
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from fedkin.client import transfer
 from fedkin.client.admin import AdminClient
+from fedkin.client.admin.missing_changes import find_missing_changes
 from fedkin.client.credentials import load_credentials
 from fedkin.protocol.errors import ConflictError
 from fedkin.protocol.names import hash_token
@@ -346,3 +348,34 @@ def test_rotation_that_cannot_be_logged_names_the_file_of_its_token(first, name,
     assert get_client_states(first, name)["a"][0] == hash_token(
         load_credentials(tmp_path / "a.toml.new").token
     )
+
+
+def test_logs_of_a_branch_that_is_not_proven_are_required(first, second, name, path):
+    run_command(first, "federation", "move", name, "--to", second.admin_path)
+    run_command(second, "federation", "restore", path, "--replace")
+    resume_federation(second, name)
+    remote_log = ChangeLogInfo("remote", "/remote/admin.changes.jsonl", "", time.time_ns() // 10**6)
+    second.admin.register_change_log(name, remote_log)
+    second.admin.changes.check_federation(name)
+    with LocalCluster(1) as third:
+        run_command(third, "federation", "restore", path)
+        output = resume_federation(third, name, "--change-log", second.admin.change_log_path, exit_code=1)
+    assert "no copy of the change log /remote/admin.changes.jsonl" in output
+
+
+def test_deletion_that_release_0_3_0_logged_in_another_cluster_needs_undelete(first, name, path):
+    with LocalCluster(1) as other:
+        run_command(other, "federation", "restore", path)
+        resume_federation(other, name)
+        other.admin.delete_federation(name, confirm=name)
+        convert_log_to_version_2(other.admin.change_log_path)
+        run_command(other, "federation", "restore", path)
+        assert other.admin.find_missing_changes(name).is_deleted
+
+
+def test_logged_changes_are_repeated_on_a_cluster_that_names_no_branches(first, name, path):
+    first.admin.revoke_client(name, "a")
+    run_command(first, "federation", "restore", path, "--replace")
+    status = replace(first.admin.get_phase(name), branches=[])
+    log = first.admin.changes.read_log(name, status)
+    assert find_missing_changes(log, status, first.admin.list_clients(name), 0.0).revoked_ids == ["a"]

@@ -21,6 +21,8 @@ class Selection:
 def select_entries(log: LogContent, status: PhaseStatus, backup_time_s: float) -> Selection:
     """Select for a suspended federation."""
     entries, own_ids = log.list_current_entries(), [branch.branch_id for branch in status.branches]
+    if not own_ids:  # The node runs release 0.3.0.
+        return Selection(entries, [])
     start_times_s: dict[str, float] = {}
     for entry in entries:
         if entry.event == "state" or entry.branch_id not in own_ids:

@@ -84,7 +84,12 @@ def find_missing_changes(
     missing = _compare_credentials(states, clients)
     missing.known_time_s = max(backup_time_s, last.time_s if last else 0.0)
 
-    related = find_last_event(entry for entry in selection.unproven if is_related(entry, status))
+    # Release 0.3.0 recorded no predecessors, so only the origin relates its entries to the federation.
+    related = find_last_event(
+        entry
+        for entry in selection.unproven
+        if is_related(entry, status) or (isinstance(entry, Version2Entry) and entry.origin_id)
+    )
     missing.is_deleted = (
         bool(last and last.event == "delete")
         or bool(related and related.event == "delete" and related.time_s > missing.known_time_s)
@@ -125,8 +130,19 @@ def get_credential_times(entries: Iterable[Entry]) -> dict[str, int]:
 def list_required_logs(
     log: LogContent, status: PhaseStatus, backup_time_s: float, backup_round_id: int
 ) -> list[ChangeLogInfo]:
-    """Return the logs that were in use when the federation was last seen."""
-    last = find_last_event(select_entries(log, status, backup_time_s).proven)
+    """Return the logs that were in use when the federation, or a copy that may be it, was last seen."""
+    selection = select_entries(log, status, backup_time_s)
+    logs = [*_list_last_logs(find_last_event(selection.proven), status, backup_time_s, backup_round_id)]
+    for branch_id in sorted({entry.branch_id for entry in selection.unproven}):
+        last = find_last_event(entry for entry in selection.unproven if entry.branch_id == branch_id)
+        if last and last.event == "state" and last.time_s >= backup_time_s - CLOCK_TOLERANCE_S:
+            logs += [each for each in last.change_logs if each not in logs]
+    return logs
+
+
+def _list_last_logs(
+    last: Entry | None, status: PhaseStatus, backup_time_s: float, backup_round_id: int
+) -> list[ChangeLogInfo]:
     if not last:
         return status.change_logs
     is_backup_history = (status.source_id or "").startswith(f"{last.history_id}-")
