@@ -84,6 +84,8 @@ def test_broken_link_between_two_nodes_shows_in_the_view_of_the_third(port_name,
         restart_without_link(cluster, 1, [2], port_name, [closed_port])
         expected_states = ["ready", "partitioned", "partitioned"]
         wait_until(lambda: list_states(cluster, 0) == expected_states, "node 0 knows of the link", 40)
+        for index in (1, 2):
+            wait_until(lambda i=index: list_states(cluster, i)[i] == "partitioned", "it knows its own state")
         assert [run_status(cluster)[0] for _ in range(10)] == [3] * 10
         assert [read_metrics(cluster, index)["fedkin_tolerable_failures"] for index in range(3)] == [0] * 3
         assert not cluster.is_node_ready(1) and not cluster.is_node_ready(2)
@@ -113,7 +115,11 @@ def test_draining_node_is_not_ready_and_not_advertised():
         client = RawClient.enroll(cluster, "chain")
         with client.start_upload(1, len(BODY)):
             os.kill(cluster.get_node_pid(0), signal.SIGTERM)
-            wait_until(lambda: list_states(cluster, 1)[0] == "stopping", "node 1 knows of the signal", 10)
+            wait_until(
+                lambda: list_states(cluster, 1)[0] == list_states(cluster, 2)[0] == "stopping",
+                "both peers know of the signal",
+                10,
+            )
             assert run_status(cluster)[0] == 3
             headers = client.select_node(1).send("PUT", "/uploads/2", BODY).headers
             assert cluster.endpoints[0] not in headers["fedkin-endpoints"].split(",")
@@ -124,7 +130,8 @@ def test_node_without_a_quorum_is_not_ready_in_json():
         cluster.kill_node(1)
         cluster.kill_node(2)
         wait_until(lambda: not get_view(cluster, 0)["has_quorum"], "the quorum is lost")
-        assert run_status(cluster) == (1, ["no_quorum", "unreachable", "unreachable"])
+        expected = (1, ["no_quorum", "unreachable", "unreachable"])
+        wait_until(lambda: run_status(cluster) == expected, "the status shows it", 15)
 
 
 def test_full_disk_is_reported_before_the_node_has_joined():
@@ -162,7 +169,7 @@ def test_paused_federation_is_an_unfinished_move():
     with LocalCluster(1) as cluster:
         cluster.create_federation("chain", create_parameters(size=4))
         cluster.admin.change_phase("chain", cluster.admin.get_phase("chain").create_change("paused"))
-        assert run_status(cluster) == (5, ["ready"])
+        wait_until(lambda: run_status(cluster) == (5, ["ready"]), "the status shows it", 15)
 
 
 def test_failure_that_the_nodes_notice_at_different_times_breaks_no_link():

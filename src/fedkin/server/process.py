@@ -47,17 +47,17 @@ def run_node(config: NodeConfig) -> None:
 
 
 async def _serve_node(config: NodeConfig) -> None:
-    if config.etcd_tls and (read_peer_url(config) or "").startswith("http:"):
-        _logger.warning(
-            "etcd_not_converted",
-            hint="if all nodes have data from before the conversion, run 'fedkin cluster up'",
-        )
     await wait_for_upgraded_peers(config)
     await check_upgrade_space(config)
     stop_event = asyncio.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signal_number, stop_event.set)
     node = Node(config)
+    if config.etcd_tls and (read_peer_url(config) or "").startswith("http:"):
+        _logger.warning(
+            "etcd_not_converted",
+            hint="if all nodes have data from before the conversion, run 'fedkin cluster up'",
+        )
     gc.freeze()
     async with asyncio.TaskGroup() as tasks:
         coroutines = raise_unhandled_errors(), node.run(), limit_gc_pauses(), monitor_certificates(config)
