@@ -21,7 +21,7 @@ history, the order window, the shared tables and the simulations see only the re
 - The total is still used for one thing: under a header such as `date`, a full week that is dated today or yesterday cannot be a running one, so the dates
   are last days. An older date shows nothing, and is taken as a first day. The order starts today either way, but the season can be six days late.
   A question would be better. It would stop every weekly store with such a header, and no option answers it, so this remains open.
-- Sales of a running period are dropped, with their prices and promotions. I considered keeping promoted rows, since they tell that today is a promotion.
-  A clearance sale carries the same flag, so only plan rows count.
+- Sales of a running period are dropped with their prices, except promotions and a product's first sale. I first dropped those too, which
+  [was a regression](running-period-loses-promotion.md).
 
 **Cost.** `forecast.csv` dates a week by its first day also under "week ending". A store's very first day gives an error instead of a forecast.

@@ -224,3 +224,34 @@ def test_stated_stock_out_outlasts_a_missing_row(load_store):
     rows = create_rows(map(add_days, range(-200, 0)), 20, 1, products=PRODUCTS[:-1])
     rows += [(add_days(day), "h", 20 * (day < -100), int(day < -100)) for day in range(-200, -1)]
     assert get_orders(load_store(rows, "date,product,units,in_stock"))["h"]["state"] == "out_of_stock"
+
+
+@pytest.mark.parametrize(("header", "period_days"), [("date", 1), ("week start", 7)])
+def test_running_period_keeps_its_promotion_and_its_new_product_after_their_first_sale(
+    load_store, header, period_days
+):
+    dates = [add_days(-period_days * age) for age in range(60, 0, -1)]
+    rows = create_rows(dates, 20, 3.0, 0, products=PRODUCTS[:-1])
+    before, after = (
+        get_orders(
+            load_store(
+                [*rows, (TODAY, "a", units, 2.0, 1), (TODAY, "h", units, 3.0, 0)],
+                f"{header},product,units,price,promotion",
+            )
+        )
+        for units in ("", 1)
+    )
+    assert after == before and after["h"]["state"] == "new"
+
+
+def test_delivered_product_is_new_before_its_first_sale(load_store):
+    rows = [
+        *create_rows(map(add_days, range(-60, 0)), 20, 1, products=PRODUCTS[:-1]),
+        (add_days(-1), "h", 0, 1),
+    ]
+    assert get_orders(load_store(rows, "date,product,units,in_stock"))["h"]["state"] == "new"
+
+
+def test_day_on_which_only_a_small_department_sells_is_open():
+    days, columns = np.nonzero((np.arange(57) % 7 > 0)[:, None] | (np.arange(200) < 8))
+    assert SalesHistory.from_rows(np.datetime64(TODAY) + days, columns, np.full(len(days), 20)).is_open.all()

@@ -19,6 +19,19 @@ def repeat_days(header, create_rows, day_count=6):
 
 
 READABLE_EXPORTS = {
+    "cells that repeat their headers": ("Date,SKU,Qty,Promo,In Stock,Price|14,A,3,Promo,In Stock,2", "", 3),
+    "unit that repeats its header": ("SKU,Unit,2024-03-14,2024-03-15|A,Unit,1,2", "", 3),
+    "qualified header without a rival": ("Date,SKU,Units Sold (daily)|14,A,3", "", 3),
+    "rounded subtotals": (
+        "Date,SKU,Qty|14,A,4.11|,B,2.22|,C,1.00|,C,7.34|15,A,1.00|,B,2.00|,C,3.00|,C,6.00",
+        "",
+        13.33,
+    ),
+    "sale below cost": (
+        "Date,SKU,Qty,Price,GP|14,A,2,4,2.20|15,A,3,4,3.30|16,A,1,4,1.10|17,A,2,4,2.20|18,A,2,2.6,-0.60",
+        "",
+        10,
+    ),
     "store on the first row of its groups": (
         "Date,Store,SKU,Qty|14,North,A,1|14,,B,1|14,South,A,9|14,,B,9|15,North,A,1|15,,B,1",
         "--where Store=North",
@@ -103,6 +116,11 @@ READABLE_EXPORTS = {
     ),
 }
 QUESTIONED_EXPORTS = {
+    "qualified header beside a lower rank": ("Date,SKU,Units Sold (actual),Qty Ordered|14,A,3,24", 3),
+    "sale below cost without a price": (
+        "Date,SKU,Qty,GP|14,A,2,2.20|15,A,3,3.30|16,A,1,1.10|17,A,2,2.20|18,A,2,-0.60",
+        10,
+    ),
     "qualified header": (repeat_days("Date,SKU,Qty (on hand),Myyty", lambda day: [f"A,{90 - day},2"]), 12),
     **{
         f"{case} beside {piece!r}": (

@@ -106,8 +106,11 @@ def classify_products(history: SalesHistory, zero_runs: ZeroRuns) -> ProductStat
     missing_day_counts = (units[::-1] > 0).argmax(axis=0) * history.period_days
     max_day_counts = np.where(is_stated, MAX_STATED_OUT_OF_STOCK_DAYS, MAX_OUT_OF_STOCK_DAYS)
     is_discontinued = is_missing & ~is_new & (missing_day_counts > max_day_counts)
-    if history.plans is not None:  # Rows without a sale or a plan do not put a product on sale.
-        is_discontinued |= is_new & ~history.plans.any(axis=0)
+    if history.plans is not None:  # Rows without a sale, a plan or stock do not put a product on sale.
+        is_listed = history.plans.any(axis=0)
+        if history.stock is not None and is_open.any():
+            is_listed = is_listed | (history.stock[is_open][-1] > 0)
+        is_discontinued |= is_new & ~is_listed
         is_new &= ~is_discontinued
     return ProductStates((is_missing | is_stated) & ~is_new & ~is_discontinued, is_discontinued, is_new)
 

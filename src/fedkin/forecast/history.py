@@ -24,7 +24,7 @@ _MISSING_MIN_DAYS = 14
 _MISSING_MIN_EXPECTED_SALE_COUNT = 8
 _MIN_CONTRADICTING_SALE_COUNT, _MIN_CONTRADICTING_DAYS = 7, 42
 _SELLING_DAYS = 42
-_MAX_STRAY_SHARE, _STRAY_REFERENCE_COUNT = 0.05, 28
+_MAX_STRAY_SHARE, _MAX_STRAY_UNITS, _STRAY_REFERENCE_COUNT = 0.05, 5, 28
 _PRICE_LIST_MIN_DORMANT_COUNT, _PRICE_LIST_MIN_SHARE = 3, 0.9
 
 
@@ -229,12 +229,15 @@ def _find_stray_periods(units: NDArray[np.float64]) -> list[int]:
     """Return the closed periods with a stray sale, in which nearly all products would seem out of stock."""
     counts = (units > 0).sum(axis=1)
     periods = np.flatnonzero(counts)
-    return [
-        period
-        for index, period in enumerate(periods.tolist())
-        if index
-        and counts[period] <= _MAX_STRAY_SHARE * np.median(counts[periods[:index][-_STRAY_REFERENCE_COUNT:]])
-    ]
+    stray_periods = []
+    for index, period in enumerate(periods.tolist()[1:], start=1):
+        earlier = periods[:index][-_STRAY_REFERENCE_COUNT:]
+        if counts[period] <= _MAX_STRAY_SHARE * np.median(counts[earlier]):
+            # A department that opens alone sells as on other days.
+            usual_units = units[earlier][:, units[period] > 0].sum() / len(earlier)
+            if units[period].sum() <= max(_MAX_STRAY_UNITS, _MAX_STRAY_SHARE * usual_units):
+                stray_periods.append(period)
+    return stray_periods
 
 
 def _clear_contradicted_stock(stock: NDArray[np.int8], units: NDArray[np.float64], period_days: int) -> None:

@@ -56,13 +56,22 @@ def align_periods(sales: SalesTable, today: datetime.date | None = None) -> Sale
 def exclude_running_periods(sales: SalesTable, first_date: datetime.date, today: datetime.date) -> SalesTable:
     """Keep the sales of the periods that ended before `first_date`, and the plan rows of the later ones.
 
-    `sales` comes from `align_periods`. A row with 0 units from `today` on is a plan that lists no product.
+    `sales` comes from `align_periods`. From `today` on, a row with 0 units or a promotion is a plan that
+    lists no product, and the first sale of a product lists it. Other sales of a running period are dropped.
     """
     period = (sales.period_days or 1) * _DAY
+    has_running_sales = first_date >= today  # An earlier order date hides them too.
     if sales.exported_on is not None and sales.period_days == 7:
         first_date = min(first_date, sales.exported_on + _DAY)
     units, is_complete = pl.col("units"), pl.col("date") + period <= first_date
-    is_plan = units.is_null() | ((units == 0) & (pl.col("date") + period > today))
+    is_current = pl.col("date") + period > today
+    is_plan, is_launch = units.is_null() | ((units == 0) & is_current), pl.lit(False)
+    if has_running_sales:
+        sold = (
+            sales.rows.select("date", "product", "units").filter(is_complete, units > 0)["product"].unique()
+        )
+        is_launch = is_current & (units > 0) & ~pl.col("product").is_in(sold.implode())
+        is_plan |= is_launch | (is_current & (pl.col("promotion") > 0))
     last_date = sales.rows.select(pl.col("date").filter(is_complete, units > 0).max()).item()
     is_after_sales = pl.col("date") > (last_date or datetime.date.min)
     rows = sales.rows.filter(
@@ -70,7 +79,7 @@ def exclude_running_periods(sales: SalesTable, first_date: datetime.date, today:
     )
     rows = rows.with_columns(
         units=pl.when(is_complete).then(units),
-        in_stock=pl.when(~is_complete & (units == 0)).then(False).otherwise("in_stock"),
+        in_stock=pl.when(~is_complete & units.is_not_null() & ~is_launch).then(False).otherwise("in_stock"),
     )
     return dataclasses.replace(sales, rows=rows)
 

@@ -1,14 +1,18 @@
 """Uses amount = units x price, which holds in any language, to check the units and the prices."""
 
+import re
 from collections.abc import Sequence
 
 import polars as pl
 
 from fedkin.forecast.sales.numbers import parse_other_numbers
+from fedkin.forecast.sales.options import SalesOptions
+from fedkin.forecast.sales.questions import Question
 
 SAMPLE_ROW_COUNT = 50_000
 _PRICE_TOLERANCE = 0.3
 """How far a discount usually takes a price from the product's median."""
+_REVENUE_PATTERN = r"(?i)amount|revenue|sales|total|sum|umsatz|betrag|montant|import"
 
 
 def sample_products(rows: pl.DataFrame, product_column: str = "product") -> pl.DataFrame:
@@ -91,6 +95,37 @@ def compute_price_ratios(rows: pl.DataFrame, amount_column: str | None) -> pl.Se
     sizes = pl.when(price.is_finite() & (price != 0)).then(price.abs())
     usual = sign * sizes.quantile(0.5, "higher").over("product")
     return frame.select(pl.when(price.is_finite()).then(price / usual)).to_series()
+
+
+def check_negative_amounts(
+    rows: pl.DataFrame, price_ratios: pl.Series, column: str, header: str, options: SalesOptions
+) -> pl.Series:
+    """Return `price_ratios` without the signs that show a sale below cost, if `column` is a margin.
+
+    A refund repeats a price of its product. Any other negative value is one only in a column of revenue.
+    """
+    is_negative = ((price_ratios < 0) & (rows["units"] > 0)).fill_null(False)
+    if not is_negative.any():
+        return price_ratios
+    if rows["price"].count():
+        sample = sample_products(rows.select("product", "units", "price", column))
+        shares = (parse_other_numbers(sample[column]) / sample["units"] / sample["price"]).abs()
+        if ((shares - 1).abs() < _PRICE_TOLERANCE).sum() > shares.is_finite().sum() / 2:
+            return price_ratios
+        return price_ratios.set(is_negative & ((price_ratios + 1).abs() >= _PRICE_TOLERANCE), None)
+    if re.search(_REVENUE_PATTERN, header) or header in options.accepted_headers:
+        return price_ratios
+    frame = rows.select("product", "row", size=price_ratios.abs().round(2))
+    unusual = frame.filter(is_negative, (pl.col("size") - 1).abs() >= _PRICE_TOLERANCE)
+    prices = frame.lazy().filter(price_ratios > 0).drop("row")
+    if (
+        unmatched := unusual.lazy().join(prices, ["product", "size"], "anti").collect(engine="streaming")
+    ).height:
+        raise Question(
+            f"{header!r} is negative in row {unmatched['row'].min()!s}. Is it a margin, or a refund?",
+            [SalesOptions(ignored_headers=(header,)), SalesOptions(accepted_headers=(header,))],
+        )
+    return price_ratios
 
 
 def _get_usual(values: pl.Expr) -> pl.Expr:

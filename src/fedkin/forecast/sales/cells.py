@@ -221,11 +221,10 @@ def _fill_groups(cells: pl.DataFrame, group_column: str, member_column: str) -> 
     earlier_sums = (
         (value.cum_sum() - value).over(keys) for keys in (["group_index"], ["group_index", member_column])
     )
-    is_sum = pl.any_horizontal((each - value).abs() < 1e-6 for each in earlier_sums)
+    # A report rounds its rows and its sums separately.
+    is_sum = pl.any_horizontal((each - value).abs() <= 0.01 + value.abs() / 50 for each in earlier_sums)
     # In a list of single units, many rows equal the one above.
-    has_subtotals = cells.select(
-        (is_sum.filter("is_repeated").all()) & (value.filter("is_repeated") > 1).any()
-    ).item()
+    has_subtotals = cells.select(is_sum.filter(pl.col("is_repeated") & (value > 1)).mean() > 0.7).item()
     cells = cells.drop("value", "group_index", "is_repeated")
     if not has_subtotals:
         is_member = group.is_null() & member.is_not_null()

@@ -14,7 +14,7 @@ from fedkin.forecast.sales.column_inference import (
     list_column_answers,
 )
 from fedkin.forecast.sales.flag_columns import FLAG_PATTERN, check_unused_flags
-from fedkin.forecast.sales.headers import is_receipt_log, normalize_header
+from fedkin.forecast.sales.headers import has_qualifier, is_receipt_log, normalize_header
 from fedkin.forecast.sales.kind_words import find_kind
 from fedkin.forecast.sales.numbers import MONEY_PATTERN, is_numeric
 from fedkin.forecast.sales.options import KIND_COLUMNS, OPTIONAL_COLUMNS, REQUIRED_COLUMNS, SalesOptions
@@ -70,6 +70,7 @@ def choose_columns(table: Table, options: SalesOptions, accepts_money: bool) -> 
             indexes = infer_units(table, indexes["product"], numbers) | indexes
         elif "units" in indexes and "units" not in options.headers and not accepts_money:
             _check_not_money(table, indexes["units"], numbers)
+            _check_qualifier(table, indexes["units"], numbers)
             check_units_against_amounts(table, indexes, numbers)
         if "product" not in options.headers:
             _check_missing_codes(table, indexes)
@@ -117,6 +118,18 @@ def _check_not_money(table: Table, index: int, numbers: Sequence[int]) -> None:
         counts = [each for each in numbers if not match_pattern(table.get_column(each), MONEY_PATTERN).any()]
         answers = list_column_answers(table, "units", [*counts[:6], index])
         raise Question(f"the values under {header!r} look like money, not units.", answers)
+
+
+def _check_qualifier(table: Table, index: int, numbers: Sequence[int]) -> None:
+    """Ask about a header such as 'Qty (on hand)' if another column could hold the units."""
+    if not has_qualifier(header := table.header.cells[index]):
+        return
+    rivals = [
+        each for each in numbers if list_distinct(table.get_column(each)).str.contains(r"^-?\d{1,4}$").all()
+    ]
+    if rivals:
+        answers = list_column_answers(table, "units", [index, *rivals])
+        raise Question(f"it is unknown whether {header!r} holds the units sold.", answers)
 
 
 def _check_missing_codes(table: Table, indexes: dict[str, int]) -> None:

@@ -110,9 +110,6 @@ class TableLayout:
 
     def _match_names(self, cells: Cells) -> _RankedCandidates:
         keys = [normalize_header(cell or "") for cell in cells]
-        for index, cell in enumerate(cells):
-            if keys[index] in _get_alias_ranks("units") and _has_qualifier(cell or ""):
-                keys[index] = "".join(filter(str.isalnum, (cell or "").casefold()))
         explicit = {column: find_cells(cells, header) for column, header in self.headers.items() if header}
         candidates = {column: [indexes] for column, indexes in explicit.items() if indexes}
         for header in (*filter(None, self.headers.values()), *self.ignored_headers):
@@ -229,7 +226,7 @@ def is_receipt_log(header: Header) -> bool:
     )
 
 
-def _has_qualifier(header: str) -> bool:
+def has_qualifier(header: str) -> bool:
     """Return whether parentheses change the meaning, as in 'Qty (on hand)' and unlike 'Qty (pcs)'."""
     match = re.search(r"[(\[](.*)[)\]]\s*$", header[:200])
     words = re.findall(r"[^\W\d_]+", match[1]) if match else []

@@ -127,6 +127,15 @@ class Table:
         candidates = self.cells.select("row", *texts).filter(
             counts >= (1 if self.header.pivot_column == "date" else 2)
         )
+        # In a row of sales, a cell such as 'Promo' may repeat its header too.
+        key = self.header.candidates.get("product" if self.header.pivot_column == "date" else "date", [])
+        for name in {*map(str, key)} & texts.keys():
+            is_word = (
+                match_values(candidates[name], names)
+                if self.header.pivot_column
+                else match_pattern(candidates[name], r"^\D+$")
+            )
+            candidates = candidates.filter(is_word)
         for row, *row_cells in candidates.head(1000).iter_rows():
             if any(
                 cell and cell.lower() != text.lower()

@@ -4,7 +4,12 @@ import re
 
 import polars as pl
 
-from fedkin.forecast.sales.amounts import compute_price_ratios, find_amount_column, find_weight_column
+from fedkin.forecast.sales.amounts import (
+    check_negative_amounts,
+    compute_price_ratios,
+    find_amount_column,
+    find_weight_column,
+)
 from fedkin.forecast.sales.cells import SEVERAL_COLUMNS_MESSAGE
 from fedkin.forecast.sales.column_choice import Columns
 from fedkin.forecast.sales.column_inference import create_encoding_question
@@ -115,7 +120,11 @@ def complete_units(
     rows = apply_unit_factors(rows, options.unit_factors)
     # A negative margin is no refund.
     amounts = [name for name in others if not re.search(_MARGIN_PATTERN, table.header.cells[int(name)])]
-    price_ratios = compute_price_ratios(rows, find_amount_column(rows, amounts))
+    price_ratios = compute_price_ratios(rows, name := find_amount_column(rows, amounts))
+    if name is not None:
+        price_ratios = check_negative_amounts(
+            rows, price_ratios, name, table.header.cells[int(name)], options
+        )
     return rows.with_columns(pl.col("price").abs(), price_ratio=price_ratios)
 
 

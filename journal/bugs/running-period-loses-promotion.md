@@ -1,0 +1,13 @@
+# The first sale of a running period removed its promotion
+
+**Found by** an independent tester (a model) who retested the store agent's fixes.
+
+**Symptom.** 19 units for 60, and for a whole week with weekly sales.
+
+**Cause.** I dropped every sale of a running period. Where a file has one row per product and period, that row is also the plan.
+
+**Fix.** A promoted row stays a plan, whose price ends with its period, and a product's first sale lists it. A clearance sale with a promotion flag
+therefore raises its own period's forecast. A regular price that changes in the running period applies only once that has ended, since nothing tells
+it from a markdown.
+
+**Test.** `test_running_period_keeps_its_promotion_and_its_new_product_after_their_first_sale`.
