@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from fedkin.client import transfer
 from fedkin.client.admin import AdminClient
 from fedkin.client.admin.missing_changes import find_missing_changes
-from fedkin.client.credentials import load_credentials
+from fedkin.client.credentials import load_credentials, save_credentials
 from fedkin.protocol.errors import ConflictError
 from fedkin.protocol.names import hash_token
 from fedkin.protocol.transfer import ChangeLogInfo
@@ -379,3 +379,17 @@ def test_logged_changes_are_repeated_on_a_cluster_that_names_no_branches(first, 
     status = replace(first.admin.get_phase(name), branches=[])
     log = first.admin.changes.read_log(name, status)
     assert find_missing_changes(log, status, first.admin.list_clients(name), 0.0).revoked_ids == ["a"]
+
+
+def test_repeated_enrollment_logs_what_the_interrupted_one_committed(first, name, path, tmp_path):
+    with AdminClient(first.endpoints, first.admin_token) as unlogged:
+        save_credentials(unlogged.enroll_clients(name, ["late"])[0], tmp_path / "late.toml")
+    run_command(first, "client", "enroll", name, "late", "--output-directory", tmp_path)
+    assert '"late"' in first.admin.change_log_path.read_text().splitlines()[-1]
+
+
+def test_revocation_waits_for_stale_reads_although_a_later_client_is_unknown(first, name, path, monkeypatch):
+    waits = []
+    monkeypatch.setattr(AdminClient, "wait_for_stale_reads", lambda *arguments: waits.append(arguments))
+    assert "Revoked a" in run_command(first, "client", "revoke", name, "a", "unknown", exit_code=1)
+    assert waits

@@ -2,6 +2,7 @@
 
 import functools
 from collections.abc import Callable
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
@@ -139,10 +140,12 @@ def rotate_client(
 @pass_admin_client
 def revoke_clients(admin: AdminClient, federation: str, client_ids: tuple[str, ...]) -> None:
     """Invalidate tokens on every node, and stop blending the clients' uploads into new models."""
-    for client_id in client_ids:
-        admin.revoke_client(federation, client_id, should_wait=False)
-        click.echo(f"Revoked {client_id}")
-    admin.wait_for_stale_reads()
+    with ExitStack() as stack:
+        for index, client_id in enumerate(client_ids):
+            admin.revoke_client(federation, client_id, should_wait=False)
+            if index == 0:  # It also waits if a later client fails.
+                stack.callback(admin.wait_for_stale_reads)
+            click.echo(f"Revoked {client_id}")
 
 
 @command.command("erase")

@@ -69,7 +69,11 @@ def enroll_into_directory(
         else:
             report.without_file.append(client_id)
     _save_in_bulk(unsaved, output_directory)
-    admin.register_credentials(federation, unregistered)
+    if unregistered:
+        admin.register_credentials(federation, unregistered)
+    elif report.unchanged:
+        with admin.changes.track_changes(federation):
+            pass  # An interrupted run may have committed them, and logged nothing.
     return report
 
 
