@@ -6,10 +6,12 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from faults.__main__ import run_local
 from faults.injector import Injector, IsolatedInjector
 from faults.report import format_report
 from faults.runner import run_faults
 from faults.schedule import DATA_FAULTS, Episode, Fault, generate_episodes
+from faults.suite import STAGE_NAMES, create_stages, run_stage
 from faults.traffic import TrafficSettings
 
 SETTINGS = TrafficSettings(client_count=24, syncs_per_s=15, upload_retention_s=10, seed=1)
@@ -71,3 +73,12 @@ def test_schedule_is_seeded_and_within_the_tolerated_failures(node_count: int, i
         failed = {rank for fault in episode.faults if fault.name != "skew_clock" for rank in fault.ranks}
         assert len(damaged) <= node_count // 2
         assert episode.has_quorum == (len(failed) <= node_count // 2 or is_read_only_fault)
+
+
+def test_long_suite_passes_valid_options_and_returns_each_status(tmp_path: Path) -> None:
+    stages = create_stages(tmp_path, seed=1, encoding="int8")
+    assert tuple(stages) == STAGE_NAMES
+    for command in (stages["faults"] | stages["models"]).values():
+        options = run_local.make_context("run", command[command.index("run") + 1 :]).params
+        assert options["credential_change_interval_s"] > 0
+    assert run_stage({tmp_path / "passed": ["true"], tmp_path / "failed": ["false"]}) == {0, 1}
