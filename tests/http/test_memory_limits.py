@@ -2,6 +2,9 @@
 
 import contextlib
 import json
+import socket
+import threading
+import time
 from types import SimpleNamespace
 
 import numpy as np
@@ -120,8 +123,44 @@ def test_upload_quota_survives_a_stop_and_a_kill():
         assert first.send("PUT", "/uploads/4", body).status == 429
         assert [second.send("PUT", f"/uploads/{each}", body).status for each in (1, 2, 3)] == [200] * 3
         path = cluster.get_data_directory(0) / "upload-quota.json"
-        wait_until(lambda: len(json.loads(path.read_text())["refill_durations_s"]) == 2, "both are saved", 30)
+        wait_until(lambda: len(json.loads(path.read_text())["used_bytes"]) == 2, "both are saved", 30)
         assert second.client_id not in path.read_text()
         cluster.kill_node(0)
         cluster.start_node(0)
         assert first.send("PUT", "/uploads/4", body).status == 429
+
+
+def test_response_that_is_being_read_slowly_is_not_aborted_for_another_read():
+    with LocalCluster(1, node_settings={"max_admitted_bytes": 2 * MIB}) as cluster:
+        cluster.create_federation("chain", create_parameters())
+        reader, other = RawClient.enroll(cluster, "chain"), RawClient.enroll(cluster, "chain")
+        size_bytes, member = len(other.send("GET", "/model").body), cluster.configs[0].member
+        with socket.socket() as connection:
+            # With loopback's large segments, the kernel's buffers would take the whole response.
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1400)
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16384)
+            connection.connect((member.host, member.http_port))
+            connection.sendall(reader.create_head("GET", "/model", {"Connection": "close"}))
+            received, statuses = b"", []
+
+            def read_other_models():
+                for _ in range(10):
+                    time.sleep(1)
+                    statuses.append(other.send("GET", "/model").status)
+
+            (thread := threading.Thread(target=read_other_models)).start()
+            while chunk := connection.recv(4096):
+                received += chunk
+                time.sleep(0.15 * thread.is_alive())
+            thread.join()
+        assert (len(received.partition(b"\r\n\r\n")[2]), statuses[0]) == (size_bytes, 503)
+
+
+def test_raised_quota_takes_effect_after_a_restart(tmp_path):
+    body = create_body()
+    with LocalCluster(1, directory=tmp_path, node_settings={"client_upload_bytes_per_day": 1000}) as cluster:
+        cluster.create_federation("chain", create_parameters())
+        client = RawClient.enroll(cluster, "chain")
+        assert [client.send("PUT", f"/uploads/{each}", body).status for each in (1, 2)] == [200, 429]
+    with LocalCluster(1, directory=tmp_path, node_settings={"client_upload_bytes_per_day": 2**30}):
+        assert client.send("PUT", "/uploads/2", body).status == 200

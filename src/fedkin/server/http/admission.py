@@ -8,9 +8,9 @@ reads get only a part of the bytes, so that reads cannot starve uploads.
 import hashlib
 import itertools
 import time
-from collections.abc import Callable, Hashable, Iterable
+from collections.abc import Callable, Hashable
 from dataclasses import dataclass
-from typing import Literal
+from typing import Literal, Protocol
 
 from fedkin.protocol.errors import OverloadedError, RateLimitedError
 from fedkin.server.http.retry_schedule import RetrySchedule
@@ -28,6 +28,11 @@ REFUSALS_PER_COMPLETION = 0.25
 BURST_DURATION_S = 4.0
 """A client may use this much of its rate at once, and at least as many requests."""
 SLOW_LINK_BYTES_PER_S = 125_000
+SLOWEST_LINK_BYTES_PER_S = 8000
+"""A response is aborted only if it has stalled, or is slower than this."""
+_MAX_STALL_S = 2 * SLOW_BODY_DELAY_S
+_CHECKED_RESPONSE_COUNT = 8
+"""Bounds the system calls for one request that finds the node full."""
 _MIN_SAVED_REFILL_S = 864.0
 """A client that has used less than 1% of its quota is not saved, so that an ordinary fleet writes nothing."""
 
@@ -43,7 +48,13 @@ class Reservation:
 
 
 _Transfer = tuple[float, Callable[[], None]]
-"""The start time of a body or a response, and the function that aborts it."""
+"""The start time of a body, and the function that aborts it."""
+
+
+class Sender(Protocol):
+    def get_stall_duration_s(self) -> float: ...
+
+    def abort_sending(self) -> None: ...
 
 
 class QueueFullError(OverloadedError):
@@ -86,16 +97,18 @@ class UploadQuota:
         self._charged_sequences: dict[Hashable, int] = {}
         self._saved_refill_times: dict[str, float] = {}
 
-    def export_durations_s(self) -> dict[str, float]:
-        """Return the time until each heavy user's quota is full again, by the hash of its key."""
+    def export_used_bytes(self) -> dict[str, float]:
+        """Return how much of each heavy user's quota is used, by the hash of its key."""
         now = time.monotonic()
         self._saved_refill_times = {
             key: end for key, end in self._saved_refill_times.items() if end - now > _MIN_SAVED_REFILL_S
         }
-        return {key: end - now for key, end in self._saved_refill_times.items()}
+        rate_per_s = self._bytes_per_day / 86_400
+        return {key: (end - now) * rate_per_s for key, end in self._saved_refill_times.items()}
 
-    def restore_durations(self, durations_s: dict[str, float]) -> None:
-        self._saved_refill_times = {key: time.monotonic() + each for key, each in durations_s.items()}
+    def restore_used_bytes(self, used_bytes: dict[str, float]) -> None:
+        now, rate_per_s = time.monotonic(), self._bytes_per_day / 86_400
+        self._saved_refill_times = {key: now + each / rate_per_s for key, each in used_bytes.items()}
 
     def check(self, client_key: Hashable, sequence: int) -> None:
         if self._saved_refill_times and not self._limiter.get_refill_duration_s(
@@ -133,7 +146,7 @@ class Admission:
         self._excess_refusal_count = 0.0
         self._is_shedding = False
         self._receiving: dict[Reservation, _Transfer] = {}
-        self._sending: dict[Reservation, _Transfer] = {}
+        self._sending: dict[Reservation, tuple[float, Sender]] = {}
         self._processing: dict[RequestKind, dict[Reservation, float]] = {
             kind: {} for kind in MAX_PROCESSING_COUNTS
         }
@@ -191,11 +204,11 @@ class Admission:
                 self._excess_refusal_count = max(0.0, excess_count) if processing else 0.0
             self._update_shedding()
 
-    def start_sending(self, reservation: Reservation, abort_sending: Callable[[], None]) -> None:
+    def start_sending(self, reservation: Reservation, sender: Sender) -> None:
         """Like `finish_processing`. A response that its client does not read may be evicted."""
         self.finish_processing(reservation)
         if reservation.size_bytes and not reservation.is_evicted:
-            self._sending[reservation] = time.monotonic(), abort_sending
+            self._sending[reservation] = time.monotonic(), sender
 
     def release(self, reservation: Reservation) -> None:
         self._sending.pop(reservation, None)
@@ -238,8 +251,7 @@ class Admission:
                 cause = f"reads use half of max_admitted_bytes, {self._max_admitted_bytes}"
             else:
                 break
-            reads = (entry for entry in self._sending.items() if entry[0].kind == "read")
-            if (reservation := _find_overdue(reads, now)) is None:
+            if (reservation := self._select_stalled_response(now, "read")) is None:
                 return cause
             self._abort_transfer(reservation)
         while True:
@@ -249,7 +261,7 @@ class Admission:
                 cause = f"node has the {self._max_request_count} requests that its limit on open files allows"
             else:
                 return None
-            reservation = _select_evicted(self._receiving, now) or _select_evicted(self._sending, now)
+            reservation = _select_evicted(self._receiving, now) or self._select_stalled_response(now)
             if reservation is None:
                 return cause
             self._abort_transfer(reservation)
@@ -278,10 +290,24 @@ class Admission:
             self._is_shedding = is_shedding
             self.set_shedding(is_shedding)
 
+    def _select_stalled_response(self, now: float, kind: RequestKind | None = None) -> Reservation | None:
+        """A slow response stays: with only slow clients, each would be aborted before it finishes."""
+        reservations = (each for each in self._sending if kind in (None, each.kind))
+        for reservation in list(itertools.islice(reservations, _CHECKED_RESPONSE_COUNT)):
+            # It moves to the end, so that the next request checks others.
+            start_time, sender = self._sending[reservation] = self._sending.pop(reservation)
+            duration_s = now - start_time
+            if duration_s >= _MAX_STALL_S + reservation.size_bytes / SLOWEST_LINK_BYTES_PER_S or (
+                duration_s >= _MAX_STALL_S and sender.get_stall_duration_s() >= _MAX_STALL_S
+            ):
+                return reservation
+        return None
+
     def _abort_transfer(self, reservation: Reservation) -> None:
-        _, abort_transfer = (self._sending if reservation in self._sending else self._receiving).pop(
-            reservation
-        )
+        if reservation in self._sending:
+            abort_transfer = self._sending.pop(reservation)[1].abort_sending
+        else:
+            _, abort_transfer = self._receiving.pop(reservation)
         self._update_totals(reservation, -1)
         reservation.is_evicted = True
         abort_transfer()
@@ -291,21 +317,14 @@ def _hash_key(client_key: Hashable) -> str:
     return hashlib.sha256(repr(client_key).encode()).hexdigest()[:32]
 
 
-def _find_overdue(transfers: Iterable[tuple[Reservation, _Transfer]], now: float) -> Reservation | None:
-    """Return the first of `transfers` if even a slow link would have finished it."""
-    for reservation, (start_time, _) in itertools.islice(transfers, 1):
-        if now - start_time >= SLOW_BODY_DELAY_S + reservation.size_bytes / SLOW_LINK_BYTES_PER_S:
-            return reservation
-    return None
-
-
 def _select_evicted(transfers: dict[Reservation, _Transfer], now: float) -> Reservation | None:
-    """Choose an unfinished transfer to abort, so that slow clients cannot starve fast ones.
+    """Choose an unfinished body to abort, so that slow clients cannot starve fast ones.
 
     That is the oldest if it is overdue, else the newest that is slow. The older half is
     exempt: otherwise, with only slow clients, each would be aborted before it finishes.
     """
+    for reservation, (start_time, _) in itertools.islice(transfers.items(), 1):
+        if now - start_time >= SLOW_BODY_DELAY_S + reservation.size_bytes / SLOW_LINK_BYTES_PER_S:
+            return reservation
     newer_half = itertools.islice(reversed(transfers.items()), len(transfers) // 2)
-    return _find_overdue(transfers.items(), now) or next(
-        (each for each, (start_time, _) in newer_half if now - start_time >= SLOW_BODY_DELAY_S), None
-    )
+    return next((each for each, (start_time, _) in newer_half if now - start_time >= SLOW_BODY_DELAY_S), None)

@@ -19,6 +19,9 @@ from fedkin.cluster.network.libssl import HttpsContext
 from fedkin.protocol.schema import Buffer
 from fedkin.server.http import io_kernel as kernel
 
+_LAST_DATA_SENT = struct.Struct("=44xI")
+"""`tcpi_last_data_sent` of `struct tcp_info`, in milliseconds."""
+
 
 class IoThread(asyncio.Protocol):
     """Serves up to `connection_count` connections, and calls `on_request` with the head of each request."""
@@ -94,6 +97,18 @@ class Connection:
         poll = select.poll()
         poll.register(int(self.thread.connections["descriptor"][self.index]), select.POLLRDHUP)
         return bool(poll.poll(0))
+
+    def get_stall_duration_s(self) -> float:
+        """Return the time since TCP last sent data. The thread may just have closed the connection."""
+        try:
+            connection = socket.socket(fileno=int(self.thread.connections["descriptor"][self.index]))
+            try:
+                info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_SENT.size)
+            finally:
+                connection.detach()
+        except OSError:
+            return math.inf
+        return float(_LAST_DATA_SENT.unpack(info)[0]) / 1000
 
     def abort_receiving(self) -> None:
         self.deadline = 0.0

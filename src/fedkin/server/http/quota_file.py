@@ -18,7 +18,7 @@ _logger = structlog.get_logger()
 
 class _Content(msgspec.Struct):
     format_version: Literal[1]
-    refill_durations_s: dict[str, float]
+    used_bytes: dict[str, float]
     """By a hash of the client's key, so that the file names nobody."""
 
 
@@ -28,7 +28,7 @@ class QuotaFile:
     def __init__(self, quota: UploadQuota, data_path: Path) -> None:
         self._quota = quota
         self._path = data_path / _FILE_NAME
-        self._saved_durations_s: dict[str, float] = {}
+        self._saved_bytes: dict[str, float] = {}
 
     async def load_quota(self) -> None:
         try:
@@ -39,16 +39,16 @@ class QuotaFile:
         except (OSError, msgspec.DecodeError) as error:
             _logger.warning("upload_quota_unreadable", cause=str(error))
             return
-        self._saved_durations_s = content.refill_durations_s
-        self._quota.restore_durations(content.refill_durations_s)
+        self._saved_bytes = content.used_bytes
+        self._quota.restore_used_bytes(content.used_bytes)
 
     async def save_quota(self) -> None:
-        if (durations_s := self._quota.export_durations_s()) != self._saved_durations_s:
+        if (used_bytes := self._quota.export_used_bytes()) != self._saved_bytes:
             try:
                 await asyncio.to_thread(
-                    write_atomically, self._path, msgspec.json.encode(_Content(1, durations_s))
+                    write_atomically, self._path, msgspec.json.encode(_Content(1, used_bytes))
                 )
-                self._saved_durations_s = durations_s
+                self._saved_bytes = used_bytes
             except OSError as error:
                 _logger.warning("upload_quota_unsaved", cause=str(error))
 
