@@ -421,3 +421,11 @@ def test_unused_copy_of_a_head_that_peft_saves_does_not_block_a_restart(single_n
     federation = create_federation(single_node, export_parameters(create_module(1)))
     TorchAdapter(federation.create_client(), module := create_module(2)).sync()
     assert torch.equal(restart(federation, create_module(3)).head(torch.ones(4)), module.head(torch.ones(4)))
+
+
+@pytest.mark.parametrize("options", [{"include_buffers": False}, {"exclude": nn.BatchNorm1d}])
+def test_statistics_from_before_the_adapter_survive_a_restart(single_node, create_federation, options):
+    federation = create_federation(single_node, export_parameters(Network(), **options))
+    train_module(module := Network())
+    TorchAdapter(federation.create_client(), module, keep_module=True).sync()
+    assert_state(restart(federation), copy_state(module))

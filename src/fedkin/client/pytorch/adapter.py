@@ -143,7 +143,7 @@ class TorchAdapter:
         computed_names = {
             name
             for name in saved.constant_names
-            if name in local_tensors and not structure.is_reparametrization_buffer(local_keys[name])
+            if name in local_tensors and not structure.is_builtin_buffer(local_keys[name])
         }
         for name in computed_names:
             tensor, saved_tensor = local_tensors[name], saved.tensors[name]

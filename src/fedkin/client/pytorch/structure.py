@@ -80,10 +80,13 @@ class ModuleStructure:
                 return not any(flags)
         return False
 
-    def is_reparametrization_buffer(self, key: str) -> bool:
-        """Whether PyTorch computes a weight from the buffer, as in `orthogonal` and `spectral_norm`."""
+    def is_builtin_buffer(self, key: str) -> bool:
+        """Whether PyTorch sets the buffer: running statistics, or those of a reparametrized weight."""
         layers = self.list_enclosing_layers(key)
-        weight_name = (self.get_attribute_name(key) or "").rpartition("_")[0]
+        attribute = self.get_attribute_name(key) or ""
+        if attribute in ("running_mean", "running_var", "num_batches_tracked"):
+            return True
+        weight_name = attribute.rpartition("_")[0]
         return hasattr(layers[0], f"{weight_name}_orig") or any(
             isinstance(layer, torch.nn.utils.parametrize.ParametrizationList) for layer in layers
         )
