@@ -201,3 +201,54 @@ def test_node_that_has_lost_the_proposal_joins_the_bootstrap():
         cluster.commit_entries(0)
         cluster.assert_consistent()
         assert [cluster.get_incarnation(index) for index in range(3)] == [1, 1, 1]
+
+
+def test_late_copy_keeps_its_member_if_the_etcd_of_a_founder_cannot_start():
+    with LogCluster() as cluster:
+        cluster.commit_entries(0)
+        for index, copy_path in enumerate(create_cold_copies(cluster)):
+            cluster.restore_disk(index, copy_path)
+        shutil.rmtree(cluster.get_data_directory(1) / "etcd" / "member" / "wal")
+        for index in (0, 1):
+            cluster.start_node(index, wait=False)
+        cluster.wait_for_log_event(1, "etcd_exited")
+        cluster.start_node(2)
+        cluster.assert_consistent()
+
+
+@pytest.mark.parametrize("is_copy", [False, True])
+def test_late_disk_and_one_founder_replace_the_disk_of_the_other_founder(is_copy):
+    with LogCluster() as cluster:
+        cluster.commit_entries(0)
+        copies = create_cold_copies(cluster)
+        replace_majority(cluster, copies, uses_bootstrap=False)
+        cluster.wipe_node(1)
+        if is_copy:
+            cluster.restore_disk(2, copies[2])
+        start_nodes(cluster, (1, 2))
+        cluster.assert_consistent()
+
+
+def test_second_restore_of_a_majority_does_not_join_the_survivor_of_the_first():
+    with LogCluster() as cluster:
+        cluster.commit_entries(0)
+        copies = create_cold_copies(cluster)
+        for index in range(3):
+            cluster.restore_disk(index, copies[index])
+        start_nodes(cluster, range(3))
+        cluster.append_entry(2, "after the first restore", timeout_s=30)
+        cluster.pause_node(2)
+        for index in (0, 1):
+            cluster.restore_disk(index, copies[index])
+        cluster.resume_node(2)
+        start_nodes(cluster, (0, 1))
+        assert "after the first restore" not in cluster.read_entries(0)
+
+
+def test_node_that_has_never_run_joins_a_history_of_copies():
+    with contextlib.closing(LogCluster()) as cluster:
+        start_nodes(cluster, (0, 1))
+        cluster.commit_entries(0)
+        replace_majority(cluster, create_cold_copies(cluster), uses_bootstrap=False)
+        cluster.start_node(2)
+        cluster.assert_consistent()

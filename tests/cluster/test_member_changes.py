@@ -13,7 +13,7 @@ import pytest
 
 from fedkin.cluster.etcd.member_state import write_bootstrap_marker
 from fedkin.cluster.etcd.version import find_etcd
-from fedkin.cluster.membership.replacement import EtcdMember, get_retired_url, plan_promotion
+from fedkin.cluster.membership.replacement import EtcdMember, get_retired_url, plan_addition, plan_promotion
 from fedkin.cluster.network.tls import create_client_context
 from fedkin.cluster.provision import ClusterDirectory
 from fedkin.ledger.etcd.connection import EtcdConnection, EtcdError
@@ -209,3 +209,36 @@ def test_node_whose_etcd_fails_holds_no_learner_between_its_attempts(monkeypatch
         cluster.wait_for_log_event(1, "etcd_cannot_run")
         log = cluster.get_log_path(1).read_text()
         assert "MemberRemove" in log[log.index("MemberAdd") : log.index("etcd_cannot_run")]
+
+
+def exchange_addresses(cluster, first_index, second_index):
+    files = ClusterDirectory(cluster.directory)
+    first, second = (cluster.configs[index].member for index in (first_index, second_index))
+    move_nodes(cluster, [first_index])
+    files.move_node(second_index, first)
+    files.move_node(first_index, second)
+    move_nodes(cluster, [])
+
+
+@pytest.mark.parametrize("has_lost_disk", [False, True])
+def test_two_nodes_exchange_their_addresses(has_lost_disk):
+    with LogCluster() as cluster:
+        cluster.commit_entries(0)
+        member_id = cluster.get_member_id(1)
+        for index in range(3):
+            cluster.kill_node(index)
+        if has_lost_disk:
+            cluster.wipe_node(0)
+        exchange_addresses(cluster, 0, 1)
+        start_nodes(cluster, range(3))
+        cluster.commit_entries(0)
+        for index in range(3):
+            cluster.kill_node(index)
+        start_nodes(cluster, range(3))
+        cluster.assert_consistent()
+        assert cluster.get_member_id(1) == member_id
+
+
+def test_node_does_not_retire_the_member_of_another_node_that_had_its_address():
+    members = [EtcdMember(1, "node-0", get_retired_url(1), False), EtcdMember(2, "node-1", "url", False)]
+    assert plan_addition(members, "node-0", "url").action == "wait"

@@ -2,14 +2,18 @@
 
 import contextlib
 import shutil
+import sys
 
 import pytest
 
 from fedkin import Client
+from fedkin.cluster.etcd.version import find_etcd
 from fedkin.cluster.membership.replacement import EtcdMember, get_retired_url, plan_promotion
 from fedkin.testing import LocalCluster
+from fedkin.testing.local_cluster import NodeStartError
 from fedkin.testing.node_process import wait_until
 from tests.cluster.log_cluster import LogCluster
+from tests.cluster.test_histories import create_cold_copies, replace_majority, start_nodes
 from tests.http.raw_client import create_parameters
 from tests.transfer.test_credentials import replace_files
 
@@ -80,3 +84,42 @@ def test_replacement_does_not_wait_for_a_frozen_node():
         with contextlib.suppress(TimeoutError):
             wait_until((directory / "wal").exists, "etcd joins", 3)
         assert (directory / "wal").exists()
+
+
+@pytest.mark.xfail(
+    find_etcd().version >= (3, 6),
+    strict=True,
+    raises=NodeStartError,
+    reason="etcd 3.6 skips the retirement in its replay, and panics at the learner's URL",
+)
+def test_cluster_restarts_after_a_replacement_by_release_0_3_0(monkeypatch):
+    """That release gave the learner the URL of the retired member. Only etcd 3.6 fails."""
+    program = (
+        "import runpy, sys; from fedkin.cluster.membership import replacement; "
+        "replacement.create_learner_url = str; runpy.run_path(sys.argv[1], run_name='__main__')"
+    )
+    with LogCluster() as cluster:
+        cluster.commit_entries(0)
+        cluster.wipe_node(1)
+        with monkeypatch.context() as patch:
+            patch.setattr(cluster, "_node_command", [sys.executable, "-c", program, cluster._node_command[1]])
+            cluster.start_node(1)
+        cluster.commit_entries(1)
+        for index in range(3):
+            cluster.stop_node(index)
+        for index in range(3):
+            cluster.start_node(index, wait=False)
+        cluster.wait_until_ready()
+        cluster.assert_consistent()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="copies keep their etcd cluster id")
+def test_members_of_copies_reject_the_messages_of_a_surviving_member():
+    """etcd rejects only another cluster id. A leader of etcd 3.6 panics at the survivor's longer log."""
+    with LogCluster() as cluster:
+        copies = create_cold_copies(cluster)
+        start_nodes(cluster, range(3))
+        survivor_cluster_id = cluster.call_etcd(2, "Maintenance/Status").header.cluster_id
+        cluster.pause_node(2)
+        replace_majority(cluster, copies, uses_bootstrap=False)
+        assert cluster.call_etcd(0, "Maintenance/Status").header.cluster_id != survivor_cluster_id

@@ -1,5 +1,6 @@
 """A node whose ledger differs from the quorum's does not answer."""
 
+import asyncio
 import contextlib
 import os
 import shutil
@@ -9,6 +10,7 @@ import sqlite3
 import psutil
 import pytest
 
+from fedkin.cluster.etcd.process import connect_to_members
 from fedkin.ledger.database import Database
 from fedkin.ledger.database.damage import DamagedDatabaseError, decode_row, encode_row
 from fedkin.ledger.database.tables import ClusterRow
@@ -32,6 +34,22 @@ def is_member_running(cluster, index):
     with contextlib.suppress(psutil.Error):
         return (pid := cluster.get_etcd_pid(index)) and len(psutil.Process(pid).cmdline()) > 2
     return False
+
+
+def add_to_last_upload_id(cluster, index):
+    """Stops the node."""
+    path = cluster.get_data_directory(index) / "ledger.sqlite"
+    with contextlib.closing(sqlite3.connect(path)) as connection, connection:
+        wait_until(lambda: connection.execute("SELECT 1 FROM uploads").fetchall(), "it is checkpointed")
+        cluster.stop_node(index)
+        row = decode_row("cluster", connection.execute("SELECT data FROM cluster").fetchone()[0], ClusterRow)
+        row.cluster.last_upload_id += 1
+        connection.execute("UPDATE cluster SET data = ?", (encode_row(row),))
+
+
+async def trim_first_entry(config):
+    with contextlib.closing(connect_to_members(config)[config.node_index]) as connection:
+        await connection.call("KV/Compact", 30, revision=3)
 
 
 def assert_rebuilt_after_exit(cluster, index):
@@ -66,15 +84,7 @@ def test_node_that_assigns_other_upload_ids_stops_and_is_rebuilt():
     with LocalCluster(3) as cluster:
         cluster.create_federation("chain", create_parameters(size=4))
         sync_client(cluster, 1)
-        path = cluster.get_data_directory(2) / "ledger.sqlite"
-        with contextlib.closing(sqlite3.connect(path)) as connection, connection:
-            wait_until(lambda: connection.execute("SELECT 1 FROM uploads").fetchall(), "it is checkpointed")
-            cluster.stop_node(2)
-            row = decode_row(
-                "cluster", connection.execute("SELECT data FROM cluster").fetchone()[0], ClusterRow
-            )
-            row.cluster.last_upload_id += 1
-            connection.execute("UPDATE cluster SET data = ?", (encode_row(row),))
+        add_to_last_upload_id(cluster, 2)
         cluster.start_node(2, wait=False)
         assert_rebuilt_after_exit(cluster, 2)
 
@@ -141,3 +151,21 @@ def test_moved_node_is_ready_before_the_others_restart():
         cluster.start_node(2)
         cluster.kill_node(0)
         assert sync_client(cluster, 1).version == 1
+
+
+def test_node_exports_once_the_peer_that_differed_has_lost_its_ledger():
+    with LocalCluster(3) as cluster:
+        cluster.create_federation("chain", create_parameters(size=4))
+        sync_client(cluster, 1)
+        asyncio.run(trim_first_entry(cluster.configs[0]))
+        cluster.kill_node(2)
+        add_to_last_upload_id(cluster, 1)
+        cluster.start_node(1, wait=False)
+        wait_until(lambda: "ledger_differs_from_peers" in cluster.get_log_tail(0), "node 0 is disputed", 60)
+        cluster.kill_node(1)
+        for path in cluster.get_data_directory(1).glob("ledger.sqlite*"):
+            path.unlink()
+        cluster.start_node(1, wait=False)
+        cluster.wait_until_ready([1, 0], timeout_s=60)
+        assert "snapshot_installed" in cluster.get_log_path(1).read_text()
+        assert sync_client(cluster, 2).version == 1

@@ -33,6 +33,8 @@ class GetDigest(msgspec.Struct, frozen=True):
 class DigestReply(msgspec.Struct, frozen=True):
     digest: bytes | None
     """None if the peer does not know it."""
+    has_ledger: bool = True
+    """False while the peer waits for its first snapshot."""
 
 
 def classify_digest(
@@ -56,6 +58,8 @@ class ReplicaCheck:
         self._database_path = database_path
         self._ledger: Ledger | None = None
         self._is_confirmed = asyncio.Event()
+        self._differing_indexes: set[int] = set()
+        """The peers that had another digest, and have since neither agreed nor lost their ledger."""
         peers.register(GetDigest, self._handle_request)
 
     async def wait_until_confirmed(self) -> None:
@@ -75,12 +79,13 @@ class ReplicaCheck:
             )
             if verdict == "confirmed":
                 ledger.is_disputed = False
+                self._differing_indexes.clear()
                 self._is_confirmed.set()
             elif verdict != "unknown":
                 if not ledger.is_disputed:
                     _logger.error("ledger_differs_from_peers", position=position)
                 ledger.is_disputed = True
-            self.can_export = verdict == "confirmed" or (verdict == "unknown" and not ledger.is_disputed)
+            self.can_export = verdict == "confirmed" or (verdict == "unknown" and not self._differing_indexes)
             if verdict == "diverged":
                 with suppress(OSError):
                     get_marker_path(self._database_path).touch()
@@ -95,24 +100,36 @@ class ReplicaCheck:
         """Return the peers' digests at `position`, without waiting for more than a confirmation needs."""
         peers, digests = self._peers, []
         indexes = set(filter(peers.is_alive, range(peers.node_count))) - {peers.node_index}
-        calls = [peers.start_call(index, GetDigest(position), DigestReply) for index in indexes]
+
+        async def get_digest(index: int) -> bytes | None:
+            reply, _ = await peers.call(index, GetDigest(position), DigestReply, timeout_s=_CALL_TIMEOUT_S)
+            if reply.digest == own_digest or not reply.has_ledger:
+                self._differing_indexes.discard(index)
+            elif reply.digest is not None:
+                self._differing_indexes.add(index)
+            return reply.digest
+
+        calls = [asyncio.create_task(get_digest(index)) for index in indexes]
         try:
-            for call in asyncio.as_completed(calls, timeout=_CALL_TIMEOUT_S):
-                with suppress(PeerError, TimeoutError):
-                    reply, _ = await call
-                    digests += [] if reply.digest is None else [reply.digest]
+            for call in asyncio.as_completed(calls):
+                with suppress(PeerError):
+                    digest = await call
+                    digests += [] if digest is None else [digest]
                 if classify_digest(own_digest, digests, peers.node_count) == "confirmed":
                     break
         finally:
             for call in calls:
                 call.cancel()
+            await asyncio.gather(*calls, return_exceptions=True)
         return digests
 
     async def _handle_request(
         self, request: GetDigest, buffers: Sequence[object]
     ) -> tuple[DigestReply, Sequence[bytes]]:
-        if not (ledger := self._ledger) or ledger.is_restoring:
+        if not (ledger := self._ledger):
             return DigestReply(None), ()
+        if ledger.is_restoring:
+            return DigestReply(None, has_ledger=self._replica.state.cluster.position > 0), ()
         try:
             await asyncio.wait_for(ledger.wait_for_position(request.position), _CATCH_UP_TIMEOUT_S)
         except TimeoutError:

@@ -69,7 +69,8 @@ class MembershipState(msgspec.Struct, kw_only=True):
     history: History | None = None
     """None until an empty disk has founded or adopted one."""
     may_resume_member: bool = False
-    """Whether the phase is `replace` by the decision of a release that needed no quorum for it."""
+    """Whether the phase is `replace` by the decision of a release that needed no quorum for it, or only
+    because the disk was late for a history of copies."""
 
 
 def get_etcd_directory(config: NodeConfig) -> Path:

@@ -45,7 +45,7 @@ class Decision(NamedTuple):
 def choose_history(own: DiskReport, peers: Mapping[int, DiskReport], *, is_waiting_over: bool) -> Decision:
     """Decide from the reports of the reachable `peers`. No history is founded before `is_waiting_over`."""
     node_count = len(own.disk_versions)
-    if other := find_other_history(own, peers):
+    if other := find_other_history(own, peers) or _find_missed_history(own, peers):
         if is_founder(own, other) or _can_found(own, other):
             return Decision("keep", other)
         return Decision("replace" if _is_contained(own, other) else "refuse", other)
@@ -63,7 +63,8 @@ def choose_history(own: DiskReport, peers: Mapping[int, DiskReport], *, is_waiti
     if own.phase != "bootstrap":
         return Decision("wait")
     if histories := _list_histories(peers):
-        return Decision("keep", max(histories, key=histories.count))
+        history = max(histories, key=histories.count)
+        return Decision("replace" if history.founders else "keep", history)
     candidates = [own, *(peer for peer in peers.values() if peer.phase == "bootstrap")]
     if is_waiting_over and _is_proposer(own, candidates):
         return Decision("keep", History(secrets.token_hex(8)))
@@ -82,6 +83,25 @@ def is_founder(report: DiskReport, history: History | None) -> bool:
     """Whether `history` was founded with this very copy."""
     founder = history and history.founders.get(report.node_index)
     return bool(founder and founder.copy_id == report.copy_id)
+
+
+def _find_missed_history(own: DiskReport, peers: Mapping[int, DiskReport]) -> History | None:
+    """Return a history of copies that contains the disk, and in which a peer has run but this node has not.
+
+    A founder runs only once a quorum has chosen its history, so one such peer is enough.
+    """
+    for peer in peers.values():
+        if (
+            own.phase == "member"
+            and peer.history
+            and peer.history != own.history
+            and peer.is_witness_of(peer.history)
+            and not get_unused_founder(peer)
+            and peer.disk_versions[own.node_index] <= own.disk_version
+            and _is_contained(own, peer.history)
+        ):
+            return peer.history
+    return None
 
 
 def _choose_for_copy(own: DiskReport, peers: Mapping[int, DiskReport], is_waiting_over: bool) -> Decision:
@@ -108,12 +128,13 @@ def _choose_for_copy(own: DiskReport, peers: Mapping[int, DiskReport], is_waitin
 def _can_found(own: DiskReport, history: History) -> bool:
     """Whether the disk has not run since it was bootstrapped, or was chosen as a founder of `history` too."""
     if own.phase == "bootstrap":
-        return own.disk_version == (1, 0)
-    founder = _get_unused_founder(own)
+        # Copies keep the etcd cluster id of an earlier history, which a bootstrap cannot derive.
+        return own.disk_version == (1, 0) and not history.founders
+    founder = get_unused_founder(own)
     return founder is not None and founder == history.founders.get(own.node_index)
 
 
-def _get_unused_founder(own: DiskReport) -> Founder | None:
+def get_unused_founder(own: DiskReport) -> Founder | None:
     founder = own.history.founders.get(own.node_index) if own.history and not own.copy_id else None
     return founder if founder and founder.disk_version == own.disk_version else None
 
@@ -131,7 +152,7 @@ def _is_contained(own: DiskReport, history: History) -> bool:
     """
     if own.history is None or own.phase == "bootstrap":
         return True
-    history_id = own.history.parent_id if _get_unused_founder(own) else own.history.id
+    history_id = own.history.parent_id if get_unused_founder(own) else own.history.id
     return history.parent_id == history_id and all(
         own.disk_versions[index] <= founder.disk_version for index, founder in history.founders.items()
     )

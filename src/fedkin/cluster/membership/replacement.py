@@ -62,10 +62,12 @@ class Step:
 def plan_addition(members: Sequence[EtcdMember], name: str, peer_url: str) -> Step:
     """Return the next step of a node that has no usable member, up to the addition of its learner."""
     for member in members:
-        if not member.is_retired and (member.name == name or member.peer_url == peer_url):
+        if not member.is_retired and (member.name == name if member.name else member.peer_url == peer_url):
             return Step("remove" if member.is_learner else "retire", member.id)
-    learner = next((member for member in members if member.is_learner), None)
-    return Step("wait", learner.id) if learner else Step("add")
+    if learner := next((member for member in members if member.is_learner), None):
+        return Step("wait", learner.id)
+    # The member of a node that has moved away from `peer_url` keeps it until that node starts.
+    return Step("wait" if any(member.peer_url == peer_url for member in members) else "add")
 
 
 def plan_promotion(members: Sequence[EtcdMember], member_id: int, node_count: int) -> Step:
@@ -146,7 +148,7 @@ class MemberReplacement:
         taken over this node. `record_generation` makes the peers take every earlier disk for old.
         """
         name, peer_url = self._name, self._peer_url
-        learner_id, wait_start_time = 0, 0.0
+        learner_id, wait_start_time = -1, 0.0
         while True:
             try:
                 members = await self._list_members()
@@ -165,7 +167,9 @@ class MemberReplacement:
                 if step.action == "wait":
                     if step.member_id != learner_id:
                         learner_id, wait_start_time = step.member_id, time.monotonic()
-                    if time.monotonic() - wait_start_time > self._get_learner_timeout(members):
+                        if not learner_id:
+                            _logger.warning("waiting_for_moved_node", previous_peer_url=peer_url)
+                    if learner_id and time.monotonic() - wait_start_time > self._get_learner_timeout(members):
                         await self._change_membership("MemberRemove", id=learner_id)
                     await asyncio.sleep(_RETRY_INTERVAL_S)
                 elif step.action == "retire":
@@ -211,14 +215,18 @@ class MemberReplacement:
             except EtcdError as error:
                 await self._handle_error(error)
 
-    async def update_peer_url(self) -> bool:
-        """Give the node's member the configured URL. Returns False if the member was removed or retired."""
+    async def update_peer_url(self) -> str | None:
+        """Give the node's member the configured address, and return its URL. None if removed or retired."""
         while True:
             try:
-                if not (member := self._find_own_member(await self._list_members())):
-                    return False
-                await self._change_membership("MemberUpdate", id=member.id, peer_urls=[self._peer_url])
-                return True
+                members, peer_url = await self._list_members(), self._peer_url
+                if not (member := self._find_own_member(members)):
+                    return None
+                # etcd refuses a URL that another member still has, as when two nodes exchange addresses.
+                if any(other.peer_url == peer_url and other != member for other in members):
+                    peer_url = create_learner_url(peer_url)
+                await self._change_membership("MemberUpdate", id=member.id, peer_urls=[peer_url])
+                return peer_url
             except EtcdError as error:
                 await self._handle_error(error)
 

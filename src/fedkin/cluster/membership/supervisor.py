@@ -122,8 +122,10 @@ class EtcdSupervisor:
         if self._is_verified:
             return
         await self._witness.verify_history()
+        await self._witness.wait_for_survivors_to_exit()
         if self._state.may_resume_member:
-            if get_member_directory(self._config).exists() and await self._witness.should_resume_member():
+            has_data = get_member_directory(self._config).exists()
+            if has_data and await self._witness.should_resume_member(self._replacement.has_remote_quorum):
                 _logger.warning("etcd_member_resumed")
                 self._state.phase, self._state.incarnation = "member", 0
             self._state.may_resume_member = False
@@ -235,10 +237,10 @@ class EtcdSupervisor:
         """`etcd_peer_url` is empty while it is unknown which URL the member has."""
         self._state.etcd_peer_url = ""
         await self._state_file.save()
-        if is_updated := await self._replacement.update_peer_url():
-            self._state.etcd_peer_url = self._peer_url
+        if peer_url := await self._replacement.update_peer_url():
+            self._state.etcd_peer_url = peer_url
             await self._state_file.save()
-        return is_updated
+        return bool(peer_url)
 
     async def _raise_term(self, status: Any) -> None:
         """Keep a member of the parent history from winning an election, if it has been running all along."""

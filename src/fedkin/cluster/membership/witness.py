@@ -7,7 +7,7 @@ reason it also carries each node's history and etcd version.
 import asyncio
 import contextlib
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 import msgspec
 import structlog
@@ -17,7 +17,13 @@ from fedkin.cluster.etcd.leadership import CommitDelays
 from fedkin.cluster.etcd.member_state import StateFile
 from fedkin.cluster.etcd.version import EtcdVersion, check_version
 from fedkin.cluster.membership.disk_marker import read_copy_id, write_marker
-from fedkin.cluster.membership.history import DiskReport, choose_history, find_other_history, is_founder
+from fedkin.cluster.membership.history import (
+    DiskReport,
+    choose_history,
+    find_other_history,
+    get_unused_founder,
+    is_founder,
+)
 from fedkin.cluster.network.peers import PeerError, Peers
 from fedkin.ledger.placement.durability import get_fault_tolerance
 from fedkin.protocol.errors import ConfigurationError
@@ -26,6 +32,8 @@ _ANNOUNCE_INTERVAL_S = 1.0
 _CALL_TIMEOUT_S = 1.0
 _RETRY_INTERVAL_S = 0.05
 _WARNING_INTERVAL_S = 10.0
+_QUORUM_TIMEOUT_S = 10.0
+_SURVIVOR_TIMEOUT_S = 10.0
 WITNESS_TIMEOUT_S = 3.0
 """How long a starting node waits for f + 1 witnesses before f are enough."""
 
@@ -70,8 +78,7 @@ class DiskWitness:
         self._first_exchange_time: float | None = None
         self._copy_id = read_copy_id(config.data_path)
         self.was_copied = bool(self._copy_id)
-        may_vote = self._state.phase == "member" or self._state.may_resume_member
-        if not may_vote or is_founder(self._get_report(), self._state.history):
+        if not self._has_member() or is_founder(self._get_report(), self._state.history):
             self._copy_id = ""
         self._peer_addresses: dict[int, Member] = {}
         self.on_peer_moved: Callable[[int], None] = lambda node_index: None
@@ -115,13 +122,30 @@ class DiskWitness:
         if action == "replace":
             if self._state.phase != "replace":
                 _logger.warning("old_disk_detected", is_copy=bool(self._copy_id))
-            self._state.phase, self._state.may_resume_member = "replace", False
+            is_late = history != self._state.history and bool(history and history.founders)
+            self._state.phase, self._state.may_resume_member = "replace", is_late and self._has_member()
         self._state.history, self._copy_id = history, ""
         await self._state_file.save()
         try:
             await asyncio.to_thread(write_marker, self._config.data_path)
         except OSError as error:  # A node with a full disk still serves reads.
             _logger.warning("disk_marker_not_saved", error=str(error))
+
+    async def wait_for_survivors_to_exit(self) -> None:
+        """Until the founders have raised their term, a running member of another history can win an election.
+
+        Its node exits within a second of seeing them, unless it is still starting.
+        """
+        deadline = time.monotonic() + _SURVIVOR_TIMEOUT_S
+        while get_unused_founder(self._get_report()) and time.monotonic() < deadline:
+            reports = _get_reports(await self._exchange_with_peers(should_save=False))
+            silent_indexes = set(range(self._config.node_count)) - {self._config.node_index, *reports}
+            if not any(map(self._peers.is_alive, silent_indexes)) and not any(
+                each.history != self._state.history and each.is_witness_of(each.history)
+                for each in reports.values()
+            ):
+                return
+            await asyncio.sleep(_RETRY_INTERVAL_S)
 
     async def verify_disk(self) -> bool:
         """Wait for enough witnesses, and return whether none has seen a later version of this disk."""
@@ -130,18 +154,26 @@ class DiskWitness:
             _logger.warning("old_disk_detected", disk_version=self._saved_version)
         return not is_old
 
-    async def should_resume_member(self) -> bool:
-        """Return whether a member that an earlier release has abandoned is needed for a quorum, and current.
+    async def should_resume_member(self, has_remote_quorum: Callable[[], Awaitable[bool]]) -> bool:
+        """Return whether the member of a disk with `may_resume_member` is needed for a quorum, and current.
 
-        The cause of the abandonment is unknown, so every node must confirm that the disk is not old.
+        If an earlier release has abandoned it, the cause is unknown, so every node must confirm that the disk
+        is not old. A disk that is late for a history of copies has acknowledged nothing in it, but may have
+        applied entries that the founders lack, so it votes only if their members reach no quorum.
         """
-        node_count = self._config.node_count
+        node_count, start_time = self._config.node_count, time.monotonic()
+        minority = get_fault_tolerance(node_count)
+        is_late = bool(self._state.history and self._state.history.founders)
         while True:
             reports = _get_reports(await self._exchange_with_peers(should_save=False))
             witness_count = sum(report.is_witness_of(self._state.history) for report in reports.values())
-            if witness_count > get_fault_tolerance(node_count) or self._is_disk_old(reports):
+            if self._is_disk_old(reports):
                 return False
-            if len(reports) == node_count - 1:
+            if witness_count > minority and (not is_late or await has_remote_quorum()):
+                return False
+            if witness_count <= minority and len(reports) == node_count - 1:
+                return True
+            if is_late and witness_count >= minority and time.monotonic() - start_time > _QUORUM_TIMEOUT_S:
                 return True
             await asyncio.sleep(_RETRY_INTERVAL_S)
 
@@ -194,6 +226,9 @@ class DiskWitness:
         version = self._state.disk_versions[index] = (max(generation, current_generation), counter + 1)
         await self._state_file.save()
         self._saved_version = max(self._saved_version, version)
+
+    def _has_member(self) -> bool:
+        return self._state.phase == "member" or self._state.may_resume_member
 
     def _is_disk_old(self, reports: Mapping[int, DiskReport]) -> bool:
         return any(
