@@ -252,3 +252,34 @@ def test_node_that_has_never_run_joins_a_history_of_copies():
         replace_majority(cluster, create_cold_copies(cluster), uses_bootstrap=False)
         cluster.start_node(2)
         cluster.assert_consistent()
+
+
+def test_proposals_are_merged_although_one_copy_is_a_founder_of_none():
+    def create_history(history_id, indexes):
+        return History(history_id, "parent", {index: Founder(f"copy-{index}", (1, 9)) for index in indexes})
+
+    first, second = create_history("a", (0, 2, 3)), create_history("b", (1, 2, 3))
+    reports = {
+        index: create_report(index, 5, history, is_restore=True)
+        for index, history in enumerate([first, second, first, second])
+    }
+    reports[4] = DiskReport(4, "member", History("parent"), "copy-4", [(1, 9)] * 5, {})
+    assert choose_history(reports.pop(3), reports, is_waiting_over=True).history == first
+
+
+def test_copy_can_still_found_a_history_after_it_has_met_two_nodes_without_a_quorum():
+    with LogCluster() as cluster:
+        cluster.commit_entries(0)
+        copies = create_cold_copies(cluster)
+        cluster.restore_disk(2, copies[2])
+        shutil.rmtree(cluster.get_data_directory(1) / "etcd" / "member" / "wal")
+        for index in range(3):
+            cluster.start_node(index, wait=False)
+        wait_until(
+            lambda: "is_copy" in cluster.get_log_path(2).read_text(), "node 2 waits or has decided", 60
+        )
+        for index in range(3):
+            cluster.kill_node(index)
+        cluster.restore_disk(0, cluster.copy_disk(0))
+        start_nodes(cluster, range(3))
+        cluster.assert_consistent()

@@ -242,3 +242,13 @@ def test_two_nodes_exchange_their_addresses(has_lost_disk):
 def test_node_does_not_retire_the_member_of_another_node_that_had_its_address():
     members = [EtcdMember(1, "node-0", get_retired_url(1), False), EtcdMember(2, "node-1", "url", False)]
     assert plan_addition(members, "node-0", "url").action == "wait"
+
+
+def test_moved_node_that_is_bootstrapped_by_mistake_rejoins():
+    with LogCluster() as cluster:
+        cluster.commit_entries(0)
+        cluster.wipe_node(2)
+        move_nodes(cluster, [2])
+        write_bootstrap_marker(cluster.configs[2])
+        cluster.start_node(2)
+        assert cluster.read_entries(2) == cluster.acknowledged

@@ -1,5 +1,6 @@
 """Open bugs of rollbacks and replacements. journal/bugs/ has the attempts."""
 
+import asyncio
 import contextlib
 import shutil
 import sys
@@ -7,13 +8,16 @@ import sys
 import pytest
 
 from fedkin import Client
+from fedkin.cluster.etcd.process import connect_to_members
 from fedkin.cluster.etcd.version import find_etcd
 from fedkin.cluster.membership.replacement import EtcdMember, get_retired_url, plan_promotion
+from fedkin.ledger.etcd.connection import EtcdError
 from fedkin.testing import LocalCluster
 from fedkin.testing.local_cluster import NodeStartError
 from fedkin.testing.node_process import wait_until
 from tests.cluster.log_cluster import LogCluster
 from tests.cluster.test_histories import create_cold_copies, replace_majority, start_nodes
+from tests.cluster.test_member_changes import move_nodes
 from tests.http.raw_client import create_parameters
 from tests.transfer.test_credentials import replace_files
 
@@ -123,3 +127,33 @@ def test_members_of_copies_reject_the_messages_of_a_surviving_member():
         cluster.pause_node(2)
         replace_majority(cluster, copies, uses_bootstrap=False)
         assert cluster.call_etcd(0, "Maintenance/Status").header.cluster_id != survivor_cluster_id
+
+
+async def commit_empty_entries(config, entry_count):
+    """Each linearizable read is one Raft entry."""
+    with contextlib.closing(connect_to_members(config)[config.node_index]) as connection:
+
+        async def read_repeatedly():
+            for _ in range(entry_count // 20):
+                while True:
+                    with contextlib.suppress(EtcdError):
+                        await connection.get_committed_revision(10)
+                        break
+
+        await asyncio.wait_for(asyncio.gather(*(read_repeatedly() for _ in range(20))), 120)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a Raft snapshot goes to the old address")
+def test_moved_member_that_needs_a_raft_snapshot_completes_the_quorum():
+    with LogCluster() as cluster:
+        cluster.kill_node(0)
+        cluster.commit_entries(1)
+        asyncio.run(commit_empty_entries(cluster.configs[1], 9000))
+        cluster.kill_node(1)
+        cluster.wipe_node(2)
+        move_nodes(cluster, range(3))
+        for index in range(3):
+            cluster.start_node(index, wait=False)
+        with contextlib.suppress(TimeoutError):
+            wait_until(lambda: cluster.is_node_ready(1), "nodes 0 and 1 have a quorum", 25)
+        assert cluster.is_node_ready(1)

@@ -72,6 +72,11 @@ class MembershipState(msgspec.Struct, kw_only=True):
     """Whether the phase is `replace` by the decision of a release that needed no quorum for it, or only
     because the disk was late for a history of copies."""
 
+    def abandon_member(self) -> None:
+        if self.phase == "bootstrap":
+            self.etcd_peer_url = ""  # The marker's URL need not be one that the node's member has had.
+        self.phase = "replace"
+
 
 def get_etcd_directory(config: NodeConfig) -> Path:
     """The state file is stored beside etcd's data, so that losing or restoring one affects the other."""

@@ -54,7 +54,12 @@ def choose_history(own: DiskReport, peers: Mapping[int, DiskReport], *, is_waiti
     if own.history:
         histories = [own.history, *_list_histories(peers)]
         # Nodes that stall can propose at once. If all have chosen and no quorum has, they take the lowest id.
-        if len(histories) == node_count and histories.count(own.history) < get_quorum_size(node_count):
+        outsider_count = sum(
+            bool(peer.copy_id) and not any(is_founder(peer, each) for each in histories)
+            for peer in peers.values()
+        )
+        is_complete = len(histories) + outsider_count == node_count
+        if is_complete and histories.count(own.history) < get_quorum_size(node_count):
             lowest = min(histories, key=lambda each: each.id)
             if lowest != own.history and _can_found(own, lowest):
                 return Decision("keep", lowest)

@@ -121,7 +121,7 @@ class EtcdSupervisor:
         """Runs once per process: a disk is not rolled back below a running node."""
         if self._is_verified:
             return
-        await self._witness.verify_history()
+        await self._witness.verify_history(self._replacement.has_remote_quorum)
         await self._witness.wait_for_survivors_to_exit()
         if self._state.may_resume_member:
             has_data = get_member_directory(self._config).exists()
@@ -141,7 +141,7 @@ class EtcdSupervisor:
 
     async def _abandon_member(self, reason: str) -> None:
         _logger.warning("etcd_member_abandoned", reason=reason)
-        self._state.phase = "replace"
+        self._state.abandon_member()
         await self._state_file.save()
 
     async def _run_member(self, program: EtcdProgram) -> int | None:

@@ -85,7 +85,7 @@ class DiskWitness:
         self.commit_delays = CommitDelays()
         peers.register(ExchangeDiskVersions, self._handle_exchange)
 
-    async def verify_history(self) -> None:
+    async def verify_history(self, has_remote_quorum: Callable[[], Awaitable[bool]] | None = None) -> None:
         """Wait until the node's history is known, and set the phase `replace` if its member is not in it.
 
         Raises `ConfigurationError` if the disk may have entries that the history lacks.
@@ -110,6 +110,10 @@ class DiskWitness:
                 self._state.history, self._copy_id = history, ""
                 await self._state_file.save()
                 continue
+            if action == "replace" and self._copy_id and history == self._state.history:
+                # While it is a copy, it can still found a history with copies of the other disks.
+                assert has_remote_quorum
+                action = "replace" if await has_remote_quorum() else "wait"
             if action != "wait":
                 break
             if not has_logged_rejoin and (self._state.phase == "replace" or self._is_disk_old(reports)):
@@ -123,7 +127,8 @@ class DiskWitness:
             if self._state.phase != "replace":
                 _logger.warning("old_disk_detected", is_copy=bool(self._copy_id))
             is_late = history != self._state.history and bool(history and history.founders)
-            self._state.phase, self._state.may_resume_member = "replace", is_late and self._has_member()
+            self._state.may_resume_member = is_late and self._has_member()
+            self._state.abandon_member()
         self._state.history, self._copy_id = history, ""
         await self._state_file.save()
         try:
