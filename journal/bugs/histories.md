@@ -62,7 +62,7 @@ A node asks its peers for their digest at its own position, before it serves or 
 ## Costs
 
 - A node on a copied disk needs a quorum of the others. One copy beside one dead node of three used to serve, and now waits.
-- A node that is not there within 3 s when a majority starts from copies gets a new member.
+- A node that is not there within 3 s when a majority starts from copies gets a new member, [if the others have a quorum](late-copy-gives-up-needed-member.md).
 - A start needs f other members' client ports, and f peers that have applied the log.
 - A change of member can wait up to 0.1 s more for etcd's watch, which now starts in the past (read in etcd's source, not measured).
 - One small hash for each entry, and one call to each peer each second.

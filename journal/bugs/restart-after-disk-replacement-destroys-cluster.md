@@ -13,4 +13,4 @@ the changelog says to wait for the next Raft snapshot, and a cluster that alread
 writes when killed, are now refused.
 
 **Test.** `test_cluster_restarts_after_a_replacement_whose_learner_had_a_url_of_its_own`, `test_release_that_loses_writes_in_a_crash_is_refused`. The restart was also
-run on 3.6.18, built from source.
+run on 3.6.18, built from source. `test_cluster_restarts_after_a_replacement_by_release_0_3_0` passes on 3.4, and is expected to fail on 3.6.
