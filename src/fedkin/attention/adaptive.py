@@ -119,7 +119,7 @@ def compute_adaptive_weights(
     )
     result = Weights(neighbors, shares, total, offset)
     if query.is_new_upload and table.rows[query.client_index]["version"]:
-        update_isolation(table.rows, query, shortlist.clients, result, constants, profile)
+        update_isolation(table, query, shortlist.clients, result, constants, profile)
     if profile["history"]["isolation_count"]:
         return Weights(neighbors, shares, 0.0, offset)
     return _drop_small_weights(table.rows, query, result)

@@ -211,7 +211,7 @@ def _apply_adaptive_rule(
         if is_new_upload or not profile["training_rate"] > 0:
             profile["training_rate"] = update_rate(previous, query.update, constants)
         if is_new_upload:
-            update_history(previous, query.update, constants, profile)
+            update_history(previous, query, constants, profile)
         if len(query.candidates.clients):
             weights = compute_adaptive_weights(table, query, neighbor_count, limits, constants, profile)
         else:

@@ -60,6 +60,12 @@ class AdaptiveConstants(NamedTuple):
     """The kinship counts from this number of measurements."""
     rejoining_kinship: float = 0.6
     """Above this an isolation ends. Networks with unrelated labels reach 0.45 through their features."""
+    min_consensus: float = 2.5
+    """From this many standard deviations of agreement between first uploads, no client is isolated."""
+    rejoining_consensus: float = 3.0
+    """Above this an isolation ends, as when the rest of a fleet joins its first clients."""
+    min_change_ratio: float = 16.0
+    """Isolation needs a squared change of this many initial energies, or of one per candidate if less."""
 
     self_margin: float = 1.02
     """The self weight is at least this multiple of any other, so that the own upload weighs most."""

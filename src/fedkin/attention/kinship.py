@@ -10,22 +10,25 @@ import math
 
 import numpy as np
 
+from fedkin.attention.consensus import measure_consensus, store_direction
 from fedkin.attention.constants import AdaptiveConstants
 from fedkin.attention.kernels import compile_kernel, compute_dot, count_nonzero
 from fedkin.attention.profiles import ClientIndexes, Profile, Profiles, sum_with_signs
 from fedkin.attention.query import Query, Weights
-from fedkin.attention.sketch import SKETCH_SIZE, Sketch
+from fedkin.attention.sketch import SKETCH_SIZE
+from fedkin.attention.table import TableArrays
 
 _TINY = 1e-60
 _MAX_COUNT = 1000
+_MAX_SAMPLE_SIZE = 128
 _MIN_STEP_RATIO = 0.005
 """A step below this fraction of the probe would measure only the rounding of the residual."""
 
 
 @compile_kernel
-def update_history(previous: Profile, update: Sketch, constants: AdaptiveConstants, profile: Profile) -> None:
+def update_history(previous: Profile, query: Query, constants: AdaptiveConstants, profile: Profile) -> None:
     """Add to the history in `profile` the measurements of a new upload that need no neighbors."""
-    history = profile["history"]
+    history, update = profile["history"], query.update
     if abs(previous["probe_step_product"]) > _MIN_STEP_RATIO * SKETCH_SIZE * previous["probe_scale"]:
         change = previous["probe_update_product"] - sum_with_signs(previous["probe_signs"], update)
         memory, scale = constants.probe_memory, np.float64(previous["probe_scale"])
@@ -39,6 +42,10 @@ def update_history(previous: Profile, update: Sketch, constants: AdaptiveConstan
     horizon = min(1 / rate - 1, constants.horizon_gain * (history["comparison_count"] + 1))
     history["horizon"] = 0.0 if history["isolation_count"] or not previous["version"] else horizon
     history["isolation_count"] -= history["isolation_count"] > 1
+    if not history["has_first_direction"] and history["isolation_count"] <= 1:
+        store_direction(profile, query.sketch, update)
+        history["has_first_direction"] = not previous["version"]
+        history["direction_cosine"] = 0.0 if previous["version"] else profile["traits"]["initial_cosine"]
 
 
 @compile_kernel
@@ -52,7 +59,7 @@ def get_probe_rate(profile: Profile, constants: AdaptiveConstants) -> float:
 
 @compile_kernel
 def update_isolation(
-    rows: Profiles,
+    table: TableArrays,
     query: Query,
     shortlist: ClientIndexes,
     weights: Weights,
@@ -60,25 +67,54 @@ def update_isolation(
     profile: Profile,
 ) -> None:
     """Compare a new upload with the neighbors that `weights` proposes, and begin or end an isolation."""
-    history, candidate_count = profile["history"], len(query.candidates.clients)
-    _measure_kinship(rows, query, weights, constants, profile)
+    rows, history, candidate_count = table.rows, profile["history"], len(query.candidates.clients)
+    energy = _measure_kinship(rows, query, weights, constants, profile)
     deviation = 1 / math.sqrt(count_nonzero(query.sketch) + 1)
     # The best of many candidates agree by chance, and more so in few dimensions.
     chance = deviation * math.sqrt(math.log(candidate_count))
     is_persistent = history["persistence"] > min(max(2 * deviation, constants.min_persistence), 0.75)
     if history["isolation_count"]:
         is_related = _get_kinship(profile) > min(constants.rejoining_kinship + chance, 0.85)
-        if history["isolation_count"] == 1 and (is_related or not is_persistent):
+        has_peer = history["isolation_count"] == 1 and (is_related or not is_persistent)
+        if has_peer or _measure_fleet_consensus(table, constants) > constants.rejoining_consensus:
             history["isolation_count"] = 0
         return
     if not is_persistent or history["comparison_count"] < constants.min_kinship_count:
         return
+    # Pretrained parameters can hold all that alike clients share, and then their changes are only noise.
+    # The mean of n changes has 1 / n of that noise.
+    if energy < min(candidate_count, constants.min_change_ratio) * profile["traits"]["initial_energy"]:
+        return
     # Among two or three clients, each one's own part of the average looks shared, and there is less to gain.
     margin = constants.small_fleet_margin * max(1 / candidate_count - 0.2, 0)
     min_kinship = constants.min_kinship + margin + constants.chance_gain * chance
-    if _get_kinship(profile) < min_kinship and not _is_noise_level_valid(rows, shortlist, min_kinship):
+    if _get_kinship(profile) >= min_kinship or _is_noise_level_valid(rows, shortlist, min_kinship):
+        return
+    if _measure_fleet_consensus(table, constants) < constants.min_consensus:
         # Until its training has undone the blends, a client still resembles its former neighbors.
         history["isolation_count"] = int(2 * history["horizon"]) + 4
+
+
+@compile_kernel
+def _measure_fleet_consensus(table: TableArrays, constants: AdaptiveConstants) -> float:
+    """Return the consensus of a sample of the clients. Those with clearly related neighbors do not count.
+
+    The candidates of a query are no such sample, since the search selects them for their agreement.
+    """
+    row_count = table.totals[0]["row_count"]
+    stride = max(table.totals[0]["eligible_count"] // _MAX_SAMPLE_SIZE, 1)
+    clients, count = np.empty(_MAX_SAMPLE_SIZE, np.int64), 0
+    for client_index in range(0, row_count, stride):
+        row = table.rows[client_index]
+        is_related = (
+            row["history"]["comparison_count"] >= constants.min_kinship_count
+            and not row["history"]["isolation_count"]
+            and _get_kinship(row) > constants.rejoining_kinship
+        )
+        if table.is_eligible[client_index] and not is_related and count < _MAX_SAMPLE_SIZE:
+            clients[count] = client_index
+            count += 1
+    return measure_consensus(table.rows, clients[:count])
 
 
 @compile_kernel
@@ -99,8 +135,11 @@ def _is_noise_level_valid(rows: Profiles, shortlist: ClientIndexes, min_kinship:
 @compile_kernel
 def _measure_kinship(
     rows: Profiles, query: Query, weights: Weights, constants: AdaptiveConstants, profile: Profile
-) -> None:
-    """Average in the products of the unblended upload with the previous one and with the neighbors' mean."""
+) -> float:
+    """Average in the products of the unblended upload with the previous one and with the neighbors' mean.
+
+    Returns the mean squared norm of the two unblended uploads.
+    """
     previous, history = rows[query.client_index], profile["history"]
     own, earlier = np.empty(SKETCH_SIZE, np.float32), np.empty(SKETCH_SIZE, np.float32)
     horizon, residual = history["horizon"], previous["residual"]
@@ -117,6 +156,7 @@ def _measure_kinship(
     history["persistence"] = _smooth_fraction(history["persistence"], persistence, constants)
     history["sharing"] = _smooth_fraction(history["sharing"], shared / energy, constants)
     history["comparison_count"] = min(history["comparison_count"] + 1, _MAX_COUNT)
+    return energy
 
 
 @compile_kernel

@@ -28,10 +28,16 @@ _HISTORY_DTYPE = np.dtype(
         ("comparison_count", "<u2"),
         # While it is positive, the client gets no neighbors. Each upload lowers it, but not below 1.
         ("isolation_count", "<u2"),
+        # One bit for each negative element of the first upload's sketch, then one for each large element.
+        # A profile from version 1 or 2 lacks that upload, and has its latest unblended one instead.
+        ("direction", "<u4", 2 * SKETCH_SIZE // 32),
+        ("has_first_direction", "u1"),
+        # The trait `initial_cosine` of the first upload.
+        ("direction_cosine", "<f4"),
     ],
     align=True,
 )
-"""The running statistics of kinship.py."""
+"""The running statistics of kinship.py and consensus.py."""
 
 PROFILE_DTYPE = np.dtype(
     [

@@ -24,6 +24,9 @@ TRAITS_DTYPE = np.dtype(
         # energy is theirs, and the default rule decides.
         ("foreign_share", "<f4"),
         ("foreign_energy", "<f4"),
+        # The squared norm of the changed elements' initial values, and their cosine with the change.
+        ("initial_energy", "<f4"),
+        ("initial_cosine", "<f4"),
         # For each layer with running statistics and each group of its channels, the logarithm of the largest
         # mean or standard deviation, from 1 to 255. All are 0 if they are unknown or there is no such layer.
         ("levels_per_layer", "<i4"),
@@ -99,19 +102,22 @@ def measure_traits(addresses: Sequence[int], layout: TraitLayout, half_values: F
 @compile_short_kernel
 def _measure_payloads(addresses: Any, layout: TraitLayout, half_values: Float32Array, traits: Traits) -> None:
     for row, address in enumerate(addresses):
-        share, energy = _measure_foreign_tensors(address, layout, half_values)
+        share, energy, initial_energy, cosine = _compare_with_initial(address, layout, half_values)
         traits[row]["foreign_share"] = share if 0 <= share <= 1 else 0.0
         traits[row]["foreign_energy"] = energy if energy < _MAX_ENERGY else _MAX_ENERGY
+        traits[row]["initial_energy"] = initial_energy if initial_energy < _MAX_ENERGY else _MAX_ENERGY
+        traits[row]["initial_cosine"] = cosine if abs(cosine) < 2 else 0.0
         traits[row]["levels_per_layer"] = layout.levels_per_layer
         _measure_levels(address, layout, half_values, traits[row]["levels"])
 
 
 @compile_short_kernel
-def _measure_foreign_tensors(
+def _compare_with_initial(
     address: int, layout: TraitLayout, half_values: Float32Array
-) -> tuple[float, float]:
-    """Return `foreign_share` and `foreign_energy`. A tensor that has not changed affects neither."""
+) -> tuple[float, float, float, float]:
+    """Return the first four fields of `TRAITS_DTYPE`. A tensor that has not changed affects none."""
     total_change = foreign_change = foreign_energy = untraceable_energy = 0.0
+    total_initial_energy = total_product = zero_initial_change = 0.0
     position = 0
     for segment in layout.segments:
         count, offset = segment["count"], address + segment["offset"]
@@ -136,17 +142,26 @@ def _measure_foreign_tensors(
         if initial_energy == 0:
             # Nearly equal values, such as normalization gains, do not cancel.
             untraceable_energy += weight * min(change, 4 * max(change - total * total / count, 0.0))
+            zero_initial_change += weight * change
             continue
         # The fraction of the initial values that is missing, less the standard deviation of chance.
         scale = initial_energy + _MIN_TRACEABLE_RATIO**2 * energy
         deviation = math.sqrt(change / scale * initial_energy / scale / count)
         missing = min(max((-product / scale - deviation) / max(1 - 3 * deviation, 0.5), 0.0), 1.0)
         total_change += weight * change
+        total_initial_energy += weight * initial_energy
+        total_product += weight * product
         foreign_change += weight * missing * change
         foreign_energy += weight * missing * energy
     if total_change == 0:
-        return 0.0, untraceable_energy
-    return foreign_change / total_change, foreign_energy if foreign_change > 0 else 0.0
+        return 0.0, untraceable_energy, 0.0, 0.0
+    cosine = total_product / (math.sqrt((total_change + zero_initial_change) * total_initial_energy) + 1e-300)
+    return (
+        foreign_change / total_change,
+        foreign_energy if foreign_change > 0 else 0.0,
+        total_initial_energy,
+        cosine,
+    )
 
 
 @compile_short_kernel

@@ -1,0 +1,65 @@
+"""Whether many clients agree on a direction, although each shares too little with its neighbors to show it.
+
+Alike clients with few or noisy rows have a low kinship, and gain the most from an average. First uploads
+contain no blend, so their mean cosine is 0 for unrelated clients, with an error that falls with the number
+of pairs. journal/bugs/alike-clients-with-little-data-isolated.md has the measurements.
+"""
+
+import math
+
+import numpy as np
+
+from fedkin.attention.kernels import compile_kernel, count_nonzero
+from fedkin.attention.profiles import ClientIndexes, Profile, Profiles
+from fedkin.attention.sketch import SKETCH_SIZE, Sketch
+from fedkin.compiled.vectors import count_bits
+
+_WORD_COUNT = SKETCH_SIZE // 32
+_MIN_MAGNITUDE_RATIO = 0.75
+"""Elements below this fraction of the mean magnitude count as 0, which best preserves Gaussian cosines."""
+_COSINE_ATTENUATION = 0.8
+"""The factor by which that quantization lowers a small cosine."""
+
+
+@compile_kernel
+def store_direction(profile: Profile, sketch: Sketch, update: Sketch) -> None:
+    """Store the unblended upload with one of the values -1, 0 and 1 for each element."""
+    history, total = profile["history"], 0.0
+    horizon, masks = history["horizon"], history["direction"]
+    for index in range(SKETCH_SIZE):
+        total += abs(sketch[index] + horizon * update[index])
+    threshold = _MIN_MAGNITUDE_RATIO * total / max(count_nonzero(sketch), 1)
+    for word in range(_WORD_COUNT):
+        negative = nonzero = 0
+        for bit in range(32):
+            value = sketch[32 * word + bit] + horizon * update[32 * word + bit]
+            negative |= (value < 0) << bit
+            nonzero |= (abs(value) > threshold) << bit
+        masks[word], masks[_WORD_COUNT + word] = negative, nonzero
+
+
+@compile_kernel
+def measure_consensus(rows: Profiles, clients: ClientIndexes) -> float:
+    """Return the sum of the products of all pairs of directions, in standard deviations of chance.
+
+    The deviation is from the products themselves, so it holds for any correlation between the parameters.
+    The part along the initial parameters is subtracted, since unrelated clients also cancel random ones.
+    """
+    masks, projections = np.empty((len(clients), 2 * _WORD_COUNT), np.uint32), np.empty(len(clients))
+    total = square_sum = 0.0
+    for first, client_index in enumerate(clients):
+        history, energy = rows[client_index]["history"], 0
+        for word in range(2 * _WORD_COUNT):
+            masks[first, word] = history["direction"][word]
+        for word in range(_WORD_COUNT):
+            energy += count_bits(masks[first, _WORD_COUNT + word])
+        projections[first] = history["direction_cosine"] * math.sqrt(_COSINE_ATTENUATION * energy)
+        for second in range(first):
+            agreement = 0
+            for word in range(_WORD_COUNT):
+                nonzero = masks[first, _WORD_COUNT + word] & masks[second, _WORD_COUNT + word]
+                opposite = (masks[first, word] ^ masks[second, word]) & nonzero
+                agreement += count_bits(nonzero) - 2 * count_bits(opposite)
+            product = agreement - projections[first] * projections[second]
+            total, square_sum = total + product, square_sum + product * product
+    return total / math.sqrt(max(square_sum, 1.0))

@@ -1,0 +1,92 @@
+"""Alike clients with little data are not isolated, although each shares little with its neighbors."""
+
+import numpy as np
+import pytest
+
+from fedkin.simulation.evaluation.aggregator import ServerAggregator
+from fedkin.simulation.evaluation.task import Fleet
+from tests.attention.classification import CLASS_COUNT, ClassificationTask, Optimizer
+from tests.attention.regression import RegressionTask, draw_coefficients
+from tests.attention.test_kinship import compute_error_ratios, create_task
+
+
+def create_alike_task(client_count, row_count, feature_count, noise_deviation, seed, group_count=1):
+    groups = np.arange(client_count) % group_count
+    coefficients = draw_coefficients(np.random.default_rng(seed), groups, feature_count)
+    learning_rate = 0.5 / (1 + np.sqrt(feature_count / row_count)) ** 2
+    return RegressionTask(coefficients, row_count, noise_deviation, Optimizer(learning_rate, 5), seed)
+
+
+@pytest.mark.parametrize(
+    ("shape", "group_count", "max_ratio"),
+    [
+        ((60, 20, 500, 0.1), 1, 0.85),
+        ((12, 25, 400, 0.1), 1, 0.85),
+        ((60, 100, 100, 3), 1, 0.75),
+        ((60, 50, 500, 0.3), 2, 0.85),
+        ((400, 50, 50, 3), 1, 0.75),
+    ],
+)
+def test_alike_regressions_with_little_data_pool(shape, group_count, max_ratio):
+    for seed in range(2):
+        task = create_alike_task(*shape, seed, group_count)
+        assert compute_error_ratios(task, seed).mean() < max_ratio
+
+
+def test_alike_classifiers_with_little_data_pool():
+    generator = np.random.default_rng(0)
+    centers = 0.2 * generator.standard_normal((CLASS_COUNT, 200))
+
+    def draw_rows(*shape):
+        labels = generator.integers(CLASS_COUNT, size=shape)
+        return np.float32(centers[labels] + generator.standard_normal((*shape, 200))), labels
+
+    task = ClassificationTask(draw_rows(60, 20), draw_rows(300), Optimizer(0.05, 10, 16), 0)
+    assert compute_error_ratios(task, 0, 50).mean() < 0.5
+
+
+@pytest.mark.parametrize(("client_count", "noise_deviation"), [(4, 0.5), (40, 0.5), (40, 1.5)])
+def test_alike_clients_with_optimal_initial_parameters_pool(client_count, noise_deviation):
+    task = create_alike_task(client_count, 100, 100, noise_deviation, 0)
+    task.initial_parameters = {
+        "weights": np.float32(draw_coefficients(np.random.default_rng(0), [0], 100)[0])
+    }
+    assert compute_error_ratios(task, 0).mean() < 0.8
+
+
+def test_cancelling_random_initial_parameters_is_no_consensus():
+    task = create_task(range(40), "full batch", 0)
+    task.initial_parameters = {"weights": np.float32(np.random.default_rng(1).normal(0, 0.02, 100))}
+    assert compute_error_ratios(task, 0).mean() < 1.1
+
+
+def count_isolated_clients(aggregator):
+    return np.count_nonzero(aggregator.attention.table.arrays.rows["history"]["isolation_count"])
+
+
+def test_isolation_of_the_first_clients_ends_when_the_fleet_joins():
+    offline_rounds = dict.fromkeys(range(3, 40), range(20))
+    aggregator = ServerAggregator(Fleet(create_alike_task(40, 100, 100, 3, 0), offline_rounds=offline_rounds))
+    for round_index in range(30):
+        if round_index == 20:
+            assert count_isolated_clients(aggregator) > 0
+        aggregator.run_round(round_index)
+    assert count_isolated_clients(aggregator) == 0
+
+
+@pytest.mark.parametrize(
+    "shape", [(40, 25, 400, 0.1), (40, 100, 100, 3), (60, 200, 50, 6), (20, 100, 100, 3)]
+)
+@pytest.mark.parametrize("upgrade_round", [5, 40])
+def test_alike_clients_of_an_earlier_release_are_not_isolated(shape, upgrade_round):
+    aggregator = ServerAggregator(Fleet(create_alike_task(*shape, 0)))
+    attention, constants = aggregator.attention, aggregator.attention.constants
+    attention.constants = constants._replace(min_kinship=-9.0)
+    for round_index in range(upgrade_round + 40):
+        if round_index == upgrade_round:
+            attention.constants, table = constants, attention.table.arrays
+            for client in np.flatnonzero(aggregator.has_upload).tolist():
+                profile = b"\2\0" + table.rows[client : client + 1].view(np.uint8).tobytes()[2:2744]
+                attention.set_profile(client, profile, int(table.ordinals[client]))
+        aggregator.run_round(round_index)
+        assert count_isolated_clients(aggregator) == 0
