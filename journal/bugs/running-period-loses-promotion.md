@@ -10,4 +10,6 @@
 therefore raises its own period's forecast. A regular price that changes in the running period applies only once that has ended, since nothing tells
 it from a markdown.
 
-**Test.** `test_running_period_keeps_its_promotion_and_its_new_product_after_their_first_sale`.
+A running week that has sold a fifth of its usual units is the exception: its price counts, as a cut from 3 to 2 had given 63 units for 140.
+
+**Test.** `test_price_of_a_running_week_counts_once_it_has_many_units`, `test_running_period_keeps_its_promotion_and_its_new_product_after_their_first_sale`.

@@ -47,7 +47,7 @@ def test_week_counts_once_it_is_complete(header, last_units, export_day, current
     ).with_columns(in_stock=True, product=pl.lit("a"), promotion=0)
     sales = SalesTable(rows, headers={"date": header}, exported_on=add_days(export_day))
     units = OrderPlan(today=add_days(current_day)).prepare_sales(sales).rows["units"]
-    assert units.to_list() == [140] * 5 + [last_units] * (not is_running)
+    assert units.drop_nulls().to_list() == [140] * 5 + [last_units] * (not is_running)
 
 
 def summarize_export(days, product_count=40):

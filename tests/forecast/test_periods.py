@@ -255,3 +255,12 @@ def test_delivered_product_is_new_before_its_first_sale(load_store):
 def test_day_on_which_only_a_small_department_sells_is_open():
     days, columns = np.nonzero((np.arange(57) % 7 > 0)[:, None] | (np.arange(200) < 8))
     assert SalesHistory.from_rows(np.datetime64(TODAY) + days, columns, np.full(len(days), 20)).is_open.all()
+
+
+def test_price_of_a_running_week_counts_once_it_has_many_units(load_store):
+    rows, header = create_rows(map(add_days, range(-142, -2, 7)), 70, 3.0), "week start,product,units,price"
+    regular, planned, few, many = (
+        get_orders(load_store([*rows, (add_days(-2), "a", *cells)], header))
+        for cells in [("", 3.0), ("", 2.0), (1, 2.0), (40, 2.0)]
+    )
+    assert few == regular != planned == many

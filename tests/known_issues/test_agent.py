@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 
 from fedkin.forecast.agent_state import load_or_create_secret
+from fedkin.forecast.history import SalesHistory
 from fedkin.forecast.order_plan import OrderPlan
 from fedkin.forecast.pooling.tables import PRODUCT_EFFECTS_NAME
 from fedkin.forecast.sales import read_sales, workbooks
@@ -134,3 +135,14 @@ def test_sheet_without_row_numbers_is_read_in_parts(tmp_path, monkeypatch):
         for name in source.namelist():
             copy.writestr(name, re.sub(rb'<row r="\d+"', b"<row", source.read(name)))
     assert len(list(workbooks.split_workbook(content.getvalue()))) > 1
+
+
+@mark_open("A day without a row takes the promotion of the nearest row, however short that was")
+def test_one_day_promotion_of_a_slow_product_keeps_its_lift():
+    generator = np.random.default_rng(0)
+    promotions = generator.random((252, 300)) < 0.05
+    units = generator.poisson(np.where(promotions, 2.4, 0.2))
+    days, columns = np.nonzero(units)
+    dates = np.datetime64("2025-01-06") + days
+    history = SalesHistory.from_rows(dates, columns, units[days, columns], None, promotions[days, columns])
+    assert np.nanmean(history.units[history.promotions > 0]) == pytest.approx(2.4, rel=0.25)

@@ -27,6 +27,8 @@ _ANCHOR_DATE_COUNT = 13
 _MIN_WEEKLY_PREFIX_COUNT = 4
 # A running week of at most this many days does not reach this share of a usual week's units.
 _MAX_EARLY_DAY_COUNT, _MIN_COMPLETE_SHARE = 2, 0.8
+# With this share of a usual week's units, and this many, a running week's price is no single markdown.
+_MIN_PRICED_SHARE, _MIN_PRICED_UNITS = 0.2, 5
 
 
 def align_periods(sales: SalesTable, today: datetime.date | None = None) -> SalesTable:
@@ -57,7 +59,8 @@ def exclude_running_periods(sales: SalesTable, first_date: datetime.date, today:
     """Keep the sales of the periods that ended before `first_date`, and the plan rows of the later ones.
 
     `sales` comes from `align_periods`. From `today` on, a row with 0 units or a promotion is a plan that
-    lists no product, and the first sale of a product lists it. Other sales of a running period are dropped.
+    lists no product, and so is a week's row with many units. The first sale of a product lists it.
+    Other sales of a running period are dropped.
     """
     period = (sales.period_days or 1) * _DAY
     has_running_sales = first_date >= today  # An earlier order date hides them too.
@@ -72,6 +75,9 @@ def exclude_running_periods(sales: SalesTable, first_date: datetime.date, today:
         )
         is_launch = is_current & (units > 0) & ~pl.col("product").is_in(sold.implode())
         is_plan |= is_launch | (is_current & (pl.col("promotion") > 0))
+        if sales.period_days == 7:
+            usual_units = units.filter(is_complete).mean().over("product")
+            is_plan |= is_current & (units >= (_MIN_PRICED_SHARE * usual_units).clip(_MIN_PRICED_UNITS))
     last_date = sales.rows.select(pl.col("date").filter(is_complete, units > 0).max()).item()
     is_after_sales = pl.col("date") > (last_date or datetime.date.min)
     rows = sales.rows.filter(
