@@ -6,7 +6,10 @@ import os
 import shutil
 import signal
 import sqlite3
+from types import SimpleNamespace
+from unittest.mock import Mock
 
+import msgspec
 import psutil
 import pytest
 
@@ -14,6 +17,10 @@ from fedkin.cluster.etcd.process import connect_to_members
 from fedkin.ledger.database import Database
 from fedkin.ledger.database.damage import DamagedDatabaseError, decode_row, encode_row
 from fedkin.ledger.database.tables import ClusterRow
+from fedkin.ledger.ledger import Ledger
+from fedkin.ledger.records import IncarnationRecord, encode_entry
+from fedkin.protocol.errors import ConfigurationError
+from fedkin.server.node import Node
 from fedkin.testing import LocalCluster
 from fedkin.testing.local_cluster import NodeStartError
 from fedkin.testing.node_process import wait_until
@@ -169,3 +176,19 @@ def test_node_exports_once_the_peer_that_differed_has_lost_its_ledger():
         cluster.wait_until_ready([1, 0], timeout_s=60)
         assert "snapshot_installed" in cluster.get_log_path(1).read_text()
         assert sync_client(cluster, 2).version == 1
+
+
+async def test_superseded_node_applies_the_whole_entry_before_it_exits(tmp_path):
+    """A checkpoint may still be written while the node exits."""
+    replica, node = open_replica(tmp_path / "ledger"), Node.__new__(Node)
+    nodes = replica.state.cluster.nodes
+    nodes[0].incarnation = 1
+    node.config = SimpleNamespace(node_index=0)
+    node.context = SimpleNamespace(incarnation=1, state=replica.state, registry=Mock())
+    records = [IncarnationRecord(0, 1, 7), IncarnationRecord(1, nodes[1].incarnation, 8)]
+    entry = encode_entry(bytes(16), list(map(msgspec.msgpack.encode, records)))
+    initial_digest = replica.state.cluster.digest
+    with contextlib.closing(replica.database), pytest.raises(ConfigurationError, match="another machine"):
+        Ledger(Mock(), replica, node, Mock())._apply_entry(1, entry)
+    assert nodes[1].incarnation == 8
+    assert replica.state.cluster.digest != initial_digest

@@ -161,14 +161,13 @@ class Node:
 
     def handle_applied(self, record: Record, outcome: Outcome) -> None:
         self.context.registry.handle_applied(record)
-        if isinstance(record, IncarnationRecord):
-            self._check_incarnation()
-        elif isinstance(record, ProgressRecord):
+        if isinstance(record, ProgressRecord):
             self.stale_reads.handle_report(record.node_index)
         if outcome.upload:
             self._catch_up.handle_upload(outcome.upload)
 
     def handle_entry_end(self) -> None:
+        self._check_incarnation()
         self.context.registry.index_changed_clients()
 
     def handle_reset(self) -> None:
