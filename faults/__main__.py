@@ -21,7 +21,7 @@ from faults.history import load_history
 from faults.injector import IsolatedInjector
 from faults.report import Report, create_report, format_report
 from faults.runner import LAUNCHER, run_faults
-from faults.schedule import DISK_FAULTS, NETWORK_FAULTS, generate_episodes
+from faults.schedule import DISK_FAULTS, NETWORK_FAULTS, count_round_faults, generate_episodes
 from faults.suite import STAGE_NAMES, create_stages, run_stage
 from faults.traffic import TrafficSettings, open_traffic, verify_durability
 from fedkin.cli.options.bench import add_load_options, list_failing_nodes
@@ -36,6 +36,7 @@ from fedkin.simulation.burst.target import enroll_fleet
 from fedkin.simulation.burst.workload import Partition, Workload
 from fedkin.testing import LocalCluster
 
+MIN_FAULT_COUNT = 70
 LATE_SYNC_STATUS = 3
 BURST_FAULTS = (*NETWORK_FAULTS, *DISK_FAULTS, "wipe", "throttle_cpu", "throttle_link", "throttle_disk")
 BURST_DISK_SIZE_BYTES = 32 * 2**30
@@ -95,7 +96,12 @@ def main() -> None:
 @main.command("run")
 @click.argument("output_directory", type=click.Path(path_type=Path))
 @click.option("--nodes", "node_count", type=click.IntRange(3, 31), default=5)
-@click.option("--faults", "fault_count", default=70, help="Minimum number of faults. 0 runs only the load.")
+@click.option(
+    "--faults",
+    "fault_count",
+    type=int,
+    help="Minimum number of faults. 0 runs only the load. By default one of every episode, and at least 70.",
+)
 @click.option("--syncs", "sync_count", default=0, help="Minimum number of syncs.")
 @click.option("--duration-s", default=0.0, help="Minimum duration.")
 @click.option("--only", multiple=True, help="Run only the episodes that include this fault.")
@@ -105,7 +111,7 @@ def main() -> None:
 def run_local(
     output_directory: Path,
     node_count: int,
-    fault_count: int,
+    fault_count: int | None,
     sync_count: int,
     duration_s: float,
     only: tuple[str, ...],
@@ -114,6 +120,8 @@ def run_local(
     settings: TrafficSettings,
 ) -> None:
     """Run seeded faults on one local cluster."""
+    if fault_count is None:
+        fault_count = max(MIN_FAULT_COUNT, count_round_faults(node_count, isolate))
     if isolate:
         _enter_namespaces()
     try:

@@ -22,6 +22,7 @@ from faults.history import (
 from faults.history_index import HistoryIndex, RunningMaximum, UploadKey, list_commits
 from faults.schedule import NETWORK_FAULTS
 from faults.workload import get_group_index
+from fedkin.client.http.transport import DEFAULT_TIMEOUT_S
 from fedkin.protocol.completeness import has_all_neighbors
 from fedkin.protocol.messages import ModelInfo
 
@@ -31,6 +32,7 @@ SYNC_TARGET_S = 3.0
 """The report counts the library's syncs that take longer while a quorum exists."""
 STALL_TIMEOUT_S = 60.0
 """A sync that takes longer while a quorum exists has failed, on however slow a machine. See timing.py."""
+EARLY_ERROR_S = DEFAULT_TIMEOUT_S - 1
 REFUSAL_TIMEOUT_S = 5.0
 # Under these faults an affected node still runs and is reachable by clients, so it must answer them.
 _RESPONSIVE_FAULTS = frozenset(
@@ -243,6 +245,10 @@ def _check_availability(index: HistoryIndex) -> Iterator[str]:
         is_outdated = call.is_admin and index.has_restore(call.start_s, call.end_s)
         if not call.is_retryable and not is_outdated:
             yield f"{call} raised an error that is not retryable"
+        # A slow machine can make a call run into its timeout, but not make it raise early.
+        is_early = call.error and call.end_s - call.start_s < EARLY_ERROR_S
+        if is_early and call.is_retryable and not compute_outage_s(call, outages):
+            yield f"{call} raised before its timeout although a quorum existed"
     expected_errors = RETRYABLE_ERRORS | {None, "expired", "not_found", "sequence_conflict"}
     for operation in index.operations:
         if operation.error not in expected_errors and not operation.has_old_token:

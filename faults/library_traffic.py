@@ -7,7 +7,7 @@ import random
 import shutil
 import signal
 import time
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 from faults.client_process import create_call, run_sync, should_repeat
@@ -36,12 +36,20 @@ class LibraryClient:
         """Read the model before every `SYNCS_PER_READ`th sync."""
         nonce = next(self._nonces)
         if nonce % SYNCS_PER_READ == 1:
-            self._recorder.writer.write_event(await self._record_call(self.client.get_model()))
+            calls = await self._repeat_call(self.client.get_model)
+            if calls[-1].error:
+                write_sync(self._recorder.writer, calls)  # A read that fails on every retry fails its sync.
+            else:
+                for call in calls:
+                    self._recorder.writer.write_event(call)
         parameters = self._recorder.workload.create_parameters(self._client_id, nonce)
-        calls = [await self._record_call(self.client.sync(parameters))]
+        write_sync(self._recorder.writer, await self._repeat_call(lambda: self.client.sync(parameters)))
+
+    async def _repeat_call(self, create_request: Callable[[], Awaitable[Model]]) -> list[LibraryCall]:
+        calls = [await self._record_call(create_request())]
         while should_repeat(calls):
-            calls.append(await self._record_call(self.client.sync(parameters)))
-        write_sync(self._recorder.writer, calls)
+            calls.append(await self._record_call(create_request()))
+        return calls
 
     async def _record_call(self, call: Awaitable[Model]) -> LibraryCall:
         start_s = time.time()

@@ -60,6 +60,13 @@ def generate_episodes(
     return itertools.chain(first_round, itertools.chain.from_iterable(iter(create_round, None)))
 
 
+def count_round_faults(node_count: int, is_isolated: bool) -> int:
+    """Return the number of faults in one round, which no seed changes."""
+    generator = random.Random(0)
+    creators = (_create_minority_episodes, _create_majority_episodes)
+    return sum(len(item.faults) for create in creators for item in create(node_count, is_isolated, generator))
+
+
 def _create_minority_episodes(node_count: int, is_isolated: bool, generator: random.Random) -> list[Episode]:
     minority = list(range((node_count - 1) // 2))
     local_names = PROCESS_FAULTS + DATA_FAULTS + DISK_FAULTS * is_isolated

@@ -19,7 +19,7 @@ Stage: TypeAlias = dict[Path, list[str]]
 
 def create_stages(output_directory: Path, seed: int, encoding: str) -> dict[str, Stage]:
     def create_fault_run(name: str, node_count: int, *options: str) -> Stage:
-        command = [sys.executable, "-m", "faults", "run", str(output_directory / name), "--faults=70"]
+        command = [sys.executable, "-m", "faults", "run", str(output_directory / name)]
         command += [f"--nodes={node_count}", f"--encoding={encoding}", f"--seed={100 * seed + node_count}"]
         return {output_directory / name: [*command, "--credential-change-interval-s=3", *options]}
 

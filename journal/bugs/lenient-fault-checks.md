@@ -39,6 +39,8 @@ and two healthy nodes of three refused 270 requests. The same seed with disks in
 
 - The checker took a model without inputs above version 0 for a fault. A restore raises the version of a client without uploads too, so that is legal only after one.
 - An admin's call that spans a restore gets `conflict`, as docs/api.md says. The checker permits that only if the call overlaps the restore.
+- A review found two checks looser than before. CI passed a library call that raised at once if its repetition succeeded; that is a violation again.
+  And with the new faults, the first 70 no longer had every episode, so a run now has at least one whole round.
 - The runner waited forever for its minimum of syncs once a client's task had raised. It now stops.
 
 ## Not checked

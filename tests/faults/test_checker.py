@@ -261,6 +261,10 @@ BROKEN_EVENTS: dict[str, list[Event]] = {
         create_outage(5, 8, "restart_from_copies"),
         create_call(9, 10, error="conflict", is_retryable=False, is_admin=True),
     ],
+    "availability: the library raises early, and its repetition succeeds": [
+        create_call(10, 10.1, error="unavailable"),
+        create_completion(10, 10.3, version=3),
+    ],
     "availability: valid token rejected": [create_operation("get_model", error="authentication_failed")],
     "availability: internal error": [create_operation("get_model", error="internal_error")],
     "availability: incident": [Incident(time_s=9, message="node 1 exited by itself")],
@@ -324,7 +328,7 @@ TIMELY_EVENTS: dict[str, list[Event]] = {
     "abandoned request": [create_upload("a3", error="no_response", is_abandoned=True)],
 }
 UNTIMELY_EVENTS: dict[str, list[Event]] = {
-    "default_timeout: failed call": [MINORITY_FAULT, create_call(10, 11, error="unavailable")],
+    "default_timeout: failed call": [MINORITY_FAULT, create_call(10, 25, error="unavailable")],
     "default_timeout: call that fails after the outage": [
         SLOW_RECOVERY,
         create_call(11, 26, error="unavailable"),

@@ -10,7 +10,7 @@ from faults.__main__ import run_local
 from faults.injector import Injector, IsolatedInjector
 from faults.report import format_report
 from faults.runner import run_faults
-from faults.schedule import DATA_FAULTS, Episode, Fault, generate_episodes
+from faults.schedule import DATA_FAULTS, Episode, Fault, count_round_faults, generate_episodes
 from faults.suite import STAGE_NAMES, create_stages, run_stage
 from faults.traffic import TrafficSettings
 
@@ -75,10 +75,24 @@ def test_schedule_is_seeded_and_within_the_tolerated_failures(node_count: int, i
         assert episode.has_quorum == (len(failed) <= node_count // 2 or is_read_only_fault)
 
 
+@pytest.mark.parametrize("node_count", [3, 5, 7, 9])
+def test_default_fault_count_includes_every_single_fault_and_outage(node_count: int) -> None:
+    def list_kinds(fault_count: int) -> set[tuple[object, ...]]:
+        kinds = set()
+        for episode in generate_episodes(node_count, True, seed=100 + node_count):
+            if fault_count <= 0:
+                return kinds
+            fault_count -= len(episode.faults)
+            if len(episode.faults) == 1 or not episode.has_quorum:
+                kinds.add(tuple((fault.name, len(fault.ranks)) for fault in episode.faults))
+
+    assert list_kinds(count_round_faults(node_count, True)) == list_kinds(1000)
+
+
 def test_long_suite_passes_valid_options_and_returns_each_status(tmp_path: Path) -> None:
     stages = create_stages(tmp_path, seed=1, encoding="int8")
     assert tuple(stages) == STAGE_NAMES
     for command in (stages["faults"] | stages["models"]).values():
         options = run_local.make_context("run", command[command.index("run") + 1 :]).params
-        assert options["credential_change_interval_s"] > 0
+        assert options["credential_change_interval_s"] > 0 and options["fault_count"] is None
     assert run_stage({tmp_path / "passed": ["true"], tmp_path / "failed": ["false"]}) == {0, 1}
