@@ -71,6 +71,7 @@ A node asks its peers for their digest at its own position, before it serves or 
 
 - A node went on as soon as it had proposed an id. On overloaded cores a call timed out, two nodes proposed, and the loser exited at a plain first start.
   A choice now counts only once a quorum has made it. A disk that has not run may change to the quorum's, or to the lowest id if all have chosen and no quorum agrees.
+  With that, 133 first starts of 3 and 5 nodes on four overloaded cores had no failure and replaced no member. The loop was not run without the fix.
 - The migration gave a history only to disks whose version had risen. A one-node cluster never advances it, and waited for peers. The fixtures of 0.1.0 showed it.
 - The first check of a checkpoint compared `max(upload_id)` in Python, and a flipped bit made that a string. The existing bit-flip test showed it.
 
