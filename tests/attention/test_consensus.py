@@ -20,11 +20,12 @@ def create_alike_task(client_count, row_count, feature_count, noise_deviation, s
 @pytest.mark.parametrize(
     ("shape", "group_count", "max_ratio"),
     [
-        ((60, 20, 500, 0.1), 1, 0.85),
-        ((12, 25, 400, 0.1), 1, 0.85),
-        ((60, 100, 100, 3), 1, 0.75),
-        ((60, 50, 500, 0.3), 2, 0.85),
-        ((400, 50, 50, 3), 1, 0.75),
+        ((60, 20, 500, 0.1), 1, 0.6),
+        ((12, 25, 400, 0.1), 1, 0.75),
+        ((60, 100, 100, 3), 1, 0.6),
+        ((60, 50, 500, 0.3), 2, 0.55),
+        ((400, 50, 50, 3), 1, 0.6),
+        ((3, 1200, 300, 3), 1, 0.95),
     ],
 )
 def test_alike_regressions_with_little_data_pool(shape, group_count, max_ratio):
@@ -90,3 +91,11 @@ def test_alike_clients_of_an_earlier_release_are_not_isolated(shape, upgrade_rou
                 attention.set_profile(client, profile, int(table.ordinals[client]))
         aggregator.run_round(round_index)
         assert count_isolated_clients(aggregator) == 0
+
+
+def test_linear_model_that_starts_from_zeros_is_not_limited_like_a_separately_trained_network():
+    aggregator = ServerAggregator(Fleet(create_alike_task(40, 100, 100, 3, 0)))
+    for round_index in range(10):
+        aggregator.run_round(round_index)
+    assert not aggregator.attention.table.arrays.rows["traits"]["foreign_share"].any()
+    assert np.median([record.weights[0] for record in aggregator.history[-20:]]) < 0.3

@@ -13,6 +13,8 @@ from tests.attention.classification import (
     Optimizer,
     create_permuted_labels_task,
 )
+from tests.attention.regression import draw_coefficients
+from tests.attention.test_consensus import create_alike_task
 from tests.attention.test_kinship import compute_error_ratios, create_task
 from tests.forecast.test_pooling import blend_tables, create_history, write_tables
 
@@ -41,6 +43,22 @@ def create_conflicting_pairs_task(seed):
 @expect_failure("the differences look like the noise of few rows")
 def test_distinct_clients_that_share_most_of_their_model_do_as_well_as_alone():
     task = create_task(range(12), "full batch", 0, shared_fraction=0.7)
+    assert compute_error_ratios(task, 0).mean() < 1.1
+
+
+@expect_failure("the agreement of so few noisy clients is within that of chance")
+@pytest.mark.parametrize(("client_count", "group_count"), [(3, 1), (18, 6)])
+def test_few_alike_clients_with_mostly_noise_pool(client_count, group_count):
+    for seed in range(4):
+        task = create_alike_task(client_count, 30, 30, 3, seed, group_count)
+        assert compute_error_ratios(task, seed).mean() < 0.9
+
+
+@expect_failure("their changes from pretrained parameters look like the noise of few rows")
+def test_distinct_clients_with_pretrained_parameters_do_as_well_as_alone():
+    task = create_task(range(12), "full batch", 0, shared_fraction=0.8)
+    shared = draw_coefficients(np.random.default_rng(0), np.arange(12), 100, 0.8).mean(axis=0)
+    task.initial_parameters = {"weights": np.float32(shared)}
     assert compute_error_ratios(task, 0).mean() < 1.1
 
 

@@ -42,11 +42,11 @@ def store_direction(profile: Profile, sketch: Sketch, update: Sketch) -> None:
 def measure_consensus(rows: Profiles, clients: ClientIndexes) -> float:
     """Return the sum of the products of all pairs of directions, in standard deviations of chance.
 
-    The deviation is from the products themselves, so it holds for any correlation between the parameters.
+    The deviation is that of independent elements, or that of the products if correlations make it larger.
     The part along the initial parameters is subtracted, since unrelated clients also cancel random ones.
     """
     masks, projections = np.empty((len(clients), 2 * _WORD_COUNT), np.uint32), np.empty(len(clients))
-    total = square_sum = 0.0
+    total = square_sum = independent_variance = 0.0
     for first, client_index in enumerate(clients):
         history, energy = rows[client_index]["history"], 0
         for word in range(2 * _WORD_COUNT):
@@ -55,11 +55,15 @@ def measure_consensus(rows: Profiles, clients: ClientIndexes) -> float:
             energy += count_bits(masks[first, _WORD_COUNT + word])
         projections[first] = history["direction_cosine"] * math.sqrt(_COSINE_ATTENUATION * energy)
         for second in range(first):
-            agreement = 0
+            overlap_count = opposite_count = 0
             for word in range(_WORD_COUNT):
                 nonzero = masks[first, _WORD_COUNT + word] & masks[second, _WORD_COUNT + word]
                 opposite = (masks[first, word] ^ masks[second, word]) & nonzero
-                agreement += count_bits(nonzero) - 2 * count_bits(opposite)
-            product = agreement - projections[first] * projections[second]
+                overlap_count += count_bits(nonzero)
+                opposite_count += count_bits(opposite)
+            independent_variance += overlap_count
+            product = overlap_count - 2 * opposite_count - projections[first] * projections[second]
             total, square_sum = total + product, square_sum + product * product
-    return total / math.sqrt(max(square_sum, 1.0))
+    pair_count = len(clients) * (len(clients) - 1) // 2
+    variance = (pair_count * square_sum - total * total) / max(pair_count - 1, 1)
+    return total / math.sqrt(max(variance, independent_variance, 1.0))

@@ -20,8 +20,8 @@ LEVELS_PER_OCTAVE = 4
 TRAITS_DTYPE = np.dtype(
     [
         # The fraction of the upload's change that lies in tensors without a trace of their initial values,
-        # and the squared norm of those tensors. If all changed tensors began at 0, the share is 0 and the
-        # energy is theirs, and the default rule decides.
+        # and the squared norm of those tensors. If all changed tensors of a network began at 0, the share
+        # is 0 and the energy is theirs, and the default rule decides.
         ("foreign_share", "<f4"),
         ("foreign_energy", "<f4"),
         # The squared norm of the changed elements' initial values, and their cosine with the change.
@@ -52,6 +52,8 @@ class TraitLayout(NamedTuple):
     segments: NDArray[np.void]
     initial_values: Float64Array
     """Those of the segments' samples, in order."""
+    has_hidden_units: bool
+    """False with fewer than two matrices: such a model trains from zeros, and has no units to reorder."""
     statistics: NDArray[np.void]
     levels_per_layer: int
 
@@ -74,6 +76,7 @@ def create_trait_layout(schema: Schema, initial_payload: Buffer) -> TraitLayout:
     return TraitLayout(
         np.array(segments, _SEGMENT_DTYPE),
         np.concatenate(initial_values),
+        sum(len(tensor.shape) > 1 for tensor in tensors) > 1,
         *_list_statistics(schema, {tensor.name for tensor in tensors}),
     )
 
@@ -154,7 +157,7 @@ def _compare_with_initial(
         foreign_change += weight * missing * change
         foreign_energy += weight * missing * energy
     if total_change == 0:
-        return 0.0, untraceable_energy, 0.0, 0.0
+        return 0.0, untraceable_energy if layout.has_hidden_units else 0.0, 0.0, 0.0
     cosine = total_product / (math.sqrt((total_change + zero_initial_change) * total_initial_energy) + 1e-300)
     return (
         foreign_change / total_change,
