@@ -61,6 +61,6 @@ The steps of a converged model are only the rounding of its residual. A rate fro
 - Distinct clients that share about half of their model or more stay averaged, as the synthetic stores with one chain-wide pattern do. See the argument above.
 - Networks with unrelated labels learn the same features, and are often on the wrong side too.
 - A pair that an earlier release has already averaged, and that trains slowly, may show no rate and stay averaged. One such run went either way with small changes of the rule.
-- The other side: alike clients whose initial parameters are already optimal share no change, so they look distinct and train alone (not measured).
+- The other side proved far larger than the cost above. [Its fix](alike-clients-with-little-data-isolated.md) restricts the isolation, and has the later figures.
 
 **Tests.** `tests/attention/test_kinship.py`. The first two open cases are in `tests/known_issues/test_weights.py`.

@@ -4,6 +4,7 @@ The objective takes the distance to the nearest clients for noise, which is righ
 blending hides the difference. So uploads are compared *unblended*: plus `horizon` updates, which estimates
 where each client would be without its blends. The *kinship* is the part of it that the neighbors have too.
 journal/bugs/distinct-clients-stay-averaged.md has the measurements, and what no such test can tell apart.
+A low kinship isolates a client only if consensus.py finds no agreement in the fleet.
 """
 
 import math
