@@ -48,6 +48,11 @@ class HttpChecker(Checker):
         self.erasures = {}
         """By client, the start of the first request and the end of the acknowledged one."""
         self.final_reads = {}
+        self.created_at = {
+            event["client"]: event["start"]
+            for event in reversed(self.events)
+            if event["kind"] == "create" and "client" in event
+        }
 
     def run_checks(self):
         for event in self.events:
@@ -114,6 +119,11 @@ class HttpChecker(Checker):
             endpoint in fault.failed_nodes or not fault.has_quorum or not fault.failed_nodes
             for fault in self.find_faults(start_s, end_s)
         )
+
+    def is_federation_lost(self, event):
+        """The federation of `deleted-N` has no backup, so a new cluster tells its client to wait."""
+        lost_s = self.restore.injected_s if self.restore else -math.inf
+        return self.created_at.get(event.get("client"), math.inf) < lost_s < event["end"]
 
     def find_earlier_commit(self, event):
         commit = self.commits.get((event["client"], event["number"]))
@@ -268,7 +278,8 @@ class HttpChecker(Checker):
             has_retry_after = "Retry-After" in event["headers"]
             self.expect("API Retry-After if retryable", has_retry_after == (status >= 429), event)
         is_error = status in (503, 504) and event.get("code") != "model_pending"
-        if (is_error or status == 200) and self.is_healthy(event["endpoint"], event["start"], event["end"]):
+        is_healthy = self.is_healthy(event["endpoint"], event["start"], event["end"])
+        if (is_error or status == 200) and is_healthy and not self.is_federation_lost(event):
             self.expect("6 a healthy node in a healthy majority answers", not is_error, event)
         if tag == "foreign":
             self.expect("another party's token is rejected", status in (401, None, 421, 429, 503), event)

@@ -41,7 +41,14 @@ and two healthy nodes of three refused 270 requests. The same seed with disks in
 - An admin's call that spans a restore gets `conflict`, as docs/api.md says. The checker permits that only if the call overlaps the restore.
 - A review found two checks looser than before. CI passed a library call that raised at once if its repetition succeeded; that is a violation again.
   And with the new faults, the first 70 no longer had every episode, so a run now has at least one whole round.
+- The promise check's first restore on five nodes failed 1,516 requests of short-lived federations that have no backup. The new cluster rightly asks their
+  clients to wait for a restore, so the check of healthy nodes leaves out those that were created in the lost cluster.
 - The runner waited forever for its minimum of syncs once a client's task had raised. It now stops.
+
+## Open
+
+In one run on nine nodes (seed 109), `block_outbound_connections` on four made healthy nodes refuse or time out 13 requests within 2.7 s, and seven syncs
+of the library took up to 3.8 s. No call failed. Four healthy nodes selected etcd members of the blocked nodes, two of them only after 2 s. The cause is not traced.
 
 ## Not checked
 

@@ -78,3 +78,17 @@ def test_revocation_in_the_last_second_before_a_restore_must_hold(status):
     restore = Fault("restore", 10, 10, 20, NODES, failed_nodes=NODES, has_quorum=False, backup_start_s=1)
     checker = check_history([HEADER, *POLLS, *events], [restore])
     assert list(checker.failures) == ["an old token is rejected"] * (status == 200)
+
+
+@pytest.mark.parametrize(
+    ("client", "created_s", "is_permitted"),
+    [("deleted-0", 5, True), ("deleted-0", 65, False), ("writer-0", None, False)],
+)
+def test_only_a_federation_without_a_backup_may_be_refused_after_a_restore(client, created_s, is_permitted):
+    events = [create_event("create", created_s, status=201, client=client)] if created_s else []
+    events += [
+        create_event("status", 70, status=503, client=client, code="unavailable"),
+        create_event("restore_report", 71, result={"clients": []}),
+    ]
+    restore = Fault("restore", 10, 10, 20, NODES, failed_nodes=NODES, has_quorum=False, backup_start_s=1)
+    assert bool(check_history([HEADER, *POLLS, *events], [restore]).failures) != is_permitted
