@@ -6,6 +6,7 @@
 
 **Cause.** `joining` took precedence, and a node whose etcd cannot run never leaves it. Free space was measured only after the join.
 
-**Fix.** `disk_full` takes precedence, and `monitor_disk_space` runs from the start.
+**Fix.** The metric no longer follows from the state, and `monitor_disk_space` runs from the start. Letting `disk_full` take precedence over
+`joining` was tried first. A starting node then claimed a state in which it serves reads, and refused them.
 
 **Test.** `test_full_disk_is_reported_before_the_node_has_joined`.

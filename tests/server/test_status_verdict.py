@@ -140,6 +140,7 @@ def test_full_disk_is_reported_before_the_node_has_joined():
         cluster.start_node(0, wait=False)
         wait_until(lambda: "http_listening" in cluster.get_log_path(0).read_text(), "it listens", 120)
         wait_until(lambda: read_metrics(cluster)["fedkin_disk_full"] == 1, "the metric is set", 10)
+        assert list_states(cluster, 0)[0] == "joining"  # `disk_full` says that it serves reads.
     finally:
         cluster.close()
 

@@ -12,6 +12,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from fedkin.server.node import Node
+from fedkin.server.state.health import has_full_disk
 
 DURATION_BUCKETS_S = (
     0.005,
@@ -125,7 +126,7 @@ async def update_node_metrics(node: Node) -> None:
     await asyncio.to_thread(_update_system_metrics, node)
     status = node.get_local_status()
     _READY.set(node.is_ready)
-    _DISK_FULL.set(status.state == "disk_full")
+    _DISK_FULL.set(has_full_disk(node.context.peers.local_status))
     _APPLIED_POSITION.set(status.applied_position)
     _REPAIR_BACKLOG.set(status.repair_backlog)
     _FRAGMENT_BYTES.set(status.fragment_bytes)

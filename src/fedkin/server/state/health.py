@@ -13,10 +13,14 @@ LINK_GRACE_TICK_COUNT = round(3.0 / HEARTBEAT_INTERVAL_S)
 """The nodes notice a peer's failure or return at different times, and an election interrupts etcd."""
 
 
+def has_full_disk(status: PeerStatus) -> bool:
+    return status.is_disk_full or status.is_short_of_space
+
+
 def classify_status(status: PeerStatus) -> NodeState:
     if status.is_stopping:
         return "stopping"
-    if status.is_disk_full or status.is_short_of_space:
+    if status.is_serving and has_full_disk(status):
         return "disk_full"
     if status.has_expired_certificate:
         return "certificate_expired"
