@@ -164,3 +164,13 @@ def test_raised_quota_takes_effect_after_a_restart(tmp_path):
         assert [client.send("PUT", f"/uploads/{each}", body).status for each in (1, 2)] == [200, 429]
     with LocalCluster(1, directory=tmp_path, node_settings={"client_upload_bytes_per_day": 2**30}):
         assert client.send("PUT", "/uploads/2", body).status == 200
+
+
+def test_lowered_quota_does_not_count_what_the_earlier_one_allowed(tmp_path):
+    body = create_body()
+    with LocalCluster(1, directory=tmp_path, node_settings={"client_upload_bytes_per_day": 10**7}) as cluster:
+        cluster.create_federation("chain", create_parameters())
+        client = RawClient.enroll(cluster, "chain")
+        assert [client.send("PUT", f"/uploads/{each}", body).status for each in range(1, 9)] == [200] * 8
+    with LocalCluster(1, directory=tmp_path, node_settings={"client_upload_bytes_per_day": 10**6}):
+        assert client.send("PUT", "/uploads/9", body).status == 200

@@ -92,7 +92,7 @@ class UploadQuota:
     """Limits the bytes that each client stores through this node. Only a stored upload is charged, once."""
 
     def __init__(self, bytes_per_day: int) -> None:
-        self._bytes_per_day = bytes_per_day
+        self.bytes_per_day = bytes_per_day
         self._limiter = RateLimiter(bytes_per_day / 86_400, bytes_per_day)
         self._charged_sequences: dict[Hashable, int] = {}
         self._saved_refill_times: dict[str, float] = {}
@@ -103,11 +103,11 @@ class UploadQuota:
         self._saved_refill_times = {
             key: end for key, end in self._saved_refill_times.items() if end - now > _MIN_SAVED_REFILL_S
         }
-        rate_per_s = self._bytes_per_day / 86_400
+        rate_per_s = self.bytes_per_day / 86_400
         return {key: (end - now) * rate_per_s for key, end in self._saved_refill_times.items()}
 
     def restore_used_bytes(self, used_bytes: dict[str, float]) -> None:
-        now, rate_per_s = time.monotonic(), self._bytes_per_day / 86_400
+        now, rate_per_s = time.monotonic(), self.bytes_per_day / 86_400
         self._saved_refill_times = {key: now + each / rate_per_s for key, each in used_bytes.items()}
 
     def check(self, client_key: Hashable, sequence: int) -> None:
@@ -115,10 +115,10 @@ class UploadQuota:
             client_key, now := time.monotonic()
         ):
             remaining_s = max(0.0, self._saved_refill_times.get(_hash_key(client_key), now) - now)
-            self._limiter.consume(client_key, now, remaining_s * self._bytes_per_day / 86_400)
+            self._limiter.consume(client_key, now, remaining_s * self.bytes_per_day / 86_400)
         is_charged = self._charged_sequences.get(client_key) == sequence
         if not is_charged and self._limiter.is_empty(client_key, time.monotonic()):
-            raise RateLimitedError(f"client exceeds client_upload_bytes_per_day, {self._bytes_per_day}")
+            raise RateLimitedError(f"client exceeds client_upload_bytes_per_day, {self.bytes_per_day}")
 
     def charge(self, client_key: Hashable, sequence: int, size_bytes: int) -> None:
         if self._charged_sequences.get(client_key) != sequence:

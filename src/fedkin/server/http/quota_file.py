@@ -20,6 +20,8 @@ class _Content(msgspec.Struct):
     format_version: Literal[1]
     used_bytes: dict[str, float]
     """By a hash of the client's key, so that the file names nobody."""
+    bytes_per_day: int = 0
+    """A changed quota starts unused. A lowered one would otherwise block a client for many days."""
 
 
 class QuotaFile:
@@ -40,13 +42,16 @@ class QuotaFile:
             _logger.warning("upload_quota_unreadable", cause=str(error))
             return
         self._saved_bytes = content.used_bytes
-        self._quota.restore_used_bytes(content.used_bytes)
+        if content.bytes_per_day == self._quota.bytes_per_day:
+            self._quota.restore_used_bytes(content.used_bytes)
 
     async def save_quota(self) -> None:
         if (used_bytes := self._quota.export_used_bytes()) != self._saved_bytes:
             try:
                 await asyncio.to_thread(
-                    write_atomically, self._path, msgspec.json.encode(_Content(1, used_bytes))
+                    write_atomically,
+                    self._path,
+                    msgspec.json.encode(_Content(1, used_bytes, self._quota.bytes_per_day)),
                 )
                 self._saved_bytes = used_bytes
             except OSError as error:
