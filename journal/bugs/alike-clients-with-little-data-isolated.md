@@ -54,6 +54,10 @@ but significant common part, stay averaged as in 0.3.0. A profile has 144 more b
 
 **Wrong guess.** I compared with the same code without isolation, and took equal errors for a complete fix. The tester's bound from 0.3.0 then showed cause 3: 3.98 instead of 0.35, with nobody isolated.
 
+A second tester (a model) found cause 3 independently, before its fix: 40 clients that started from zeros had 4.65, and now have 0.41, as in 0.3.0. That tester also found three gaps in the consensus:
+[opposed groups](groups-without-fleet-consensus-isolated.md), [untrained first uploads](untrained-first-upload-isolates-fleet.md) and [partly trained parameters](partly-trained-initial-parameters-isolate-fleet.md).
+The measurements above precede their fixes.
+
 ## Still open
 
 - Two to five alike clients whose uploads are mostly noise, many small groups of such clients, and rarely a larger fleet agree no more than chance. They train alone, at up to 17 times the squared error of 0.3.0.

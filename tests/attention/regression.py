@@ -10,15 +10,17 @@ def draw_coefficients(generator, groups, feature_count, shared_fraction=0.0):
 
 
 class RegressionTask:
-    """The error is the RMSE on new rows."""
+    """The error is the RMSE on new rows with independent features."""
 
-    def __init__(self, coefficients, row_count, noise_deviation, optimizer, seed):
+    def __init__(self, coefficients, row_count, noise_deviation, optimizer, seed, covariance=None):
         self.client_count, feature_count = coefficients.shape
         self.initial_parameters = {"weights": np.zeros(feature_count, np.float32)}
         self._coefficients, self._noise_deviation = coefficients, noise_deviation
         self._optimizer, self._seed = optimizer, seed
         generator = np.random.default_rng([seed, 6])
         self._features = generator.standard_normal((self.client_count, row_count, feature_count), np.float32)
+        if covariance is not None:
+            self._features = self._features @ np.float32(np.linalg.cholesky(covariance).T)
         noise = noise_deviation * generator.standard_normal((self.client_count, row_count))
         self._targets = np.float32(np.einsum("crf,cf->cr", self._features, coefficients) + noise)
 

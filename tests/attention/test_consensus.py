@@ -6,6 +6,7 @@ import pytest
 from fedkin.simulation.evaluation.aggregator import ServerAggregator
 from fedkin.simulation.evaluation.task import Fleet
 from tests.attention.classification import CLASS_COUNT, ClassificationTask, Optimizer
+from tests.attention.fleet import AttentionDriver
 from tests.attention.regression import RegressionTask, draw_coefficients
 from tests.attention.test_kinship import compute_error_ratios, create_task
 
@@ -99,3 +100,47 @@ def test_linear_model_that_starts_from_zeros_is_not_limited_like_a_separately_tr
         aggregator.run_round(round_index)
     assert not aggregator.attention.table.arrays.rows["traits"]["foreign_share"].any()
     assert np.median([record.weights[0] for record in aggregator.history[-20:]]) < 0.3
+
+
+@pytest.mark.parametrize(("client_count", "group_count"), [(60, 2), (20, 2), (60, 3), (60, 6)])
+def test_groups_whose_mean_is_zero_pool(client_count, group_count):
+    centers = draw_coefficients(np.random.default_rng(0), np.arange(group_count), 100)
+    centers -= centers.mean(axis=0)
+    centers /= np.linalg.norm(centers, axis=1, keepdims=True)
+    task = RegressionTask(centers[np.arange(client_count) % group_count], 100, 2, Optimizer(0.125, 5), 0)
+    assert compute_error_ratios(task, 0).mean() < 0.8
+
+
+@pytest.mark.parametrize("fraction", [0.1, 0.3, 0.5, 0.7])
+def test_alike_clients_with_partly_trained_initial_parameters_pool(fraction):
+    task = create_alike_task(40, 100, 100, 3, 0)
+    coefficients = draw_coefficients(np.random.default_rng(0), [0], 100)[0]
+    task.initial_parameters = {"weights": np.float32(fraction * coefficients)}
+    assert compute_error_ratios(task, 0).mean() < 0.6
+
+
+def count_isolated_after_untrained_uploads(task, initial, dtype, is_staggered):
+    """Each client first uploads `initial` as `dtype`: before its own training if staggered, or before any."""
+    driver, generator = AttentionDriver(np.float32(initial)), np.random.default_rng(0)
+    models = np.tile(np.float32(initial), (task.client_count, 1))
+    uploads = models.astype(dtype).astype(np.float32)
+    if not is_staggered:
+        driver.sync_all(uploads)
+    for pass_index in range(30):
+        for client in generator.permutation(task.client_count).tolist():
+            if is_staggered and pass_index == 0:
+                models[client] = driver.sync_model(client, uploads[client])
+            upload = task.train([client], {"weights": models[[client]]}, pass_index)["weights"][0]
+            models[client] = driver.sync_model(client, upload)
+    return count_isolated_clients(driver)
+
+
+@pytest.mark.parametrize("is_staggered", [False, True])
+@pytest.mark.parametrize(
+    ("initial_deviation", "dtype"), [(0, "float32"), (0.01, "float32"), (0.01, "float16")]
+)
+def test_untrained_first_uploads_isolate_only_distinct_clients(initial_deviation, dtype, is_staggered):
+    initial = np.random.default_rng(2).normal(0, initial_deviation, 100)
+    alike_task, distinct_task = create_alike_task(40, 100, 100, 3, 0), create_task(range(12), "full batch", 0)
+    assert count_isolated_after_untrained_uploads(alike_task, initial, dtype, is_staggered) == 0
+    assert count_isolated_after_untrained_uploads(distinct_task, initial, dtype, is_staggered) == 12

@@ -13,7 +13,7 @@ from tests.attention.classification import (
     Optimizer,
     create_permuted_labels_task,
 )
-from tests.attention.regression import draw_coefficients
+from tests.attention.regression import RegressionTask, draw_coefficients
 from tests.attention.test_consensus import create_alike_task
 from tests.attention.test_kinship import compute_error_ratios, create_task
 from tests.forecast.test_pooling import blend_tables, create_history, write_tables
@@ -44,6 +44,38 @@ def create_conflicting_pairs_task(seed):
 def test_distinct_clients_that_share_most_of_their_model_do_as_well_as_alone():
     task = create_task(range(12), "full batch", 0, shared_fraction=0.7)
     assert compute_error_ratios(task, 0).mean() < 1.1
+
+
+@expect_failure("any significant common part counts as consensus")
+def test_many_distinct_clients_with_one_common_coefficient_do_as_well_as_alone():
+    coefficients = draw_coefficients(np.random.default_rng(0), np.arange(80), 100)
+    coefficients[:, 0] = 0.3
+    task = RegressionTask(coefficients, 200, 0.3, Optimizer(0.17, 5), 0)
+    assert compute_error_ratios(task, 0).mean() < 1.1
+
+
+@expect_failure("first uploads that are concentrated in some directions look like groups")
+def test_distinct_clients_with_correlated_features_do_as_well_as_alone():
+    coefficients = draw_coefficients(np.random.default_rng(0), np.arange(40), 100)
+    covariance = 0.7 ** np.abs(np.subtract.outer(np.arange(100), np.arange(100)))
+    task = RegressionTask(coefficients, 500, 0.2, Optimizer(0.1, 5), 0, covariance)
+    assert compute_error_ratios(task, 0).mean() < 1.1
+
+
+@expect_failure("the changes are only noise, and exceed min_change_ratio")
+def test_very_noisy_alike_clients_with_optimal_initial_parameters_pool():
+    task = create_alike_task(40, 100, 100, 5, 0)
+    coefficients = draw_coefficients(np.random.default_rng(0), [0], 100)[0]
+    task.initial_parameters = {"weights": np.float32(coefficients)}
+    assert compute_error_ratios(task, 0).mean() < 0.8
+
+
+@expect_failure("their common change looks like the cancellation of random initial parameters")
+def test_noisy_alike_clients_with_opposite_initial_parameters_pool():
+    task = create_alike_task(40, 100, 100, 3, 0)
+    coefficients = draw_coefficients(np.random.default_rng(0), [0], 100)[0]
+    task.initial_parameters = {"weights": np.float32(-0.3 * coefficients)}
+    assert compute_error_ratios(task, 0).mean() < 0.8
 
 
 @expect_failure("the agreement of so few noisy clients is within that of chance")

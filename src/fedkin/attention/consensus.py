@@ -19,6 +19,8 @@ _MIN_MAGNITUDE_RATIO = 0.75
 """Elements below this fraction of the mean magnitude count as 0, which best preserves Gaussian cosines."""
 _COSINE_ATTENUATION = 0.8
 """The factor by which that quantization lowers a small cosine."""
+_MAX_CHANCE_SQUARE = 1.1
+"""A squared product over its overlap has the mean 1 by chance, and this with slightly correlated features."""
 
 
 @compile_kernel
@@ -43,17 +45,24 @@ def measure_consensus(rows: Profiles, clients: ClientIndexes) -> float:
     """Return the sum of the products of all pairs of directions, in standard deviations of chance.
 
     The deviation is that of independent elements, or that of the products if correlations make it larger.
-    The part along the initial parameters is subtracted, since unrelated clients also cancel random ones.
+    A part against the initial parameters is subtracted, since unrelated clients also cancel random ones.
+    Two other sums are returned if they are more significant: that of the squared products, in which opposed
+    groups do not cancel, and that of the cosines with the initial parameters, which may be partly trained.
     """
     masks, projections = np.empty((len(clients), 2 * _WORD_COUNT), np.uint32), np.empty(len(clients))
-    total = square_sum = independent_variance = 0.0
+    total = square_sum = independent_variance = excess_sum = excess_square_sum = 0.0
+    cosine_sum = cosine_variance = 0.0
+    for client_index in clients:
+        cosine_sum += rows[client_index]["history"]["direction_cosine"]
+        cosine_variance += 1 / max(count_nonzero(rows[client_index]["sketch"]), 1)
     for first, client_index in enumerate(clients):
         history, energy = rows[client_index]["history"], 0
         for word in range(2 * _WORD_COUNT):
             masks[first, word] = history["direction"][word]
         for word in range(_WORD_COUNT):
             energy += count_bits(masks[first, _WORD_COUNT + word])
-        projections[first] = history["direction_cosine"] * math.sqrt(_COSINE_ATTENUATION * energy)
+        cosine = history["direction_cosine"] if cosine_sum < 0 else 0.0
+        projections[first] = cosine * math.sqrt(_COSINE_ATTENUATION * energy)
         for second in range(first):
             overlap_count = opposite_count = 0
             for word in range(_WORD_COUNT):
@@ -64,6 +73,13 @@ def measure_consensus(rows: Profiles, clients: ClientIndexes) -> float:
             independent_variance += overlap_count
             product = overlap_count - 2 * opposite_count - projections[first] * projections[second]
             total, square_sum = total + product, square_sum + product * product
+            if overlap_count:
+                excess = product * product / overlap_count - _MAX_CHANCE_SQUARE
+                excess_sum, excess_square_sum = excess_sum + excess, excess_square_sum + excess * excess
     pair_count = len(clients) * (len(clients) - 1) // 2
     variance = (pair_count * square_sum - total * total) / max(pair_count - 1, 1)
-    return total / math.sqrt(max(variance, independent_variance, 1.0))
+    # The square of a standard normal value has the variance 2.
+    group_consensus = excess_sum / math.sqrt(max(excess_square_sum, 2.0 * pair_count, 1.0))
+    initial_consensus = cosine_sum / math.sqrt(max(cosine_variance, 1 / SKETCH_SIZE))
+    pair_consensus = total / math.sqrt(max(variance, independent_variance, 1.0))
+    return max(pair_consensus, group_consensus, initial_consensus)

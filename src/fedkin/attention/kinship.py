@@ -24,6 +24,8 @@ _MAX_COUNT = 1000
 _MAX_SAMPLE_SIZE = 128
 _MIN_STEP_RATIO = 0.005
 """A step below this fraction of the probe would measure only the rounding of the residual."""
+_MAX_ROUNDING_RATIO = 1e-3
+"""A squared change up to this fraction of the initial energy can be the rounding of an untrained upload."""
 
 
 @compile_kernel
@@ -45,8 +47,12 @@ def update_history(previous: Profile, query: Query, constants: AdaptiveConstants
     history["isolation_count"] -= history["isolation_count"] > 1
     if not history["has_first_direction"] and history["isolation_count"] <= 1:
         store_direction(profile, query.sketch, update)
-        history["has_first_direction"] = not previous["version"]
-        history["direction_cosine"] = 0.0 if previous["version"] else profile["traits"]["initial_cosine"]
+        # An untrained upload has no direction. The next replaces it, and is final if it contains no blend.
+        rounding = _MAX_ROUNDING_RATIO * profile["traits"]["initial_energy"]
+        previous_energy = compute_dot(previous["sketch"], previous["sketch"]) + previous["residual_energy"]
+        is_first = not previous["version"] or previous_energy <= rounding
+        history["has_first_direction"] = is_first and compute_dot(query.sketch, query.sketch) > rounding
+        history["direction_cosine"] = profile["traits"]["initial_cosine"] if is_first else 0.0
 
 
 @compile_kernel

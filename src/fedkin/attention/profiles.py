@@ -29,7 +29,8 @@ _HISTORY_DTYPE = np.dtype(
         # While it is positive, the client gets no neighbors. Each upload lowers it, but not below 1.
         ("isolation_count", "<u2"),
         # One bit for each negative element of the first upload's sketch, then one for each large element.
-        # A profile from version 1 or 2 lacks that upload, and has its latest unblended one instead.
+        # Untrained uploads do not count. A profile from version 1 or 2, or whose first trained upload
+        # contained a blend, has its latest unblended one instead.
         ("direction", "<u4", 2 * SKETCH_SIZE // 32),
         ("has_first_direction", "u1"),
         # The trait `initial_cosine` of the first upload.
