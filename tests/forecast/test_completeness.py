@@ -44,7 +44,7 @@ def add_days(day_count):
 def test_week_counts_once_it_is_complete(header, last_units, export_day, current_day, is_running):
     rows = pl.DataFrame(
         {"date": [add_days(7 * week) for week in range(-5, 1)], "units": [140] * 5 + [last_units]}
-    ).with_columns(in_stock=True, product=pl.lit("a"), promotion=0)
+    ).with_columns(in_stock=True, product=pl.lit("a"), price=3.0, promotion=0)
     sales = SalesTable(rows, headers={"date": header}, exported_on=add_days(export_day))
     units = OrderPlan(today=add_days(current_day)).prepare_sales(sales).rows["units"]
     assert units.drop_nulls().to_list() == [140] * 5 + [last_units] * (not is_running)

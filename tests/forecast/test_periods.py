@@ -264,3 +264,37 @@ def test_price_of_a_running_week_counts_once_it_has_many_units(load_store):
         for cells in [("", 3.0), ("", 2.0), (1, 2.0), (40, 2.0)]
     )
     assert few == regular != planned == many
+
+
+def test_price_of_a_running_day_counts_once_it_has_many_units(load_store):
+    rows, header = create_rows(map(add_days, range(-60, 0)), 20, 3.0), "date,product,units,price"
+    regular, planned, few, many = (
+        get_orders(load_store([*rows, (TODAY, "a", *cells)], header))
+        for cells in [("", 3.0), ("", 2.0), (6, 2.0), (35, 2.0)]
+    )
+    assert few == regular != planned == many
+
+
+@pytest.mark.parametrize(
+    ("promotion", "running_price", "expected_price"),
+    [(0, 3.0, 3.0), (0, 30.0, 2.0), (1, 2.5, 3.0)],
+    ids=["end of a price cut", "mistyped price", "markdown after a promotion"],
+)
+def test_few_units_of_a_running_week_only_restore_an_earlier_price(
+    load_store, promotion, running_price, expected_price
+):
+    rows = create_rows(map(add_days, range(-142, -16, 7)), 70, 3.0, 0)
+    rows += create_rows(map(add_days, [-16, -9]), 140, 2.0, promotion)
+    header = "week start,product,units,price,promotion"
+    actual, expected = (
+        get_orders(load_store([*rows, (add_days(-2), "a", *cells, 0)], header))
+        for cells in [(3, running_price), ("", expected_price)]
+    )
+    assert actual == expected
+
+
+@pytest.mark.parametrize(("units", "expected_units"), [(12, 140), (2, 0)])
+def test_sales_of_today_relist_a_product_unless_they_are_few(load_store, units, expected_units):
+    rows = create_rows(map(add_days, range(-150, 0)), 20, products=PRODUCTS[1:])
+    rows += [*create_rows(map(add_days, range(-150, -60)), 20, products="a"), (TODAY, "a", units)]
+    assert get_orders(load_store(rows))["a"]["mean_units"] == pytest.approx(expected_units, rel=0.2)

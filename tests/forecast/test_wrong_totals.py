@@ -19,6 +19,26 @@ def repeat_days(header, create_rows, day_count=6):
 
 
 READABLE_EXPORTS = {
+    "second sales that usually equal the first": (
+        "Date,SKU,Qty|14,A,6|,A,6|,B,6|,C,6|,C,6|,D,6|15,A,6|,B,6|,B,6|,C,6|,D,6|,D,7",
+        "",
+        73,
+    ),
+    "second sales that always equal the first": ("Date,SKU,Qty|14,A,6|,B,6|,B,6|,C,6|15,A,6|,B,6", "", 36),
+    "subtotal under every single row": ("Date,SKU,Qty|14,A,6|,A,6|,B,4|,B,4|,C,3|,C,3|,D,9|,D,9", "", 22),
+    "qualified header beside its amount": (
+        repeat_days("Date,SKU,Aantal (stuks),Omzet", lambda day: [f"A,{day + 1},{2.49 * (day + 1):.2f}"]),
+        "",
+        21,
+    ),
+    **{
+        f"sale below cost under {header!r}": (
+            f"Date,SKU,Qty,{header}|14,A,2,2.20|15,A,3,3.30|16,A,1,1.10|17,A,2,2.20|18,A,2,-0.60",
+            "",
+            10,
+        )
+        for header in ("Total Contribution", "Sales less cost")
+    },
     "cells that repeat their headers": ("Date,SKU,Qty,Promo,In Stock,Price|14,A,3,Promo,In Stock,2", "", 3),
     "unit that repeats its header": ("SKU,Unit,2024-03-14,2024-03-15|A,Unit,1,2", "", 3),
     "qualified header without a rival": ("Date,SKU,Units Sold (daily)|14,A,3", "", 3),
@@ -116,6 +136,14 @@ READABLE_EXPORTS = {
     ),
 }
 QUESTIONED_EXPORTS = {
+    **{
+        f"{header!r} beside decimals": (
+            repeat_days(f"Date,SKU,{header},Out", lambda day: [f"A,{90 - day},{1 + day * day}.50"]),
+            64,
+        )
+        for header in ("Qty (on hand)", "Menge (Lager)")
+    },
+    "stock header without a rival": ("Date,SKU,Qty (on hand)|14,A,3", 3),
     "qualified header beside a lower rank": ("Date,SKU,Units Sold (actual),Qty Ordered|14,A,3,24", 3),
     "sale below cost without a price": (
         "Date,SKU,Qty,GP|14,A,2,2.20|15,A,3,3.30|16,A,1,1.10|17,A,2,2.20|18,A,2,-0.60",

@@ -146,3 +146,16 @@ def test_one_day_promotion_of_a_slow_product_keeps_its_lift():
     dates = np.datetime64("2025-01-06") + days
     history = SalesHistory.from_rows(dates, columns, units[days, columns], None, promotions[days, columns])
     assert np.nanmean(history.units[history.promotions > 0]) == pytest.approx(2.4, rel=0.25)
+
+
+@mark_open("Margins are told from revenue, and stock from sales, by lists of header words")
+@pytest.mark.parametrize(
+    ("text", "expected_total"),
+    [
+        ("Date,SKU,Qty,Total Markup|14,A,2,2.20|15,A,3,3.30|16,A,1,1.10|17,A,2,2.20|18,A,2,-0.60", 10),
+        ("Date,SKU,Menge (Lager)|14,A,90|15,A,87", None),
+    ],
+    ids=["margin", "stock"],
+)
+def test_header_with_an_unknown_word_gives_no_wrong_total(write_export, text, expected_total):
+    check_total(write_export(text), expected_total)

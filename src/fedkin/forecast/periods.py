@@ -11,6 +11,7 @@ import re
 import numpy as np
 import polars as pl
 
+from fedkin.forecast.availability import MAX_OUT_OF_STOCK_DAYS
 from fedkin.forecast.history import Dates, Indexes, detect_period_days
 from fedkin.forecast.sales import SalesTable
 from fedkin.forecast.sales.headers import (
@@ -27,8 +28,10 @@ _ANCHOR_DATE_COUNT = 13
 _MIN_WEEKLY_PREFIX_COUNT = 4
 # A running week of at most this many days does not reach this share of a usual week's units.
 _MAX_EARLY_DAY_COUNT, _MIN_COMPLETE_SHARE = 2, 0.8
-# With this share of a usual week's units, and this many, a running week's price is no single markdown.
-_MIN_PRICED_SHARE, _MIN_PRICED_UNITS = 0.2, 5
+# With this share of the mean units, by `period_days`, and this many, a running price is no single markdown.
+_MIN_PRICED_SHARES, _MIN_PRICED_UNITS = {1: 0.5, 7: 0.2}, 5
+# With this share of the mean units, and this many, a discontinued product's sales are no leftover stock.
+_MIN_RELISTING_SHARE, _MIN_RELISTING_UNITS = 0.2, 2
 
 
 def align_periods(sales: SalesTable, today: datetime.date | None = None) -> SalesTable:
@@ -59,7 +62,8 @@ def exclude_running_periods(sales: SalesTable, first_date: datetime.date, today:
     """Keep the sales of the periods that ended before `first_date`, and the plan rows of the later ones.
 
     `sales` comes from `align_periods`. From `today` on, a row with 0 units or a promotion is a plan that
-    lists no product, and so is a week's row with many units. The first sale of a product lists it.
+    lists no product, and so is one with many units or one that ends a price cut. The first sale of a product
+    lists it, and so do several units after `MAX_OUT_OF_STOCK_DAYS` without a sale.
     Other sales of a running period are dropped.
     """
     period = (sales.period_days or 1) * _DAY
@@ -70,14 +74,9 @@ def exclude_running_periods(sales: SalesTable, first_date: datetime.date, today:
     is_current = pl.col("date") + period > today
     is_plan, is_launch = units.is_null() | ((units == 0) & is_current), pl.lit(False)
     if has_running_sales:
-        sold = (
-            sales.rows.select("date", "product", "units").filter(is_complete, units > 0)["product"].unique()
-        )
-        is_launch = is_current & (units > 0) & ~pl.col("product").is_in(sold.implode())
-        is_plan |= is_launch | (is_current & (pl.col("promotion") > 0))
-        if sales.period_days == 7:
-            usual_units = units.filter(is_complete).mean().over("product")
-            is_plan |= is_current & (units >= (_MIN_PRICED_SHARE * usual_units).clip(_MIN_PRICED_UNITS))
+        is_launch, has_valid_price = _classify_running_sales(sales, is_complete, first_date)
+        is_launch &= is_current
+        is_plan |= is_launch | (is_current & (has_valid_price | (pl.col("promotion") > 0)))
     last_date = sales.rows.select(pl.col("date").filter(is_complete, units > 0).max()).item()
     is_after_sales = pl.col("date") > (last_date or datetime.date.min)
     rows = sales.rows.filter(
@@ -93,6 +92,38 @@ def exclude_running_periods(sales: SalesTable, first_date: datetime.date, today:
 def list_sale_dates(sales: SalesTable) -> Dates:
     dates = sales.rows.select("date", "units").filter(pl.col("units") > 0)["date"]
     return dates.unique().sort().to_numpy()
+
+
+def _classify_running_sales(
+    sales: SalesTable, is_complete: pl.Expr, first_date: datetime.date
+) -> tuple[pl.Expr, pl.Expr]:
+    """Return whether a running period's row lists its product, and whether its price is a plan."""
+    units, price = pl.col("units"), pl.col("price")
+    regular_prices = price.filter(pl.col("promotion").fill_null(0) == 0, price > 0)
+    statistics = (
+        sales.rows.lazy()
+        .filter(is_complete, pl.col("product").is_in(pl.col("product").filter(~is_complete).implode()))
+        .group_by("product")
+        .agg(
+            mean_units=units.mean(),
+            last_sale_date=pl.col("date").filter(units > 0).max(),
+            last_price=regular_prices.last(),
+            max_price=regular_prices.max(),
+        )
+        .collect()
+    )
+    mean_units, last_sale_date, last_price, max_price = (
+        pl.col("product").replace_strict(
+            statistics["product"], values, default=None, return_dtype=values.dtype
+        )
+        for values in statistics.drop("product")
+    )
+    is_returning = (last_sale_date < first_date - MAX_OUT_OF_STOCK_DAYS * _DAY) & (
+        units >= (_MIN_RELISTING_SHARE * mean_units).clip(_MIN_RELISTING_UNITS)
+    )
+    min_priced_units = (_MIN_PRICED_SHARES[sales.period_days or 1] * mean_units).clip(_MIN_PRICED_UNITS)
+    has_valid_price = (units >= min_priced_units) | ((price > last_price) & (price <= max_price))
+    return (units > 0) & (last_sale_date.is_null() | is_returning), has_valid_price
 
 
 def _choose_period_days(sales: SalesTable, dates: Dates, today: datetime.date | None) -> int:

@@ -218,13 +218,24 @@ def _fill_groups(cells: pl.DataFrame, group_column: str, member_column: str) -> 
         is_repeated=group.is_null() & member.is_not_null() & ~is_member,
     )
     value = pl.col("value")
-    earlier_sums = (
-        (value.cum_sum() - value).over(keys) for keys in (["group_index"], ["group_index", member_column])
-    )
-    # A report rounds its rows and its sums separately.
-    is_sum = pl.any_horizontal((each - value).abs() <= 0.01 + value.abs() / 50 for each in earlier_sums)
+    is_sum = is_copy = pl.lit(False)
+    for keys in (["group_index"], ["group_index", member_column]):
+        # A report rounds its rows and its sums separately.
+        is_equal = ((value.cum_sum() - value).over(keys) - value).abs() <= 0.01 + value.abs() / 50
+        has_several_terms = value.cum_count().over(keys) > 2
+        is_sum |= is_equal & has_several_terms
+        is_copy |= is_equal & ~has_several_terms
     # In a list of single units, many rows equal the one above.
-    has_subtotals = cells.select(is_sum.filter(pl.col("is_repeated") & (value > 1)).mean() > 0.7).item()
+    is_candidate = pl.col("is_repeated") & (value > 1)
+    # A copy of one row may be a second sale, unless nearly every member has a repeated row.
+    member_count = pl.struct("group_index", member_column).filter(member.is_not_null(), value > 0).n_unique()
+    has_subtotals = cells.select(
+        (is_sum.filter(is_candidate, is_sum | ~is_copy).mean() > 0.7)
+        | (
+            ((is_sum | is_copy).filter(is_candidate).mean() > 0.7)
+            & (pl.col("is_repeated").sum() >= 0.9 * member_count)
+        )
+    ).item()
     cells = cells.drop("value", "group_index", "is_repeated")
     if not has_subtotals:
         is_member = group.is_null() & member.is_not_null()

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 import polars as pl
 
+from fedkin.forecast.sales.amounts import find_amount_column, sample_products
 from fedkin.forecast.sales.column_inference import (
     check_units_against_amounts,
     infer_product,
@@ -16,7 +17,7 @@ from fedkin.forecast.sales.column_inference import (
 from fedkin.forecast.sales.flag_columns import FLAG_PATTERN, check_unused_flags
 from fedkin.forecast.sales.headers import has_qualifier, is_receipt_log, normalize_header
 from fedkin.forecast.sales.kind_words import find_kind
-from fedkin.forecast.sales.numbers import MONEY_PATTERN, is_numeric
+from fedkin.forecast.sales.numbers import MONEY_PATTERN, is_numeric, parse_other_numbers
 from fedkin.forecast.sales.options import KIND_COLUMNS, OPTIONAL_COLUMNS, REQUIRED_COLUMNS, SalesOptions
 from fedkin.forecast.sales.questions import Question
 from fedkin.forecast.sales.tables import Table
@@ -25,6 +26,9 @@ from fedkin.protocol.errors import ConfigurationError
 
 MAX_MISSING_CODE_FRACTION = 0.1
 _FIRST_MATCH_COLUMNS = ("receipt", "time", "weight", "returned_units")
+_NON_SALES_QUALIFIER_PATTERN = (
+    r"(?i)[(\[](on.?hand|(in )?stock|on order|received|return(s|ed)|last year)[)\]]"
+)
 _TEXT_PATTERNS = {"units": r"\d", "price": r"\d", "weight": r"\d", "returned_units": r"\d"}
 
 
@@ -70,7 +74,7 @@ def choose_columns(table: Table, options: SalesOptions, accepts_money: bool) -> 
             indexes = infer_units(table, indexes["product"], numbers) | indexes
         elif "units" in indexes and "units" not in options.headers and not accepts_money:
             _check_not_money(table, indexes["units"], numbers)
-            _check_qualifier(table, indexes["units"], numbers)
+            _check_qualifier(table, indexes, numbers)
             check_units_against_amounts(table, indexes, numbers)
         if "product" not in options.headers:
             _check_missing_codes(table, indexes)
@@ -120,14 +124,23 @@ def _check_not_money(table: Table, index: int, numbers: Sequence[int]) -> None:
         raise Question(f"the values under {header!r} look like money, not units.", answers)
 
 
-def _check_qualifier(table: Table, index: int, numbers: Sequence[int]) -> None:
-    """Ask about a header such as 'Qty (on hand)' if another column could hold the units."""
+def _check_qualifier(table: Table, indexes: dict[str, int], numbers: Sequence[int]) -> None:
+    """Ask about 'Qty (on hand)', and about an unknown qualifier if another column could hold the units."""
+    index, product = indexes["units"], str(indexes["product"])
     if not has_qualifier(header := table.header.cells[index]):
         return
-    rivals = [
-        each for each in numbers if list_distinct(table.get_column(each)).str.contains(r"^-?\d{1,4}$").all()
-    ]
-    if rivals:
+    cells = sample_products(table.cells, product)
+    rows = cells.with_columns(product=cells[product], units=parse_other_numbers(cells[str(index)]))
+
+    def could_hold_units(column_index: int) -> bool:
+        texts = list_distinct(table.get_column(column_index))
+        return texts.str.contains(r"^-?\d{1,4}$").all() or (
+            texts.str.contains(r"^-?\d{0,4}([.,]\d+)?$").all()
+            and find_amount_column(rows, [str(column_index)]) is None
+        )
+
+    rivals = list(filter(could_hold_units, numbers))
+    if rivals or re.search(_NON_SALES_QUALIFIER_PATTERN, header):
         answers = list_column_answers(table, "units", [index, *rivals])
         raise Question(f"it is unknown whether {header!r} holds the units sold.", answers)
 

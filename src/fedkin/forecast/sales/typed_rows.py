@@ -40,7 +40,7 @@ from fedkin.protocol.errors import ConfigurationError
 
 _UTC_HEADER_PATTERN = r"(?i)(utc|\bgmt)(?!\s*[-+\u2212]\s*0?[1-9])"
 """Times under 'UTC+10' are local."""
-_MARGIN_PATTERN = r"(?i)profit|marg[ei]|gewinn|ertrag"
+_MARGIN_PATTERN = r"(?i)profit|marg[ei]|gewinn|ertrag|contribution|(less|minus|after|net of)[ _](cost|cogs)"
 
 
 def parse_cells(
