@@ -10,6 +10,7 @@ import pytest
 
 from fedkin.cluster.config import load_config
 from fedkin.cluster.etcd.member_state import Founder, History, StateFile, write_bootstrap_marker
+from fedkin.cluster.etcd.wal import read_log_end
 from fedkin.cluster.membership.history import DiskReport, choose_history
 from fedkin.ledger.etcd.connection import EtcdError
 from fedkin.ledger.log.interface import LogTimeoutError, LogUnavailableError
@@ -283,3 +284,60 @@ def test_copy_can_still_found_a_history_after_it_has_met_two_nodes_without_a_quo
         cluster.restore_disk(0, cluster.copy_disk(0))
         start_nodes(cluster, range(3))
         cluster.assert_consistent()
+
+
+def test_two_late_copies_complete_the_quorum_of_one_founder():
+    with LogCluster(5) as cluster:
+        cluster.commit_entries(0)
+        for index, copy_path in enumerate(create_cold_copies(cluster)):
+            cluster.restore_disk(index, copy_path)
+        start_nodes(cluster, (0, 1, 2))
+        cluster.commit_entries(0)
+        for index in (1, 2):
+            cluster.kill_node(index)
+        start_nodes(cluster, (3, 4))
+        cluster.commit_entries(3)
+        start_nodes(cluster, (1, 2))
+        for index in range(5):  # A read is not retried, and the leader may change when nodes return.
+            cluster.commit_entries(index)
+        cluster.assert_consistent()
+
+
+@pytest.mark.parametrize("extra_entry_count", [2, 300])
+def test_late_disk_with_extra_entries_acknowledges_nothing_and_is_replaced(extra_entry_count):
+    """Node 2 has committed entries after the copies, but has not saved a later disk version."""
+    with LogCluster() as cluster:
+        cluster.commit_entries(0)
+        copies = create_cold_copies(cluster)
+        start_nodes(cluster, range(3))
+        cluster.commit_entries(2, extra_entry_count)
+        del cluster.acknowledged[-extra_entry_count:]
+        cluster.kill_node(2)
+        shutil.copy(copies[2] / "etcd" / "membership", cluster.get_data_directory(2) / "etcd")
+        replace_majority(cluster, copies, uses_bootstrap=False)
+        cluster.kill_node(1)
+        cluster.start_node(2, wait=False)
+        cluster.wait_for_log_event(2, "_resumed")
+        deadline = time.monotonic() + 8
+        while time.monotonic() < deadline:
+            with pytest.raises((LogUnavailableError, LogTimeoutError)):
+                cluster.append_entry(0, "only on node 0")
+            time.sleep(0.2)
+        cluster.start_node(1, wait=False)
+        cluster.assert_consistent()
+
+
+def test_end_of_the_write_ahead_log_is_that_of_the_member():
+    with LogCluster() as cluster:
+        cluster.commit_entries(0, 20, size_bytes=1001)
+        leader_index = cluster.get_leader_index()
+        for index in {0, 1, 2} - {leader_index}:
+            cluster.kill_node(index)
+        status = cluster.call_etcd(leader_index, "Maintenance/Status")
+        cluster.kill_node(leader_index)
+        directory = cluster.get_data_directory(leader_index) / "etcd" / "member"
+        (term, last_index), commit_index = read_log_end(directory)
+        assert 1 < term <= status.raft_term
+        assert 20 < commit_index <= status.raft_index <= last_index
+        shutil.rmtree(directory / "wal")
+        assert read_log_end(directory) is None

@@ -44,6 +44,9 @@ class History(msgspec.Struct, frozen=True):
     """By node index."""
     min_term: int = 0
     """A Raft term that no member of the parent history can have reached: the Unix time in milliseconds."""
+    last_raft_entry: tuple[int, int] | None = None
+    """(term, index). The log of any leader that the founders elect is at least this current. None if fewer
+    than a quorum of them have a log."""
 
 
 class MembershipState(msgspec.Struct, kw_only=True):

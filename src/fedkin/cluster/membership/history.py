@@ -26,6 +26,9 @@ class DiskReport(msgspec.Struct, frozen=True):
     """Set while the disk is a copy that has neither founded a history nor been taken for an old disk."""
     disk_versions: list[DiskVersion]
     etcd_versions: dict[int, EtcdVersion]
+    may_resume_member: bool = False
+    last_raft_entry: tuple[int, int] | None = None
+    """The (term, index) at which a copy's Raft log ends, if its write-ahead log is readable."""
 
     @property
     def disk_version(self) -> DiskVersion:
@@ -127,7 +130,14 @@ def _choose_for_copy(own: DiskReport, peers: Mapping[int, DiskReport], is_waitin
     if not (is_waiting_over and _is_proposer(own, candidates)):
         return Decision("wait")
     founders = {each.node_index: Founder(each.copy_id, each.disk_version) for each in candidates}
-    return Decision("keep", History(secrets.token_hex(8), own.history.id, founders, time.time_ns() // 10**6))
+    # A leader's log is at least as current as those of the quorum that has elected it.
+    entries = sorted(each.last_raft_entry for each in candidates if each.last_raft_entry is not None)
+    minority = get_fault_tolerance(len(own.disk_versions))
+    last_raft_entry = entries[minority] if len(entries) > minority else None
+    min_term = time.time_ns() // 10**6
+    return Decision(
+        "keep", History(secrets.token_hex(8), own.history.id, founders, min_term, last_raft_entry)
+    )
 
 
 def _can_found(own: DiskReport, history: History) -> bool:

@@ -15,7 +15,9 @@ import structlog
 from fedkin.cluster.config import Member, NodeConfig
 from fedkin.cluster.etcd.leadership import CommitDelays
 from fedkin.cluster.etcd.member_state import StateFile
+from fedkin.cluster.etcd.process import get_member_directory
 from fedkin.cluster.etcd.version import EtcdVersion, check_version
+from fedkin.cluster.etcd.wal import read_log_end
 from fedkin.cluster.membership.disk_marker import read_copy_id, write_marker
 from fedkin.cluster.membership.history import (
     DiskReport,
@@ -78,6 +80,8 @@ class DiskWitness:
         self._first_exchange_time: float | None = None
         self._copy_id = read_copy_id(config.data_path)
         self.was_copied = bool(self._copy_id)
+        log_end = read_log_end(get_member_directory(config)) if self.was_copied else None
+        self._last_raft_entry = log_end.last_entry if log_end else None
         if not self._has_member() or is_founder(self._get_report(), self._state.history):
             self._copy_id = ""
         self._peer_addresses: dict[int, Member] = {}
@@ -163,9 +167,11 @@ class DiskWitness:
         """Return whether the member of a disk with `may_resume_member` is needed for a quorum, and current.
 
         If an earlier release has abandoned it, the cause is unknown, so every node must confirm that the disk
-        is not old. A disk that is late for a history of copies has acknowledged nothing in it, but may have
-        applied entries that the founders lack, so it votes only if their members reach no quorum.
+        is not old. A disk that is late for a history of copies has acknowledged nothing in it. It votes only
+        if the founders' members reach no quorum, and never if it has committed entries that they lack.
         """
+        if await self._has_extra_entries():
+            return False
         node_count, start_time = self._config.node_count, time.monotonic()
         minority = get_fault_tolerance(node_count)
         is_late = bool(self._state.history and self._state.history.founders)
@@ -178,7 +184,13 @@ class DiskWitness:
                 return False
             if witness_count <= minority and len(reports) == node_count - 1:
                 return True
-            if is_late and witness_count >= minority and time.monotonic() - start_time > _QUORUM_TIMEOUT_S:
+            # Other late disks count, or they would wait for each other. They are witnesses once they resume.
+            late_count = sum(
+                report.history == self._state.history and report.may_resume_member
+                for report in reports.values()
+            )
+            can_form_quorum = witness_count > 0 and witness_count + late_count >= minority
+            if is_late and can_form_quorum and time.monotonic() - start_time > _QUORUM_TIMEOUT_S:
                 return True
             await asyncio.sleep(_RETRY_INTERVAL_S)
 
@@ -231,6 +243,20 @@ class DiskWitness:
         version = self._state.disk_versions[index] = (max(generation, current_generation), counter + 1)
         await self._state_file.save()
         self._saved_version = max(self._saved_version, version)
+
+    async def _has_extra_entries(self) -> bool:
+        """Whether the member may have committed entries that the founders lack.
+
+        Raft would acknowledge a leader's entries up to its commit index without storing them.
+        """
+        founders_entry = self._state.history and self._state.history.last_raft_entry
+        if not founders_entry:
+            return False
+        log_end = await asyncio.to_thread(read_log_end, get_member_directory(self._config))
+        if log_end and (log_end.last_entry[0], log_end.commit_index) > founders_entry:
+            _logger.warning("etcd_member_not_resumed", reason="its Raft log is ahead of the copies")
+            return True
+        return False
 
     def _has_member(self) -> bool:
         return self._state.phase == "member" or self._state.may_resume_member
@@ -322,7 +348,14 @@ class DiskWitness:
         state, versions = self._state, list(self._state.disk_versions)
         versions[state.node_index] = self._saved_version
         return DiskReport(
-            state.node_index, state.phase, state.history, self._copy_id, versions, state.etcd_versions
+            state.node_index,
+            state.phase,
+            state.history,
+            self._copy_id,
+            versions,
+            state.etcd_versions,
+            state.may_resume_member,
+            self._last_raft_entry,
         )
 
     def _merge_versions(self, report: DiskReport) -> None:

@@ -61,6 +61,11 @@ _MESSAGES: dict[str, dict[str, tuple[int, str]]] = {
         "sender": (3, "uint64"),
         "term": (4, "uint64"),
     },
+    # The records of etcd's write-ahead log, from record.proto and raft.proto.
+    "WalRecord": {"type": (1, "int64"), "data": (3, "bytes")},
+    "RaftEntry": {"term": (2, "uint64"), "index": (3, "uint64")},
+    "HardState": {"commit": (3, "uint64")},
+    "WalSnapshot": {"index": (1, "uint64"), "term": (2, "uint64")},
 }
 
 # service/method: (request, response)
@@ -102,3 +107,6 @@ _CLASSES = _create_classes()
 METHOD_TYPES = {method: (_CLASSES[request], _CLASSES[reply]) for method, (request, reply) in _METHODS.items()}
 """The request class and the response class of each method."""
 RaftMessage = _CLASSES["RaftMessage"]
+WalRecord = _CLASSES["WalRecord"]
+WAL_PAYLOAD_TYPES = {2: _CLASSES["RaftEntry"], 3: _CLASSES["HardState"], 5: _CLASSES["WalSnapshot"]}
+"""The class of a `WalRecord`'s data, by its type."""
