@@ -22,7 +22,7 @@ of which adjacent ones have the given correlation. They have 3.5 to 4.2 times th
 **Tried and dropped.** I computed the mean product over triangles of clients on generated first uploads. Over the value for a flat spectrum, it was 0.8 to 1.2 for those correlated features and 1.25 to 6.9 for groups,
 but 2.3 to 2.9 for features with one common factor. A test on it would recover a part of the cost, and miss some groups. I chose the test whose mistakes are those of 0.3.0.
 
-**Still open.** The same tester found that 80 distinct clients with one common coefficient, 8% of their model, stay averaged: 0.52, against 0.084 before the consensus test and 0.81 in 0.3.0.
+**Still open.** The same tester found that 80 distinct clients with one common coefficient, 8% of their model, stay averaged. Their squared error is now 0.81, as in 0.3.0. The tester measured 0.52 on an earlier commit, and 0.084 before the consensus test.
 The consensus is a significance test, so in a large fleet any common part passes it. Alike clients with little data share no more than that.
 
 **Tests.** `test_groups_whose_mean_is_zero_pool` in `tests/attention/test_consensus.py`. The cost and the open case are in `tests/known_issues/test_weights.py`.
