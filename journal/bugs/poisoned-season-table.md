@@ -13,7 +13,7 @@ I rejected a check on the server on paper. A mature store among new ones has tab
 
 **Cost.** With this bound and the changes of the default rule, 12 stores over 25 rounds keep their WAPE of 8.92% on Rossmann, and go from 16.71% to 16.74% on Favorita (one seed).
 
-**Limits.** A change within the bound, a slow ramp, or a change for a few products still passes: it looks like a real season. A new store does not get a true store-wide jump beyond the bound.
+**Limits.** A change within the bound, a slow ramp, or a change for a few products still passes: it looks like a real season. A new store gets a true store-wide jump beyond the bound [only in part](shared-peak-ignored-above-bound.md), or not at all.
 The agent does not report an ignored table.
 
 **Tests.** `test_one_store_cannot_multiply_the_coming_week_of_another`, and `test_jump_that_the_store_had_a_year_before_is_forecast` for the other side.

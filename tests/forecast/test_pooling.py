@@ -317,3 +317,12 @@ def test_jump_that_the_store_had_a_year_before_is_forecast():
     means[72:79] = means[436:443] = 120
     histories = [create_history(means, seed) for seed in range(3)]
     assert forecast_demand(blend_tables(histories), FeatureTable(histories[0]), 7).mean() > 55
+
+
+@pytest.mark.parametrize("peak_ratio", [3, 4])
+def test_young_store_learns_a_peak_above_the_weekly_bound(peak_ratio):
+    means = np.full((1164, 8), 20)
+    means[72:79] = means[436:443] = means[800:807] = 20 * peak_ratio
+    histories = [create_history(means, seed) for seed in range(4)]
+    young = FeatureTable(histories[3].slice_periods(1074, 1164))
+    assert 36 < forecast_demand(blend_tables(histories[:3]), young, 7).mean() < 60

@@ -34,6 +34,8 @@ _MIN_LEVEL_SHARE = 0.3
 _MAX_WEEKLY_RATIO = 2.5
 """By this factor other stores' evidence may move a whole store's coming week from the four before it."""
 _REFERENCE_WEEK_COUNT = 4
+_SEASON_SCALES = (1.0, 0.9, 0.8, 0.7, 0.6)
+"""A real peak may exceed `_MAX_WEEKLY_RATIO`. A table that exceeds it at the last scale is ignored."""
 
 
 def decode_priors(parameters: Parameters, table: FeatureTable, prior_lift: float) -> Priors:
@@ -42,8 +44,8 @@ def decode_priors(parameters: Parameters, table: FeatureTable, prior_lift: float
     periods = np.arange(len(reader.dates))
     store_season, known_share = decode_evidence(parameters[STORE_SEASON_NAME], MAX_LOG_INDEX)
     store_log_indexes = store_season[list_effect_indexes(reader, periods)].sum(axis=2).mean(axis=1)
-    if not _is_plausible(_STORE_SEASON_SHARE * store_log_indexes, table.history):
-        store_log_indexes, known_share = 0 * store_log_indexes, 0 * known_share
+    scale = _find_plausible_scale(_STORE_SEASON_SHARE * store_log_indexes, table.history)
+    store_log_indexes, known_share = scale * store_log_indexes, scale * known_share
     seasons, _ = decode_evidence(parameters[PRODUCT_SEASONS_NAME][product_indexes], MAX_LOG_INDEX)
     slopes, known_slope_share = decode_evidence(parameters[SEASON_SLOPES_NAME], 2)
     effects = decode_evidence(parameters[PRODUCT_EFFECTS_NAME][product_indexes], _MAX_EFFECT)[0][..., 0]
@@ -51,8 +53,7 @@ def decode_priors(parameters: Parameters, table: FeatureTable, prior_lift: float
     lifts, known_lift_shares = decode_evidence(parameters[PROMOTION_KINDS_NAME], MAX_LOG_INDEX)
     season_design = create_design(reader, periods)
     seasons = split_seasons(seasons) @ (slopes + (1 - known_slope_share) * PRIOR_SLOPES)
-    if not _is_plausible(season_design @ seasons.mean(axis=0), table.history):
-        seasons = 0 * seasons
+    seasons = _find_plausible_scale(season_design @ seasons.mean(axis=0), table.history) * seasons
     return Priors(
         store_log_indexes=_STORE_SEASON_SHARE * store_log_indexes,
         date_share=1 - _STORE_SEASON_SHARE * float(known_share),
@@ -68,6 +69,11 @@ def decode_priors(parameters: Parameters, table: FeatureTable, prior_lift: float
         launch_course=decode_evidence(parameters[LAUNCH_COURSE_NAME], MAX_LOG_INDEX)[0],
         launch_periods=find_launch_periods(table.history),
     )
+
+
+def _find_plausible_scale(store_log_indexes: Floats, history: SalesHistory) -> float:
+    """Return the largest of `_SEASON_SCALES` at which `store_log_indexes` is plausible, or 0."""
+    return next((scale for scale in _SEASON_SCALES if _is_plausible(scale * store_log_indexes, history)), 0.0)
 
 
 def _is_plausible(store_log_indexes: Floats, history: SalesHistory) -> bool:
