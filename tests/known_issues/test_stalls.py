@@ -144,16 +144,16 @@ Admission._update_shedding = lambda self: self.set_shedding(os.path.exists(sys.a
 
 @expect_failure("a complete upload is refused for overload, although its client cannot read the refusal")
 def test_complete_uploads_of_disconnected_clients_are_applied_under_overload():
-    statements = "from fedkin.server.http import admission\nadmission.MAX_PROCESSING_COUNTS['upload'] = 2"
+    statements = "from fedkin.server.http import admission\nadmission.MAX_PROCESSING_COUNTS['upload'] = 1"
     with LocalCluster(1, node_command=create_patched_command(statements)) as cluster:
-        clients = [enroll_client(cluster), *(RawClient.enroll(cluster, "f") for _ in range(19))]
-        body = create_body(1, 10)
+        clients = [enroll_client(cluster), *(RawClient.enroll(cluster, "f") for _ in range(4))]
+        body, round_metric = create_body(1, 10), ("fedkin_round_phase_seconds_count", "prepare")
         with inject_fault(cluster, [0], "delay_frames"):
             for client in clients:
                 with client.connect() as connection:
-                    connection.sendall(
-                        client.create_head("PUT", "/uploads/1", {"Content-Length": len(body)}) + body
-                    )
-            time.sleep(1)
+                    head = client.create_head("PUT", "/uploads/1", {"Content-Length": len(body)})
+                    connection.sendall(head + body)
+                # Uploads that arrive together are all admitted, so the others follow the first one's round.
+                wait_until(lambda: read_metrics(cluster).get(round_metric), "the first upload is in a round")
         time.sleep(5)
         assert [client.get_highest_sequence() for client in clients] == [1] * len(clients)

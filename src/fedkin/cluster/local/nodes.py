@@ -30,6 +30,8 @@ from fedkin.ledger.etcd.connection import EtcdError
 from fedkin.protocol.errors import ConfigurationError, FedkinError
 
 _READY_TIMEOUT_S = 120.0
+_COMPILE_TIMEOUT_S = 180.0
+"""The first start of an installation compiles the kernels, which takes two minutes on a busy machine."""
 _STOP_TIMEOUT_S = 30.0
 _UPDATE_TIMEOUT_S = 30.0
 _LOG_TAIL_BYTES = 4000
@@ -169,7 +171,7 @@ class LocalNodes:
         for index in range(self.node_count):
             self.start_node(index, wait=False)
         for index in range(self.node_count):
-            self._wait_for_node(index, _READY_TIMEOUT_S, self._is_node_started)
+            self._wait_for_node(index, _COMPILE_TIMEOUT_S + _READY_TIMEOUT_S, self._is_node_started)
 
     def _stop_nodes(self) -> None:
         if not self._is_temporary:
