@@ -1,5 +1,6 @@
 """A slow part or an overload still holds up requests that do not depend on it."""
 
+import functools
 import ssl
 import sys
 import time
@@ -62,9 +63,9 @@ def test_slow_reads_do_not_block_the_uploads_of_another_federation():
 @expect_failure("a stand-in blends only what its catch-up has copied")
 def test_models_do_not_wait_for_the_catch_up_of_a_stand_in():
     with LocalCluster(7, node_command=FAULTY_NODE_COMMAND) as cluster:
-        client = enroll_client(cluster)
+        clients = [enroll_client(cluster), *(RawClient.enroll(cluster, "f") for _ in range(3))]
 
-        def sync_without_full_copies():
+        def sync_without_full_copies(client):
             """A late node would make the round send more parity, up to full copies."""
             trip_count = read_metrics(cluster)["fedkin_second_trips_total"]
             states = {node.state for node in cluster.admin.get_cluster_status().nodes}
@@ -72,11 +73,13 @@ def test_models_do_not_wait_for_the_catch_up_of_a_stand_in():
             return states == {"ready"} and read_metrics(cluster)["fedkin_second_trips_total"] == trip_count
 
         with inject_fault(cluster, range(7), "block_catch_up"):
-            wait_until(sync_without_full_copies, "a round needs one trip")
+            for client in clients:
+                wait_until(functools.partial(sync_without_full_copies, client), "a round needs one trip")
             for index in (1, 3, 5):
                 cluster.kill_node(index)
             wait_until(lambda: client.send("GET").status == 200, "the other nodes have a quorum")
-            assert client.send("GET", "/model").status == 200
+            for client in clients:
+                assert client.send("GET", "/model").status == 200
 
 
 @expect_failure("the timeout of a large upload includes the time of its transfer at 5 MB/s")
@@ -84,10 +87,12 @@ def test_large_upload_is_refused_within_five_seconds_if_a_majority_of_the_disks_
     size = 12_000_000
     with LocalCluster(3, node_command=FAULTY_NODE_COMMAND) as cluster:
         client, body = enroll_client(cluster, size=size), create_body(1, size)
-        with inject_fault(cluster, [1, 2], "delay_frames"), client.start_upload(1, len(body)) as connection:
-            started_at = time.monotonic()
-            connection.sendall(body)
-            assert (b" 503 " in connection.recv(4096), time.monotonic() - started_at < 7) == (True, True)
+        with inject_fault(cluster, [1, 2], "delay_frames"):
+            for _ in range(5):  # A missed heartbeat ends an attempt early.
+                wait_until(lambda: RawClient(cluster).send("GET", "/servingz").status == 200, "it serves")
+                started_at = time.monotonic()
+                status = client.send("PUT", "/uploads/1", body).status
+                assert (status, time.monotonic() - started_at < 7) == (503, True)
 
 
 @expect_failure("the timeout of a commit is fixed, and includes the wait for the previous entry")
