@@ -234,3 +234,17 @@ def test_federation_changes_only_on_request_and_shows_its_phase(page, cluster):
     cluster.admin.delete_federation("alpha", confirm="alpha")
     expect(page.get_by_text("This federation does not exist")).to_be_visible()
     expect(page.locator("h1")).to_have_text("alpha")
+
+
+def test_tab_signs_in_although_the_cookie_arrives_after_the_storage_event(page, cluster):
+    other_page = page.context.new_page()
+    other_page.goto(f"{cluster.endpoints[0]}/#/chain")
+    expect(other_page.locator("#token")).to_be_visible()
+    page.add_init_script("""
+        const { get, set } = Object.getOwnPropertyDescriptor(Document.prototype, "cookie");
+        const setLater = (value) => setTimeout(() => set.call(document, value), 500);
+        Object.defineProperty(document, "cookie", { get, set: setLater });
+    """)
+    page.goto(f"{cluster.endpoints[0]}/#/chain")
+    submit_text(page, "#token", cluster.admin_token)
+    expect(get_tile(other_page, "Clients online")).to_have_text("21", timeout=30_000)

@@ -5,6 +5,8 @@
 
 const STORAGE_KEY = "fedkin-admin-token";
 const COOKIE_NAME = `fedkin-pad-${location.port}`;
+const PAD_TIMEOUT_MS = 10000;
+const PAD_POLL_INTERVAL_MS = 50;
 
 const encodeBytes = (bytes) => btoa(String.fromCharCode(...bytes));
 const decodeBytes = (text) => Uint8Array.from(atob(text), (character) => character.charCodeAt(0));
@@ -35,9 +37,17 @@ export function removeToken() {
   dispatchEvent(new Event("sessionchange"));
 }
 
+/** Another tab's cookie can arrive after its change of local storage, and sends no event. */
+async function waitForPad() {
+  const deadline = performance.now() + PAD_TIMEOUT_MS;
+  while (localStorage.getItem(STORAGE_KEY) && getToken() === null && performance.now() < deadline) {
+    await new Promise((resolve) => setTimeout(resolve, PAD_POLL_INTERVAL_MS));
+  }
+}
+
 /** Calls `listener` after a sign-in or sign-out in any tab, also one that this page missed in the back-forward cache. */
 export function watchSession(listener) {
   addEventListener("sessionchange", listener);
-  addEventListener("storage", ({ key }) => (key === STORAGE_KEY || key === null) && listener());
+  addEventListener("storage", ({ key }) => (key === STORAGE_KEY || key === null) && waitForPad().then(listener));
   addEventListener("pageshow", ({ persisted }) => persisted && listener());
 }
