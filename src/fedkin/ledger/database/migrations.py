@@ -1,4 +1,4 @@
-"""Upgrades a file of an earlier format version. Versions 2 to 4 only add trailing fields to rows."""
+"""Upgrades a file of an earlier format version. Versions 2 to 5 only add trailing fields to rows."""
 
 import sqlite3
 from pathlib import Path
@@ -20,13 +20,13 @@ def prepare_tables(writer: sqlite3.Connection, path: Path, version: int) -> None
     """Create or upgrade the tables of the file `path`, which has the format `version`, or 0 if it is new."""
     if version == 0:
         writer.executescript(f"BEGIN; {SCHEMA} PRAGMA user_version = {FORMAT_VERSION}; COMMIT;")
-    elif version in (1, 2, 3):
+    elif version in (1, 2, 3, 4):
         with writer:
             writer.execute("BEGIN IMMEDIATE")
             if version < 3:
                 _discard_inconsistent_imports(writer)
-            # Up to release 0.3.0, a page of history or of an import could bring erased lineages back.
-            repeat_erasures(writer, read_cluster_state(writer, "main"))
+            if version < 4:  # A page of history or of an import could bring erased lineages back.
+                repeat_erasures(writer, read_cluster_state(writer, "main"))
             writer.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
     elif version != FORMAT_VERSION:
         raise ConfigurationError(f"{path} has format version {version}, expected {FORMAT_VERSION}")
