@@ -30,6 +30,8 @@ class Request:
     digest: str | None = None
     """The digest of an upload, by which a node recognizes a retry without its body. With it,
     `ModelPendingError` ends the request, and the caller reads the model."""
+    min_version: int | None = None
+    """The highest version that the sender of an upload has received."""
     etag: str | None = None
     """The entity tag of the response that the caller has. If that is current, the status is 304."""
 

@@ -88,6 +88,8 @@ def _create_headers(attempt: Attempt, token: str) -> dict[str, str]:
         headers["Expect"] = "100-continue"
     if request.digest and request.may_be_applied:
         headers["Fedkin-Digest"] = request.digest
+    if request.min_version:
+        headers["Fedkin-Min-Version"] = str(request.min_version)
     if request.etag:
         headers["If-None-Match"] = request.etag
     if attempt.preference:

@@ -170,6 +170,7 @@ class Uploader:
         path = f"{self._reader.path}/uploads/{entry.sequence}{'?return=model' if returns_model else ''}"
         body = (await self._reader.load_schema()).header, payload
         request = Request("PUT", path, body, may_be_applied=is_retry, digest=entry.digest)
+        request.min_version = self._directory.state.version
         try:
             return await self._send_request(entry, request, returns_model)
         except (SequenceConflictError, ExpiredError) as error:

@@ -40,9 +40,11 @@ class ClientRoutes:
 
         The response is sent after the bytes and the record are on disk. A retry with the same sequence and
         parameters gets the same receipt from any node and changes nothing. If it has the header
-        `Fedkin-Digest`, a node that has the upload answers without reading the body.
+        `Fedkin-Digest`, a node that has the upload answers without reading the body. A new upload is a
+        conflict if its header `Fedkin-Min-Version` is above the client's version.
         """
         sequence = request.get_integer("sequence", minimum=1)
+        min_version = request.get_integer("fedkin-min-version")
         return_value = request.parameters.get("return", "receipt")
         if return_value not in ("receipt", "model"):
             raise InvalidRequestError(
@@ -71,9 +73,13 @@ class ClientRoutes:
                 raise UploadTooLargeError(f"{error}{caller.schema.upload_hint}") from None
             start_time = time.monotonic()
             if return_value == "receipt":
-                response = self._create_receipt_response(await service.upload(caller, sequence, body))
+                response = self._create_receipt_response(
+                    await service.upload(caller, sequence, body, min_version)
+                )
             else:
-                response = self._create_model_response(caller, await service.sync(caller, sequence, body))
+                response = self._create_model_response(
+                    caller, await service.sync(caller, sequence, body, min_version)
+                )
         duration_s = time.monotonic() - start_time
         (metrics.SYNC_DURATION if return_value == "model" else metrics.UPLOAD_DURATION).observe(duration_s)
         response.headers.append(("server-timing", f"total;dur={duration_s * 1000:.1f}"))

@@ -137,7 +137,8 @@ class Request:
     def get_integer(
         self, name: str, *, minimum: int = 0, maximum: int = MAX_SEQUENCE, default: int = 0
     ) -> int:
-        text = self.parameters.get(name)
+        """Return a parameter, or the header `name` if it begins with `fedkin-`."""
+        text = (self.headers if name.startswith("fedkin-") else self.parameters).get(name)
         if text is None:
             return default
         if not _INTEGER_PATTERN.fullmatch(text) or not minimum <= int(text) <= maximum:

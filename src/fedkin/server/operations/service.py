@@ -4,6 +4,7 @@ import asyncio
 import time
 
 import msgspec
+import structlog
 
 from fedkin.ledger import lookups
 from fedkin.ledger.ledger import READ_TIMEOUT_S
@@ -12,6 +13,7 @@ from fedkin.ledger.sequences import contains_sequence
 from fedkin.ledger.state import Upload
 from fedkin.protocol.errors import (
     AuthenticationError,
+    ConflictError,
     ExpiredError,
     ModelPendingError,
     NotFoundError,
@@ -33,6 +35,8 @@ from fedkin.server.sync.coordinator import Coordinator
 from fedkin.server.sync.round import PendingUpload
 from fedkin.server.timeouts import MIN_HEDGE_DELAY_S, UPLOAD_TIMEOUT_S
 
+_logger = structlog.get_logger()
+
 
 class SyncService:
     def __init__(
@@ -43,14 +47,14 @@ class SyncService:
         self._models = models
         self._reader = reader
 
-    async def upload(self, caller: Caller, sequence: int, body: Buffer) -> Receipt:
-        receipt, _ = await self._commit_upload(caller, sequence, body, should_blend=False)
+    async def upload(self, caller: Caller, sequence: int, body: Buffer, min_version: int = 0) -> Receipt:
+        receipt, _ = await self._commit_upload(caller, sequence, body, min_version, should_blend=False)
         return receipt
 
-    async def sync(self, caller: Caller, sequence: int, body: Buffer) -> ModelReply:
+    async def sync(self, caller: Caller, sequence: int, body: Buffer, min_version: int = 0) -> ModelReply:
         """Raises `ModelPendingError` if the upload is saved but its complete model is not ready in time."""
         deadline = time.monotonic() + UPLOAD_TIMEOUT_S - caller.waited_s
-        receipt, model = await self._commit_upload(caller, sequence, body, should_blend=True)
+        receipt, model = await self._commit_upload(caller, sequence, body, min_version, should_blend=True)
         if model is None:
             return await self.read_synced_model(caller, receipt, deadline)
         return ModelReply(ModelEnvelope(model.info, receipt=receipt), model.payload)
@@ -91,7 +95,7 @@ class SyncService:
         return await self._reader.read_payload(upload)
 
     async def _commit_upload(
-        self, caller: Caller, sequence: int, body: Buffer, *, should_blend: bool
+        self, caller: Caller, sequence: int, body: Buffer, min_version: int, *, should_blend: bool
     ) -> tuple[Receipt, CloudModel | None]:
         """Commit an upload exactly once. Return its receipt, and its model if this call built one."""
         validate_sequence(sequence)
@@ -99,6 +103,9 @@ class SyncService:
         payload = await run_kernel(len(body), caller.schema.parse_body, body)
         verdict = Verdict.DUPLICATE
         runtime, client = get_client(self._context, caller)
+        if min_version > client.version and not contains_sequence(client.used_sequences, sequence):
+            await self._check_min_version(caller, min_version, arrived_at)
+            runtime, client = get_client(self._context, caller)
         if not contains_sequence(client.used_sequences, sequence):
             pending = PendingUpload(caller, sequence, payload, should_blend)
             outcome = await self._coordinator.commit_upload(runtime, pending, arrived_at)
@@ -113,14 +120,38 @@ class SyncService:
         # This attempt has committed nothing, so only a read barrier shows a revocation that this node missed.
         digest = await run_kernel(len(payload), compute_digest, payload)
         try:
-            await self._context.ledger.wait_until_current(
-                min(READ_TIMEOUT_S, max(arrived_at + UPLOAD_TIMEOUT_S - time.monotonic(), MIN_HEDGE_DELAY_S))
-            )
+            await self._wait_until_current(arrived_at)
         except UnavailableError as error:
             raise OutcomeUnknownError(f"the retry could not be confirmed: {error}") from error
         if receipt := await self._find_receipt(caller, sequence, digest):
             return receipt, None
         raise UploadRefusedError(f"the ledger rejected the upload: {verdict.value}")
+
+    async def _check_min_version(self, caller: Caller, min_version: int, arrived_at: float) -> None:
+        """Refuse an upload whose model could get a version that the client has received for another."""
+        try:
+            await self._wait_until_current(arrived_at)
+        except UnavailableError as error:
+            raise UploadRefusedError(str(error)) from error
+        if (version := get_client(self._context, caller)[1].version) < min_version:
+            _logger.warning(
+                "rollback_suspected",
+                federation=caller.federation,
+                client_id=caller.client_id,
+                version=version,
+                min_version=min_version,
+            )
+            raise ConflictError(
+                f"client {caller.client_id!r} has received version {min_version}, but the cluster has only "
+                f"version {version}. If the cluster was rolled back, its administrator must run "
+                "'fedkin federation suspend' and 'resume'"
+            )
+
+    async def _wait_until_current(self, arrived_at: float) -> None:
+        remaining_s = arrived_at + UPLOAD_TIMEOUT_S - time.monotonic()
+        await self._context.ledger.wait_until_current(
+            min(READ_TIMEOUT_S, max(remaining_s, MIN_HEDGE_DELAY_S))
+        )
 
     async def _find_receipt(self, caller: Caller, sequence: int, digest: str) -> Receipt | None:
         upload = await self._find_upload(caller, sequence)
