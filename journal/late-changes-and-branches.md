@@ -49,12 +49,11 @@ A serving federation is compared only with its own branch, and with histories th
 | The cluster id is the branch | No. A rehearsal and the move that follows it share a cluster. It remains the fallback for entries of 0.3.0 |
 | A restore in the backup's own cluster keeps the branch | No. After a move, the old cluster is the natural one for a rehearsal |
 | A sibling counts if it declared itself a replacement | Necessary, not sufficient: a rehearsal of a disaster uses `--replaces` too |
-| And the original was not seen after it began, and it was not deleted in another cluster | Chosen. This compares clocks, but only to withdraw a proof |
+| And the original was not seen after it began, and it was not deleted in another cluster | Chosen at first, and [wrong](bugs/rehearsal-erasure-repeated-after-status.md): a rehearsal need not be followed by either |
+| A sibling counts if it began in the cluster that served the federation until then, or if the operator names it | Chosen |
 | Repeat a doubtful revocation, since it can be undone | No. It would lock out real stores because of a test, and a doubtful rotation has no safe half |
 
 Doubtful changes are named, and `resume` refuses. With `--trust-credentials` they are left out, and the entry of that resume records the decision.
-What remains is a rehearsal with `--replaces` that is neither deleted nor followed by any sighting of production. Its record equals that of a real
-replacement. `resume` lists those changes before its prompt.
 
 A change during the suspension is marked in the ledger, and outranks the log even on a slow clock. An enrollment is the opposite: it never replaces
 a credential, so it gets the time 0 and yields. I first gave it 1, which would have outranked the revocations of 0.2.0, whose time is 0.

@@ -10,4 +10,4 @@ the changes that this log had seen itself.
 
 **Fix.** The logs of every unproven branch that served after the backup are required too. That can only add refusals.
 
-**Test.** `test_logs_of_a_branch_that_is_not_proven_are_required`.
+**Test.** `test_logs_of_another_branch_are_required`.

@@ -51,17 +51,3 @@ def test_status_stays_above_the_lost_sequences_after_an_old_retry(cluster, tmp_p
     cluster.admin.resume_federation("chain", confirm="chain")
     send_checked_request(client, "PUT", "/uploads/1", body)
     assert client.get_highest_sequence() >= 3
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its log equals a real replacement's")
-def test_erasure_in_an_undeleted_rehearsal_with_replaces_is_not_repeated(cluster, tmp_path):
-    cluster.create_credentials("chain", ["a"])
-    transfer.back_up_federation(cluster.admin, "chain", path := tmp_path / "backup")
-    cluster.admin.changes.check_federation("chain")
-    with LocalCluster(1, node_settings={"replaces_cluster": True}) as standby:
-        transfer.restore_federation(standby.admin, path)
-        standby.admin.resume_federation("chain", confirm="chain", trust_credentials=True)
-        standby.admin.erase_client("chain", "a", confirm="a")
-        cluster.admin.changes.check_federation("chain")  # Within an hour of the last entry, it logs nothing.
-        transfer.restore_federation(standby.admin, path, replaces=True)
-        assert standby.admin.find_missing_changes("chain").erased_ids == []

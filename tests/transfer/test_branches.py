@@ -1,6 +1,7 @@
 """A resume repeats the changes of the federation itself, and never those of a rehearsal."""
 
 import json
+import re
 import shutil
 import sys
 import time
@@ -104,12 +105,75 @@ def test_restore_after_a_rehearsal_names_its_changes_and_repeats_none(
     assert get_client_states(cluster, name) == expected
 
 
-def test_changes_in_a_replacement_are_repeated_on_the_backup_of_the_lost_cluster(replacement, name, path):
+def accept_named_branch(cluster, name, *options):
+    (branch_id,) = set(
+        re.findall(r"--accept-branch (\S+)'", resume_federation(cluster, name, *options, exit_code=1))
+    )
+    return resume_federation(cluster, name, *options, "--accept-branch", branch_id)
+
+
+def test_changes_in_a_replacement_are_repeated_once_its_branch_is_accepted(replacement, name, path):
     rehearse_restore(replacement, name, path)
     expected = get_client_states(replacement, name)
     run_command(replacement, "federation", "restore", path, "--replace")
-    assert "erased: b" in resume_federation(replacement, name)
+    assert "has the branch 'typo'" in resume_federation(
+        replacement, name, "--accept-branch", "typo", exit_code=1
+    )
+    assert "erased: b" in accept_named_branch(replacement, name)
     assert get_client_states(replacement, name) == expected
+
+
+def test_erasure_in_an_undeleted_rehearsal_with_replaces_is_not_repeated(first, replacement, name, path):
+    first.admin.changes.check_federation(name)
+    transfer.restore_federation(replacement.admin, path)
+    replacement.admin.resume_federation(name, confirm=name, trust_credentials=True)
+    replacement.admin.erase_client(name, "a", confirm="a")
+    first.admin.changes.check_federation(name)  # Within an hour of the last entry, it logs nothing.
+    transfer.restore_federation(replacement.admin, path, replaces=True)
+    assert replacement.admin.find_missing_changes(name).erased_ids == []
+
+
+def test_rehearsal_on_the_source_of_a_move_is_not_repeated(first, second, name, path):
+    run_command(first, "federation", "move", name, "--to", second.admin_path)
+    expected = get_client_states(second, name)
+    first.admin.delete_federation(name, confirm=name)
+    run_command(first, "federation", "restore", path)
+    resume_federation(first, name, "--trust-credentials")
+    first.admin.erase_client(name, "a", confirm="a")
+    run_command(second, "federation", "restore", path, "--replace")
+    options = "--change-log", first.admin.change_log_path
+    assert "has changes of a" in resume_federation(second, name, *options, exit_code=1)
+    resume_federation(second, name, *options, "--trust-credentials")
+    assert get_client_states(second, name) == expected
+
+
+def test_restore_in_the_destination_of_a_move_replaces_the_federation(first, second, name, path):
+    run_command(first, "federation", "move", name, "--to", second.admin_path)
+    for client_id in "abc":
+        second.admin.erase_client(name, client_id, confirm=client_id)
+        expected = get_client_states(second, name)
+        run_command(second, "federation", "restore", path, "--replace")
+        resume_federation(second, name)
+        assert get_client_states(second, name) == expected
+
+
+def test_serving_federation_names_the_unproven_changes_of_a_supplied_log(first, second, name, path):
+    rehearse_restore(second, name, path)
+    options, expected = ("--change-log", second.admin.change_log_path), get_client_states(first, name)
+    assert "has changes of a, b, test" in resume_federation(first, name, *options, exit_code=1)
+    assert (first.admin.get_phase(name).phase, get_client_states(first, name)) == ("active", expected)
+    accept_named_branch(first, name, *options)
+    assert get_client_states(first, name) == get_client_states(second, name)
+
+
+def test_deletion_of_a_rehearsal_does_not_advise_another_deletion(second, name, path):
+    run_command(second, "federation", "restore", path)
+    resume_federation(second, name)
+    second.admin.delete_federation(name, confirm=name)
+    run_command(second, "federation", "restore", path)
+    output = resume_federation(second, name, exit_code=1)
+    assert "If that was a rehearsal, pass --undelete" in output
+    assert "delete it again" not in output
 
 
 def test_rehearsal_does_not_replace_the_log_that_a_later_backup_lists(first, second, name, path, tmp_path):
@@ -350,8 +414,10 @@ def test_rotation_that_cannot_be_logged_names_the_file_of_its_token(first, name,
     )
 
 
-def test_logs_of_a_branch_that_is_not_proven_are_required(first, second, name, path):
-    run_command(first, "federation", "move", name, "--to", second.admin_path)
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_logs_of_another_branch_are_required(is_moved, first, second, name, path):
+    if is_moved:
+        run_command(first, "federation", "move", name, "--to", second.admin_path)
     run_command(second, "federation", "restore", path, "--replace")
     resume_federation(second, name)
     remote_log = ChangeLogInfo("remote", "/remote/admin.changes.jsonl", "", time.time_ns() // 10**6)

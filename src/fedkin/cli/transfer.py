@@ -94,6 +94,13 @@ def suspend_federation(admin: AdminClient, name: str, confirm: str | None) -> No
     help="Another admin file's change log, or a later backup. Repeatable.",
 )
 @click.option(
+    "--accept-branch",
+    "branch_ids",
+    metavar="ID",
+    multiple=True,
+    help="Repeat the changes of a copy that 'resume' has named, because it was no rehearsal. Repeatable.",
+)
+@click.option(
     "--trust-credentials",
     is_flag=True,
     help="Resume it although a change log is missing or disputed, or a move's destination may serve.",
@@ -105,12 +112,15 @@ def resume_federation(
     name: str,
     confirm: str | None,
     log_paths: tuple[Path, ...],
+    branch_ids: tuple[str, ...],
     trust_credentials: bool,
     undelete: bool,
 ) -> None:
     """Repeat the logged credential changes that a restored federation lacks, and let it serve."""
     for path in log_paths:
         admin.changes.add_log(name, _read_changes(path, name, admin.get_phase(name).origin_id))
+    for branch_id in branch_ids:
+        admin.changes.accept_branch(name, branch_id)
     admin.suspend_if_rolled_back(name)
     if admin.get_phase(name).phase == "suspended":
         missing = _print_missing_data(admin, name)
@@ -247,7 +257,9 @@ def _print_missing_data(admin: AdminClient, name: str) -> MissingChanges:
         click.echo(f"Changes are UNKNOWN: {cause}.")
     for key, value in missing.settings.items():
         click.echo(f"The setting {key} was changed to {value}. Repeat that yourself.")
-    if missing.is_deleted:
+    if missing.deleted_copy_cluster_id:
+        click.echo(f"A copy in cluster {missing.deleted_copy_cluster_id}, perhaps a rehearsal, was DELETED.")
+    elif missing.is_deleted:
         click.echo("The federation was DELETED after the backup.")
     click.echo(
         f"Changes after {format_time(missing.known_time_s)} by HTTP or with another admin file are unknown: "

@@ -44,7 +44,8 @@ class Branch(Struct, frozen=True, array_like=True):
 
     branch_id: Annotated[str, Meta(max_length=128)]
     is_replacement: bool
-    """Whether it began in the cluster of its backup, or in one that was created to replace another."""
+    """Whether it began in the cluster of its backup, or in one that was created to replace another. A
+    rehearsal can do so too."""
 
 
 class HandOver(Struct, frozen=True, array_like=True):

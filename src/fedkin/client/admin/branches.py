@@ -38,22 +38,7 @@ def select_entries(log: LogContent, status: PhaseStatus, backup_time_s: float) -
         return all(entry.time_s <= start_times_s.get(each, math.inf) for each in later_ids)
 
     own_entries = list(filter(is_own, entries))
-    seen_at_s = max([backup_time_s, *(entry.time_s for entry in own_entries if entry.event == "state")])
-    home_id = get_cluster_id(status.source_id or status.cluster_id)
-    # A rehearsal may be declared as a replacement too. It is then deleted, or the original serves on.
-    replacement_ids = {entry.branch_id for entry in entries if entry.list_branches()[-1].is_replacement} - {
-        entry.branch_id for entry in entries if entry.event == "delete" and entry.cluster_id != home_id
-    }
-    successor_ids = {
-        entry.branch_id
-        for entry in entries
-        if is_related(entry, status)
-        and all(
-            each.branch_id in own_ids
-            or (each.branch_id in replacement_ids and start_times_s[each.branch_id] >= seen_at_s)
-            for each in entry.list_branches()
-        )
-    } - set(own_ids)
+    successor_ids = _find_successor_ids(log, status, own_entries, start_times_s, backup_time_s)
     proven = [entry for entry in entries if entry.branch_id in successor_ids or is_own(entry)]
     dismissed = {item for entry in proven for item in entry.dismissed_times_ms.items()}
     unproven = [
@@ -65,6 +50,45 @@ def select_entries(log: LogContent, status: PhaseStatus, backup_time_s: float) -
         )
     ]
     return Selection(proven, unproven)
+
+
+def _find_successor_ids(
+    log: LogContent,
+    status: PhaseStatus,
+    own_entries: list[Entry],
+    start_times_s: dict[str, float],
+    backup_time_s: float,
+) -> set[str]:
+    """Return the branches that have replaced the federation since its backup.
+
+    A cluster has one federation of a name, so a restore in the cluster that served it has replaced it. A
+    restore in any other cluster may be a rehearsal, also with `--replaces`: only the operator knows.
+    """
+    entries, own_ids = log.list_current_entries(), {branch.branch_id for branch in status.branches}
+    branches_by_id = {entry.branch_id: entry.list_branches() for entry in entries}
+    known_ids = own_ids | {
+        branch.branch_id for each in log.accepted_branch_ids for branch in branches_by_id.get(each, ())
+    }
+    seen_at_s = max([backup_time_s, *(entry.time_s for entry in own_entries if entry.event == "state")])
+    backup_cluster_id = get_cluster_id(status.source_id or status.cluster_id)
+    for branch_id in sorted(branches_by_id.keys() - known_ids, key=start_times_s.__getitem__):
+        *predecessors, branch = branches_by_id[branch_id]
+        start_time_s = start_times_s[branch_id]
+        if not predecessors or start_time_s < seen_at_s:
+            continue
+        successor_entries = [entry for entry in entries if entry.branch_id in known_ids - own_ids]
+        last = find_last_event(
+            each for each in own_entries + successor_entries if each.time_s <= start_time_s
+        )
+        if last and last.event == "move":
+            # Release 0.3.0 kept no branch in a move, so the destination's cluster id names one.
+            is_successor = branch.is_replacement and branch_id == get_cluster_id(branch_id)
+        else:
+            cluster_id = last.cluster_id if last and last.time_s >= backup_time_s else backup_cluster_id
+            is_successor = get_cluster_id(branch_id) == cluster_id
+        if is_successor and all(each.branch_id in known_ids for each in predecessors):
+            known_ids.add(branch_id)
+    return known_ids - own_ids
 
 
 def list_rollback_entries(log: LogContent, status: PhaseStatus) -> list[Entry]:

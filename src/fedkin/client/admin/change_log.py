@@ -85,6 +85,8 @@ class LogContent:
     entries: list[AnyEntry] = field(default_factory=list)
     damaged_lines: dict[str, float] = field(default_factory=dict)
     """By description, the time of the next entry: the damaged one is not later."""
+    accepted_branch_ids: set[str] = field(default_factory=set)
+    """The branches that the operator has named as the federation's successors. They are not stored."""
 
     def list_current_entries(self) -> list[Entry]:
         return [entry for entry in self.entries if isinstance(entry, Entry)]
@@ -102,6 +104,7 @@ class LogContent:
         new_entries = [entry for entry in other.entries if msgspec.json.encode(entry) not in known]
         self.entries += new_entries
         self.damaged_lines |= other.damaged_lines
+        self.accepted_branch_ids |= other.accepted_branch_ids
         return new_entries
 
 

@@ -11,7 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedkin.client.admin.api import AdminApi
-from fedkin.client.admin.branches import select_entries
+from fedkin.client.admin.branches import Selection, select_entries
 from fedkin.client.admin.change_log import (
     SUFFIX,
     AnyEntry,
@@ -25,6 +25,7 @@ from fedkin.client.admin.change_log import (
 )
 from fedkin.client.admin.missing_changes import (
     MissingChanges,
+    describe_disputes,
     find_missing_changes,
     find_rollback,
     get_credential_times,
@@ -142,14 +143,28 @@ class ChangeTracker:
         )
 
     def list_added_changes(self, name: str) -> list[str]:
-        """Return the clients of a serving federation that lack changes which an added log has."""
-        if not (added := self._added.get(name)):
-            return []
-        status = self._admin.get_phase(name)
-        entries = select_entries(self.read_log(name, status), status, 0.0).proven if status.branches else []
-        added_entries = set(map(msgspec.json.encode, added.entries))
-        entries = [entry for entry in entries if msgspec.json.encode(entry) in added_entries]
-        return list_changed_ids(entries, self._admin.list_clients(name))
+        """Return the clients of a serving federation that lack changes of an added log or accepted branch."""
+        entries = self._select_added_entries(name).proven
+        return list_changed_ids(entries, self._admin.list_clients(name)) if entries else []
+
+    def list_added_disputes(self, name: str) -> list[str]:
+        """Describe the changes in the added logs that a serving federation lacks, and may not be its own."""
+        entries = self._select_added_entries(name).unproven
+        return describe_disputes(entries, {}, self._admin.list_clients(name)) if entries else []
+
+    def _select_added_entries(self, name: str) -> Selection:
+        if not (added := self._added.get(name)) or not (status := self._admin.get_phase(name)).branches:
+            return Selection([], [])
+        _check_accepted_branches(log := self.read_log(name, status))
+        selection, added_entries = (
+            select_entries(log, status, 0.0),
+            set(map(msgspec.json.encode, added.entries)),
+        )
+
+        def is_added(entry: Entry) -> bool:
+            return entry.branch_id in log.accepted_branch_ids or msgspec.json.encode(entry) in added_entries
+
+        return Selection(list(filter(is_added, selection.proven)), list(filter(is_added, selection.unproven)))
 
     def read_log(self, name: str, status: PhaseStatus) -> LogContent:
         log = read_change_log(self.path, name, status.origin_id) if self.path else LogContent()
@@ -159,6 +174,10 @@ class ChangeTracker:
     def add_log(self, name: str, log: LogContent) -> None:
         """Take the entries of another log into account. `save_added_logs` keeps them."""
         self._added.setdefault(name, LogContent()).add_content(log)
+
+    def accept_branch(self, name: str, branch_id: str) -> None:
+        """Count another copy of the federation as its successor, so that `resume` repeats its changes."""
+        self.add_log(name, LogContent(accepted_branch_ids={branch_id}))
 
     def save_added_logs(self, name: str, status: PhaseStatus) -> None:
         if self.path and (added := self._added.pop(name, None)):
@@ -173,6 +192,7 @@ class ChangeTracker:
             log = self.read_log(name, status)
             logs = [*status.change_logs, *list_required_logs(log, status, *backup)]
             if not (paths := set(_list_local_paths(logs)) - read_paths):
+                _check_accepted_branches(log)
                 return find_missing_changes(log, status, self._admin.list_clients(name), *backup)
             for path in sorted(paths):
                 read_paths.add(path)
@@ -233,6 +253,11 @@ class ChangeTracker:
                     f"{message}. Correct that, and run 'fedkin cluster status'"
                 ) from error
             _logger.warning("%s", message)
+
+
+def _check_accepted_branches(log: LogContent) -> None:
+    if unknown_ids := log.accepted_branch_ids - {entry.branch_id for entry in log.list_current_entries()}:
+        raise ConfigurationError(f"no change log of this federation has the branch {min(unknown_ids)!r}")
 
 
 def _list_local_paths(logs: list[ChangeLogInfo]) -> Iterator[Path]:

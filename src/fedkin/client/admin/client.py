@@ -203,10 +203,18 @@ class AdminClient(AdminApi):
                 f"federation {name!r} cannot be resumed, because it is {status.phase}: repeat its 'fedkin "
                 "federation move' or 'restore'. If the other cluster of a move is lost, 'suspend' it first"
             )
+        is_checked = status.phase != "suspended" and not trust_credentials
+        if is_checked and (disputes := self.changes.list_added_disputes(name)):
+            raise ConflictError(f"federation {name!r} is {status.phase}, but {'; '.join(disputes)}")
         change, missing = status.create_change("active"), MissingChanges()
         if status.phase == "suspended":
             is_lost = status.hand_over and self.changes.has_added_log(name, status.hand_over.cluster_id)
             missing = self.find_missing_changes(name)
+            if missing.deleted_copy_cluster_id and not undelete:
+                raise ConflictError(
+                    f"a copy of federation {name!r} in cluster {missing.deleted_copy_cluster_id} was deleted "
+                    "after the backup. If that was a rehearsal, pass --undelete"
+                )
             if missing.is_deleted and not undelete:
                 raise ConflictError(
                     f"federation {name!r} was deleted after its backup: delete it again, or pass --undelete"

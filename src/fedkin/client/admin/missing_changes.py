@@ -6,7 +6,6 @@ from operator import attrgetter
 import msgspec
 
 from fedkin.client.admin.branches import (
-    Selection,
     get_start_time_ms,
     is_related,
     list_rollback_entries,
@@ -33,6 +32,8 @@ class MissingChanges(msgspec.Struct):
     """The logged changes that a federation lacks."""
 
     is_deleted: bool = False
+    deleted_copy_cluster_id: str = ""
+    """Set if the only logged deletion is that of another copy, which may be a rehearsal."""
     erased_ids: list[str] = []
     revoked_ids: list[str] = []
     token_hashes: dict[str, str] = {}
@@ -90,15 +91,18 @@ def find_missing_changes(
         for entry in selection.unproven
         if is_related(entry, status) or (isinstance(entry, Version2Entry) and entry.origin_id)
     )
-    missing.is_deleted = (
-        bool(last and last.event == "delete")
-        or bool(related and related.event == "delete" and related.time_s > missing.known_time_s)
-        or any(
-            entry.action == "delete"
-            and entry.time_s >= (last.time_s if last else backup_time_s - CLOCK_TOLERANCE_S)
-            for entry in old_entries
-        )
+    missing.is_deleted = bool(last and last.event == "delete") or any(
+        entry.action == "delete"
+        and entry.time_s >= (last.time_s if last else backup_time_s - CLOCK_TOLERANCE_S)
+        for entry in old_entries
     )
+    if (
+        not missing.is_deleted
+        and related
+        and related.event == "delete"
+        and related.time_s > missing.known_time_s
+    ):
+        missing.is_deleted, missing.deleted_copy_cluster_id = True, related.cluster_id
     if last and last.time_s >= backup_time_s and last.settings and status.settings:
         restored = msgspec.to_builtins(status.settings)
         logged = msgspec.to_builtins(last.settings)
@@ -110,13 +114,25 @@ def find_missing_changes(
             f"release 0.2.0 logged changes of {_format_ids(old.unproven_ids)} that may precede or follow the "
             "backup, and that are not repeated"
         )
-    if client_ids := _list_disputed_ids(selection, states, clients_by_id):
-        missing.unknown_causes.append(
-            f"another copy of the federation, which may be a rehearsal, has changes of "
-            f"{_format_ids(client_ids)} that are not repeated"
-        )
+    missing.unknown_causes += describe_disputes(selection.unproven, states, clients)
     missing.dismissed_times_ms = get_credential_times(selection.unproven)
     return missing
+
+
+def describe_disputes(
+    unproven: list[Entry], states: dict[str, CredentialState], clients: list[ClientSummary]
+) -> list[str]:
+    """Describe each branch of `unproven` that would change the result of `clients` and `states`."""
+    clients_by_id, descriptions = {client.client_id: client for client in clients}, []
+    for branch_id in sorted({entry.branch_id for entry in unproven}):
+        entries = [entry for entry in unproven if entry.branch_id == branch_id]
+        if client_ids := _list_disputed_ids(entries, states, clients_by_id):
+            descriptions.append(
+                f"another copy of the federation, which may be a rehearsal, has changes of "
+                f"{_format_ids(client_ids)} that are not repeated (if the real clients used that copy, in "
+                f"cluster {entries[-1].cluster_id}, '--accept-branch {branch_id}' repeats them)"
+            )
+    return descriptions
 
 
 def get_credential_times(entries: Iterable[Entry]) -> dict[str, int]:
@@ -191,11 +207,11 @@ def _list_unknown_causes(
 
 
 def _list_disputed_ids(
-    selection: Selection, states: dict[str, CredentialState], clients: dict[str, ClientSummary]
+    entries: list[Entry], states: dict[str, CredentialState], clients: dict[str, ClientSummary]
 ) -> list[str]:
-    """Return the clients whose result would differ if the unproven entries counted."""
+    """Return the clients whose result would differ if `entries` counted."""
     disputed_ids = []
-    for client_id, logged in merge_credentials(selection.unproven).items():
+    for client_id, logged in merge_credentials(entries).items():
         client, state = clients.get(client_id), states.get(client_id)
         if client:
             state = client.get_credential().add_logged_state(
