@@ -2,7 +2,6 @@
 
 import functools
 import ssl
-import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -13,51 +12,14 @@ import pytest
 from fedkin.attention.table import ProfileTable
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
-from tests.http.raw_client import RawClient, create_body, create_parameters, read_metrics
+from tests.http.raw_client import RawClient, create_body, read_metrics
 from tests.server.test_separate_failures import FAULTY_NODE_COMMAND, inject_fault
 from tests.server.test_side_failures import sync_model
+from tests.server.test_slow_blends import create_patched_command, enroll_client
 
 
 def expect_failure(reason, error_type=AssertionError):
     return pytest.mark.xfail(strict=True, raises=error_type, reason=reason)
-
-
-def create_patched_command(statements):
-    """Return the command of a faulty node that runs `statements` first."""
-    script = f"{statements}\nimport runpy\nrunpy.run_path({FAULTY_NODE_COMMAND[1]!r}, run_name='__main__')"
-    return [sys.executable, "-c", script]
-
-
-def enroll_client(cluster, name="f", size=10):
-    cluster.create_federation(name, create_parameters(size=size))
-    return RawClient.enroll(cluster, name)
-
-
-@expect_failure("a round commits its uploads only after the blend's deadline of at least 8 s")
-def test_receipt_does_not_wait_for_a_slow_blend():
-    with LocalCluster(1, node_command=FAULTY_NODE_COMMAND) as cluster:
-        client = enroll_client(cluster)
-        with inject_fault(cluster, [0], "delay_blends"):
-            started_at = time.monotonic()
-            response = client.send("PUT", "/uploads/1?return=model", create_body(1, 10))
-            assert (response.json["code"], time.monotonic() - started_at < 7) == ("model_pending", True)
-
-
-@expect_failure("rounds that have only reads can hold all of a node's round slots")
-def test_slow_reads_do_not_block_the_uploads_of_another_federation():
-    command = create_patched_command("import fedkin.server.timeouts as module\nmodule.BLEND_TIMEOUT_S = 300")
-    with LocalCluster(1, node_command=command) as cluster, ThreadPoolExecutor(3) as executor:
-        writer, *readers = (enroll_client(cluster, name) for name in "wabc")
-        for reader in readers:
-            sync_model(reader, 1)
-        expected_count = read_metrics(cluster)["fedkin_round_uploads_count"] + len(readers)
-        with inject_fault(cluster, [0], "delay_blends"):
-            for reader in readers:
-                executor.submit(reader.send, "GET", "/model")
-            wait_until(
-                lambda: read_metrics(cluster)["fedkin_round_uploads_count"] >= expected_count, "all read"
-            )
-            assert writer.send("PUT", "/uploads/1", create_body(1, 10)).status == 200
 
 
 @expect_failure("a stand-in blends only what its catch-up has copied")

@@ -37,7 +37,8 @@ def store_batch(*arguments, original=Holder._store_batch):
 
 def blend_slice(holder, federation_id, *arguments, original=Holder.blend_slice):
     BLENDS.inc()
-    while has_fault("delay_blends"):
+    runtime = holder._context.registry.find_runtime(federation_id)
+    while has_fault("delay_blends") or (runtime and has_fault(f"delay_blends_of_{runtime.federation.name}")):
         time.sleep(0.01)
     return original(holder, 0 if has_fault("decline_blends") else federation_id, *arguments)
 

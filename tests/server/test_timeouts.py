@@ -57,6 +57,15 @@ ORDERS = {
         ["BLEND_TIMEOUT_S", "COMMIT_TIMEOUT_S"],
         "MAX_ATTEMPT_AGE_S",
     ),
+    "a failed holder does not make a blend late": (
+        ["FAILURE_TIMEOUT_S", "IN_FLIGHT_TIMEOUT_S"],
+        "LATE_BLEND_DELAY_S",
+    ),
+    "a late blend leaves time for the commit": (
+        ["LATE_BLEND_DELAY_S", "FAILURE_TIMEOUT_S"],
+        "UPLOAD_TIMEOUT_S",
+    ),
+    "a late model outlasts its client's retries": (["CLIENT_TIMEOUT_S"], "LATE_MODEL_RETENTION_S"),
     "the largest upload does not expire": (
         ["TRANSFER_TIMEOUT_S", "MAX_TRANSFER_TIME_S", "COMMIT_TIMEOUT_S"],
         "MAX_ATTEMPT_AGE_S",

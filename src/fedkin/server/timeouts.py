@@ -24,8 +24,12 @@ UPLOAD_TIMEOUT_S = REFUSAL_TIMEOUT_S - 2 * FAILURE_TIMEOUT_S
 """One deadline for all waits of an upload, with slack for a busy node."""
 TRANSFER_TIMEOUT_S = UPLOAD_TIMEOUT_S / 2
 """For the nodes to store a round, or to return fragments."""
+LATE_BLEND_DELAY_S = FAILURE_TIMEOUT_S * 2
+"""This long after its start, a durable round commits its uploads without their models."""
 BLEND_TIMEOUT_S = UPLOAD_TIMEOUT_S * 2
 """For the holders to blend a round, whose inputs may all be on a slow disk."""
+LATE_MODEL_RETENTION_S = REFUSAL_TIMEOUT_S * 4
+"""A node keeps the result of a late blend this long, for a client that repeats its request."""
 MAX_QUEUE_DELAY_S = UPLOAD_TIMEOUT_S - 2 * FAILURE_TIMEOUT_S
 """A slow node takes fewer requests, since an upload that waits until its deadline has wasted its body."""
 MAX_READ_QUEUE_DELAY_S = FAILURE_TIMEOUT_S * 2

@@ -25,7 +25,7 @@ from fedkin.server.state.authentication import Caller, get_client
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRuntime
 from fedkin.server.sync.coordinator import Coordinator
-from fedkin.server.sync.plan import plan_blend, plan_repeat
+from fedkin.server.sync.plan import ModelDraft, plan_blend, plan_repeat
 from fedkin.server.timeouts import FAILURE_TIMEOUT_S, ISOLATED_READ_TIMEOUT_S, UPLOAD_TIMEOUT_S
 
 _logger = structlog.get_logger()
@@ -125,24 +125,21 @@ class ModelReader:
         plan = plan_repeat(runtime.federation, inputs, model.get_weights())
         payload, digest = await self._coordinator.blend_model(runtime, plan)
         if digest != model.blend.digest:
+            self._coordinator.blends.remove_blend(inputs[0].attempt_id)
             _logger.error("model_digest_mismatch", client_id=model.client_id, version=model.version)
             raise UnavailableError(f"version {model.version} was recomputed with another digest")
         return CloudModel(describe_model(model, inputs), payload)
 
     async def _build_model(self, runtime: FederationRuntime, client: Client) -> CloudModel | None:
         """Return None if the client or a neighbor has changed meanwhile, or a neighbor's upload is lost."""
-        upload, version, settings_generation = client.upload, client.version, runtime.settings_generation
+        upload, version = client.upload, client.version
         assert upload
-        start_position = self._context.state.cluster.position
-        selection = runtime.attention.select_neighbors(client.index, None)
-        if not (
-            plan := plan_blend(
-                runtime.federation, (upload.attempt_id, upload.upload_id, client.index), selection
-            )
-        ):
+        blend = self._coordinator.blends.find_blend(upload.attempt_id)
+        if not (draft := (blend and blend.draft) or self._create_draft(runtime, client, upload)):
             return None
+        plan = draft.plan
         try:
-            payload, digest = await self._coordinator.blend_model(runtime, plan)
+            payload, digest = await self._coordinator.blend_model(runtime, plan, draft)
         except UploadLostError as error:
             if upload.upload_id in error.upload_ids:
                 raise
@@ -152,16 +149,29 @@ class ModelReader:
             client.client_id,
             version,
             upload.upload_id,
-            selection.profile,
+            draft.profile,
             plan.create_blend(digest),
-            plan.create_basis(settings_generation),
-            start_position,
+            plan.create_basis(draft.settings_generation),
+            draft.start_position,
         )
         try:
             model = (await self._context.ledger.commit(record)).model
         except OutcomeUnknownError as error:
             raise UnavailableError(str(error)) from error
+        self._coordinator.blends.discard_draft(draft)
+        if not model and not client.needs_model and client.upload is upload:
+            # Another request for the same blend may have committed it first.
+            model = client.model if client.model and client.model.blend == record.blend else None
         return CloudModel(describe_model(model, [upload, *plan.neighbors]), payload) if model else None
+
+    def _create_draft(self, runtime: FederationRuntime, client: Client, upload: Upload) -> ModelDraft | None:
+        settings_generation, start_position = (
+            runtime.settings_generation,
+            self._context.state.cluster.position,
+        )
+        selection = runtime.attention.select_neighbors(client.index, None)
+        plan = plan_blend(runtime.federation, (upload.attempt_id, upload.upload_id, client.index), selection)
+        return plan and ModelDraft(plan, selection.profile, settings_generation, start_position)
 
     async def _find_inputs(self, model: Model) -> list[Upload]:
         upload_ids = model.get_upload_ids()

@@ -109,9 +109,9 @@ class SyncService:
         if not contains_sequence(client.used_sequences, sequence):
             pending = PendingUpload(caller, sequence, payload, should_blend)
             outcome = await self._coordinator.commit_upload(runtime, pending, arrived_at)
-            if (upload := outcome.upload) and outcome.model and pending.plan:
+            if (upload := outcome.upload) and outcome.model and pending.draft:
                 assert isinstance(pending.model, ModelBytes)
-                info = describe_model(outcome.model, [upload, *pending.plan.neighbors])
+                info = describe_model(outcome.model, [upload, *pending.draft.plan.neighbors])
                 return upload.get_receipt(), CloudModel(info, pending.model.payload)
             if upload:
                 return upload.get_receipt(), None

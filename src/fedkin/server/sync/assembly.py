@@ -1,6 +1,7 @@
 """The one path for a blend: a holder of each slice blends it for several models, and this node joins them."""
 
 import functools
+import math
 import random
 import threading
 import time
@@ -21,7 +22,14 @@ from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRuntime
 from fedkin.server.sync.links import Call, Links
 from fedkin.server.sync.plan import BlendPlan, create_rows
-from fedkin.server.timeouts import BLEND_TIMEOUT_S, MIN_HEDGE_DELAY_S, extend_timeout_s, get_hedge_delay_s
+from fedkin.server.timeouts import (
+    BLEND_TIMEOUT_S,
+    FAILURE_TIMEOUT_S,
+    MIN_HEDGE_DELAY_S,
+    TRANSFER_TIMEOUT_S,
+    extend_timeout_s,
+    get_hedge_delay_s,
+)
 
 _BLEND_RETRIES = Counter(
     "fedkin_blend_retries", "Further requests for a blend, after a holder declined or was late.", ["cause"]
@@ -40,6 +48,8 @@ class _Slice:
     """By row, the address of the blended slice, or 0."""
     requested_nodes: set[int] = field(default_factory=set)
     pending_nodes: set[int] = field(default_factory=set)
+    replied_at: dict[int, float] = field(default_factory=dict)
+    """By node that is not pending, the time of its incomplete reply, the oldest first."""
     late_at: float = 0.0
 
 
@@ -70,19 +80,34 @@ class Assembly:
         self._has_reply = threading.Event()
         self._lock = threading.Lock()
         self.is_finished = False
+        self.models: list[ModelBytes | FedkinError] = []
         self._request_open_slices()
 
-    def wait_for_models(self) -> list[ModelBytes | FedkinError]:
-        """Return each plan's complete model, or its error once every holder of a slice has declined it."""
-        size_bytes = len(self._rows.inputs) * self._runtime.codec.slice_size // len(self._plans)
-        deadline = self._started_at + extend_timeout_s(BLEND_TIMEOUT_S, size_bytes)
-        while (timeout_s := self._request_open_slices()) is not None and time.monotonic() < deadline:
-            self._has_reply.wait(timeout_s)
+    def wait_for_models(self, late_at: float = math.inf) -> None:
+        """Set `models` to each plan's complete model, or its error once every holder of a slice has declined.
+
+        If the blend is unfinished at `late_at`, `models` stays empty, and a later call continues it.
+        """
+        while (timeout_s := self._request_open_slices()) is not None:
+            if (now := time.monotonic()) >= self._started_at + self._get_timeout_s():
+                break
+            if now >= late_at:
+                return
+            self._has_reply.wait(min(timeout_s, late_at - now))
             self._has_reply.clear()
         with self._lock:
             self.is_finished = True
-        self._links.record_blend(self._blended_at - self._started_at)
-        return self._join_slices()
+        self._links.record_blend(self._runtime.federation_id, self._blended_at - self._started_at)
+        self.models = self._join_slices()
+
+    def _get_timeout_s(self) -> float:
+        """A holder gets the time to read all inputs, unless the blend is open because another declined."""
+        size_bytes = len(self._rows.inputs) * self._runtime.codec.slice_size
+        if not any(each.replied_at and not each.addresses.all() for each in self._slices):
+            return extend_timeout_s(BLEND_TIMEOUT_S, size_bytes)
+        if np.stack([each.addresses for each in self._slices]).all(axis=0).any():
+            return TRANSFER_TIMEOUT_S  # Complete models do not wait for the declined ones.
+        return extend_timeout_s(BLEND_TIMEOUT_S, size_bytes // len(self._plans))
 
     def _request_open_slices(self) -> float | None:
         """Ask the next holder of each slice that no holder is expected to return in time.
@@ -96,20 +121,28 @@ class Assembly:
         with self._lock:
             for each in map(self._slices.__getitem__, self._open_indexes):
                 each.pending_nodes.intersection_update(statuses)
-                if not each.pending_nodes or now >= each.late_at:
-                    holders = self._context.grid.list_blenders(each.index, self._nodes)
-                    if each.requested_nodes.issuperset(holders):
-                        holders = self._list_stand_ins(each.index, statuses)
-                    if nodes := [
-                        node for node in holders if node in statuses and node not in each.requested_nodes
-                    ]:
-                        node = min(
-                            nodes, key=lambda node: (not statuses[node].is_in_sync, self._rank_node(node))
-                        )
-                        self._send_request(each, node, now)
+                is_due = not each.pending_nodes or now >= each.late_at
+                if is_due and (nodes := self._list_candidates(each, statuses, now)):
+                    self._send_request(each, nodes[0], now)
                 if each.pending_nodes:
                     timeouts_s.append(each.late_at - now if now < each.late_at else HEARTBEAT_INTERVAL_S)
         return min([*timeouts_s, HEARTBEAT_INTERVAL_S]) if timeouts_s else None
+
+    def _list_candidates(self, each: _Slice, statuses: dict[int, PeerStatus], now: float) -> list[int]:
+        """Return the nodes to ask next for a slice, the best one first."""
+        holders = self._context.grid.list_blenders(each.index, self._nodes)
+        if each.requested_nodes.issuperset(statuses.keys() & holders):
+            holders = self._list_stand_ins(each.index, statuses)
+        if nodes := [node for node in holders if node in statuses and node not in each.requested_nodes]:
+            return sorted(nodes, key=lambda node: (not statuses[node].is_in_sync, self._rank_node(node)))
+        if not each.pending_nodes:
+            return []
+        # The pending nodes may hang, and a node that has declined may have caught up since.
+        return [
+            node
+            for node, replied_at in each.replied_at.items()
+            if node in statuses and now >= replied_at + FAILURE_TIMEOUT_S
+        ]
 
     def _list_stand_ins(self, slice_index: int, statuses: dict[int, PeerStatus]) -> list[int]:
         """If all holders are full, hang or are cut off from the ledger, only a stand-in has later uploads.
@@ -138,22 +171,25 @@ class Assembly:
             self._links.record_late_blend(late_node)
         each.requested_nodes.add(node)
         each.pending_nodes.add(node)
-        each.late_at = now + get_hedge_delay_s(self._links.typical_blend_latency_s)
+        each.replied_at.pop(node, None)
+        typical_latency_s = self._links.get_typical_blend_latency_s(self._runtime.federation_id)
+        each.late_at = now + get_hedge_delay_s(typical_latency_s)
         request = BlendRequest(
             self._runtime.federation_id, each.index, self._runtime.codec.slice_size, self._rows
         )
         on_reply = functools.partial(self._record_reply, each, node)
         call = Call(request, on_reply, lambda: self.is_finished or each.index not in self._open_indexes, now)
-        self._links.blends[node].submit_call(call)
+        self._links.blends[node].submit_call(call, self._runtime.federation_id)
 
     def _record_reply(self, each: _Slice, node: int, reply: BlendReply | None) -> None:
         with self._lock:
             each.pending_nodes.discard(node)
+            each.replied_at[node] = time.monotonic()
             if self.is_finished or each.index not in self._open_indexes:
                 return
-            if reply:
+            rows = self._rows.list_complete_rows(reply.states) if reply else []
+            if reply and not each.addresses[rows].all():
                 self._replies.append(reply)
-                rows = self._rows.list_complete_rows(reply.states)
                 each.addresses[rows] = get_row_addresses(reply.slices)[rows]
             if each.addresses.all():
                 self._open_indexes.remove(each.index)

@@ -2,13 +2,14 @@
 
 import asyncio
 import time
-from collections import deque
+from collections import defaultdict, deque
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
-from typing import Any, TypeVar
+from typing import Any
 
 import numpy as np
-from prometheus_client import Histogram
+from prometheus_client import Counter, Histogram
 
 from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S
 from fedkin.ledger.log.appender import COMMIT_TIMEOUT_S
@@ -20,12 +21,14 @@ from fedkin.server.holder.frames import MAX_ROUND_ROWS, UPLOAD_DTYPE
 from fedkin.server.runtime.tracebacks import drop_traceback
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRuntime
-from fedkin.server.sync.assembly import ModelBytes
+from fedkin.server.sync.assembly import Assembly, ModelBytes
 from fedkin.server.sync.distribution import Distribution, Durability, list_storing_nodes
 from fedkin.server.sync.links import Links
-from fedkin.server.sync.plan import BlendPlan
-from fedkin.server.sync.round import PendingBlend, PendingUpload, record_phase, run_round
+from fedkin.server.sync.plan import BlendPlan, ModelDraft
+from fedkin.server.sync.round import PendingUpload, record_phase, run_round
+from fedkin.server.sync.shared_blends import PendingBlend, SharedBlends
 from fedkin.server.timeouts import (
+    BLEND_TIMEOUT_S,
     FAILURE_TIMEOUT_S,
     MAX_ROUND_INTERVAL_S,
     UPLOAD_TIMEOUT_S,
@@ -34,14 +37,20 @@ from fedkin.server.timeouts import (
 )
 
 MAX_RUNNING_ROUNDS = 3
-"""Rounds between their start and their replies. The uploads that arrive meanwhile form the next round."""
+"""Rounds with uploads, between their start and their commit. The uploads that arrive meanwhile form the next
+round. A round without uploads starts while its federation has fewer blends than this."""
+MAX_RUNNING_BLENDS = 2 * MAX_RUNNING_ROUNDS
+"""Rounds of one federation with an unfinished blend. Its further rounds only store, and their models wait."""
+_MAX_THREAD_COUNT = 2048
+"""Above `MAX_RUNNING_BLENDS` for each of 256 federations. Threads start on demand."""
 MAX_ROUND_BYTES = 8 * 2**20
 
 _ROUND_SIZE = Histogram(
     "fedkin_round_uploads", "Uploads in each round of this node.", buckets=(1, 2, 4, 8, 16)
 )
-
-RowT = TypeVar("RowT", PendingUpload, PendingBlend)
+_LATE_BLENDS = Counter(
+    "fedkin_late_blends", "Rounds of this node that did not wait for the end of their blend."
+)
 
 
 @dataclass
@@ -58,29 +67,57 @@ class Coordinator:
         self._context = context
         self._links = links
         self._queues: dict[FederationRuntime, _Queue] = {}
-        self._has_rows = asyncio.Event()
+        self._has_change = asyncio.Event()
         self._has_full_round = asyncio.Future[bool]()
-        self._round_slots = asyncio.Semaphore(MAX_RUNNING_ROUNDS)
-        self._executor = ThreadPoolExecutor(MAX_RUNNING_ROUNDS, "round")
+        self._tasks = asyncio.TaskGroup()
+        self._round_count = 0
+        self._blend_counts = defaultdict[int, int](int)
+        self._executor = ThreadPoolExecutor(_MAX_THREAD_COUNT, "round")
         self._committed_at = 0.0
-        self._durable_rounds: set[object] = set()
+        self.blends = SharedBlends()
 
     async def run(self) -> None:
         """Start rounds while rows wait. The federations take turns."""
-        async with asyncio.TaskGroup() as tasks:
-            while await self._has_rows.wait() and await self._round_slots.acquire():
-                runtime = next(iter(self._queues))
-                queue, capacity = self._queues.pop(runtime), _get_round_capacity(runtime)
-                # Reads get a quarter of a round, and whatever the uploads leave.
-                blends = _take_rows(queue.blends, max(capacity // 4, capacity - len(queue.uploads), 1))
-                uploads = _take_rows(queue.uploads, max(capacity - len(blends), 1))
-                task = tasks.create_task(self._finish_round(runtime, uploads, blends))
-                if queue:
-                    self._queues[runtime] = queue
-                del runtime, uploads, blends  # An idle node must not keep a deleted federation.
-                if not self._queues:
-                    self._has_rows.clear()
+        async with self._tasks:
+            while await self._has_change.wait():
+                if not (task := self._start_round()):
+                    self._has_change.clear()
+                elif not self._queues:
                     await self._collect_rows(task)
+
+    def _start_round(self) -> asyncio.Task[None] | None:
+        """Return None if every queue waits for a running round or blend."""
+        has_slot = self._round_count < MAX_RUNNING_ROUNDS
+        for runtime, queue in self._queues.items():
+            blend_count = self._blend_counts[runtime.federation_id]
+            if (queue.uploads and has_slot) or (queue.blends and blend_count < MAX_RUNNING_ROUNDS):
+                break
+        else:
+            return None
+        capacity, upload_count = _get_round_capacity(runtime), len(queue.uploads) * has_slot
+        can_blend = blend_count < MAX_RUNNING_BLENDS
+        # Reads get a quarter of a round, and whatever the uploads leave.
+        blends = self._take_blends(queue.blends, max(capacity // 4, capacity - upload_count, 1) * can_blend)
+        uploads = _take_uploads(queue.uploads, max(capacity - len(blends), 1) * has_slot)
+        for upload in uploads:
+            upload.should_blend &= can_blend
+        del self._queues[runtime]
+        if queue:
+            self._queues[runtime] = queue
+        has_blend = bool(blends) or any(upload.should_blend for upload in uploads)
+        self._round_count += bool(uploads)
+        self._blend_counts[runtime.federation_id] += has_blend
+        return self._tasks.create_task(self._finish_round(runtime, uploads, blends, has_blend=has_blend))
+
+    def _take_blends(self, queue: deque[PendingBlend], count: int) -> list[PendingBlend]:
+        """Blends for which nobody waits any more are dropped, which loses no work."""
+        blends: list[PendingBlend] = []
+        while queue and (len(blends) < count or not queue[0].waiter_count):
+            if (blend := queue.popleft()).waiter_count:
+                blends.append(blend)
+            else:
+                self.blends.finish_blend(blend, UnavailableError("no request waits for it"), is_late=False)
+        return blends
 
     async def _collect_rows(self, previous_round: asyncio.Task[None]) -> None:
         """Return once the next round is full, or else after the interval and the previous round.
@@ -111,7 +148,7 @@ class Coordinator:
         await self._wait_for_quorum()
         self._get_queue(runtime).uploads.append(upload)
         while not upload.result.done():
-            remaining_s = max(arrived_at, self._get_progress_time()) + UPLOAD_TIMEOUT_S - time.monotonic()
+            remaining_s = max(arrived_at, self._committed_at) + UPLOAD_TIMEOUT_S - time.monotonic()
             transfer_bytes = len(upload.payload) if self._context.peers.local_status.has_quorum else 0
             if extend_timeout_s(remaining_s, transfer_bytes) <= 0:
                 upload.result.cancel()
@@ -123,10 +160,18 @@ class Coordinator:
             await asyncio.wait([upload.result], timeout=max(remaining_s, HEARTBEAT_INTERVAL_S))
         return upload.result.result()
 
-    async def blend_model(self, runtime: FederationRuntime, plan: BlendPlan) -> ModelBytes:
-        """Blend committed uploads in the next round. Raises `UnavailableError` or `UploadLostError`."""
-        self._get_queue(runtime).blends.append(blend := PendingBlend(plan))
-        return await blend.result
+    async def blend_model(
+        self, runtime: FederationRuntime, plan: BlendPlan, draft: ModelDraft | None = None
+    ) -> ModelBytes:
+        """Blend committed uploads in the next round, or join a blend with the same result.
+
+        Raises `UnavailableError` or `UploadLostError`.
+        """
+        blend = self.blends.find_blend(plan.own_input[0])
+        if not blend or not blend.plan.has_same_result(plan):
+            self._get_queue(runtime).blends.append(blend := self.blends.add_blend(PendingBlend(plan, draft)))
+        size_bytes = len(plan.weights) * runtime.codec.slice_size
+        return await blend.wait_for_model(extend_timeout_s(BLEND_TIMEOUT_S, size_bytes))
 
     async def store_payloads(self, runtime: FederationRuntime, payloads: list[Bytes]) -> list[dict[str, Any]]:
         """Make payloads durable outside a round, and return those fields of their `UploadRecord`.
@@ -146,7 +191,7 @@ class Coordinator:
         return fields
 
     def _get_queue(self, runtime: FederationRuntime) -> _Queue:
-        self._has_rows.set()
+        self._has_change.set()
         if runtime not in self._queues:
             self._queues[runtime] = _Queue()
         if len(self._queues[runtime]) + 1 >= _get_round_capacity(runtime):
@@ -154,51 +199,77 @@ class Coordinator:
         return self._queues[runtime]
 
     async def _finish_round(
-        self, runtime: FederationRuntime, uploads: list[PendingUpload], blends: list[PendingBlend]
+        self,
+        runtime: FederationRuntime,
+        uploads: list[PendingUpload],
+        blends: list[PendingBlend],
+        *,
+        has_blend: bool,
     ) -> None:
         _ROUND_SIZE.observe(len(uploads))
+        assembly = None
         try:
-            await self._run_on_thread(runtime, uploads, blends)
-            for upload in uploads:
-                _set_result(upload.result, upload.rejection)
-            for blend in blends:
-                _set_result(blend.result, blend.model)
+            assembly = await self._run_on_thread(runtime, uploads, blends)
+        except Exception as error:
+            _fail_uploads(uploads, error)
+            self._finish_blends(blends, [UnavailableError(str(error))] * len(blends))
+        if assembly and not assembly.models:
+            drafts = [upload.draft for upload in uploads if upload.draft]
+            own_blends = [self.blends.add_blend(PendingBlend(draft.plan, draft)) for draft in drafts]
+            self._tasks.create_task(self._finish_late_blends(runtime, assembly, own_blends + blends))
+        else:
+            self._blend_counts[runtime.federation_id] -= has_blend
+            if assembly and blends:
+                self._finish_blends(blends, assembly.models[-len(blends) :])
+        del assembly  # It has the replies of the holders.
+        for upload in uploads:
+            _set_result(upload.result, upload.rejection)
+        try:
             await self._commit_records([upload for upload in uploads if not upload.result.done()])
         except Exception as error:
-            for upload in uploads:
-                _set_result(upload.result, upload.rejection or error)
-            for blend in blends:
-                _set_result(blend.result, UnavailableError(str(error)))
+            _fail_uploads(uploads, error)
+
+    async def _finish_late_blends(
+        self, runtime: FederationRuntime, assembly: Assembly, blends: list[PendingBlend]
+    ) -> None:
+        """Continue a round's blend outside its slot, while its uploads are committed."""
+        _LATE_BLENDS.inc()
+        try:
+            await asyncio.get_running_loop().run_in_executor(self._executor, assembly.wait_for_models)
+            models = assembly.models
+        except Exception as error:
+            models = [UnavailableError(str(error))] * len(blends)
+        self._finish_blends(blends, models, is_late=True)
+        self._blend_counts[runtime.federation_id] -= 1
+        self._has_change.set()
+
+    def _finish_blends(
+        self, blends: list[PendingBlend], models: Sequence[ModelBytes | FedkinError], *, is_late: bool = False
+    ) -> None:
+        for blend, model in zip(blends, models, strict=True):
+            self.blends.finish_blend(blend, model, is_late=is_late)
 
     async def _run_on_thread(
         self, runtime: FederationRuntime, uploads: list[PendingUpload], blends: list[PendingBlend]
-    ) -> None:
-        task, loop = asyncio.current_task(), asyncio.get_running_loop()
+    ) -> Assembly | None:
+        loop = asyncio.get_running_loop()
 
         def refuse_uploads(error: UploadRefusedError) -> None:
             for upload in uploads:
                 upload.rejection = upload.rejection or error
                 loop.call_soon_threadsafe(_set_result, upload.result, upload.rejection)
 
-        arguments = (
-            self._context,
-            self._links,
-            runtime,
-            uploads,
-            blends,
-            lambda: self._durable_rounds.add(task),
-            refuse_uploads,
-        )
+        plans = [blend.plan for blend in blends]
         try:
-            await loop.run_in_executor(self._executor, run_round, *arguments)
+            return await loop.run_in_executor(
+                self._executor, run_round, self._context, self._links, runtime, uploads, plans, refuse_uploads
+            )
         finally:
-            self._round_slots.release()
-            self._committed_at = self._get_progress_time()
-            self._durable_rounds.discard(task)
-
-    def _get_progress_time(self) -> float:
-        """While a durable round waits for its blend, any ledger entry shows that there is a quorum."""
-        return max(self._committed_at, self._context.ledger.applied_at if self._durable_rounds else 0.0)
+            self._round_count -= bool(uploads)
+            self._has_change.set()
+            if any(upload.record for upload in uploads):
+                # With a durable round, any ledger entry shows that there is a quorum.
+                self._committed_at = max(self._committed_at, self._context.ledger.applied_at)
 
     async def _commit_records(self, uploads: list[PendingUpload]) -> None:
         if not uploads:
@@ -230,13 +301,18 @@ def _get_round_capacity(runtime: FederationRuntime) -> int:
     return min(MAX_ROUND_ROWS, max(1, MAX_ROUND_BYTES // runtime.schema.size_bytes))
 
 
-def _take_rows(queue: deque[RowT], count: int) -> list[RowT]:
-    """Rows for which nobody waits any more are dropped."""
-    rows: list[RowT] = []
-    while queue and len(rows) < count:
-        if not (row := queue.popleft()).result.done():
-            rows.append(row)
-    return rows
+def _take_uploads(queue: deque[PendingUpload], count: int) -> list[PendingUpload]:
+    """Uploads for which nobody waits any more are dropped."""
+    uploads: list[PendingUpload] = []
+    while queue and len(uploads) < count:
+        if not (upload := queue.popleft()).result.done():
+            uploads.append(upload)
+    return uploads
+
+
+def _fail_uploads(uploads: list[PendingUpload], error: Exception) -> None:
+    for upload in uploads:
+        _set_result(upload.result, upload.rejection or error)
 
 
 def _set_result(future: asyncio.Future[Any], result: object) -> None:

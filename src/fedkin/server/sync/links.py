@@ -8,6 +8,7 @@ import time
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 import structlog
@@ -34,7 +35,16 @@ class Call(NamedTuple):
     started_at: float
 
 
+@dataclass
+class _CallQueue:
+    key: int
+    calls: deque[Call] = field(default_factory=deque)
+    thread_count: int = 0
+
+
 class Link:
+    """Each queue key has up to `thread_count` calls in progress, so no key waits for another one."""
+
     def __init__(
         self, peers: Peers, holder: FrameHandler, node: int, name: str, thread_count: int = 1
     ) -> None:
@@ -45,37 +55,57 @@ class Link:
         self._node = node
         self._name = name
         self._idle_channels: list[Channel] = []
-        self._queue: deque[Call] = deque()
+        self._queues: dict[int, _CallQueue] = {}
+        self._max_thread_count = thread_count
+        self._idle_thread_count = 0
         self._running_start_times: list[float] = []
-        self._wakeups: queue.SimpleQueue[None] = queue.SimpleQueue()
+        self._wakeups: queue.SimpleQueue[_CallQueue] = queue.SimpleQueue()
         self._lock = threading.Lock()
-        for _ in range(thread_count):
-            threading.Thread(target=self._run_calls, name=f"{name}-link", daemon=True).start()
 
     def get_waiting_time_s(self) -> float:
         """Return the age of the oldest call that is being answered."""
         now = time.monotonic()
         return now - min(self._running_start_times, default=now)
 
-    def submit_call(self, call: Call) -> None:
+    def submit_call(self, call: Call, queue_key: int = 0) -> None:
         with self._lock:
-            while self._queue and self._queue[0].is_obsolete():
-                self._queue.popleft()
-            self._queue.append(call)
-        self._wakeups.put(None)
+            if not (call_queue := self._queues.get(queue_key)):
+                call_queue = self._queues[queue_key] = _CallQueue(queue_key)
+            while call_queue.calls and call_queue.calls[0].is_obsolete():
+                call_queue.calls.popleft()
+            call_queue.calls.append(call)
+            if call_queue.thread_count == self._max_thread_count:
+                return
+            call_queue.thread_count += 1
+            has_idle_thread = self._idle_thread_count > 0
+            self._idle_thread_count -= has_idle_thread
+        if not has_idle_thread:
+            threading.Thread(target=self._run_calls, name=f"{self._name}-link", daemon=True).start()
+        self._wakeups.put(call_queue)
 
     def _run_calls(self) -> None:
-        while self._wakeups.get() is None:
-            with self._lock:
-                call = self._queue.popleft() if self._queue else None
-            if call and not call.is_obsolete():
-                self._running_start_times.append(call.started_at)
-                reply = self._send_request(call.request)
-                self._running_start_times.remove(call.started_at)
-                latency_s = min(time.monotonic() - call.started_at, self.latency_s + FAILURE_TIMEOUT_S)
-                self.latency_s += (latency_s - self.latency_s) / _SMOOTHING_COUNT
-                call.on_reply(reply)
-            call = reply = None  # An idle link must not keep a round's buffers.
+        while call_queue := self._wakeups.get():
+            while self._run_next_call(call_queue):
+                pass
+
+    def _run_next_call(self, call_queue: _CallQueue) -> bool:
+        """Return False if `call_queue` is empty, after which this thread is idle."""
+        with self._lock:
+            if not call_queue.calls:
+                call_queue.thread_count -= 1
+                self._idle_thread_count += 1
+                if not call_queue.thread_count:
+                    del self._queues[call_queue.key]
+                return False
+            call = call_queue.calls.popleft()
+        if not call.is_obsolete():
+            self._running_start_times.append(call.started_at)
+            reply = self._send_request(call.request)
+            self._running_start_times.remove(call.started_at)
+            latency_s = min(time.monotonic() - call.started_at, self.latency_s + FAILURE_TIMEOUT_S)
+            self.latency_s += (latency_s - self.latency_s) / _SMOOTHING_COUNT
+            call.on_reply(reply)
+        return True
 
     def _send_request(self, request: StoreRequest | BlendRequest) -> Any:
         try:
@@ -111,8 +141,7 @@ class Links:
             Link(peers, holder, node, "blend", local_thread_count if node == peers.node_index else 1)
             for node in nodes
         ]
-        self.typical_blend_latency_s = 0.0
-        """The smoothed time in which all slices of a round are blended."""
+        self._blend_latencies_s: dict[int, float] = {}
         self._blended_late_at = [-math.inf] * peers.node_count
 
     def get_store_latencies_s(self) -> tuple[float, ...]:
@@ -127,9 +156,15 @@ class Links:
     def get_typical_store_latency_s(self) -> float:
         return statistics.median_low(link.latency_s for link in self.stores)
 
-    def record_blend(self, latency_s: float) -> None:
-        latency_s = min(latency_s, self.typical_blend_latency_s + FAILURE_TIMEOUT_S)
-        self.typical_blend_latency_s += (latency_s - self.typical_blend_latency_s) / _SMOOTHING_COUNT
+    def get_typical_blend_latency_s(self, federation_id: int) -> float:
+        """Return the smoothed time in which all slices of a round are blended, at first the lowest one."""
+        latencies_s = self._blend_latencies_s
+        return latencies_s.get(federation_id) or min(list(latencies_s.values()), default=0.0)
+
+    def record_blend(self, federation_id: int, latency_s: float) -> None:
+        typical_s = self.get_typical_blend_latency_s(federation_id)
+        change_s = min(latency_s - typical_s, FAILURE_TIMEOUT_S)
+        self._blend_latencies_s[federation_id] = typical_s + change_s / _SMOOTHING_COUNT
 
     def record_late_blend(self, node: int) -> None:
         self._blended_late_at[node] = time.monotonic()

@@ -35,6 +35,20 @@ class BlendPlan(NamedTuple):
         upload_ids = array("q", map(_get_upload_id, self.neighbors))
         return Blend(digest, upload_ids.tobytes(), array("d", self.weights).tobytes())
 
+    def has_same_result(self, other: "BlendPlan") -> bool:
+        keys = [self.own_input[0], *map(_get_attempt_id, self.neighbors)]
+        other_keys = [other.own_input[0], *map(_get_attempt_id, other.neighbors)]
+        return keys == other_keys and self.weights == other.weights
+
+
+class ModelDraft(NamedTuple):
+    """The fields of a `ModelRecord` that are fixed with the choice of the neighbors."""
+
+    plan: BlendPlan
+    profile: bytes
+    settings_generation: int
+    start_position: int
+
 
 def plan_blend(
     federation: Federation, own_input: tuple[bytes, int, int], selection: Selection

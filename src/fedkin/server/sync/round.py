@@ -22,7 +22,8 @@ from fedkin.server.state.federations import FederationRuntime
 from fedkin.server.sync.assembly import Assembly, ModelBytes
 from fedkin.server.sync.distribution import Distribution, Durability
 from fedkin.server.sync.links import Links
-from fedkin.server.sync.plan import BlendPlan, plan_blend
+from fedkin.server.sync.plan import BlendPlan, ModelDraft, plan_blend
+from fedkin.server.timeouts import IN_FLIGHT_TIMEOUT_S, LATE_BLEND_DELAY_S
 
 PHASE_DURATION = Summary("fedkin_round_phase_seconds", "Time of this node's rounds in each phase.", ["phase"])
 
@@ -41,19 +42,10 @@ class PendingUpload:
     own_input: tuple[bytes, int, int] = (b"", 0, 0)
     digest: str = ""
     profile: bytes = b""
-    plan: BlendPlan | None = None
+    draft: ModelDraft | None = None
     model: ModelBytes | FedkinError | None = None
     record: UploadRecord | None = None
     is_sent_to_ledger: bool = False
-
-
-@dataclass(slots=True, eq=False)
-class PendingBlend:
-    """A model of committed uploads, for a read or a retry. It is one more row of a round's blend."""
-
-    plan: BlendPlan
-    result: asyncio.Future[ModelBytes] = field(default_factory=asyncio.Future)
-    model: ModelBytes | FedkinError | None = None
 
 
 def run_round(
@@ -61,15 +53,16 @@ def run_round(
     links: Links,
     runtime: FederationRuntime,
     uploads: list[PendingUpload],
-    blends: list[PendingBlend],
-    on_durable: Callable[[], None],
+    read_plans: list[BlendPlan],
     on_refused: Callable[[UploadRefusedError], None],
-) -> None:
-    """Store and blend in one round trip. If the uploads are not durable, it goes on for the reads.
+) -> Assembly | None:
+    """Store and blend in one round trip, and create the records of the durable uploads.
 
-    An upload whose blend fails is committed nevertheless, and gets its model from a later round.
+    Return the blend of the uploads that have a `draft`, followed by `read_plans`. It may be unfinished: an
+    upload whose blend is late or fails is committed nevertheless, and its model follows as its own record.
     """
-    started_at = time.monotonic()
+    started_at, start_position = time.monotonic(), context.state.cluster.position
+    late_at = started_at + LATE_BLEND_DELAY_S
     sketches = _inspect_uploads(context, runtime, uploads)
     uploads = list(sketches)
     distribution = assembly = durability = None
@@ -78,28 +71,27 @@ def run_round(
         keys = np.array([upload.own_input for upload in uploads], UPLOAD_DTYPE)
         with _handle_refusal(on_refused):
             distribution = Distribution(context, links, runtime, keys, [each.payload for each in uploads])
-            _choose_neighbors(runtime, sketches)
-    rows: list[PendingUpload | PendingBlend] = [*(upload for upload in uploads if upload.plan), *blends]
-    if plans := [row.plan for row in rows if row.plan]:
+            _choose_neighbors(runtime, sketches, settings_generation, start_position)
+    if plans := [*(upload.draft.plan for upload in uploads if upload.draft), *read_plans]:
         nodes = distribution.targets if distribution else list(context.peers.get_serving_nodes())
         assembly = Assembly(context, links, runtime, plans, nodes)
     started_at = record_phase("prepare", started_at)
-    try:
-        with _handle_refusal(on_refused):
-            durability = distribution.wait_until_durable() if distribution else None
-        started_at = record_phase("store", started_at)
-        if durability:
-            on_durable()
-        elif not blends:
-            return
-        for row, model in zip(rows, assembly.wait_for_models() if assembly else (), strict=True):
-            row.model = model
-        record_phase("blend", started_at)
-    finally:
-        if assembly:
-            assembly.is_finished = True
+    with _handle_refusal(on_refused):
+        durability = distribution.wait_until_durable() if distribution else None
+    started_at = record_phase("store", started_at)
+    if assembly and not durability and not read_plans:
+        assembly.is_finished = True
+        return None
+    if assembly:
+        assembly.wait_for_models(max(late_at, started_at + IN_FLIGHT_TIMEOUT_S))
+        for upload, model in zip(
+            (upload for upload in uploads if upload.draft), assembly.models, strict=False
+        ):
+            upload.model = model
+    record_phase("blend", started_at)
     for upload in uploads:
-        upload.record = durability and _create_record(upload, durability, settings_generation)
+        upload.record = durability and _create_record(upload, durability)
+    return assembly
 
 
 def record_phase(phase: str, started_at: float) -> float:
@@ -138,7 +130,12 @@ def _inspect_uploads(
     return sketches
 
 
-def _choose_neighbors(runtime: FederationRuntime, sketches: dict[PendingUpload, Sketch]) -> None:
+def _choose_neighbors(
+    runtime: FederationRuntime,
+    sketches: dict[PendingUpload, Sketch],
+    settings_generation: int,
+    start_position: int,
+) -> None:
     client_indexes, flags = [each.own_input[2] for each in sketches], [each.should_blend for each in sketches]
     traits = runtime.attention.sketcher.measure_traits([each.payload for each in sketches])
     selections = runtime.attention.select_neighbors_batch(
@@ -146,12 +143,12 @@ def _choose_neighbors(runtime: FederationRuntime, sketches: dict[PendingUpload, 
     )
     for upload, selection in zip(sketches, selections, strict=True):
         upload.profile = selection.profile
-        if upload.should_blend:
-            upload.plan = plan_blend(runtime.federation, upload.own_input, selection)
+        if upload.should_blend and (plan := plan_blend(runtime.federation, upload.own_input, selection)):
+            upload.draft = ModelDraft(plan, selection.profile, settings_generation, start_position)
 
 
-def _create_record(upload: PendingUpload, durability: Durability, settings_generation: int) -> UploadRecord:
-    caller, plan, model = upload.caller, upload.plan, upload.model
+def _create_record(upload: PendingUpload, durability: Durability) -> UploadRecord:
+    caller, draft, model = upload.caller, upload.draft, upload.model
     return UploadRecord(
         federation=caller.federation,
         client_id=caller.client_id,
@@ -163,7 +160,7 @@ def _create_record(upload: PendingUpload, durability: Durability, settings_gener
         holder_incarnations=durability.holder_incarnations,
         received_at_s=time.time(),
         profile=upload.profile,
-        blend=plan.create_blend(model.digest) if plan and isinstance(model, ModelBytes) else None,
+        blend=draft.plan.create_blend(model.digest) if draft and isinstance(model, ModelBytes) else None,
         parity_count=durability.parity_count,
-        basis=plan.create_basis(settings_generation) if plan else None,
+        basis=draft.plan.create_basis(draft.settings_generation) if draft else None,
     )

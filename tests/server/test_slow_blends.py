@@ -1,0 +1,132 @@
+"""A slow blend delays no receipt and no other federation, and its work is not repeated."""
+
+import asyncio
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from fedkin.protocol.errors import UnavailableError
+from fedkin.server.sync import shared_blends
+from fedkin.server.sync.assembly import ModelBytes
+from fedkin.server.sync.plan import BlendPlan
+from fedkin.server.sync.shared_blends import PendingBlend, SharedBlends
+from fedkin.testing import LocalCluster
+from fedkin.testing.node_process import wait_until
+from tests.http.raw_client import RawClient, create_body, create_parameters, read_metrics
+from tests.server.test_separate_failures import FAULTY_NODE_COMMAND, inject_fault
+from tests.server.test_side_failures import sync_model
+
+
+def create_patched_command(statements):
+    """Return the command of a faulty node that runs `statements` first."""
+    script = f"{statements}\nimport runpy\nrunpy.run_path({FAULTY_NODE_COMMAND[1]!r}, run_name='__main__')"
+    return [sys.executable, "-c", script]
+
+
+def enroll_client(cluster, name="f", size=10):
+    cluster.create_federation(name, create_parameters(size=size))
+    return RawClient.enroll(cluster, name)
+
+
+def count_blends(cluster, index=0):
+    return read_metrics(cluster, index)["test_blends_total"]
+
+
+NO_TIMEOUT_COMMAND = create_patched_command(
+    "import fedkin.server.timeouts as module\nmodule.BLEND_TIMEOUT_S = module.LATE_MODEL_RETENTION_S = 300"
+)
+
+
+def test_receipt_does_not_wait_for_a_slow_blend():
+    with LocalCluster(1, node_command=FAULTY_NODE_COMMAND) as cluster:
+        client = enroll_client(cluster)
+        with inject_fault(cluster, [0], "delay_blends"):
+            started_at = time.monotonic()
+            response = client.send("PUT", "/uploads/1?return=model", create_body(1, 10))
+            assert (response.json["code"], time.monotonic() - started_at < 7) == ("model_pending", True)
+
+
+def test_slow_reads_do_not_block_the_uploads_of_another_federation():
+    with LocalCluster(1, node_command=NO_TIMEOUT_COMMAND) as cluster, ThreadPoolExecutor(3) as executor:
+        writer, *readers = (enroll_client(cluster, name) for name in "wabc")
+        for reader in readers:
+            sync_model(reader, 1)
+            reader.send("PUT", "/uploads/2", create_body(2, 10))
+        expected_count = read_metrics(cluster)["fedkin_round_uploads_count"] + len(readers)
+        with inject_fault(cluster, [0], "delay_blends"):
+            for reader in readers:
+                executor.submit(reader.send, "GET", "/model")
+            wait_until(
+                lambda: read_metrics(cluster)["fedkin_round_uploads_count"] >= expected_count, "all read"
+            )
+            assert writer.send("PUT", "/uploads/1", create_body(1, 10)).status == 200
+
+
+def test_hanging_blends_block_neither_their_receipts_nor_the_models_of_another_federation():
+    with LocalCluster(3, node_command=NO_TIMEOUT_COMMAND) as cluster, ThreadPoolExecutor(16) as executor:
+        other = enroll_client(cluster, "other")
+        clients = [enroll_client(cluster), *(RawClient.enroll(cluster, "f") for _ in range(15))]
+        with inject_fault(cluster, range(3), "delay_blends_of_f"):
+            for client in clients:  # Each is a round of its own, and the last ones find no free blend slot.
+                executor.submit(client.send, "PUT", "/uploads/1?return=model", create_body(1, 10))
+                wait_until(lambda client=client: client.get_highest_sequence() == 1, "it is saved", 30)
+            sync_model(other, 1)
+        for client in clients:
+            assert client.send("GET", "/model").headers["Fedkin-Version"] == "1"
+
+
+def test_retries_and_reads_share_the_late_blend_of_their_round():
+    with LocalCluster(1, node_command=NO_TIMEOUT_COMMAND) as cluster, ThreadPoolExecutor(3) as executor:
+        client = enroll_client(cluster)
+        with inject_fault(cluster, [0], "delay_blends"):
+            futures = []
+            for _ in range(2):
+                response = client.send("PUT", "/uploads/1?return=model", create_body(1, 10))
+                assert response.json["code"] == "model_pending"
+                futures.append(executor.submit(client.send, "GET", "/model"))
+        responses = [*(future.result() for future in futures), client.send("GET", "/model")]
+        assert {(each.status, each.headers["Fedkin-Version"]) for each in responses} == {(200, "1")}
+        assert count_blends(cluster) == 1
+
+
+def test_late_blend_is_not_committed_with_a_neighbor_that_was_revoked_meanwhile():
+    with LocalCluster(1, node_command=NO_TIMEOUT_COMMAND) as cluster:
+        client, neighbor = enroll_client(cluster), RawClient.enroll(cluster, "f")
+        sync_model(neighbor, 1)
+        with inject_fault(cluster, [0], "delay_blends"):
+            response = client.send("PUT", "/uploads/1?return=model", create_body(1, 10))
+            assert response.json["code"] == "model_pending"
+            cluster.admin.revoke_client("f", neighbor.client_id)
+        assert client.send("GET", "/model").status == 200
+        lineage = client.send("GET", "/models/1/lineage").json["lineage"]
+        assert [entry["client_id"] for entry in lineage] == [client.client_id]
+
+
+def test_holder_that_has_declined_is_asked_again_while_the_others_hang():
+    with LocalCluster(3, node_command=NO_TIMEOUT_COMMAND) as cluster, ThreadPoolExecutor(1) as executor:
+        client = enroll_client(cluster)
+        wait_until(lambda: client.send("PUT", "/uploads/1", create_body(1, 10)).status == 200, "it is saved")
+        with inject_fault(cluster, [1], "delay_blends"), inject_fault(cluster, [2], "decline_blends"):
+            with inject_fault(cluster, [0], "decline_blends"):
+                future = executor.submit(client.send, "GET", "/model")
+                wait_until(lambda: all(count_blends(cluster, index) for index in range(3)), "all are asked")
+            wait_until(future.done, "the read ends", 30)
+        assert future.result().status == 200
+
+
+async def test_late_models_are_retained_within_a_size_and_a_time(monkeypatch):
+    monkeypatch.setattr(shared_blends, "MAX_RETAINED_BYTES", 20)
+    monkeypatch.setattr(shared_blends, "LATE_MODEL_RETENTION_S", 0.01)
+    blends, model = SharedBlends(), ModelBytes(np.zeros(10, np.uint8), "")
+    cases = {b"a": (model, True), b"b": (model, True), b"c": (model, True), b"d": (model, False)}
+    for key, (result, is_late) in (cases | {b"e": (UnavailableError("declined"), True)}).items():
+        blend = blends.add_blend(PendingBlend(BlendPlan((key, 1, 0), [], [], [1.0])))
+        blends.finish_blend(blend, result, is_late=is_late)
+    assert [key for key in [*cases, b"e"] if blends.find_blend(key)] == [b"b", b"c"]
+    with pytest.raises(UnavailableError, match="declined"):
+        await blend.wait_for_model(30)
+    await asyncio.sleep(0.05)
+    assert not any(map(blends.find_blend, cases))
