@@ -4,7 +4,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedkin.attention.blend import blend_parameters, blend_range, blend_rows
+from fedkin.attention.blend import blend_parameters, blend_range, blend_rows, blend_stream
+from fedkin.compiled.memory import get_address
 from fedkin.ledger.placement.grid import get_grid
 from fedkin.protocol.schema import DTYPES, FLOAT_DTYPES, Schema
 from fedkin.server.holder.codec import FragmentCodec
@@ -16,6 +17,14 @@ def create_parameters(generator, sizes):
         for name, size in sizes.items()
     }
     return {name: values.astype(DTYPES[name]) for name, values in parameters.items()}
+
+
+def stream_slices(schema, padded, weights, slice_size):
+    output = np.full(len(padded[0]), 0xFF, np.uint8)
+    for start in range(0, len(output), slice_size):
+        addresses = (get_address(payload) + start for payload in padded)
+        blend_stream(schema, start, addresses, np.array(weights), output[start : start + slice_size])
+    return output
 
 
 def blend_reference(models, weights):
@@ -57,6 +66,7 @@ def test_every_slicing_equals_the_reference_bit_for_bit(sizes, float_size, input
             span = slice(start, start + slice_size)
             blend_range(schema, start, [payload[span] for payload in padded], weights, output[span])
         assert output.tobytes() == expected.ljust(len(output), b"\0")
+        assert stream_slices(schema, padded, weights, slice_size).tobytes() == output.tobytes()
 
 
 @pytest.mark.parametrize("dtype_name", sorted(FLOAT_DTYPES))
@@ -68,6 +78,8 @@ def test_extreme_values_stay_finite_and_a_single_input_is_unchanged(dtype_name):
 
     assert blend_parameters(schema, [payload], [1.0]).tobytes() == payload.tobytes()
     blended = blend_parameters(schema, [payload] * 3, [0.34] * 3)
+    for weights, expected in ([1.0], payload), ([0.34] * 3, blended):
+        assert stream_slices(schema, [payload] * len(weights), weights, 64).tobytes() == expected.tobytes()
     assert schema.unpack(blended)["weights"][:2].tolist() == values[:2].tolist()
 
 

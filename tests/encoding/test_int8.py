@@ -11,6 +11,7 @@ from fedkin.protocol.errors import InvalidUploadError
 from fedkin.protocol.int8 import BLOCKS_PREFIX, MAX_EXPONENT, VALUES_PER_BLOCK, Int8Schema
 from fedkin.protocol.reference_blend import blend_payloads
 from fedkin.protocol.schema import DTYPES, FLOAT_DTYPES, FLOAT_LIMITS, Schema
+from tests.attention.test_blend import stream_slices
 
 SIZES = st.dictionaries(st.sampled_from([*DTYPES, "running_var"]), st.integers(0, 700))
 STEP = 2.0**-6
@@ -85,6 +86,7 @@ def test_every_slicing_of_any_valid_blocks_equals_the_reference(
         span = slice(start, start + slice_size)
         blend_range(schema, start, [payload[span] for payload in padded], weights, output[span])
     assert output.tobytes() == expected.tobytes().ljust(len(output), b"\0")
+    assert stream_slices(schema, padded, weights, slice_size).tobytes() == output.tobytes()
     assert input_count > 1 or expected.tobytes() == payloads[0].tobytes()
 
 

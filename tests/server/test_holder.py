@@ -98,6 +98,30 @@ def test_blend_finds_a_slice_that_arrives_while_it_waits(node, monkeypatch):
     assert reply.slices[0].view(np.float32)[0] == 2
 
 
+@pytest.mark.parametrize("max_load_count", [0, 2, 3, 4])
+def test_loads_are_bounded_and_an_unreadable_input_declines_only_its_rows(node, monkeypatch, max_load_count):
+    a, b, c, d = uploads = list(map(node.commit_upload, ["a", "b", "c", "d"]))
+    node.caches.max_bytes = 0
+    for upload, value in zip(uploads, [1, 2, 4, 8], strict=True):
+        node.store_upload(upload, value)
+    read_fragments, key_counts = node.fragments.read_fragments, []
+
+    def read_all_but_last(keys):
+        key_counts.append(len(keys))
+        fragments = read_fragments(keys)
+        fragments.sizes[keys == d["key"][0]] = 0
+        return fragments
+
+    monkeypatch.setattr(node.fragments, "read_fragments", read_all_but_last)
+    max_bytes = max_load_count * node.runtime.codec.slice_size
+    monkeypatch.setattr("fedkin.server.holder.holder.MAX_LOAD_BYTES", max_bytes)
+    rows = BlendRows(np.array([3, 4, 2]), np.concatenate([a, b, c, a, b, d, c, b, c]), np.full(9, 0.25))
+    reply = node.holder.blend_slice(node.runtime.federation_id, 0, rows)
+    assert rows.list_complete_rows(reply.states) == [0, 2]
+    assert reply.slices[[0, 2]].view(np.float32)[:, 0].tolist() == [1.75, 1.5]
+    assert max(key_counts) == max(max_load_count, 1)
+
+
 def test_cached_slices_stay_warm_after_a_reset(node):
     """A snapshot replaces the ledger's state, and with it every federation's runtime."""
     uploads = list(map(node.commit_upload, "abc"))

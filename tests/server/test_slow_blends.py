@@ -1,9 +1,11 @@
 """A slow blend delays no receipt and no other federation, and its work is not repeated."""
 
 import asyncio
+import re
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -18,6 +20,8 @@ from fedkin.testing.node_process import wait_until
 from tests.http.raw_client import RawClient, create_body, create_parameters, read_metrics
 from tests.server.test_separate_failures import FAULTY_NODE_COMMAND, inject_fault
 from tests.server.test_side_failures import sync_model
+
+MIB = 2**20
 
 
 def create_patched_command(statements):
@@ -130,3 +134,24 @@ async def test_late_models_are_retained_within_a_size_and_a_time(monkeypatch):
         await blend.wait_for_model(30)
     await asyncio.sleep(0.05)
     assert not any(map(blends.find_blend, cases))
+
+
+def get_peak_bytes(cluster):
+    return 1024 * int(
+        re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{cluster.get_node_pid(0)}/status").read_text())[1]
+    )
+
+
+def test_blend_of_uncached_inputs_needs_bounded_memory():
+    with LocalCluster(1, node_settings={"cache_bytes": 16 * MIB, "max_admitted_bytes": 16 * MIB}) as cluster:
+        cluster.create_federation("chain", create_parameters(size=MIB), neighbor_count=96)
+        *neighbors, client = [RawClient.enroll(cluster, "chain") for _ in range(97)]
+        body = create_body(1.0, MIB)
+        for neighbor in neighbors:
+            wait_until(
+                lambda each=neighbor: each.send("PUT", "/uploads/1", body).status == 200, "it is saved"
+            )
+        initial_bytes = get_peak_bytes(cluster)
+        client.send("PUT", "/uploads/1?return=model", body)
+        cluster.create_client("chain", client.client_id, timeout_s=120).get_model()
+        assert get_peak_bytes(cluster) - initial_bytes < 160 * MIB

@@ -7,15 +7,15 @@ lets a node recompute a model from its lineage. See journal/blend-kernel.md. The
 """
 
 import functools
-from collections.abc import Sequence
-from typing import Any
+from collections.abc import Iterable, Sequence
+from typing import Any, NamedTuple
 
 import numba
 import numpy as np
 from numba.np.unsafe.ndarray import to_fixed_tuple
 from numpy.typing import NDArray
 
-from fedkin.attention.int8_blend import blend_blocks
+from fedkin.attention.int8_blend import accumulate_blocks, blend_blocks, compute_factors, round_blocks
 from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
 from fedkin.compiled.memory import get_address, view_memory
 from fedkin.protocol.int8 import BLOCK_BYTES, Int8Schema
@@ -24,6 +24,14 @@ from fedkin.protocol.schema import DTYPES, FLOAT_LIMITS, Buffer, Bytes, Schema, 
 _BLOCK_ELEMENTS = 32768
 _STREAM_COUNT = 11
 """Inputs per pass. One core needs this many streams to saturate its memory bandwidth; 33 is 3 passes."""
+
+
+class _FloatRange(NamedTuple):
+    offset: int
+    element_count: int
+    dtype: Any
+    table: NDArray[np.float32] | None
+    limit: float
 
 
 def blend_rows(
@@ -59,25 +67,42 @@ def blend_rows(
         np.require(input_counts, np.int64, ("C", "W")),
         np.require(output_addresses, np.uintp, ("C", "W")),
     )
-    position = 0
+    position = _get_block_bytes(schema, start, size_bytes)
     if isinstance(schema, Int8Schema):
-        position = min(max(schema.block_count * BLOCK_BYTES - start, 0), size_bytes)
         blend_blocks(*rows, start, position // BLOCK_BYTES)
-    for region in schema.float_regions:
-        first, last = max(region.start - start, 0), min(region.stop - start, size_bytes)
-        if first >= last:
-            continue
-        if position < first:
-            _copy_first_inputs(rows[0], rows[3], position, first)
-        position = last
-        dtype, table = DTYPES[region.dtype], None
-        if dtype.itemsize == 2:
-            dtype, table = DTYPES["U16"], _get_table(region.dtype)
-        _blend_floats(
-            *rows, first, (last - first) // dtype.itemsize, dtype, table, FLOAT_LIMITS[region.dtype]
-        )
+    for offset, count, dtype, table, limit in _list_float_ranges(schema, start, size_bytes):
+        if position < offset:
+            _copy_first_inputs(rows[0], rows[3], position, offset)
+        position = offset + count * dtype.itemsize
+        _blend_floats(*rows, offset, count, dtype, table, limit)
     if position < size_bytes:
         _copy_first_inputs(rows[0], rows[3], position, size_bytes)
+
+
+def blend_stream(
+    schema: Schema, start: int, input_addresses: Iterable[int], weights: NDArray[np.float64], output: Bytes
+) -> None:
+    """Blend one row like `blend_rows`, bit for bit, but with only one input in memory at a time.
+
+    Each address is used until the next one is requested. The sums take up to four times the size of
+    `output`, which is undefined if there are fewer addresses than weights.
+    """
+    output_address, ranges = get_address(output), _list_float_ranges(schema, start, len(output))
+    float_sums = [np.full(each.element_count, -0.0) for each in ranges]
+    block_count = _get_block_bytes(schema, start, len(output)) // BLOCK_BYTES * (len(weights) > 1)
+    block_sums, factors = np.zeros((block_count, BLOCK_BYTES), np.float32), np.empty(len(weights), np.float32)
+    seed = compute_factors(np.array(weights), factors)
+    for index, address in enumerate(input_addresses):
+        if not index:
+            _copy_first_inputs(
+                np.array([[address]], np.uintp), np.array([output_address], np.uintp), 0, len(output)
+            )
+        accumulate_blocks(address, factors[index], block_sums, output_address)
+        for each, sums in zip(ranges, float_sums, strict=True):
+            _accumulate_floats(address + each.offset, weights[index], each.dtype, each.table, sums)
+    round_blocks(block_sums, output_address, start, seed)
+    for each, sums in zip(ranges, float_sums, strict=True):
+        _round_floats(sums, each.dtype, each.table, each.limit, output_address + each.offset)
 
 
 def blend_range(
@@ -109,6 +134,25 @@ def blend_parameters(schema: Schema, payloads: Sequence[Buffer], weights: Sequen
     output = np.empty(schema.size_bytes, np.uint8)
     blend_range(schema, 0, [view_bytes(payload) for payload in payloads], weights, output)
     return output
+
+
+def _get_block_bytes(schema: Schema, start: int, size_bytes: int) -> int:
+    """Return how many of the range's first bytes are `int8` blocks."""
+    block_count = schema.block_count if isinstance(schema, Int8Schema) else 0
+    return min(max(block_count * BLOCK_BYTES - start, 0), size_bytes)
+
+
+def _list_float_ranges(schema: Schema, start: int, size_bytes: int) -> list[_FloatRange]:
+    ranges = []
+    for region in schema.float_regions:
+        first, last = max(region.start - start, 0), min(region.stop - start, size_bytes)
+        if first < last:
+            dtype, table = DTYPES[region.dtype], None
+            if dtype.itemsize == 2:
+                dtype, table = DTYPES["U16"], _get_table(region.dtype)
+            count = (last - first) // dtype.itemsize
+            ranges.append(_FloatRange(first, count, dtype, table, FLOAT_LIMITS[region.dtype]))
+    return ranges
 
 
 @functools.cache
@@ -164,6 +208,24 @@ def _blend_floats(
     for row, count in enumerate(input_counts):
         output = view_memory(output_addresses[row], offset, element_count, dtype)
         _sum_inputs(input_addresses[row, :count], offset, weights[row, :count], dtype, table, limit, output)
+
+
+@numba.njit(nogil=True, cache=IS_CACHE_WRITABLE)
+def _accumulate_floats(
+    address: int, weight: float, dtype: Any, table: NDArray[np.float32] | None, sums: NDArray[np.float64]
+) -> None:
+    values = view_memory(address, 0, len(sums), dtype)
+    for i in range(len(sums)):
+        sums[i] += weight * _decode_value(values[i], table)
+
+
+@numba.njit(nogil=True, cache=IS_CACHE_WRITABLE)
+def _round_floats(
+    sums: NDArray[np.float64], dtype: Any, table: NDArray[np.float32] | None, limit: float, address: int
+) -> None:
+    output = view_memory(address, 0, len(sums), dtype)
+    for i in range(len(sums)):
+        output[i] = _encode_value(min(max(sums[i], -limit), limit), table)
 
 
 @numba.njit

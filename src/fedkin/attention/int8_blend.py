@@ -70,24 +70,57 @@ def blend_blocks(
             for offset in offsets:
                 store_vector(output + offset, load_vector(addresses[0] + offset, np.int8))
             continue
-        seed, own_weight = 0, 2**WEIGHT_BITS
-        for index in range(1, input_count):
-            integer_weight = int(np.rint(weights[row, index] * 2**WEIGHT_BITS))
-            factors[index] = integer_weight
-            own_weight -= integer_weight
-            seed += integer_weight * integer_weight
-        factors[0] = own_weight
+        seed = compute_factors(weights[row, :input_count], factors)
         for offset in offsets:
             total, flags = fill_vector(0, np.float32), NON_NEGATIVE_FLAG
             for index in range(input_count):
                 address = addresses[index] + offset
                 prefetch_line(address + _PREFETCH_DISTANCE_BYTES)
                 flags &= load_scalar(address + 1, np.uint8)
-                factor = factors[index] * get_power_of_two(load_scalar(address, np.uint8) + 1)
-                total = add_product(total, convert_vector(load_vector(address, np.int8), np.float32), factor)
+                total = _add_block(total, address, factors[index])
             nonce = load_scalar(addresses[0] + offset + 1, np.uint8) & NONCE_MASK
             _store_block(output + offset, total, lanes + (start + offset + seed), nonce)
             store_byte(output + offset + 1, flags | nonce)
+
+
+@numba.njit(cache=IS_CACHE_WRITABLE)
+def compute_factors(weights: NDArray[np.float64], factors: NDArray[np.float32]) -> int:
+    """Store the rounded weights in `factors`, and return the seed of the dither."""
+    seed, own_weight = 0, 2**WEIGHT_BITS
+    for index in range(1, len(weights)):
+        integer_weight = int(np.rint(weights[index] * 2**WEIGHT_BITS))
+        factors[index] = integer_weight
+        own_weight -= integer_weight
+        seed += integer_weight * integer_weight
+    factors[0] = own_weight
+    return seed
+
+
+@numba.njit(nogil=True, cache=IS_CACHE_WRITABLE)
+def accumulate_blocks(address: int, factor: np.float32, sums: NDArray[np.float32], output: int) -> None:
+    """Add one input to `sums`, which has a row for each block. `output` starts as the first input's copy."""
+    for block in range(len(sums)):
+        offset, total = block * BLOCK_BYTES, np.intp(sums[block].ctypes.data)
+        store_vector(total, _add_block(load_vector(total, np.float32), address + offset, factor))
+        mask = load_scalar(address + offset + 1, np.uint8) & NON_NEGATIVE_FLAG | NONCE_MASK
+        store_byte(output + offset + 1, load_scalar(output + offset + 1, np.uint8) & mask)
+
+
+@numba.njit(nogil=True, cache=IS_CACHE_WRITABLE)
+def round_blocks(sums: NDArray[np.float32], output: int, start: int, seed: int) -> None:
+    """Complete `output` after `accumulate_blocks` has added every input."""
+    lanes = load_vector(_LANES.ctypes.data, np.uint32)
+    for block in range(len(sums)):
+        offset, total = block * BLOCK_BYTES, load_vector(sums[block].ctypes.data, np.float32)
+        header = load_scalar(output + offset + 1, np.uint8)
+        _store_block(np.intp(output + offset), total, lanes + (start + offset + seed), header & NONCE_MASK)
+        store_byte(output + offset + 1, header)
+
+
+@numba.njit(inline="always")
+def _add_block(total: Any, address: int, factor: np.float32) -> Any:
+    scaled_factor = factor * get_power_of_two(load_scalar(address, np.uint8) + 1)
+    return add_product(total, convert_vector(load_vector(address, np.int8), np.float32), scaled_factor)
 
 
 @numba.njit(inline="always")

@@ -34,13 +34,15 @@ def compile_kernels() -> None:
 
 
 def _call_kernels() -> None:
-    from fedkin.attention.blend import blend_parameters
+    from fedkin.attention.blend import blend_parameters, blend_stream
+    from fedkin.compiled.memory import get_address
 
     importlib.import_module("fedkin.server.http")
     parameters = {name: np.ones(4, DTYPES[name]) for name in [*FLOAT_DTYPES, "U8"]}
     schema = Schema.from_parameters(parameters)
     payload = schema.pack(parameters)
     blend_parameters(schema, [payload, view_bytes(payload.tobytes())], [0.5, 0.5])
+    blend_stream(schema, 0, [get_address(payload)] * 2, np.full(2, 0.5), np.empty_like(payload))
     encoded_schema = Int8Schema(schema, payload)
     encoded = encoded_schema.encode(parameters, "", 1)
     blend_parameters(encoded_schema, [encoded, encoded], [0.5, 0.5])

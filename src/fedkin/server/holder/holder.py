@@ -3,6 +3,8 @@
 import functools
 import threading
 import time
+from collections.abc import Generator
+from contextlib import closing
 
 import numba
 import numpy as np
@@ -10,7 +12,7 @@ from numba import types
 from numpy.typing import NDArray
 from prometheus_client import Counter
 
-from fedkin.attention.blend import blend_rows
+from fedkin.attention.blend import blend_rows, blend_stream
 from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
 from fedkin.compiled.memory import INTEGERS, Integers, copy_ranges, get_row_addresses
 from fedkin.protocol.errors import UploadRefusedError
@@ -24,6 +26,11 @@ from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRuntime, get_start_positions
 from fedkin.server.timeouts import FAILURE_TIMEOUT_S, IN_FLIGHT_TIMEOUT_S
 from fedkin.storage.records import RecordBatch
+
+MAX_LOAD_BYTES = MAX_PAYLOAD_BYTES
+"""The fragments that a blend reads from the disk at once, unless one alone is larger."""
+MAX_LOAD_COUNT = 4
+"""Loads whose buffers exist at the same time."""
 
 _DECLINED_ROWS = Counter(
     "fedkin_declined_blends", "Models that this node did not blend, for lack of an input."
@@ -41,6 +48,8 @@ class Holder:
         self._has_stored = threading.Condition(threading.Lock())
         self._store_count = 0
         self._write_duration_s = 0.0
+        self._load_slots = threading.Semaphore(MAX_LOAD_COUNT)
+        self._stream_lock = threading.Lock()
         inbox = Inbox(self._store_batch)
         self.store_locally = inbox.store_locally
         context.peers.register_channel("store", inbox.serve_channel)
@@ -94,13 +103,10 @@ class Holder:
             states = np.full(len(rows.inputs), InputState.MISSING, np.uint8)
             return BlendReply(states, np.empty((len(rows.input_counts), 0), np.uint8))
         cache = self._caches.get_cache(runtime, slice_index)
-        states, load_count = self._wait_for_inputs(runtime, slice_index, cache, rows.inputs)
-        row_count, load_bytes = len(rows.input_counts), load_count * cache.slice_size
+        states = self._wait_for_inputs(runtime, slice_index, cache, rows.inputs)
+        row_count = len(rows.input_counts)
         reply = BlendReply(states, np.empty((row_count, cache.slice_size), np.uint8))
-        # Inputs from the disk need memory of their own, so their rows are blended in groups.
-        step = max(1, row_count * MAX_PAYLOAD_BYTES // max(load_bytes, MAX_PAYLOAD_BYTES))
-        for start in range(0, row_count, step):
-            self._blend_group(runtime, slice_index, cache, rows, slice(start, start + step), reply)
+        self._blend_group(runtime, slice_index, cache, rows, slice(0, row_count), reply)
         if declined_count := row_count - len(rows.list_complete_rows(reply.states)):
             missing_ids = rows.inputs["upload_id"] * (reply.states != 0)
             reply.states[np.isin(missing_ids, list(self._catch_up.lost_ids))] = InputState.LOST
@@ -117,15 +123,15 @@ class Holder:
 
     def _wait_for_inputs(
         self, runtime: FederationRuntime, slice_index: int, cache: SliceCache, inputs: Uploads
-    ) -> tuple[Bytes, int]:
-        """Wait briefly for frames in flight. Return the inputs' states, and how many are only on the disk."""
+    ) -> Bytes:
+        """Wait briefly for frames in flight. Return the inputs' states."""
         deadline = time.monotonic() + IN_FLIGHT_TIMEOUT_S + self._write_duration_s
         required_size = self._caches.get_required_size(runtime, slice_index)
-        states, load_count = np.zeros(len(inputs), np.uint8), 0
+        states = np.zeros(len(inputs), np.uint8)
         store_count, missing = self._store_count, cache.find_uncached(inputs["key"])
         while len(missing):
             is_missing = self._context.fragments.get_sizes(inputs["key"][missing]) < required_size
-            load_count, missing = load_count + len(missing) - is_missing.sum(), missing[is_missing]
+            missing = missing[is_missing]
             # A node that is behind expects only the uploads of the round itself.
             is_behind = self._catch_up.is_copying and inputs["upload_id"][missing].all()
             if not len(missing) or is_behind or (remaining_s := deadline - time.monotonic()) <= 0:
@@ -135,7 +141,7 @@ class Holder:
                     self._has_stored.wait(remaining_s)
             store_count, missing = self._store_count, missing[cache.find_uncached(inputs["key"][missing])]
         states[missing] = InputState.MISSING
-        return states, int(load_count)
+        return states
 
     def _blend_group(
         self,
@@ -146,21 +152,65 @@ class Holder:
         group: slice,
         reply: BlendReply,
     ) -> None:
+        """Inputs from the disk need memory of their own, so a group with too many is divided."""
         counts = rows.input_counts.tolist()
         span = slice(sum(counts[: group.start]), sum(counts[: group.stop]))
         inputs, size = rows.inputs[span], cache.slice_size
-        with cache.pin_slices(inputs["key"]) as addresses:
-            if 0 in addresses.data:
-                # A row that lacks an input is declined, so its other inputs are not read.
-                is_complete = np.isin(range(len(counts)), rows.list_complete_rows(reply.states))
-                is_loaded = (addresses == 0) & is_complete.repeat(counts)[span]
-                _buffer, addresses[is_loaded] = self._caches.load_slices(
-                    runtime, slice_index, inputs[is_loaded]
-                )
-                reply.states[span][is_loaded] = addresses[is_loaded] == 0
+
+        def blend_addresses(addresses: Integers) -> None:
             outputs = get_row_addresses(reply.slices[group])
             arrays = _arrange_complete_rows(addresses, rows.weights[span], rows.input_counts[group], outputs)
             blend_rows(runtime.schema, slice_index * size, size, *arrays)
+
+        with cache.pin_slices(inputs["key"]) as addresses:
+            if 0 not in addresses.data:
+                return blend_addresses(addresses)
+            # A row that lacks an input is declined, so its other inputs are not read.
+            is_complete = np.isin(range(len(counts)), rows.list_complete_rows(reply.states))
+            if not (is_loaded := (addresses == 0) & is_complete.repeat(counts)[span]).any():
+                return blend_addresses(addresses)
+            if self._context.fragments.get_sizes(np.unique(inputs["key"][is_loaded])).sum() <= MAX_LOAD_BYTES:
+                with self._load_slots:
+                    _buffer, addresses[is_loaded] = self._caches.load_slices(
+                        runtime, slice_index, inputs[is_loaded]
+                    )
+                    reply.states[span][is_loaded] = addresses[is_loaded] == 0
+                    return blend_addresses(addresses)
+            if group.stop - group.start == 1:
+                stream = self._stream_inputs(runtime, slice_index, inputs, addresses, reply.states[span])
+                # Its sums can be larger than a load.
+                with self._stream_lock, closing(stream):
+                    output = reply.slices[group.start]
+                    return blend_stream(
+                        runtime.schema, slice_index * size, stream, rows.weights[span], output
+                    )
+        middle = (group.start + group.stop) // 2
+        for half in slice(group.start, middle), slice(middle, group.stop):
+            self._blend_group(runtime, slice_index, cache, rows, half, reply)
+        return None
+
+    def _stream_inputs(
+        self,
+        runtime: FederationRuntime,
+        slice_index: int,
+        inputs: Uploads,
+        addresses: Integers,
+        states: Bytes,
+    ) -> Generator[int, None, None]:
+        """Yield each input's address, and load those that are 0. A failed load sets `states` and ends it."""
+        count = max(1, MAX_LOAD_BYTES // max(1, self._context.fragments.get_sizes(inputs["key"]).max()))
+        for start in range(0, len(inputs), count):
+            batch = addresses[start : start + count].copy()
+            missing = np.flatnonzero(batch == 0)
+            with self._load_slots:
+                buffer, batch[missing] = self._caches.load_slices(
+                    runtime, slice_index, inputs[start + missing]
+                )
+                states[start + missing] = batch[missing] == 0
+                if not batch.all():
+                    return
+                yield from batch.tolist()
+                del buffer
 
 
 def _select_records(batch: RecordBatch, is_selected: NDArray[np.bool_]) -> RecordBatch:
