@@ -44,19 +44,6 @@ def test_models_do_not_wait_for_the_catch_up_of_a_stand_in():
                 assert client.send("GET", "/model").status == 200
 
 
-@expect_failure("the timeout of a large upload includes the time of its transfer at 5 MB/s")
-def test_large_upload_is_refused_within_five_seconds_if_a_majority_of_the_disks_hangs():
-    size = 12_000_000
-    with LocalCluster(3, node_command=FAULTY_NODE_COMMAND) as cluster:
-        client, body = enroll_client(cluster, size=size), create_body(1, size)
-        with inject_fault(cluster, [1, 2], "delay_frames"):
-            for _ in range(5):  # A missed heartbeat ends an attempt early.
-                wait_until(lambda: RawClient(cluster).send("GET", "/servingz").status == 200, "it serves")
-                started_at = time.monotonic()
-                status = client.send("PUT", "/uploads/1", body).status
-                assert (status, time.monotonic() - started_at < 7) == (503, True)
-
-
 @expect_failure("the timeout of a commit is fixed, and includes the wait for the previous entry")
 def test_uploads_succeed_with_slow_commits_and_a_matching_election_timeout():
     settings = {"election_timeout_ms": 10_000}

@@ -112,7 +112,7 @@ class ScriptedHolder:
 def distribute_payload(codec, payload, holders):
     """Return the durability, or None after a refusal. Every link calls its holder in this process."""
     node_count = codec.grid.node_count
-    statuses = dict.fromkeys(holders, SimpleNamespace(is_disk_full=False))
+    statuses = dict.fromkeys(holders, SimpleNamespace(is_disk_full=False, is_store_stalled=False))
     context = SimpleNamespace(
         grid=codec.grid,
         config=SimpleNamespace(node_count=node_count),

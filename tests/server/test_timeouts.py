@@ -15,6 +15,7 @@ from fedkin.ledger.rules.retention import MAX_ATTEMPT_AGE_S
 from fedkin.protocol.schema import MAX_PAYLOAD_BYTES
 from fedkin.server import timeouts
 from fedkin.server.sync.coordinator import MAX_ROUND_BYTES
+from fedkin.storage.appender import MAX_UNSYNCED_BYTES
 
 VALUES = {name: value for name, value in vars(timeouts).items() if name.endswith("_S")} | {
     "RECONNECT_TIMEOUT_S": RECONNECT_TICK_COUNT * HEARTBEAT_INTERVAL_S,
@@ -22,6 +23,7 @@ VALUES = {name: value for name, value in vars(timeouts).items() if name.endswith
     "READ_TIMEOUT_S": READ_TIMEOUT_S,
     "MAX_ATTEMPT_AGE_S": MAX_ATTEMPT_AGE_S,
     "MAX_TRANSFER_TIME_S": max(MAX_PAYLOAD_BYTES, MAX_ROUND_BYTES) / timeouts.SLOWEST_BYTES_PER_S,
+    "MAX_SYNC_INTERVAL_S": MAX_UNSYNCED_BYTES / timeouts.SLOWEST_BYTES_PER_S,
     "CLIENT_STALL_TIMEOUT_S": STALL_TIMEOUT_S,
     "CLIENT_RACE_DELAY_S": RACE_DELAYS_S[0] + HANDSHAKE_ALLOWANCE_S,
     "CLIENT_ACCEPT_TIMEOUT_S": ACCEPT_TIMEOUT_S,
@@ -37,6 +39,7 @@ ORDERS = {
         ["FAILURE_TIMEOUT_S", "MIN_HEDGE_DELAY_S"],
         "TRANSFER_TIMEOUT_S",
     ),
+    "the slowest disk is not taken for stalled": (["MAX_SYNC_INTERVAL_S"], "TRANSFER_TIMEOUT_S"),
     "a stale read does not wait for a barrier": (["ISOLATED_READ_TIMEOUT_S"], "READ_TIMEOUT_S"),
     "a failed store is the cause of a refusal": (
         ["FAILURE_TIMEOUT_S", "MAX_ROUND_INTERVAL_S", "TRANSFER_TIMEOUT_S"],

@@ -4,6 +4,7 @@ import contextlib
 import errno
 import os
 import tempfile
+import time
 from pathlib import Path
 
 import numpy as np
@@ -14,6 +15,8 @@ from fedkin.storage.records import RecordBatch
 from fedkin.storage.segments import Entries, Segment, open_direct
 
 MAX_SEGMENT_BYTES = 128 * 2**20
+MAX_UNSYNCED_BYTES = 8704 * 2**10
+"""A larger batch is synced in parts, so that a slow disk shows progress and a hanging one does not."""
 NO_SPACE_ERRORS = (errno.ENOSPC, errno.EDQUOT)
 
 
@@ -67,6 +70,8 @@ class SegmentAppender:
     """One thread uses it at a time. After any error but `DiskFullError` it must not be used again."""
 
     def __init__(self, space: DiskSpace, next_number: int) -> None:
+        self.synced_at = 0.0
+        """The monotonic time of the last sync."""
         self._space = space
         self._next_number = next_number
         self._segment_bytes = space.choose_segment_bytes()
@@ -82,8 +87,10 @@ class SegmentAppender:
         segment = self._segment or self._create_segment()
         # Each batch starts a new block, so a torn write cannot damage an earlier, acknowledged one.
         entries = batch.assign_position(segment, self._size)
-        self._write_blocks(batch.buffer.data)
-        os.fdatasync(self._descriptor)
+        for offset in range(0, len(batch.buffer), MAX_UNSYNCED_BYTES):
+            self._write_blocks(batch.buffer.data[offset : offset + MAX_UNSYNCED_BYTES], self._size + offset)
+            os.fdatasync(self._descriptor)
+            self.synced_at = time.monotonic()
         if not self._is_linked(segment):
             # The file is gone, so a restart would not find these records.
             was_used = bool(self._entries)
@@ -129,11 +136,11 @@ class SegmentAppender:
         self._next_number += 1
         return segment
 
-    def _write_blocks(self, data: memoryview) -> None:
+    def _write_blocks(self, data: memoryview, position: int) -> None:
         written = 0
         try:
             while written < len(data):
-                written += os.pwritev(self._descriptor, [data[written:]], self._size + written)
+                written += os.pwritev(self._descriptor, [data[written:]], position + written)
         except OSError as error:
             if error.errno not in NO_SPACE_ERRORS:
                 raise

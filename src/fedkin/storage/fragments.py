@@ -80,6 +80,11 @@ class FragmentStore:
         return self.unreadable.added_count
 
     @property
+    def synced_at(self) -> float:
+        """The monotonic time at which a write last made progress."""
+        return self._appender.synced_at
+
+    @property
     def is_full(self) -> bool:
         """Whether no write can succeed. A large batch that was refused must not keep small ones away."""
         return self._has_space_error or self.space.available_bytes < self._get_required_bytes()

@@ -72,6 +72,8 @@ class PeerStatus(msgspec.Struct, frozen=True, array_like=True):
     has_expired_certificate: bool = False
     purged_count: int = 0
     has_purge_failed: bool = False
+    is_store_stalled: bool = False
+    """Whether its disk makes no progress with the frames that it has received."""
 
 
 class _Link(OutboundConnection):

@@ -24,7 +24,7 @@ from fedkin.server.holder.frames import BlendReply, BlendRows, InputState, Uploa
 from fedkin.server.holder.inbox import Inbox
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRuntime, get_start_positions
-from fedkin.server.timeouts import FAILURE_TIMEOUT_S, IN_FLIGHT_TIMEOUT_S
+from fedkin.server.timeouts import FAILURE_TIMEOUT_S, IN_FLIGHT_TIMEOUT_S, TRANSFER_TIMEOUT_S
 from fedkin.storage.records import RecordBatch
 
 MAX_LOAD_BYTES = MAX_PAYLOAD_BYTES
@@ -50,10 +50,16 @@ class Holder:
         self._write_duration_s = 0.0
         self._load_slots = threading.Semaphore(MAX_LOAD_COUNT)
         self._stream_lock = threading.Lock()
-        inbox = Inbox(self._store_batch)
+        inbox = self._inbox = Inbox(self._store_batch)
         self.store_locally = inbox.store_locally
         context.peers.register_channel("store", inbox.serve_channel)
         context.peers.register_channel("blend", functools.partial(serve_blends, self))
+
+    @property
+    def is_store_stalled(self) -> bool:
+        """Whether frames wait for a disk that has synced nothing for `TRANSFER_TIMEOUT_S`."""
+        progress_time = max(self._inbox.batch_started_at, self._context.fragments.synced_at)
+        return time.monotonic() - progress_time > TRANSFER_TIMEOUT_S
 
     def _store_batch(self, federation_ids: Integers, uploads: Uploads, batch: RecordBatch) -> int:
         """Return the incarnation that has synced `batch`, or 0."""

@@ -4,9 +4,11 @@ A frame takes no Python. Its channel's thread stays in a compiled loop, which wr
 frame to a pipe and waits on an eventfd for the reply. See journal/grid.md.
 """
 
+import math
 import os
 import select
 import threading
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Any
@@ -45,6 +47,8 @@ _logger = structlog.get_logger()
 class Inbox:
     def __init__(self, store_batch: Callable[[Integers, Uploads, RecordBatch], int]) -> None:
         """`store_batch` takes the uploads' federation ids, the uploads and their records, and replies."""
+        self.batch_started_at = math.inf
+        """The monotonic time at which the batch in progress began, or infinity without one."""
         self._store_batch = store_batch
         self._reader, self._writer = os.pipe()
         threading.Thread(target=self._store_frames, name="inbox", daemon=True).start()
@@ -79,10 +83,12 @@ class Inbox:
         while True:
             data = os.read(self._reader, 8 * _WORD_COUNT * 256)
             descriptors, reply = np.frombuffer(data, np.int64).reshape(-1, _WORD_COUNT), 0
+            self.batch_started_at = time.monotonic()
             try:
                 reply = self._store_batch(*_create_batch(descriptors))
             except Exception:
                 _logger.exception("store_failed")
+            self.batch_started_at = math.inf
             _send_replies(descriptors, reply + 1)
 
 

@@ -22,7 +22,7 @@ from fedkin.server.runtime.tracebacks import drop_traceback
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRuntime
 from fedkin.server.sync.assembly import Assembly, ModelBytes
-from fedkin.server.sync.distribution import Distribution, Durability, list_storing_nodes
+from fedkin.server.sync.distribution import Distribution, Durability, has_storing_quorum, list_storing_nodes
 from fedkin.server.sync.links import Links
 from fedkin.server.sync.plan import BlendPlan, ModelDraft
 from fedkin.server.sync.round import PendingUpload, record_phase, run_round
@@ -143,14 +143,17 @@ class Coordinator:
 
         `UPLOAD_TIMEOUT_S` covers every wait. It counts from `arrived_at`, or from the last progress if that
         is later, because an upload that waits in a moving queue should not be sent again. A large upload
-        gets the time of its transfer too, but only while the node has a quorum.
+        gets the time of its transfer too, but only while the node has a quorum whose disks make progress.
         """
         await self._wait_for_quorum()
         self._get_queue(runtime).uploads.append(upload)
         while not upload.result.done():
             remaining_s = max(arrived_at, self._committed_at) + UPLOAD_TIMEOUT_S - time.monotonic()
-            transfer_bytes = len(upload.payload) if self._context.peers.local_status.has_quorum else 0
-            if extend_timeout_s(remaining_s, transfer_bytes) <= 0:
+            if remaining_s <= 0 and (
+                extend_timeout_s(remaining_s, len(upload.payload)) <= 0
+                or not self._context.peers.local_status.has_quorum
+                or not has_storing_quorum(self._context)
+            ):
                 upload.result.cancel()
                 if upload.is_sent_to_ledger:
                     raise OutcomeUnknownError(

@@ -62,7 +62,6 @@ class Distribution:
 
     def wait_until_durable(self) -> Durability:
         """Raises `UploadRefusedError`."""
-        deadline = self._started_at + extend_timeout_s(TRANSFER_TIMEOUT_S, self._padded.nbytes)
         try:
             while True:
                 now, late_at = time.monotonic(), self._late_at
@@ -85,7 +84,10 @@ class Distribution:
                     )
                 if not can_succeed:
                     raise UploadRefusedError("no quorum: too few nodes could store the upload")
-                if now >= deadline:
+                if now >= (deadline := self._started_at + TRANSFER_TIMEOUT_S) and (
+                    now >= extend_timeout_s(deadline, self._padded.nbytes)
+                    or not has_storing_quorum(self._context)
+                ):
                     raise self._context.create_refusal("too few nodes synced the upload in time")
                 # Before a quorum has answered the last trip, the delay is not that of single nodes.
                 timely = [each for each in nodes if each in last_holders]
@@ -138,6 +140,13 @@ class Distribution:
                         self._result = Durability(count, holders)
                         self._has_reply.set()
                         return
+
+
+def has_storing_quorum(context: NodeContext) -> bool:
+    """Return whether a quorum's disks make progress. Only then does an upload get the time of its bytes."""
+    statuses = context.peers.get_serving_nodes().values()
+    storing_count = sum(not status.is_disk_full and not status.is_store_stalled for status in statuses)
+    return storing_count >= get_quorum_size(context.config.node_count)
 
 
 def list_storing_nodes(context: NodeContext) -> list[int]:

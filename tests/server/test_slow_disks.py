@@ -1,0 +1,37 @@
+"""A large upload gets the time of its bytes on slow disks, and a timely refusal on hanging ones."""
+
+import time
+
+from fedkin.testing import LocalCluster
+from fedkin.testing.node_process import wait_until
+from tests.http.raw_client import RawClient, create_body
+from tests.server.test_separate_failures import FAULTY_NODE_COMMAND, inject_fault
+from tests.server.test_slow_blends import create_patched_command, enroll_client
+
+SLOW_WRITES = """
+import os, time
+def write_slowly(descriptor, buffers, position, original=os.pwritev):
+    time.sleep(len(buffers[0]) / 10e6)
+    return original(descriptor, buffers, position)
+os.pwritev = write_slowly
+"""
+
+
+def test_large_upload_is_refused_within_five_seconds_if_a_majority_of_the_disks_hangs():
+    size = 12_000_000
+    with LocalCluster(3, node_command=FAULTY_NODE_COMMAND) as cluster:
+        client, body = enroll_client(cluster, size=size), create_body(1, size)
+        with inject_fault(cluster, [1, 2], "delay_frames"):
+            for _ in range(5):  # A missed heartbeat ends an attempt early.
+                wait_until(lambda: RawClient(cluster).send("GET", "/servingz").status == 200, "it serves")
+                started_at = time.monotonic()
+                status = client.send("PUT", "/uploads/1", body).status
+                assert (status, time.monotonic() - started_at < 7) == (503, True)
+
+
+def test_large_upload_is_saved_on_a_disk_that_needs_longer_than_a_refusal():
+    size = 15_000_000
+    with LocalCluster(1, node_command=create_patched_command(SLOW_WRITES)) as cluster:
+        client, body = enroll_client(cluster, size=size), create_body(1, size)
+        wait_until(lambda: client.send("PUT", "/uploads/1", body).status == 200, "it is saved")
+        assert client.send("GET", "/uploads/1").body.endswith(body[-4 * size :])
