@@ -34,7 +34,9 @@ def read_payload(codec, fragments, nodes, holders, parity_count):
     while (addresses := layout.choose_fragments(upload, nodes, received)) - received.keys():
         received |= {(node, key): fragments.get(node) for node, key in addresses}
     return (
-        layout.decode_fragments(upload, {each: received[each] for each in addresses}) if addresses else None
+        layout.decode_uploads([(upload, {each: received[each] for each in addresses})])[0]
+        if addresses
+        else None
     )
 
 
@@ -90,7 +92,7 @@ def test_invalid_arguments_are_named():
     with pytest.raises(ValueError, match="payload has 999 bytes, expected 1000"):
         codec.encode_fragment(create_payload(999), 0, 1)
     with pytest.raises(ValueError, match="got 4 distinct symbols, expected 6"):
-        codec.decode_payload({0: codec.encode_fragment(create_payload(1000), 0, 1)})
+        codec.decode_payloads([{0: codec.encode_fragment(create_payload(1000), 0, 1)}])
 
 
 class ScriptedHolder:
@@ -169,3 +171,15 @@ def test_round_is_refused_before_its_timeout_if_the_second_trip_loses_the_quorum
     payload, scripts = create_payload(100), [(0, None), (None,), (0,), (0,), (0,)]
     holders = {node: ScriptedHolder(script, threading.Event()) for node, script in enumerate(scripts)}
     assert distribute_payload(FragmentCodec(get_grid(7), len(payload)), payload, holders) is None
+
+
+def test_batch_with_different_sources_is_encoded_and_decoded_like_single_payloads():
+    codec, generator = FragmentCodec(get_grid(9), 9001), np.random.default_rng(0)
+    payloads = list(generator.integers(256, size=(6, 9001), dtype=np.uint8))
+    fragments = {node: codec.encode_node_fragments(payloads, node, 1) for node in range(9)}
+    assert fragments[4][5].tobytes() == codec.encode_fragment(payloads[5], 4, 1).tobytes()
+    sources = [(0, 1, 2), (0, 2, 3, 5), (8, 6, 5)] * 2
+    decoded = codec.decode_payloads(
+        [{node: fragments[node][row] for node in nodes} for row, nodes in enumerate(sources)]
+    )
+    np.testing.assert_array_equal(decoded, payloads)

@@ -10,6 +10,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from fedkin.client.admin.audit import audit_model
 from fedkin.protocol.errors import UnavailableError
 from fedkin.server.sync import shared_blends
 from fedkin.server.sync.assembly import ModelBytes
@@ -119,6 +120,15 @@ def test_holder_that_has_declined_is_asked_again_while_the_others_hang():
                 wait_until(lambda: all(count_blends(cluster, index) for index in range(3)), "all are asked")
             wait_until(future.done, "the read ends", 30)
         assert future.result().status == 200
+
+
+def test_node_stands_in_while_the_blends_of_all_holders_of_a_slice_hang():
+    with LocalCluster(7, node_command=NO_TIMEOUT_COMMAND) as cluster:
+        client, neighbor = enroll_client(cluster), RawClient.enroll(cluster, "f")
+        sync_model(neighbor, 1)
+        with inject_fault(cluster, [1, 3, 5], "delay_blends"):
+            sync_model(client, 1)
+            assert audit_model(cluster.admin, "f", client.client_id).problems == []
 
 
 async def test_late_models_are_retained_within_a_size_and_a_time(monkeypatch):

@@ -291,8 +291,13 @@ class CatchUp:
         parity_counts: dict[Upload, int],
     ) -> None:
         node = self._context.config.node_index
-        for upload, payload in payloads.items():
-            fragments[upload] = codec.encode_fragment(payload, node, parity_counts[upload])
+        for count in {parity_counts[upload] for upload in payloads}:
+            group = {
+                upload: payload for upload, payload in payloads.items() if parity_counts[upload] == count
+            }
+            fragments.update(
+                zip(group, codec.encode_node_fragments(list(group.values()), node, count), strict=True)
+            )
         batch = RecordBatch(get_keys(list(fragments)), np.array(list(map(len, fragments.values()))))
         copy_ranges(batch.addresses, np.array(list(map(get_address, fragments.values()))), batch.sizes)
         self._context.fragments.write_batch(batch)

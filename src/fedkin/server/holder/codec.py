@@ -1,5 +1,6 @@
 """Converts between the payloads of one size and their fragments in the grid."""
 
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
@@ -81,26 +82,36 @@ class FragmentCodec:
             for (node, count), each in zip(parity_counts.items(), extents, strict=True)
         }
 
-    def encode_fragment(self, payload: Bytes, node: int, parity_count: int) -> Bytes:
-        fragments = self.encode_fragments(self.pad_payloads([payload]), {node: parity_count})[node]
-        fragment = np.empty((1, fragments.fragment_size), np.uint8)
-        sources, sizes = fragments.extents.T
-        copy_ranges(get_row_addresses(fragment) + sizes.cumsum() - sizes, sources, sizes)
-        return fragment.reshape(-1)
+    def encode_node_fragments(self, payloads: Sequence[Bytes], node: int, parity_count: int) -> Bytes:
+        """Return one node's fragment of each payload, as the rows of a matrix."""
+        encoded = self.encode_fragments(self.pad_payloads(payloads), {node: parity_count})[node]
+        fragments = np.empty(len(payloads) * encoded.fragment_size, np.uint8)
+        sources, sizes = encoded.extents.T
+        copy_ranges(get_address(fragments) + sizes.cumsum() - sizes, sources, sizes)
+        return fragments.reshape(len(payloads), -1)
 
-    def decode_payload(self, fragments: Mapping[int, Bytes]) -> Bytes:
-        """Return the payload, given fragments by node that have enough distinct symbols."""
-        addresses = {
-            symbol: get_address(fragment) + index * self.symbol_size
-            for node, fragment in fragments.items()
-            for index, symbol in enumerate(self.list_symbols(node, len(fragment)))
-        }
-        if len(addresses) < self.grid.data_count:
-            raise ValueError(f"got {len(addresses)} distinct symbols, expected {self.grid.data_count}")
-        symbols = tuple(sorted(addresses)[: self.grid.data_count])
-        padded = np.empty((self.grid.data_count, self.symbol_size), np.uint8)
-        sources = np.array([[addresses[symbol] for symbol in symbols]])
-        convert_symbols(
-            symbols, sources, self._data_symbols, get_row_addresses(padded)[None], self.symbol_size
-        )
-        return padded.reshape(-1)[: self.payload_size]
+    def encode_fragment(self, payload: Bytes, node: int, parity_count: int) -> Bytes:
+        return self.encode_node_fragments([payload], node, parity_count).reshape(-1)
+
+    def decode_payloads(self, fragment_sets: Sequence[Mapping[int, Bytes]]) -> list[Bytes]:
+        """Return the payloads, given for each one its fragments by node, with enough distinct symbols."""
+        count, size = self.grid.data_count, self.symbol_size
+        payloads = [np.empty(self.padded_size, np.uint8) for _ in fragment_sets]
+        # Payloads from the same nodes share one call, since each call releases the GIL.
+        groups = defaultdict(list)
+        for payload, fragments in zip(payloads, fragment_sets, strict=True):
+            key = tuple((node, len(fragment)) for node, fragment in fragments.items())
+            groups[key].append(list(map(get_address, [*fragments.values(), payload])))
+        for key, rows in groups.items():
+            positions = {
+                symbol: (column, index * size)
+                for column, (node, fragment_size) in enumerate(key)
+                for index, symbol in enumerate(self.list_symbols(node, fragment_size))
+            }
+            if len(positions) < count:
+                raise ValueError(f"got {len(positions)} distinct symbols, expected {count}")
+            symbols, addresses = tuple(sorted(positions)[:count]), np.array(rows)
+            columns, offsets = np.array([positions[symbol] for symbol in symbols]).T
+            targets = addresses[:, -1:] + size * np.arange(count)
+            convert_symbols(symbols, addresses[:, columns] + offsets, self._data_symbols, targets, size)
+        return [payload[: self.payload_size] for payload in payloads]

@@ -56,7 +56,7 @@ class Layout(Protocol):
     def choose_fragments(self, upload: Upload, nodes: Sequence[int], received: Received) -> list[Address]:
         """Return fragments on the earliest of `nodes` that may recover `upload`, or none if none do."""
 
-    def decode_fragments(self, upload: Upload, fragments: Mapping[Address, Bytes]) -> Bytes: ...
+    def decode_uploads(self, fragments: Sequence[tuple[Upload, Mapping[Address, Bytes]]]) -> list[Bytes]: ...
 
 
 @dataclass
@@ -87,8 +87,10 @@ class GridLayout:
         # A node can have more symbols than the ledger knows of.
         return [address for address in addresses if address not in received]
 
-    def decode_fragments(self, upload: Upload, fragments: Mapping[Address, Bytes]) -> Bytes:
-        return self.codec.decode_payload({node: data for (node, _), data in fragments.items()})
+    def decode_uploads(self, fragments: Sequence[tuple[Upload, Mapping[Address, Bytes]]]) -> list[Bytes]:
+        return self.codec.decode_payloads(
+            [{node: data for (node, _), data in each.items()} for _, each in fragments]
+        )
 
 
 @dataclass
@@ -147,22 +149,18 @@ class UploadReader:
     async def _recover_payloads(
         self, layout: Layout, codec: FragmentCodec, uploads: Sequence[Upload]
     ) -> list[Bytes | FedkinError]:
-        def decode_payload(
-            upload: Upload, fragments: dict[Address, Bytes] | FedkinError
-        ) -> Bytes | FedkinError:
-            if isinstance(fragments, FedkinError):
-                return fragments
-            _DECODES.inc()
-            if (
-                digest := compute_digest(payload := layout.decode_fragments(upload, fragments))
-            ) == upload.digest:
-                return payload
-            return UnavailableError(
-                f"{_describe_upload(upload)} decodes to digest {digest}, not {upload.digest}"
-            )
+        results = list(zip(uploads, await self._fetch_fragments(layout, codec, uploads), strict=True))
 
-        results = await self._fetch_fragments(layout, codec, uploads)
-        return await asyncio.to_thread(list, map(decode_payload, uploads, results))
+        def decode_payloads() -> list[Bytes | FedkinError]:
+            complete = [(upload, each) for upload, each in results if not isinstance(each, FedkinError)]
+            _DECODES.inc(len(complete))
+            payloads = iter(layout.decode_uploads(complete))
+            return [
+                each if isinstance(each, FedkinError) else _verify_payload(upload, next(payloads))
+                for upload, each in results
+            ]
+
+        return await asyncio.to_thread(decode_payloads)
 
     async def _fetch_fragments(
         self, layout: Layout, codec: FragmentCodec, uploads: Sequence[Upload]
@@ -221,6 +219,12 @@ class UploadReader:
             return sizes.tolist(), [data[0]]
 
         return await asyncio.to_thread(read_fragments)
+
+
+def _verify_payload(upload: Upload, payload: Bytes) -> Bytes | FedkinError:
+    if (digest := compute_digest(payload)) == upload.digest:
+        return payload
+    return UnavailableError(f"{_describe_upload(upload)} decodes to digest {digest}, not {upload.digest}")
 
 
 def _describe_upload(upload: Upload) -> str:

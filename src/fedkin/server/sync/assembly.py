@@ -27,6 +27,7 @@ from fedkin.server.timeouts import (
     FAILURE_TIMEOUT_S,
     MIN_HEDGE_DELAY_S,
     TRANSFER_TIMEOUT_S,
+    UPLOAD_TIMEOUT_S,
     extend_timeout_s,
     get_hedge_delay_s,
 )
@@ -76,6 +77,7 @@ class Assembly:
         ]
         self._open_indexes = set(range(len(self._slices)))
         self._replies: list[BlendReply] = []
+        self._lagging_at = math.inf
         self._lost_ids: set[int] = set()
         self._has_reply = threading.Event()
         self._lock = threading.Lock()
@@ -100,6 +102,12 @@ class Assembly:
         self._links.record_blend(self._runtime.federation_id, self._blended_at - self._started_at)
         self.models = self._join_slices()
 
+    def set_upload_ids(self, upload_ids: dict[bytes, int]) -> None:
+        """Name the round's uploads, by attempt id, after their commit. A holder needs that to copy one."""
+        inputs = self._rows.inputs
+        for index in np.flatnonzero(inputs["upload_id"] == 0):
+            inputs["upload_id"][index] = upload_ids.get(inputs["key"][index].tobytes(), 0)
+
     def _get_timeout_s(self) -> float:
         """A holder gets the time to read all inputs, unless the blend is open because another declined."""
         size_bytes = len(self._rows.inputs) * self._runtime.codec.slice_size
@@ -121,7 +129,7 @@ class Assembly:
         with self._lock:
             for each in map(self._slices.__getitem__, self._open_indexes):
                 each.pending_nodes.intersection_update(statuses)
-                is_due = not each.pending_nodes or now >= each.late_at
+                is_due = not each.pending_nodes or now >= min(each.late_at, self._lagging_at)
                 if is_due and (nodes := self._list_candidates(each, statuses, now)):
                     self._send_request(each, nodes[0], now)
                 if each.pending_nodes:
@@ -132,7 +140,7 @@ class Assembly:
         """Return the nodes to ask next for a slice, the best one first."""
         holders = self._context.grid.list_blenders(each.index, self._nodes)
         if each.requested_nodes.issuperset(statuses.keys() & holders):
-            holders = self._list_stand_ins(each.index, statuses)
+            holders = self._list_stand_ins(each.index, statuses, is_lagging=now >= self._lagging_at)
         if nodes := [node for node in holders if node in statuses and node not in each.requested_nodes]:
             return sorted(nodes, key=lambda node: (not statuses[node].is_in_sync, self._rank_node(node)))
         if not each.pending_nodes:
@@ -144,16 +152,22 @@ class Assembly:
             if node in statuses and now >= replied_at + FAILURE_TIMEOUT_S
         ]
 
-    def _list_stand_ins(self, slice_index: int, statuses: dict[int, PeerStatus]) -> list[int]:
+    def _list_stand_ins(
+        self, slice_index: int, statuses: dict[int, PeerStatus], *, is_lagging: bool
+    ) -> list[int]:
         """If all holders are full, hang or are cut off from the ledger, only a stand-in has later uploads.
 
-        A full node copies nothing, but may have been the stand-in before.
+        A full node copies nothing, but may have been the stand-in before. `is_lagging` means that another
+        slice was blended long ago, so the holders' reads hang.
         """
         full_nodes = [node for node, status in statuses.items() if status.is_disk_full]
         storing_nodes = [node for node in statuses if node not in full_nodes]
         current_nodes = [node for node in storing_nodes if statuses[node].has_quorum] or storing_nodes
         timely_nodes = self._links.list_timely_nodes(current_nodes)
-        return self._context.grid.list_blenders(slice_index, timely_nodes) + full_nodes
+        grid = self._context.grid
+        if is_lagging:
+            timely_nodes = [node for node in timely_nodes if grid.get_slice_index(node) != slice_index]
+        return grid.list_blenders(slice_index, timely_nodes) + full_nodes
 
     def _rank_node(self, node: int) -> float:
         """A blend on this node saves a transfer. The random factor spreads the others over equal holders."""
@@ -194,6 +208,8 @@ class Assembly:
             if each.addresses.all():
                 self._open_indexes.remove(each.index)
                 self._blended_at = time.monotonic()
+                delay_s = UPLOAD_TIMEOUT_S + get_hedge_delay_s(self._blended_at - self._started_at)
+                self._lagging_at = min(self._lagging_at, self._started_at + delay_s)
             else:
                 self._links.record_late_blend(node)
                 if reply:

@@ -224,11 +224,14 @@ class Coordinator:
             self._blend_counts[runtime.federation_id] -= has_blend
             if assembly and blends:
                 self._finish_blends(blends, assembly.models[-len(blends) :])
-        del assembly  # It has the replies of the holders.
+            assembly = None  # It has the replies of the holders.
         for upload in uploads:
             _set_result(upload.result, upload.rejection)
         try:
-            await self._commit_records([upload for upload in uploads if not upload.result.done()])
+            outcomes = await self._commit_records([upload for upload in uploads if not upload.result.done()])
+            if assembly:
+                committed = (outcome.upload for outcome in outcomes if outcome.upload)
+                assembly.set_upload_ids({upload.attempt_id: upload.upload_id for upload in committed})
         except Exception as error:
             _fail_uploads(uploads, error)
 
@@ -274,9 +277,9 @@ class Coordinator:
                 # With a durable round, any ledger entry shows that there is a quorum.
                 self._committed_at = max(self._committed_at, self._context.ledger.applied_at)
 
-    async def _commit_records(self, uploads: list[PendingUpload]) -> None:
+    async def _commit_records(self, uploads: list[PendingUpload]) -> list[Outcome]:
         if not uploads:
-            return
+            return []
         for upload in uploads:
             upload.is_sent_to_ledger = True
         started_at = time.monotonic()
@@ -287,6 +290,7 @@ class Coordinator:
         self._committed_at = record_phase("commit", started_at)
         for upload, outcome in zip(uploads, outcomes, strict=True):
             _set_result(upload.result, outcome)
+        return outcomes
 
     async def _wait_for_quorum(self) -> None:
         """Raise `UploadRefusedError` soon if an upload cannot succeed. A node may have only just joined."""

@@ -41,6 +41,9 @@ class ChainLayout:
         )
         return [(node, get_part_key(upload.attempt_id, part)) for node, part in parts or ()]
 
+    def decode_uploads(self, fragments: Sequence[tuple[Upload, Mapping[Address, Bytes]]]) -> list[Bytes]:
+        return [self.decode_fragments(upload, each) for upload, each in fragments]
+
     def decode_fragments(self, upload: Upload, fragments: Mapping[Address, Bytes]) -> Bytes:
         placement = get_placement(self._node_count, upload.data_fragment_count, upload.target_mask)
         size = self._slice_size
