@@ -62,3 +62,16 @@ async def test_batches_of_small_uploads_are_not_limited_by_the_size_of_another_f
     catch_up = RecordingCatchUp()
     catch_up._add_ids(catch_up._scanned, [*SMALL_IDS, *LARGE_IDS])
     assert len(await catch_up.copy_all()) <= MAX_BATCH_COUNT.bit_length()
+
+
+async def test_fragment_that_was_dropped_as_corrupt_before_its_commit_is_copied():
+    catch_up = RecordingCatchUp()
+    context = catch_up._context
+    context.config, context.is_serving = SimpleNamespace(node_index=0), True
+    context.fragments = SimpleNamespace(corrupt_count=1, get_sizes=lambda keys: np.zeros(len(keys)))
+    catch_up.handle_upload(SimpleNamespace(upload_id=7, attempt_id=bytes(16), holder_mask=0b111))
+    task = asyncio.create_task(catch_up._check_recent_uploads())
+    async with asyncio.timeout(30):
+        while list(catch_up._latest.upload_ids) != [7]:
+            await asyncio.sleep(0.01)
+    task.cancel()

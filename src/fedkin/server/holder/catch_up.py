@@ -101,7 +101,10 @@ class CatchUp:
         return max(len(self._scanned), len(self._latest), int(not self.is_repaired))
 
     def handle_upload(self, upload: Upload) -> None:
-        if not upload.holder_mask >> self._context.config.node_index & 1 and self._context.is_serving:
+        context = self._context
+        is_holder = upload.holder_mask >> context.config.node_index & 1
+        # A fragment can turn out corrupt before its commit, and the scan that follows does not list it yet.
+        if (not is_holder or context.fragments.corrupt_count) and context.is_serving:
             self._recent_uploads.append(upload)
 
     def handle_reset(self) -> None:
