@@ -85,7 +85,7 @@ class Node:
         self.reader = UploadReader(context, ChainLayout)
         self.caches = SliceCaches(context)
         self._catch_up = CatchUp(context, self.reader, self.caches)
-        holder = Holder(context, self.caches, self._catch_up)
+        holder = self._holder = Holder(context, self.caches, self._catch_up)
         self._links = Links(peers, holder, max(1, len(os.sched_getaffinity(0)) // 2))
         self.coordinator = Coordinator(context, self._links)
         self.service = SyncService(
@@ -270,6 +270,7 @@ class Node:
             has_broken_link=self._link_check.has_broken_link,
             is_short_of_space=is_short_of_space(context),
             is_stopping=self.is_stopping,
+            is_store_stalled=self._holder.is_store_stalled,
             purged_count=self._purge.purged_count,
             has_purge_failed=self._purge.has_failed,
             has_expired_certificate=any(
