@@ -58,7 +58,7 @@ def test_node_without_a_quorum_shows_no_digest_or_round_id_and_stops_serving_sta
 
 async def test_sync_that_waits_for_its_model_is_answered_within_the_deadline():
     models = SimpleNamespace(read_current_model=lambda caller: asyncio.Event().wait())
-    service = SyncService(None, None, models, None)
+    service = SyncService(None, None, models, None, None)
     service._commit_upload = AsyncMock(return_value=(SimpleNamespace(round_id=7), None))
     with pytest.raises(ModelPendingError, match="round 7"):
         await asyncio.wait_for(
@@ -79,7 +79,7 @@ async def test_node_with_a_quorum_refuses_a_read_instead_of_answering_it_with_an
     monkeypatch.setattr("fedkin.server.operations.models.get_client", lambda context, caller: (None, client))
     ledger = SimpleNamespace(wait_until_current=AsyncMock())
     context = SimpleNamespace(ledger=ledger, peers=Mock(), has_peer_quorum=True, can_read_stale=True)
-    models = ModelReader(context, None)
+    models = ModelReader(context, None, None)
     models.read_current_model = AsyncMock(side_effect=UnavailableError("the inputs were not loaded"))
     models._recompute_model = AsyncMock(return_value=(None, b""))
     with pytest.raises(UnavailableError, match="not loaded"):

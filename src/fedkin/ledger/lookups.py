@@ -38,6 +38,10 @@ async def list_models(
     return await _run_lookup(replica, lambda: replica.list_models(federation, client, max_version, limit))
 
 
+async def verify_row_is_indexed(replica: Replica, row: Upload | Model) -> None:
+    await _run_lookup(replica, lambda: replica.database.verify_row_is_indexed(row))
+
+
 async def _run_lookup(replica: Replica, lookup: Callable[[], ResultT]) -> ResultT:
     try:
         async with asyncio.timeout(LOOKUP_TIMEOUT_S):

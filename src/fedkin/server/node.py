@@ -33,11 +33,13 @@ from fedkin.server.maintenance.copied_disk import confirm_disk
 from fedkin.server.maintenance.disk_space import is_short_of_space, monitor_disk_space
 from fedkin.server.maintenance.erased_inputs import mark_erased_inputs
 from fedkin.server.maintenance.ledger_tasks import report_progress, trim_log, write_checkpoints
+from fedkin.server.maintenance.old_inputs import release_old_inputs
 from fedkin.server.maintenance.purge import SNAPSHOT_DIRECTORY_NAME, Purge
 from fedkin.server.maintenance.scrubbing import recover_fragments, scrub_repeatedly
 from fedkin.server.maintenance.verification import verify_uploads
 from fedkin.server.operations.admin import AdminService
 from fedkin.server.operations.credentials import CredentialService
+from fedkin.server.operations.history import HistoryFinder
 from fedkin.server.operations.models import ModelReader
 from fedkin.server.operations.service import SyncService
 from fedkin.server.state.context import NodeContext
@@ -88,9 +90,9 @@ class Node:
         holder = self._holder = Holder(context, self.caches, self._catch_up)
         self._links = Links(peers, holder, max(1, len(os.sched_getaffinity(0)) // 2))
         self.coordinator = Coordinator(context, self._links)
-        self.service = SyncService(
-            context, self.coordinator, ModelReader(context, self.coordinator), self.reader
-        )
+        history = HistoryFinder(context)
+        self._models = ModelReader(context, self.coordinator, history)
+        self.service = SyncService(context, self.coordinator, self._models, self.reader, history)
         self.admin = AdminService(self.context)
         self.credentials = CredentialService(self.context, self.admin)
         self._purge = Purge(context)
@@ -142,6 +144,7 @@ class Node:
                 tasks.create_task(report_progress(context))
                 tasks.create_task(trim_log(context))
                 tasks.create_task(mark_erased_inputs(context))
+                tasks.create_task(release_old_inputs(context, self._models.rebuild_model))
                 tasks.create_task(self._snapshots.copy_history())
                 tasks.create_task(
                     collect_fragments(context, self._purge, lambda: self._old_segments.is_present)

@@ -153,13 +153,20 @@ class Database:
     def import_history(
         self, path: Path, erasures: Sequence[deletion.Erasure], *, is_partial: bool = False
     ) -> HistoryGap | None:
-        """Add a page, and return the gap that follows it, which is stored unless `is_partial`."""
-        with self._open_import(path, snapshots.HISTORY_PAGE_TABLES) as writer:
+        """Add a page, and return the gap that follows it, which is stored unless `is_partial`.
+
+        If a row is still missing because the sender's copy is damaged, the other rows stay, and
+        `sqlite3.DatabaseError` is raised unless `is_partial`. Another sender then completes the page.
+        """
+        with self._open_import(path, ["history_gap"]) as writer:
             remaining_gap = read_gap(writer, "snapshot")
+            damaged_rows = {each: integrity.find_damaged_rows(writer, each) for each in integrity.KEY_COLUMNS}
             with self._detect_damage():
-                snapshots.import_history_page(writer, erasures)
-                if not is_partial:
+                missing_rows = snapshots.import_history_page(writer, erasures, damaged_rows)
+                if not (is_partial or missing_rows):
                     write_gap(writer, remaining_gap)
+        if missing_rows and not is_partial:
+            raise sqlite3.DatabaseError(f"the sender's row {missing_rows[0]} is damaged")
         return remaining_gap
 
     def close_history_gap(self) -> None:
@@ -168,7 +175,16 @@ class Database:
 
     def find_upload(self, federation: str, client_id: str, sequence: int) -> Upload | None:
         condition = "federation = ? AND client_id = ? AND sequence = ?"
-        return next(iter(self._select_uploads(condition, (federation, client_id, sequence))), None)
+        upload = next(iter(self._select_uploads(condition, key := (federation, client_id, sequence))), None)
+        with self._detect_damage():
+            if upload and (upload.federation, upload.client_id, upload.sequence) != key:
+                raise InvalidRowError("the unique index of table uploads leads to another row")
+        return upload
+
+    def verify_row_is_indexed(self, row: Upload | Model) -> None:
+        """Call it with a peer's row that a lookup has missed here."""
+        with self._detect_damage():
+            integrity.verify_row_is_indexed(self._get_reader(), row)
 
     def find_uploads(self, upload_ids: Sequence[int]) -> list[Upload]:
         return self._select_uploads(

@@ -1,12 +1,13 @@
 """Checks of what the rows' checksums do not cover: the file's header, its schema, indexes and key columns.
 
 Each compares two stored copies of one fact, so an intact file passes whatever its federations have done.
-All raise `InvalidRowError`.
+The functions named `verify_*` and `list_verified_ids` raise `InvalidRowError`.
 """
 
 import itertools
 import sqlite3
-from contextlib import closing
+from contextlib import closing, suppress
+from operator import attrgetter
 from pathlib import Path
 
 import numpy as np
@@ -14,8 +15,16 @@ from numpy.typing import NDArray
 
 from fedkin.ledger.database.damage import InvalidRowError, decode_row, select_rows
 from fedkin.ledger.database.tables import SCHEMA, FederationRow, encode_ids, select_ids
-from fedkin.ledger.state import Upload
+from fedkin.ledger.state import Model, Upload
 
+KEY_COLUMNS = {
+    "uploads": ("upload_id", "federation", "client_id", "sequence"),
+    "models": ("federation", "client_id", "version", "round_id"),
+}
+"""By table. Each column repeats the row's field of the same name."""
+RowKey = tuple[int | str, ...]
+
+_ROW_TYPES: dict[str, type[Upload | Model]] = {"uploads": Upload, "models": Model}
 _IDS_PER_STATEMENT = 8192
 _SCHEMA_QUERY = (
     "SELECT CAST(type || ' ' || name || ' ' || tbl_name || coalesce(sql, '') AS BLOB) FROM sqlite_master"
@@ -71,22 +80,52 @@ def list_verified_ids(connection: sqlite3.Connection) -> NDArray[np.int64]:
     return indexed_ids
 
 
-def verify_upload_keys(connection: sqlite3.Connection) -> None:
-    """Compare the key columns of a snapshot's uploads with their rows. The receiver indexes them again."""
-    key = "upload_id || typeof(federation) || hex(federation) || typeof(client_id) || hex(client_id)"
-    source = f"FROM snapshot.uploads WHERE rowid > ?1 AND rowid <= ?1 + {_IDS_PER_STATEMENT}"
-    key_query = f"SELECT group_concat({key} || typeof(sequence) || hex(sequence)) {source}"
+def find_damaged_rows(connection: sqlite3.Connection, table: str) -> dict[int, RowKey]:
+    """Return the rows of a snapshot's table that differ from their checksums or key columns, by row id.
+
+    The key comes from the row's data if that is intact, and otherwise from its columns.
+    """
+    columns, damaged_rows = KEY_COLUMNS[table], {}
+    get_key = attrgetter(*columns)
+    source = f"FROM snapshot.{table} WHERE rowid > ?1 AND rowid <= ?1 + {_IDS_PER_STATEMENT}"
+    key_query = f"SELECT group_concat({' || '.join(f'typeof({each}) || hex({each})' for each in columns)})"
     for start in itertools.count(0, _IDS_PER_STATEMENT):
         if not (rows := select_rows(connection, f"SELECT data {source}", (start,))):
-            return
-        expected = ",".join(_format_key(decode_row("uploads", row, Upload)) for row in rows)
-        if connection.execute(key_query, (start,)).fetchall() != [(expected,)]:
-            raise InvalidRowError("a row of table uploads differs from its key columns")
+            break
+        ((key_texts,),) = connection.execute(f"{key_query} {source}", (start,))
+        for row_id, row, key_text in zip(itertools.count(start + 1), rows, key_texts.split(",")):
+            key = None
+            with suppress(InvalidRowError):
+                key = get_key(decode_row(table, row, _ROW_TYPES[table]))
+            if key is None or _format_key(key) != key_text:
+                query = f"SELECT {', '.join(columns)} FROM snapshot.{table} WHERE rowid = ?"
+                damaged_rows[row_id] = key or connection.execute(query, (row_id,)).fetchone()
+    return damaged_rows
 
 
-def _format_key(upload: Upload) -> str:
-    """SQL's `hex` encodes the text of a value."""
-    federation, client_id, sequence = (
-        str(value).encode().hex().upper() for value in (upload.federation, upload.client_id, upload.sequence)
+def has_row(connection: sqlite3.Connection, table: str, key: RowKey) -> bool:
+    return bool(connection.execute(_create_key_query(table), key).fetchall())
+
+
+def verify_row_is_indexed(connection: sqlite3.Connection, row: Upload | Model) -> None:
+    """If `row` is found by its id or its round, the unique index of its table must lead to it too."""
+    is_upload = isinstance(row, Upload)
+    table, other_index = ("uploads", "NOT INDEXED") if is_upload else ("models", "INDEXED BY models_by_round")
+    query = (
+        f"SELECT EXISTS ({_create_key_query(table, other_index)}) "
+        f"AND NOT EXISTS ({_create_key_query(table, f'INDEXED BY sqlite_autoindex_{table}_1')})"
     )
-    return f"{upload.upload_id}text{federation}text{client_id}integer{sequence}"
+    if connection.execute(query, attrgetter(*KEY_COLUMNS[table])(row)).fetchall() != [(0,)]:
+        raise InvalidRowError(f"the unique index of table {table} lacks a row")
+
+
+def _create_key_query(table: str, index_clause: str = "") -> str:
+    conditions = (f"{column} = ?{number}" for number, column in enumerate(KEY_COLUMNS[table], 1))
+    return f"SELECT 1 FROM main.{table} {index_clause} WHERE {' AND '.join(conditions)}"
+
+
+def _format_key(key: RowKey) -> str:
+    """SQL's `hex` encodes the text of a value."""
+    return "".join(
+        ("text" if isinstance(value, str) else "integer") + str(value).encode().hex().upper() for value in key
+    )

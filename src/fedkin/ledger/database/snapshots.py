@@ -10,6 +10,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from fedkin.ledger.database.damage import (
+    InvalidRowError,
     decode_row,
     encode_row,
     verify_table,
@@ -22,7 +23,7 @@ from fedkin.ledger.database.deletion import (
     erase_history,
 )
 from fedkin.ledger.database.history import HistoryGap, read_gap, select_page, write_gap
-from fedkin.ledger.database.integrity import list_verified_ids, verify_upload_keys
+from fedkin.ledger.database.integrity import RowKey, find_damaged_rows, has_row, list_verified_ids
 from fedkin.ledger.database.tables import (
     FORMAT_VERSION,
     ROWS_PER_STATEMENT,
@@ -39,7 +40,6 @@ from fedkin.ledger.state import (
 from fedkin.protocol.errors import ConfigurationError
 
 SNAPSHOT_TABLES = (*STATE_TABLES, "uploads")
-HISTORY_PAGE_TABLES = ("uploads", "models", "history_gap")
 
 
 def export_state(connection: sqlite3.Connection, after_upload_id: int) -> None:
@@ -52,7 +52,8 @@ def export_state(connection: sqlite3.Connection, after_upload_id: int) -> None:
         (encode_ids(upload_ids[upload_ids > after_upload_id].tolist()),),
     )
     verify_snapshot(connection, STATE_TABLES)
-    verify_upload_keys(connection)
+    if find_damaged_rows(connection, "uploads"):
+        raise InvalidRowError("a row of table uploads differs from its checksum or its key columns")
 
 
 def import_state(
@@ -92,20 +93,31 @@ def export_history_page(connection: sqlite3.Connection, gap: HistoryGap, is_part
     connection.execute("CREATE TABLE snapshot.history_gap AS SELECT ? AS data", (encode_row(remaining_gap),))
 
 
-def import_history_page(writer: sqlite3.Connection, erasures: Sequence[Erasure]) -> None:
-    """The sender may have exported the page before it checkpointed one of `erasures`, or an import."""
+def import_history_page(
+    writer: sqlite3.Connection, erasures: Sequence[Erasure], damaged_rows: dict[str, dict[int, RowKey]]
+) -> list[str]:
+    """Add the page's other rows, and describe those of `damaged_rows` that no earlier page has delivered.
+
+    The sender may have exported the page before it checkpointed one of `erasures`, or an import.
+    """
     gap = read_gap(writer, "main")
     # The page has no row after the gap, so its rows of these names belong to deleted federations.
     replaced_names = _list_imported_names(writer, "main", gap.last_position) if gap else []
-    for table in ("uploads", "models"):
+    missing_rows = []
+    for table, keys in damaged_rows.items():
         writer.execute(
             f"INSERT OR IGNORE INTO main.{table} SELECT * FROM snapshot.{table} "
-            "WHERE federation NOT IN (SELECT value FROM json_each(?))",
-            (json.dumps(replaced_names),),
+            "WHERE federation NOT IN (SELECT value FROM json_each(?)) "
+            "AND rowid NOT IN (SELECT value FROM json_each(?))",
+            (json.dumps(replaced_names), encode_ids(list(keys))),
         )
+        missing_rows += [
+            f"{key} of table {table}" for key in keys.values() if not has_row(writer, table, key)
+        ]
     position = read_cluster_state(writer, "main").position
     for erasure in erasures:
         erase_history(writer, erasure, position)
+    return missing_rows
 
 
 def verify_snapshot(connection: sqlite3.Connection, tables: Sequence[str]) -> None:

@@ -21,6 +21,7 @@ from fedkin.protocol.errors import (
 from fedkin.protocol.messages import LineageEntry, ModelEnvelope, ModelInfo
 from fedkin.protocol.schema import Bytes
 from fedkin.server.holder.reader import UploadLostError
+from fedkin.server.operations.history import HistoryFinder
 from fedkin.server.state.authentication import Caller, get_client
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRuntime
@@ -51,9 +52,10 @@ def describe_model(model: Model, inputs: list[Upload]) -> ModelInfo:
 
 
 class ModelReader:
-    def __init__(self, context: NodeContext, coordinator: Coordinator) -> None:
+    def __init__(self, context: NodeContext, coordinator: Coordinator, history: HistoryFinder) -> None:
         self._context = context
         self._coordinator = coordinator
+        self._history = history
 
     async def get_model(self, caller: Caller, min_version: int | None) -> ModelReply:
         """Read linearizably. Without a quorum, if `min_version` is stated, read this node's version."""
@@ -102,6 +104,10 @@ class ModelReader:
             if time.monotonic() > deadline:
                 raise cause
 
+    async def rebuild_model(self, runtime: FederationRuntime, client: Client) -> None:
+        """Try to commit a new version from the latest uploads, which releases the current one's inputs."""
+        await self._build_model(runtime, client)
+
     async def get_lineage(self, caller: Caller, version: int) -> ModelInfo:
         runtime, client = get_client(self._context, caller)
         if not 0 <= version <= client.version:
@@ -111,11 +117,11 @@ class ModelReader:
             )
         if version in (0, client.base_version):
             return _describe_initial_model(runtime, client, version)
-        models = await lookups.list_models(self._context.replica, caller.federation, client, version, limit=1)
-        if not models or models[0].version != version:
-            cause = "was erased" if client.is_version_erased(version) else "is older than history_retention_s"
-            raise ExpiredError(f"the lineage of version {version} {cause}")
-        return describe_model(models[0], await self._find_inputs(models[0]))
+        if client.is_version_erased(version):
+            raise ExpiredError(f"the lineage of version {version} was erased")
+        if not (model := await self._history.find_model(runtime, client.client_id, version)):
+            raise ExpiredError(f"the lineage of version {version} is older than history_retention_s")
+        return describe_model(model, await self._find_inputs(model))
 
     async def _recompute_model(self, runtime: FederationRuntime, client: Client) -> CloudModel:
         if not (model := client.model):

@@ -6,7 +6,6 @@ import time
 import msgspec
 import structlog
 
-from fedkin.ledger import lookups
 from fedkin.ledger.ledger import READ_TIMEOUT_S
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.sequences import contains_sequence
@@ -26,6 +25,7 @@ from fedkin.protocol.messages import ClientStatus, ModelEnvelope, ModelInfo, Rec
 from fedkin.protocol.names import validate_sequence
 from fedkin.protocol.schema import Buffer, Bytes, compute_digest
 from fedkin.server.holder.reader import UploadReader
+from fedkin.server.operations.history import HistoryFinder
 from fedkin.server.operations.models import CloudModel, ModelReader, ModelReply, describe_model
 from fedkin.server.runtime.offload import run_kernel
 from fedkin.server.state.authentication import Caller, get_client
@@ -40,12 +40,18 @@ _logger = structlog.get_logger()
 
 class SyncService:
     def __init__(
-        self, context: NodeContext, coordinator: Coordinator, models: ModelReader, reader: UploadReader
+        self,
+        context: NodeContext,
+        coordinator: Coordinator,
+        models: ModelReader,
+        reader: UploadReader,
+        history: HistoryFinder,
     ) -> None:
         self._context = context
         self._coordinator = coordinator
         self._models = models
         self._reader = reader
+        self._history = history
 
     async def upload(self, caller: Caller, sequence: int, body: Buffer, min_version: int = 0) -> Receipt:
         receipt, _ = await self._commit_upload(caller, sequence, body, min_version, should_blend=False)
@@ -164,12 +170,10 @@ class SyncService:
 
     async def _find_upload(self, caller: Caller, sequence: int) -> Upload | None:
         """Return None if the sequence is unused according to this node's state."""
-        _, client = get_client(self._context, caller)
+        runtime, client = get_client(self._context, caller)
         if not contains_sequence(client.used_sequences, sequence):
             return None
-        if not (
-            upload := await lookups.find_upload(self._context.replica, caller.federation, client, sequence)
-        ):
+        if not (upload := await self._history.find_upload(runtime, caller.client_id, sequence)):
             raise ExpiredError(
                 f"sequence {sequence} of client {caller.client_id!r} is older than the retained receipts "
                 "and is never applied again"

@@ -1,0 +1,71 @@
+"""Frees a full cluster whose space is held by old inputs of current models.
+
+Only a newer version releases those inputs, and a full cluster accepts no sync that would build one.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+
+import structlog
+
+from fedkin.ledger.placement.durability import get_quorum_size
+from fedkin.ledger.rules.lifecycle import accepts_changes
+from fedkin.ledger.state import Client
+from fedkin.protocol.errors import FedkinError
+from fedkin.server.state.context import NodeContext
+from fedkin.server.state.federations import FederationRuntime
+
+_CHECK_INTERVAL_S = 1.0
+_FULL_CHECK_COUNT = 12
+"""The cluster must stay full for longer than a collection of garbage takes to begin."""
+_CLIENTS_PER_STEP = 256
+
+_logger = structlog.get_logger()
+
+
+async def release_old_inputs(
+    context: NodeContext, rebuild_model: Callable[[FederationRuntime, Client], Awaitable[None]]
+) -> None:
+    """Rebuild each model that has a superseded input older than `upload_retention_s`."""
+    full_count = 0
+    while True:
+        await asyncio.sleep(_CHECK_INTERVAL_S)
+        full_count = (full_count + 1) % (_FULL_CHECK_COUNT + 1) if _should_release(context) else 0
+        if full_count < _FULL_CHECK_COUNT:
+            continue
+        for name, runtime in list(context.registry.runtimes.items()):
+            if clients := await _list_clients_with_old_inputs(runtime):
+                _logger.warning("old_inputs_releasing", federation=name, model_count=len(clients))
+            # An input is free only after all of its models are rebuilt, so new space does not end the pass.
+            for client, version in clients:
+                if context.registry.runtimes.get(name) is not runtime or not context.has_peer_quorum:
+                    break
+                if client.version == version and client.upload and accepts_changes(runtime.federation):
+                    with suppress(FedkinError):
+                        await rebuild_model(runtime, client)
+
+
+def _should_release(context: NodeContext) -> bool:
+    """Whether a lack of space refuses uploads, and this node is the first one that serves."""
+    statuses = context.peers.get_serving_nodes()
+    free_count = sum(not status.is_short_of_space for status in statuses.values())
+    is_full = free_count < get_quorum_size(context.config.node_count) <= len(statuses)
+    indexes = (index for index, status in statuses.items() if status.has_quorum)
+    return is_full and min(indexes, default=None) == context.config.node_index
+
+
+async def _list_clients_with_old_inputs(runtime: FederationRuntime) -> list[tuple[Client, int]]:
+    """Return each with its version."""
+    clients, horizon = runtime.federation.clients_by_index, runtime.federation.retention.upload_horizon
+    latest_ids = {client.upload.upload_id for client in clients if client.upload}
+    found = []
+    for start in range(0, len(clients), _CLIENTS_PER_STEP):
+        await asyncio.sleep(0)
+        found += [
+            (client, client.version)
+            for client in clients[start : start + _CLIENTS_PER_STEP]
+            if client.model
+            and any(each <= horizon and each not in latest_ids for each in client.model.get_upload_ids())
+        ]
+    return found

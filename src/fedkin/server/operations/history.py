@@ -1,0 +1,109 @@
+"""Finds an old receipt or lineage. One that this node lacks has expired only if a quorum lacks it.
+
+A damaged index can hide a row, and nothing on the node tells that from an expiry.
+"""
+
+import asyncio
+from typing import Literal
+
+import msgspec
+
+from fedkin.cluster.network.peers import PeerError
+from fedkin.ledger import lookups
+from fedkin.ledger.placement.durability import get_quorum_size
+from fedkin.ledger.records import HistoryKey
+from fedkin.ledger.state import Model, Upload
+from fedkin.protocol.errors import UnavailableError
+from fedkin.protocol.schema import Bytes
+from fedkin.server.state.context import NodeContext
+from fedkin.server.state.federations import FederationRuntime
+
+
+class FindHistoryRow(msgspec.Struct, frozen=True):
+    federation: str
+    history_key: HistoryKey
+    client_id: str
+    key_column: Literal["sequence", "version"]
+    key: int
+
+
+class HistoryRow(msgspec.Struct, frozen=True):
+    upload: Upload | None = None
+    model: Model | None = None
+
+
+class HistoryFinder:
+    """Its methods raise `UnavailableError`."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        context.peers.register(FindHistoryRow, self._serve_row)
+
+    async def find_upload(self, runtime: FederationRuntime, client_id: str, sequence: int) -> Upload | None:
+        return (await self._find_row(runtime, client_id, "sequence", sequence)).upload
+
+    async def find_model(self, runtime: FederationRuntime, client_id: str, version: int) -> Model | None:
+        return (await self._find_row(runtime, client_id, "version", version)).model
+
+    async def _find_row(
+        self, runtime: FederationRuntime, client_id: str, key_column: Literal["sequence", "version"], key: int
+    ) -> HistoryRow:
+        federation = runtime.federation
+        request = FindHistoryRow(
+            federation.name, federation.lifecycle.history_key, client_id, key_column, key
+        )
+        if (reply := await self._find_local_row(request)) == HistoryRow():
+            reply = await self._find_peer_row(request)
+            if row := reply.upload or reply.model:  # The peer may also delete its expired rows later.
+                await lookups.verify_row_is_indexed(self._context.replica, row)
+        return reply
+
+    async def _find_local_row(self, request: FindHistoryRow) -> HistoryRow:
+        name, replica = request.federation, self._context.replica
+        federation = replica.state.federations.get(name)
+        client = federation.clients.get(request.client_id) if federation else None
+        if not (federation and client) or federation.lifecycle.history_key != request.history_key:
+            raise UnavailableError(f"federation {name!r} was replaced or deleted during the request")
+        if request.key_column == "sequence":
+            return HistoryRow(upload=await lookups.find_upload(replica, name, client, request.key))
+        models = await lookups.list_models(replica, name, client, request.key, limit=1)
+        return HistoryRow(model=next((model for model in models if model.version == request.key), None))
+
+    async def _find_peer_row(self, request: FindHistoryRow) -> HistoryRow:
+        """Return the first peer's row, or an empty reply once a quorum has none."""
+        peers = self._context.peers
+        remaining_count = get_quorum_size(peers.node_count) - 1
+        calls = [
+            asyncio.create_task(self._ask_peer(index, request))
+            for index in peers.get_serving_nodes()
+            if index != peers.node_index
+        ]
+        try:
+            for call in asyncio.as_completed(calls):
+                if (reply := await call) and (reply.upload or reply.model):
+                    return reply
+                if reply and not (remaining_count := remaining_count - 1):
+                    break
+        finally:
+            for task in calls:
+                task.cancel()
+        if remaining_count:
+            raise UnavailableError(
+                f"no quorum has confirmed that {request.key_column} {request.key} "
+                f"of client {request.client_id!r} has expired"
+            )
+        return HistoryRow()
+
+    async def _ask_peer(self, node_index: int, request: FindHistoryRow) -> HistoryRow | None:
+        """Return None if the peer cannot tell."""
+        try:
+            peers = self._context.peers
+            reply, _ = await peers.call(node_index, request, HistoryRow, timeout_s=lookups.LOOKUP_TIMEOUT_S)
+        except PeerError:
+            return None
+        return reply
+
+    async def _serve_row(self, request: FindHistoryRow, buffers: list[Bytes]) -> tuple[HistoryRow, tuple[()]]:
+        self._context.check_serving()
+        await self._context.ledger.wait_until_current()
+        return await self._find_local_row(request), ()

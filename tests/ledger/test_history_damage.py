@@ -1,0 +1,122 @@
+"""A receipt or lineage that is intact on some node is neither lost nor answered as expired."""
+
+import contextlib
+import http.client
+import sqlite3
+import sys
+
+import pytest
+
+from fedkin.ledger.database.damage import DamagedDatabaseError
+from fedkin.testing import LocalCluster
+from fedkin.testing.node_process import wait_until
+from tests.http.raw_client import RawClient, create_body, create_parameters
+from tests.ledger.records import LedgerDriver
+from tests.ledger.test_database_damage import count_models, create_replica, flip_last_bit
+from tests.ledger.test_history_gap import compare_answers, install_snapshot
+from tests.ledger.test_integrity import get_root_page
+from tests.ledger.test_replica import add_syncs, copy_history_page, open_replica
+from tests.server.test_side_failures import sync_model
+
+SKIP_CHECK_AT_START = """
+from fedkin.ledger.database import database
+from fedkin.cli import main
+database.MAX_ROUTINE_CHECK_BYTES = 0
+main()
+"""
+
+
+def flip_index_key(path, table, key):
+    content, page = bytearray(path.read_bytes()), get_root_page(path, f"sqlite_autoindex_{table}_1")
+    content[content.index(key, page.start, page.stop) + len(key) - 1] ^= 1
+    path.write_bytes(content)
+
+
+def change_key_column(path, table, condition):
+    with contextlib.closing(sqlite3.connect(path)) as connection, connection:
+        assert connection.execute(f"UPDATE {table} SET client_id = 'c' WHERE {condition}").rowcount == 1
+
+
+@pytest.mark.parametrize("damage_row", [flip_last_bit, change_key_column])
+@pytest.mark.parametrize(("table", "column"), [("models", "version"), ("uploads", "sequence")])
+async def test_history_is_copied_from_two_senders_with_different_damaged_rows(
+    tmp_path, table, column, damage_row
+):
+    original, *senders = [open_replica(tmp_path / name) for name in ("original", "a", "b")]
+    driver = LedgerDriver(3, original.machine, upload_retention_s=2, history_retention_s=1000)
+    add_syncs(driver, range(1, 6))
+    driver.advance_time(60)
+    for number, sender in enumerate(senders, 2):
+        for position, record in enumerate(driver.log, 1):
+            sender.machine.apply(position, record)
+        await sender.write_checkpoint()
+        damage_row(tmp_path / "ab"[number - 2], table, f"client_id = 'a' AND {column} = {number}")
+    await install_snapshot(senders[0], receiver := open_replica(tmp_path / "receiver"), tmp_path / "export")
+
+    with pytest.raises(sqlite3.DatabaseError, match=f"'a', 2.* of table {table} is damaged"):
+        while receiver.history_gap:
+            await copy_history_page(senders[0], receiver, tmp_path / "export")
+    assert compare_answers(original, receiver) > 0
+    while receiver.history_gap:
+        await copy_history_page(senders[1], receiver, tmp_path / "export")
+    assert compare_answers(original, receiver) == 0
+
+
+async def test_index_that_leads_to_another_upload_gives_no_wrong_receipt(tmp_path, monkeypatch):
+    monkeypatch.setattr("fedkin.ledger.database.database.MAX_ROUTINE_CHECK_BYTES", 0)
+    (await create_replica(path := tmp_path / "ledger", 9)).database.close()
+    flip_index_key(path, "uploads", b"fa\x04")
+    replica = open_replica(path)
+    with pytest.raises(DamagedDatabaseError, match="leads to another row"):
+        replica.find_upload("f", replica.state.federations["f"].clients["a"], 5)
+
+
+@pytest.mark.parametrize("table", ["uploads", "models"])
+def test_damaged_index_that_no_start_has_checked_hides_no_row(table):
+    with LocalCluster(3, node_command=[sys.executable, "-c", SKIP_CHECK_AT_START]) as cluster:
+        cluster.create_federation("f", create_parameters(size=10))
+        client, path = RawClient.enroll(cluster, "f"), cluster.get_data_directory(0) / "ledger.sqlite"
+        for sequence in range(1, 10):
+            sync_model(client, sequence)
+
+        def read_row():
+            if table == "uploads":
+                return client.send("PUT", "/uploads/4", create_body(4, 10))
+            return client.send("GET", "/models/4/lineage")
+
+        expected = wait_until(lambda: (response := read_row()).status == 200 and response.json, "it is read")
+        wait_until(lambda: count_models(path) == 9, "the node has a checkpoint")
+        cluster.stop_node(0)
+        with contextlib.closing(sqlite3.connect(path)) as connection:
+            ((client_id,),) = connection.execute("SELECT DISTINCT client_id FROM models").fetchall()
+            connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        flip_index_key(path, table, b"f" + client_id.encode() + b"\x04")
+        cluster.start_node(0)
+
+        def has_node_exited():
+            with contextlib.suppress(OSError, http.client.HTTPException):
+                assert read_row().status in (503, 504)
+            return not cluster.is_node_running(0)
+
+        wait_until(has_node_exited, "the node finds the damage")
+        cluster.start_node(0)
+        wait_until(lambda: read_row().json == expected, "the rebuilt node has the row")
+
+
+def test_row_has_expired_only_if_a_quorum_lacks_it():
+    with LocalCluster(3) as cluster:
+        cluster.create_federation("f", create_parameters(size=10))
+        client = RawClient.enroll(cluster, "f")
+        for sequence in (1, 2, 3):
+            sync_model(client, sequence)
+        paths = [cluster.get_data_directory(index) / "ledger.sqlite" for index in range(3)]
+        for index, path in enumerate(paths):
+            wait_until(lambda path=path: count_models(path) == 3, "the node has a checkpoint")
+            with contextlib.closing(sqlite3.connect(path, timeout=60)) as connection, connection:
+                connection.execute("DELETE FROM models WHERE version <= ?", (1 if index else 2,))
+
+        def read_status(version):
+            return (status := client.send("GET", f"/models/{version}/lineage").status) != 503 and status
+
+        statuses = [wait_until(lambda each=each: read_status(each), "it answers") for each in (1, 2)]
+        assert statuses == [410, 200]
