@@ -5,6 +5,7 @@ All raise `UnavailableError`.
 
 import asyncio
 import copy
+import sqlite3
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
@@ -53,3 +54,5 @@ async def _run_lookup(replica: Replica, lookup: Callable[[], ResultT]) -> Result
                     return result
     except TimeoutError:
         raise UnavailableError(f"ledger.sqlite was not readable within {LOOKUP_TIMEOUT_S} s") from None
+    except sqlite3.OperationalError as error:
+        raise UnavailableError(f"ledger.sqlite is not readable: {error}") from error

@@ -2,13 +2,21 @@
 
 import asyncio
 import sqlite3
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from pathlib import Path
 
 import structlog
 
 from fedkin.ledger.database import Database, create_checkpoint
-from fedkin.ledger.database.damage import DamagedDatabaseError, is_disk_full, quarantine_database
+from fedkin.ledger.database.damage import (
+    DamagedDatabaseError,
+    SuspectedDamageError,
+    get_marker_path,
+    get_suspicion_path,
+    is_disk_full,
+    quarantine_database,
+    verify_readable,
+)
 from fedkin.ledger.database.deletion import describe_erasure
 from fedkin.ledger.database.history import HistoryGap
 from fedkin.ledger.outcomes import Changes
@@ -19,6 +27,7 @@ from fedkin.protocol.errors import UnavailableError
 
 MAX_UNSYNCED_UPLOADS = 200_000
 _PAGE_SIZE = 1024
+_OPEN_ATTEMPT_COUNT = 3
 
 _logger = structlog.get_logger()
 
@@ -196,12 +205,31 @@ class Replica:
         self.synced_attempt_horizon = state.cluster.attempt_horizon
 
 
-def open_replica(path: Path, node_count: int, *, is_copy: bool = False) -> Replica:
-    """Open the database at `path`. A node with peers replaces a damaged one by an empty one."""
-    try:
-        return Replica(Database(path, node_count, is_copy=is_copy))
-    except DamagedDatabaseError as error:
-        if node_count == 1:
-            raise
-        _logger.error("ledger_database_damaged", cause=str(error), moved_to=str(quarantine_database(path)))
+def open_replica(
+    path: Path, node_count: int, *, is_copy: bool = False, has_quorum: Callable[[], bool] = lambda: False
+) -> Replica:
+    """Open the database at `path`. A node with peers replaces a damaged one by an empty one.
+
+    Read errors can affect all nodes at once, and SQLite reports them as damage. So such a report replaces
+    the file only if the other nodes do without it (`has_quorum`), or if it repeats after a full read.
+    """
+    is_suspected = get_suspicion_path(path).exists() and not get_marker_path(path).exists()
+    cause = f"{path} was damaged or unreadable before the last stop"
+    for _ in range(_OPEN_ATTEMPT_COUNT):
+        if is_suspected:
+            if has_quorum():
+                break
+            verify_readable(path)
+        try:
+            replica = Replica(Database(path, node_count, is_copy=is_copy or is_suspected))
+        except DamagedDatabaseError as error:
+            if node_count == 1:
+                raise
+            cause = str(error)
+            if not (is_suspected := isinstance(error, SuspectedDamageError)):
+                break
+        else:
+            get_suspicion_path(path).unlink(missing_ok=True)
+            return replica
+    _logger.error("ledger_database_damaged", cause=cause, moved_to=str(quarantine_database(path)))
     return Replica(Database(path, node_count))

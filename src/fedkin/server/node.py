@@ -14,6 +14,7 @@ from fedkin.cluster.membership.membership import Membership
 from fedkin.cluster.network.peers import DEAD_TICK_COUNT, HEARTBEAT_INTERVAL_S, Peers, PeerStatus
 from fedkin.cluster.network.slow_nodes import list_slow_nodes
 from fedkin.cluster.network.tls import read_expiry_times
+from fedkin.cluster.quorum_check import QUORUM_CHANNEL_NAME, is_ledger_served_by_peers, send_quorum_status
 from fedkin.cluster.replica_check import ReplicaCheck
 from fedkin.cluster.snapshots import SnapshotExchange
 from fedkin.ledger.ledger import Ledger
@@ -69,9 +70,15 @@ class Node:
         self._membership = Membership(config, peers)
         self._old_segments = OldSegments(config)
         peers.register_channel(SPACE_CHANNEL_NAME, functools.partial(send_estimate, self._old_segments))
+        peers.register_channel(
+            QUORUM_CHANNEL_NAME, functools.partial(send_quorum_status, self._has_whole_ledger)
+        )
         peers.register(ReadParts, self._old_segments.serve_parts)
         replica = open_replica(
-            config.data_path / "ledger.sqlite", config.node_count, is_copy=self._membership.was_copied
+            config.data_path / "ledger.sqlite",
+            config.node_count,
+            is_copy=self._membership.was_copied,
+            has_quorum=functools.partial(is_ledger_served_by_peers, config),
         )
         fragments = FragmentStore(
             config.data_path / "segments",
@@ -229,6 +236,13 @@ class Node:
                     context.incarnation = incarnation
                 else:
                     await context.ledger.commit(IncarnationRecord(node_index, registered, incarnation))
+
+    def _has_whole_ledger(self) -> bool:
+        """Whether this node serves in a quorum, with all history. Any thread may call it."""
+        replica = self.context.replica
+        return self.context.peers.local_status.has_quorum and not (
+            replica.history_gap or replica.database.damage
+        )
 
     def _check_incarnation(self) -> None:
         """The fragments of a superseded incarnation make no upload durable."""

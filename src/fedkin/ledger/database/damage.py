@@ -4,6 +4,7 @@ SQLite has no checksums. One flipped bit in a row would otherwise give wrong ans
 fragment, or make this replica diverge from the others. See journal/library-review.md.
 """
 
+import os
 import sqlite3
 import zlib
 from collections.abc import Sequence
@@ -17,6 +18,7 @@ from fedkin.protocol.files import create_directory, sync_directory
 
 QUARANTINE_DIRECTORY_NAME = "damaged"
 _CHECKSUM_BYTES = 4
+_READ_BYTES = 2**20
 _DAMAGE_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 
 RowT = TypeVar("RowT")
@@ -26,8 +28,16 @@ class InvalidRowError(sqlite3.DatabaseError):
     """A row is missing or differs from its checksum."""
 
 
+class InvalidPageError(InvalidRowError):
+    """SQLite's integrity check has failed."""
+
+
 class DamagedDatabaseError(UnavailableError):
     """This node's database cannot be trusted. Other nodes can answer."""
+
+
+class SuspectedDamageError(DamagedDatabaseError):
+    """SQLite reports a damaged page. It does so after a failed read too, so the file may be intact."""
 
 
 def encode_row(value: object) -> bytes:
@@ -85,6 +95,25 @@ def get_marker_path(path: Path) -> Path:
     return path.with_name(f"{path.name}-damaged")
 
 
+def get_suspicion_path(path: Path) -> Path:
+    """Return the file that marks a `SuspectedDamageError` for the next start-up."""
+    return path.with_name(f"{path.name}-suspected")
+
+
+def verify_readable(path: Path) -> None:
+    """Read the closed database and its write-ahead log whole. Raises `SuspectedDamageError`."""
+    for source in filter(Path.exists, (path, path.with_name(f"{path.name}-wal"))):
+        try:
+            with source.open("rb") as file:
+                for offset in range(0, source.stat().st_size, _READ_BYTES):
+                    os.pread(file.fileno(), _READ_BYTES, offset)
+        except OSError as error:
+            raise SuspectedDamageError(
+                f"cannot read {source} ({error.strerror}). It is kept, because the other nodes have no "
+                "quorum with the whole history: start this node again when it is readable, or when they have"
+            ) from error
+
+
 def quarantine_database(path: Path) -> Path:
     """Move the closed database to a directory, which is returned. The marker covers a crash midway."""
     directory, marker_path = path.with_name(QUARANTINE_DIRECTORY_NAME), get_marker_path(path)
@@ -95,6 +124,7 @@ def quarantine_database(path: Path) -> Path:
         if (source := path.with_name(path.name + suffix)).exists():
             source.replace(directory / source.name)
     sync_directory(path.parent)
+    get_suspicion_path(path).unlink(missing_ok=True)
     marker_path.unlink()
     sync_directory(path.parent)
     return directory

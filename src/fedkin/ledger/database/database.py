@@ -19,9 +19,12 @@ from fedkin.ledger.database.checkpoints import Checkpoint
 from fedkin.ledger.database.cleanup import HistoryCleanup
 from fedkin.ledger.database.damage import (
     DamagedDatabaseError,
+    InvalidPageError,
     InvalidRowError,
+    SuspectedDamageError,
     decode_row,
     get_marker_path,
+    get_suspicion_path,
     is_damage,
     is_disk_full,
     select_rows,
@@ -332,14 +335,23 @@ class Database:
             # Python decodes SQLite's message, which quotes the text of a damaged schema.
             if isinstance(error, sqlite3.DatabaseError) and not is_damage(error):
                 raise
-            description = f"{self._path} is damaged ({error})"
+            is_certain = isinstance(error, InvalidRowError | UnicodeDecodeError) and not isinstance(
+                error, InvalidPageError
+            )
+            description = f"{self._path} is damaged{'' if is_certain else ' or unreadable'} ({error})"
             if self._node_count == 1:
-                raise DamagedDatabaseError(
-                    f"{description}, and one node has no peer: restore a backup"
-                ) from error
-            self.damage = DamagedDatabaseError(f"{description}; the next start copies it from a peer")
+                remedy = (
+                    "restore a backup"
+                    if is_certain
+                    else "if this repeats while the disk reports no read error, restore a backup"
+                )
+                raise DamagedDatabaseError(f"{description}, and one node has no peer: {remedy}") from error
+            if is_certain:
+                self.damage = DamagedDatabaseError(f"{description}; the next start copies it from a peer")
+            else:
+                self.damage = SuspectedDamageError(f"{description}; the next start checks or replaces it")
             with suppress(OSError):
-                get_marker_path(self._path).touch()
+                (get_marker_path if is_certain else get_suspicion_path)(self._path).touch()
             raise self.damage from error
 
     def _open_connection(self) -> sqlite3.Connection:

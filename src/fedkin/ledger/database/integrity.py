@@ -13,7 +13,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from fedkin.ledger.database.damage import InvalidRowError, decode_row, select_rows
+from fedkin.ledger.database.damage import InvalidPageError, InvalidRowError, decode_row, select_rows
 from fedkin.ledger.database.tables import SCHEMA, FederationRow, encode_ids, select_ids
 from fedkin.ledger.state import Model, Upload
 
@@ -50,7 +50,7 @@ def verify_pages(connection: sqlite3.Connection) -> None:
     """Read the whole file, and compare each index with its table."""
     ((result,),) = connection.execute("SELECT CAST(integrity_check AS BLOB) FROM pragma_integrity_check(1)")
     if result != b"ok":
-        raise InvalidRowError(f"integrity_check reports: {result.decode(errors='replace')}")
+        raise InvalidPageError(f"integrity_check reports: {result.decode(errors='replace')}")
 
 
 def list_verified_ids(connection: sqlite3.Connection) -> NDArray[np.int64]:

@@ -1,0 +1,81 @@
+"""SQLite reports a failed read as damage. No node gives up a ledger that may be needed for that reason."""
+
+import contextlib
+import errno
+import http.client
+import os
+import subprocess
+
+import pytest
+
+from fedkin.ledger.database.damage import SuspectedDamageError, get_suspicion_path
+from fedkin.ledger.replica import open_replica
+from fedkin.testing import LocalCluster
+from fedkin.testing.node_process import wait_until
+from tests.ledger.test_database_damage import create_replica, create_synced_client
+from tests.ledger.test_integrity import get_root_page
+
+
+@contextlib.contextmanager
+def inject_read_errors(cluster, index):
+    paths = cluster.get_data_directory(index).glob("ledger.sqlite*")
+    options = ["-e", "trace=pread64", "-e", "inject=pread64:error=EIO", *(f"-P{path}" for path in paths)]
+    pid = cluster.get_node_pid(index)
+    with subprocess.Popen(["strace", "-f", "-qq", "-o", os.devnull, *options, "-p", str(pid)]) as tracer:
+        try:
+            yield
+        finally:
+            tracer.terminate()
+
+
+@pytest.mark.parametrize("has_quorum", [False, True])
+def test_unreadable_ledger_is_given_up_only_while_the_other_nodes_serve(has_quorum):
+    with LocalCluster(3) as cluster:
+        client = create_synced_client(cluster)
+        expected = wait_until(lambda: client.send("GET", "/models/1/lineage").json.get("lineage"), "it reads")
+        if not has_quorum:
+            cluster.kill_node(2)
+        for index in 1, 0:
+            wait_until(
+                lambda index=index: client.select_node(index).send("GET", "/model").status == 200, "it reads"
+            )
+
+        def has_node_exited():
+            with contextlib.suppress(OSError, http.client.HTTPException):
+                assert client.send("GET", "/model").status in (200, 503)
+            return not cluster.is_node_running(0)
+
+        with inject_read_errors(cluster, 0):
+            wait_until(has_node_exited, "the node exits", 90)
+        if has_quorum:
+            wait_until(lambda: client.select_node(1).send("GET", "/model").status == 200, "the others serve")
+        cluster.start_node(0)
+        assert (cluster.get_data_directory(0) / "damaged").exists() == has_quorum
+        wait_until(
+            lambda: client.send("GET", "/models/1/lineage").json.get("lineage") == expected, "it reads"
+        )
+
+
+async def test_start_without_a_quorum_keeps_an_unreadable_file(tmp_path, monkeypatch):
+    original = await create_replica(path := tmp_path / "ledger", 3)
+    original.database.close()
+    get_suspicion_path(path).touch()
+
+    def fail_read(*arguments):
+        raise OSError(errno.EIO, os.strerror(errno.EIO))
+
+    with monkeypatch.context() as patch, pytest.raises(SuspectedDamageError, match="Input/output error"):
+        patch.setattr(os, "pread", fail_read)
+        open_replica(path, 3)
+    assert open_replica(path, 3).state == original.state
+    assert not get_suspicion_path(path).exists()
+
+
+async def test_start_without_a_quorum_replaces_a_readable_file_with_a_damaged_page(tmp_path):
+    (await create_replica(path := tmp_path / "ledger", 3)).database.close()
+    content, page = bytearray(path.read_bytes()), get_root_page(path, "models")
+    content[page] = bytes(len(content[page]))
+    path.write_bytes(content)
+    assert open_replica(path, 3).synced_position == 0
+    assert (tmp_path / "damaged/ledger").read_bytes() == content
+    assert not get_suspicion_path(path).exists()
