@@ -64,11 +64,11 @@ async def test_flipped_bit_is_detected_or_changes_no_state_and_no_row(tmp_path):
 @pytest.mark.parametrize("table", ["cluster", "definitions", "federations", "clients", "uploads"])
 async def test_snapshot_with_a_damaged_row_is_refused(tmp_path, table):
     sender, receiver = await create_replica(tmp_path / "sender", 3), open_replica(tmp_path / "receiver")
-    sender.database.export_snapshot(tmp_path / "snapshot", 0)
+    sender.database.export_snapshot(tmp_path / "snapshot")
     flip_last_bit(tmp_path / "snapshot", table)
     flip_last_bit(tmp_path / "sender", table)
     with pytest.raises(DamagedDatabaseError, match=f"table {table}"):
-        sender.database.export_snapshot(tmp_path / "refused", 0)
+        sender.database.export_snapshot(tmp_path / "refused")
     with pytest.raises(sqlite3.DatabaseError, match=f"table {table}"):
         await receiver.install_snapshot(tmp_path / "snapshot")
     assert await receiver.write_checkpoint()
@@ -83,7 +83,7 @@ async def test_history_page_with_a_damaged_row_is_refused(tmp_path, table):
     driver.advance_time(10)
     await sender.write_checkpoint()
     flip_last_bit(tmp_path / "sender", table)
-    sender.database.export_snapshot(tmp_path / "snapshot", 0)
+    sender.database.export_snapshot(tmp_path / "snapshot")
     await receiver.install_snapshot(tmp_path / "snapshot")
     if table == "models":
         await copy_history_page(sender, receiver, tmp_path / "page")
@@ -101,7 +101,7 @@ async def test_snapshot_that_is_not_ahead_is_refused(tmp_path, is_sender_empty):
     )
     receiver = await create_replica(tmp_path / "receiver", 3)
     expected = receiver.state
-    sender.database.export_snapshot(tmp_path / "snapshot", 6)
+    sender.database.export_snapshot(tmp_path / "snapshot")
     with pytest.raises(sqlite3.DatabaseError, match="not ahead"):
         await receiver.install_snapshot(tmp_path / "snapshot")
     assert open_replica(tmp_path / "receiver").state == expected
@@ -170,7 +170,7 @@ async def test_export_that_is_never_read_is_deleted(tmp_path, monkeypatch):
     """Its requester died or chose another sender, and it can be as large as the database."""
     monkeypatch.setattr("fedkin.cluster.snapshots.EXPORT_IDLE_TIMEOUT_S", 0)
     exchange = SnapshotExchange(Mock(), await create_replica(tmp_path / "sender", 1), tmp_path / "snapshots")
-    await exchange._create_snapshot(CreateSnapshot(1, 0), [])
+    await exchange._create_snapshot(CreateSnapshot(1), [])
     assert any((tmp_path / "snapshots").iterdir())
     await asyncio.to_thread(
         wait_until, lambda: not any((tmp_path / "snapshots").iterdir()), "it is deleted", 20

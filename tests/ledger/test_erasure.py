@@ -129,7 +129,7 @@ async def test_history_page_from_before_an_erasure_brings_no_lineage_back(tmp_pa
     driver = LedgerDriver(3, sender.machine)
     add_syncs(driver, [1, 2, 3])
     await sender.write_checkpoint()
-    sender.database.export_snapshot(tmp_path / "snapshot", 0)
+    sender.database.export_snapshot(tmp_path / "snapshot")
     await receiver.install_snapshot(tmp_path / "snapshot")
     driver.machine = receiver.machine
     erase_client(driver, "b")

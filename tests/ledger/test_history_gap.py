@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import copy
 import itertools
 import sqlite3
 import tempfile
@@ -60,7 +61,7 @@ def compare_answers(sender, receiver):
 
 async def install_snapshot(sender, receiver, path):
     path.unlink(missing_ok=True)
-    sender.database.export_snapshot(path, receiver.state.cluster.last_upload_id)
+    sender.database.export_snapshot(path)
     await receiver.install_snapshot(path)
 
 
@@ -248,3 +249,26 @@ async def test_page_adds_no_rows_to_a_federation_that_was_imported_after_its_exp
     await receiver.write_checkpoint()
     await receiver.install_history(tmp_path / "page")
     assert receiver.database.find_upload("f", "a", 1) is None
+
+
+async def test_snapshot_keeps_no_row_of_an_abandoned_history(tmp_path):
+    sender, receiver = open_replica(tmp_path / "sender"), open_replica(tmp_path / "receiver")
+    driver = LedgerDriver(3, sender.machine, upload_retention_s=2, history_retention_s=1000)
+    add_syncs(driver, [1, 2])
+    driver.advance_time(10)
+    abandoned = copy.copy(driver)
+    abandoned.machine, abandoned.log = receiver.machine, list(driver.log)
+    for position, record in enumerate(driver.log, 1):
+        receiver.machine.apply(position, record)
+    add_syncs(abandoned, [103, 104])
+    await receiver.write_checkpoint()
+    add_syncs(driver, range(3, 8))
+    driver.advance_time(10)
+    await sender.write_checkpoint()
+
+    await install_snapshot(sender, receiver, tmp_path / "export")
+    assert receiver.history_gap.after_upload_id == 4
+    while receiver.history_gap:
+        await copy_history_page(sender, receiver, tmp_path / "export")
+    assert compare_answers(sender, receiver) == 0
+    assert receiver.database.find_upload("f", "a", 103) is None

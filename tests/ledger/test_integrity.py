@@ -78,7 +78,7 @@ async def test_flipped_bit_deletes_no_retained_fragment_and_reaches_no_snapshot(
             with contextlib.closing((replica := open_replica(directory / "ledger")).database):
                 with contextlib.suppress(DamagedDatabaseError):
                     assert await find_deleted_keys(replica, keys) == [], offset
-                replica.database.export_snapshot(directory / "snapshot", 0)
+                replica.database.export_snapshot(directory / "snapshot")
             with contextlib.closing(sqlite3.connect(directory / "snapshot")) as snapshot:
                 assert snapshot.execute(query).fetchall() == expected_rows, offset
         except FedkinError:

@@ -124,7 +124,7 @@ def test_node_that_missed_a_change_drops_the_old_rows_with_a_snapshot(change, tm
         driver.apply(driver.create_upload(client_id, 1, []))
     lagging.write_checkpoint(create_checkpoint(driver.machine.state, driver.machine.changes))
     write_checkpoint(driver, sender)
-    position, last_upload_id = driver.cluster.position, driver.cluster.last_upload_id
+    position = driver.cluster.position
     if change == "erasure":
         driver.apply(ErasureRecord("f", "a", 1, [1]))
     else:
@@ -134,8 +134,8 @@ def test_node_that_missed_a_change_drops_the_old_rows_with_a_snapshot(change, tm
         assert driver.apply(DeletionRecord("f")).verdict is Verdict.UNKNOWN_TARGET
         driver.apply(ImportUploadsRecord("f", 0, [ImportedUpload(1, 1, 1, driver.create_upload("b", 1))]))
     write_checkpoint(driver, sender)
-    sender.export_snapshot(tmp_path / "snapshot", last_upload_id)
-    lagging.import_snapshot(tmp_path / "snapshot", position, last_upload_id)
+    sender.export_snapshot(tmp_path / "snapshot")
+    lagging.import_snapshot(tmp_path / "snapshot", position)
     for database in (sender, lagging):
         assert database.load_state() == driver.machine.state
         retained_ids = [each.upload_id for each in database.list_retained_uploads(0, 10, ALL_UPLOADS)]

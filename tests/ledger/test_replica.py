@@ -64,8 +64,7 @@ async def test_snapshot_brings_an_empty_or_lagging_replica_up_to_date(tmp_path, 
     driver.advance_time(20)
     await sender.write_checkpoint()
 
-    cluster = receiver.state.cluster
-    sender.database.export_snapshot(tmp_path / "snapshot", cluster.last_upload_id)
+    sender.database.export_snapshot(tmp_path / "snapshot")
     await receiver.install_snapshot(tmp_path / "snapshot")
     assert receiver.state == sender.state
     while receiver.history_gap:

@@ -32,7 +32,6 @@ _logger = structlog.get_logger()
 
 class CreateSnapshot(msgspec.Struct):
     node_index: int
-    after_upload_id: int
 
 
 class CreateHistoryPage(msgspec.Struct):
@@ -97,7 +96,7 @@ class SnapshotExchange:
         async with self._transfer_lock:
             while True:
                 cluster = replica.state.cluster
-                request = CreateSnapshot(self._peers.node_index, cluster.last_upload_id)
+                request = CreateSnapshot(self._peers.node_index)
                 senders = choose_snapshot_senders(self._get_peer_statuses(), cluster.position + 1)
                 if await replica.write_checkpoint() and await self._transfer_export(
                     request, senders, replica.install_snapshot
@@ -189,10 +188,7 @@ class SnapshotExchange:
     async def _create_snapshot(
         self, request: CreateSnapshot, buffers: list[Bytes]
     ) -> tuple[SnapshotInfo, tuple[()]]:
-        export = self._replica.database.export_snapshot
-        return await self._create_export(
-            request.node_index, lambda path: export(path, request.after_upload_id)
-        ), ()
+        return await self._create_export(request.node_index, self._replica.database.export_snapshot), ()
 
     async def _create_history_page(
         self, request: CreateHistoryPage, buffers: list[Bytes]

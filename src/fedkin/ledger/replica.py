@@ -94,10 +94,10 @@ class Replica:
         self.check_history_complete()
 
     async def install_snapshot(self, path: Path) -> None:
-        """Adopt a snapshot with the retained uploads that this state lacks. The state must be synced."""
+        """Adopt a peer's snapshot. The state must be synced."""
         async with self._checkpoint_lock:
             database, cluster = self.database, self.state.cluster
-            await asyncio.to_thread(database.import_snapshot, path, cluster.position, cluster.last_upload_id)
+            await asyncio.to_thread(database.import_snapshot, path, cluster.position)
             self._reset_state(await asyncio.to_thread(database.load_state), database.load_history_gap())
 
     async def install_history(self, path: Path) -> None:

@@ -124,13 +124,13 @@ class Database:
         with self._detect_damage(), closing(self._open_connection()) as reader:
             return read_gap(reader, "main")
 
-    def export_snapshot(self, path: Path, after_upload_id: int) -> None:
-        """Write the whole state, and the retained uploads after `after_upload_id`, to `path`."""
+    def export_snapshot(self, path: Path) -> None:
+        """Write the whole state and the retained uploads to `path`."""
         with self._open_export(path) as connection:
-            snapshots.export_state(connection, after_upload_id)
+            snapshots.export_state(connection)
 
-    def import_snapshot(self, path: Path, after_position: int, after_upload_id: int) -> None:
-        """Replace the state, which is at `after_position` and `after_upload_id`, and widen the history gap.
+    def import_snapshot(self, path: Path, after_position: int) -> None:
+        """Replace the state, which is at `after_position`, and widen the history gap.
 
         Raises `sqlite3.DatabaseError` if the snapshot is damaged or not ahead of `after_position`.
         """
@@ -141,7 +141,7 @@ class Database:
                     f"snapshot at {cluster.position} is not ahead of {after_position}"
                 )
             with self._detect_damage():
-                retentions = snapshots.import_state(writer, cluster, after_position, after_upload_id)
+                retentions = snapshots.import_state(writer, cluster)
         with self._detect_damage(), self._write_lock:
             self._clean_history(retentions, cluster.position, cluster.deleted_federations)
 

@@ -100,6 +100,14 @@ def delete_federation(writer: sqlite3.Connection, name: str) -> None:
     _delete_rows(writer, name, _STATE_COLUMNS | _HISTORY_COLUMNS)
 
 
+def delete_later_history(writer: sqlite3.Connection, after_upload_id: int, after_position: int) -> None:
+    writer.execute("DELETE FROM main.uploads WHERE upload_id > ?", (after_upload_id,))
+    writer.execute(
+        "DELETE FROM main.models WHERE federation IN (SELECT name FROM main.federations) AND round_id > ?",
+        (after_position,),
+    )
+
+
 def rewrite_state_tables(writer: sqlite3.Connection) -> None:
     """`secure_delete` misses the copies that SQLite leaves when it moves a row to another page."""
     for table in ("cluster", "definitions", "clients"):

@@ -7,8 +7,6 @@ import json
 import sqlite3
 from collections.abc import Sequence
 
-from msgspec.structs import replace
-
 from fedkin.ledger.database.damage import (
     InvalidRowError,
     decode_row,
@@ -19,6 +17,7 @@ from fedkin.ledger.database.deletion import (
     Erasure,
     delete_federation,
     delete_federation_state,
+    delete_later_history,
     describe_erasure,
     erase_history,
 )
@@ -36,37 +35,49 @@ from fedkin.ledger.state import (
     Client,
     ClusterState,
     Retention,
+    TimeMark,
 )
 from fedkin.protocol.errors import ConfigurationError
 
 SNAPSHOT_TABLES = (*STATE_TABLES, "uploads")
 
 
-def export_state(connection: sqlite3.Connection, after_upload_id: int) -> None:
+def export_state(connection: sqlite3.Connection) -> None:
     """Raises `InvalidRowError` if this node's own rows are damaged."""
     upload_ids = list_verified_ids(connection)
     _export_rows(connection, dict.fromkeys(STATE_TABLES, "TRUE"))
     connection.execute(
         "CREATE TABLE snapshot.uploads AS SELECT * FROM main.uploads "
         "WHERE upload_id IN (SELECT value FROM json_each(?))",
-        (encode_ids(upload_ids[upload_ids > after_upload_id].tolist()),),
+        (encode_ids(upload_ids.tolist()),),
     )
     verify_snapshot(connection, STATE_TABLES)
     if find_damaged_rows(connection, "uploads"):
         raise InvalidRowError("a row of table uploads differs from its checksum or its key columns")
 
 
-def import_state(
-    writer: sqlite3.Connection, cluster: ClusterState, after_position: int, after_upload_id: int
-) -> dict[str, Retention]:
-    """Replace the state at `after_position` and `after_upload_id` by the snapshot's, which has `cluster`.
+def import_state(writer: sqlite3.Connection, cluster: ClusterState) -> dict[str, Retention]:
+    """Replace the state by the snapshot's, which has `cluster`.
 
+    No peer can confirm the digest of a state behind the trim point, and its last entries may belong to an
+    abandoned history. So rows are kept only up to the last time mark that both states have.
     Return the federations' retentions, which the older rows do not reflect yet.
     """
-    gap = read_gap(writer, "main") or HistoryGap(after_upload_id, 0, after_position, 0)
-    write_gap(writer, replace(gap, last_upload_id=cluster.last_upload_id, last_position=cluster.position))
-    for name in _list_imported_names(writer, "snapshot", after_position):
+    own_marks = set(read_cluster_state(writer, "main").time_marks)
+    mark = next((each for each in reversed(cluster.time_marks) if each in own_marks), TimeMark(0.0, 0, 0))
+    gap = read_gap(writer, "main") or HistoryGap(mark.upload_id, 0, mark.position, 0)
+    after_upload_id, after_position = (
+        min(gap.after_upload_id, mark.upload_id),
+        min(gap.after_position, mark.position),
+    )
+    write_gap(writer, HistoryGap(after_upload_id, cluster.last_upload_id, after_position, cluster.position))
+    delete_later_history(writer, mark.upload_id, mark.position)
+    names = writer.execute("SELECT name FROM main.federations EXCEPT SELECT name FROM snapshot.federations")
+    abandoned_names = {name for (name,) in names} - set(cluster.deleted_federations)
+    for name in abandoned_names.union(_list_imported_names(writer, "snapshot", mark.position)):
         delete_federation(writer, name)
+    for table in STATE_TABLES:
+        writer.execute(f"DELETE FROM main.{table}")
     for table in SNAPSHOT_TABLES:
         writer.execute(f"REPLACE INTO main.{table} SELECT * FROM snapshot.{table}")
     for name in cluster.deleted_federations:
