@@ -19,10 +19,10 @@ _PATH_PATTERN = re.compile(
     r"(?:/uploads/(?P<sequence>\d+)|/models/(?P<version>\d+)/lineage|"
     r"(?P<model>/model)|(?P<initial>/initial-model))?"
 )
-_FORWARDED_HEADERS = ("fedkin-digest", "if-none-match")
+_FORWARDED_HEADERS = ("fedkin-digest", "fedkin-min-version", "if-none-match")
 _NECESSARY_FIELDS = frozenset(
     {"authorization", "content-length", "content-type", "expect", "host", "return", "min_version"}
-    | {"accept", "fedkin-digest", "if-none-match", "prefer"}
+    | {"accept", "fedkin-digest", "fedkin-min-version", "if-none-match", "prefer"}
 )
 
 

@@ -17,6 +17,7 @@ HEADER_VALUES = {
     "content-type": "application/octet-stream",
     "expect": "100-continue",
     "fedkin-digest": "[0-9a-f]{64}",
+    "fedkin-min-version": r"\d+",
     "if-none-match": r'W/"\d+-[0-9a-f]{64}"',
     "prefer": "(failover|redirect|, )+",
 }
