@@ -8,7 +8,7 @@
 
 **Fix, for clients that have their state.** An upload states the highest version that its sender has received, in `Fedkin-Min-Version`. If the node's replica has a lower one,
 it reads linearizably, and then refuses that upload with `conflict` and logs `rollback_suspected`. Before, the cluster gave the number to another model, and only the library
-refused the answer. Only that client is refused, so a false claim stops nobody else. Raising the client's version instead would have hidden the lost uploads and
+refused the answer. The library omits the header in a call that has just read its status, which shows a rollback too. Only that client is refused, so a false claim stops nobody else. Raising the client's version instead would have hidden the lost uploads and
 revocations from everybody. A sequence is no evidence, because gaps are legal. The cost is one read barrier if a node has not yet applied the client's previous sync (not measured).
 
 **No fix is possible for the rest:** revoked tokens, and clients that state no version. Take two runs: in one the cluster stops at time T and starts a day later, and in the other it runs on after T and is rolled back to T.

@@ -43,6 +43,8 @@ class Uploader:
     def __init__(self, reader: ClusterReader, own_rows: OwnRows) -> None:
         self._reader, self._own_rows = reader, own_rows
         self._directory = reader.directory
+        self._is_status_outdated = True
+        """False during a call that has compared the state with the cluster's, which shows a rollback too."""
 
     async def submit_upload(
         self, parameters: Parameters, returns_model: bool, stage_files: StageCallback | None
@@ -65,6 +67,8 @@ class Uploader:
             if isinstance(error, UploadRefusedError):
                 raise
             raise UploadRefusedError(f"the upload was not sent: {error}") from error
+        finally:
+            self._is_status_outdated = True
 
     async def complete_pending_upload(self) -> None:
         """Retry the upload whose outcome an earlier call or process did not learn. Raises if that fails."""
@@ -86,6 +90,7 @@ class Uploader:
         directory, reader = self._directory, self._reader
         if schema := directory.load_schema():
             schema.declared.encode(parameters, "", 0)  # Invalid parameters need no cluster to be refused.
+        self._is_status_outdated = reader.is_reconciled
         if not reader.is_reconciled:
             await reader.reconcile_state()
         if not directory.state.tensors or self._own_rows.needs_previous_model(parameters):
@@ -170,7 +175,8 @@ class Uploader:
         path = f"{self._reader.path}/uploads/{entry.sequence}{'?return=model' if returns_model else ''}"
         body = (await self._reader.load_schema()).header, payload
         request = Request("PUT", path, body, may_be_applied=is_retry, digest=entry.digest)
-        request.min_version = self._directory.state.version
+        if self._is_status_outdated:
+            request.min_version = self._directory.state.version
         try:
             return await self._send_request(entry, request, returns_model)
         except (SequenceConflictError, ExpiredError) as error:
