@@ -8,6 +8,7 @@
 
 **Fix.** The first three raise `ConfigurationError`, unless `keep_unsaved_tensors=True`.
 
-**Still open.** The fourth: see [Restoring a module](../adapter-restarts.md) (`test_checkpoint_from_named_parameters_is_kept_or_refused`).
+The fourth raises too, unless `keep_module` decides: see [Restoring a module](../adapter-restarts.md).
 
-**Test.** `test_changed_or_missing_head_and_a_damaged_file_are_refused`, `test_other_frozen_layer_is_refused`.
+**Test.** `test_changed_or_missing_head_and_a_damaged_file_are_refused`, `test_other_frozen_layer_is_refused`,
+`test_checkpoint_from_named_parameters_is_refused_until_keep_module_decides`.

@@ -7,6 +7,7 @@ import jax.numpy as jnp
 import numpy as np
 import pytest
 
+from fedkin import ConfigurationError
 from fedkin.client.jax import JaxAdapter, export_parameters
 
 
@@ -28,7 +29,7 @@ def test_running_statistics_with_the_names_of_nnx_are_exact_in_int8(
 
 
 def test_federation_with_unprefixed_statistics_is_accepted(single_node, create_federation, caplog):
-    tree = {name: np.ones(4, np.float32) for name in ("mean", "var")}
+    tree = {name: np.ones(4, np.float32) for name in ("scale", "mean", "var")}
     adapter = JaxAdapter(create_federation(single_node, tree, encoding="int8").create_client(), tree)
     assert_tree(adapter.sync(tree), tree)
     assert "rounds the running statistics ['mean', 'var']" in caplog.text
@@ -83,3 +84,29 @@ def test_trained_scalar_with_the_name_of_a_counter_is_uploaded(single_node, crea
     JaxAdapter(federation.create_client(), create_tree(0)).sync(create_tree(3))
     upload = federation.get_upload(1)
     assert (upload.keys(), upload.get("params.log_step")) == ({"params.kernel", "params.log_step"}, 3)
+
+
+def test_trained_mean_and_variance_are_no_statistics(single_node, create_federation):
+    tree = {"kernel": {"mean": jnp.zeros(4), "var": jnp.ones(4)}, "bias": jnp.zeros(4)}
+    assert export_parameters(tree).keys() == {"kernel.mean", "kernel.var", "bias"}
+    prefixed = {
+        "batch_stats." * ("." in name) + name: array for name, array in export_parameters(tree).items()
+    }
+    assert_tree(JaxAdapter(create_federation(single_node, prefixed).create_client(), tree).sync(tree), tree)
+
+
+def test_flattened_and_camel_case_names_are_classified_like_nested_ones():
+    tree = {
+        name: jnp.ones(()) for name in ("norm/count", "sampleCount", "nsamples", "params/step", "discount")
+    }
+    tree |= {f"norm/{name}": jnp.ones(4) for name in ("scale", "mean", "var")}
+    expected = {"params/step", "discount", "norm/scale", "batch_stats.norm/mean", "batch_stats.norm/var"}
+    assert export_parameters(tree).keys() == expected
+
+
+def test_saved_counter_with_another_shape_is_refused(single_node, create_federation):
+    tree = {"kernel": jnp.ones(4), "class_counts": jnp.ones(3, jnp.int32)}
+    client = create_federation(single_node, export_parameters(tree)).create_client()
+    JaxAdapter(client, tree).sync(tree)
+    with pytest.raises(ConfigurationError, match=r"'class_counts' has the shape \(5,\), but \(3,\)"):
+        JaxAdapter(client, tree | {"class_counts": jnp.ones(5, jnp.int32)}).get_parameters()

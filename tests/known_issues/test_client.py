@@ -8,7 +8,6 @@ import sys
 import numpy as np
 import pytest
 
-from fedkin import ConfigurationError
 from fedkin.client.credentials import save_credentials
 from fedkin.client.jax import JaxAdapter
 from fedkin.client.sync.state import StateDirectory
@@ -62,21 +61,6 @@ def test_variance_is_exact_in_an_int8_federation_of_an_earlier_export(single_nod
     tree = {name: np.ones(32, np.float32) for name in ("scale", "mean", "var")}
     adapter = JaxAdapter(create_federation(single_node, tree, encoding="int8").create_client(), tree)
     np.testing.assert_array_equal(adapter.sync(tree | {"var": tree["var"] / 400})["var"], tree["var"] / 400)
-
-
-@expect_failure("values that no state_dict() has read cannot be told from those of a new module")
-def test_checkpoint_from_named_parameters_is_kept_or_refused(single_node, create_federation):
-    torch = pytest.importorskip("torch")
-    from fedkin.client.pytorch import TorchAdapter, export_parameters
-
-    module, restarted = torch.nn.Linear(4, 1), torch.nn.Linear(4, 1)
-    client = create_federation(single_node, export_parameters(module)).create_client()
-    TorchAdapter(client, module).sync()
-    module.bias.data += 1
-    restarted.load_state_dict(dict(module.named_parameters()))
-    with contextlib.suppress(ConfigurationError):
-        TorchAdapter(client, restarted)
-    assert restarted.bias == module.bias
 
 
 @expect_failure("local-tensors.pt holds only the tensors of a state_dict, not the objects in it")

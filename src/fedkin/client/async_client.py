@@ -2,10 +2,10 @@
 
 import dataclasses
 import os
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from concurrent.futures import Future
 from pathlib import Path
-from typing import Self
+from typing import Self, TypeVar
 
 from numpy.typing import ArrayLike
 
@@ -23,6 +23,8 @@ from fedkin.protocol.errors import OutcomeUnknownError, UnavailableError
 from fedkin.protocol.messages import ClientStatus, LineageEntry, Receipt
 
 QUORUM_PROBE_TIMEOUT_S = 1.0
+
+T = TypeVar("T")
 
 
 class AsyncClient:
@@ -65,16 +67,13 @@ class AsyncClient:
         Without a quorum the model may be stale, but is never below a version returned before.
         """
         async with self.directory.lock(self._get_lock_timeout_s()):
-            if self.directory.state.pending_digest is not None or not self._reader.is_reconciled:
-                try:
-                    await self._reader.reconcile_state(min(QUORUM_PROBE_TIMEOUT_S, self.transport.timeout_s))
-                except UnavailableError:
-                    # A stale read needs no quorum. Any other answer shows that there is one after all.
-                    if (received := await self._reader.fetch_model()).model.is_stale:
-                        return await self._own_rows.restore_rows(await self._reader.save_model(received))
-                    await self._reader.reconcile_state()
-                await self._uploader.complete_pending_upload()
-            return await self._own_rows.restore_rows(await self._reader.read_model())
+            return await self._read_model()
+
+    async def get_model_and_files(self, read_files: Callable[[Model], T]) -> tuple[Model, T]:
+        """`get_model` for adapters. No upload of another process comes between the model and its files."""
+        async with self.directory.lock(self._get_lock_timeout_s()):
+            model = await self._read_model()
+            return model, await self.directory.run_write(lambda: read_files(model))
 
     async def sync(self, parameters: Mapping[str, ArrayLike]) -> Model:
         """Upload `parameters` and return the model blended from them and their neighbors."""
@@ -135,6 +134,18 @@ class AsyncClient:
 
     async def __aexit__(self, *exception_info: object) -> None:
         await self.close()
+
+    async def _read_model(self) -> Model:
+        if self.directory.state.pending_digest is not None or not self._reader.is_reconciled:
+            try:
+                await self._reader.reconcile_state(min(QUORUM_PROBE_TIMEOUT_S, self.transport.timeout_s))
+            except UnavailableError:
+                # A stale read needs no quorum. Any other answer shows that there is one after all.
+                if (received := await self._reader.fetch_model()).model.is_stale:
+                    return await self._own_rows.restore_rows(await self._reader.save_model(received))
+                await self._reader.reconcile_state()
+            await self._uploader.complete_pending_upload()
+        return await self._own_rows.restore_rows(await self._reader.read_model())
 
     def _get_lock_timeout_s(self) -> float:
         """A request of the lock's holder may take this long."""

@@ -50,6 +50,10 @@ class Client:
         """Return the current cloud model. Version 0 holds the federation's initial parameters."""
         return run_blocking(self._client.get_model())
 
+    def get_model_and_files(self, read_files: Callable[[Model], T]) -> tuple[Model, T]:
+        """`get_model` for adapters. No upload of another process comes between the model and its files."""
+        return run_blocking(self._client.get_model_and_files(read_files))
+
     def sync(self, parameters: Mapping[str, ArrayLike]) -> Model:
         """Upload `parameters` and return the model blended from them and their neighbors."""
         return self.sync_and_apply(parameters, lambda model: model)

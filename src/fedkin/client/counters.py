@@ -3,7 +3,8 @@
 import re
 
 _COUNTER_NAME = re.compile(
-    r"(^|[._])(counts?|counters?|steps?|seen|tracked|(n|num)_(samples|examples|batches|updates))(\.value)?$",
+    r"(^|[._/]|(?-i:[a-z](?=[A-Z])))"
+    r"(counts?|counters?|steps?|seen|tracked|(n|num)_?(samples|examples|batches|updates))(\.value)?$",
     re.IGNORECASE,
 )
 

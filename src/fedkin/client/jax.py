@@ -24,7 +24,8 @@ Tree = TypeVar("Tree")
 LOCAL_FILE_NAME = "local-leaves-1.safetensors"
 """The number is the format version."""
 _STATISTICS_PREFIX = "batch_stats."
-_VARIANCE_NAME = re.compile(r"(.*\.|)var(\.value|)")
+_VARIANCE_NAME = re.compile(r"(.*[./]|)var(\.value|)")
+_NAME_SEPARATOR = re.compile(r"[./]")
 
 _logger = logging.getLogger("fedkin.client")
 
@@ -79,11 +80,12 @@ class JaxAdapter(Generic[Tree]):
         }
         self._key_types = {name: jax.random.key_impl(leaf) for name, leaf in leaves.items() if _is_key(leaf)}
         self._statistic_names = _find_statistic_names(template)
+        self._prefixable_names = _find_statistic_names(template, requires_layer=False)
         self._local_file = StagedFile(client.directory.path / LOCAL_FILE_NAME)
 
     def get_parameters(self) -> Tree:
         """Return the current cloud model as a tree."""
-        return self._convert_model(self._client.get_model())
+        return self._convert_model(*self._client.get_model_and_files(self._read_local_arrays))
 
     def sync(self, tree: Tree) -> Tree:
         """Upload `tree` and return the blended model."""
@@ -113,17 +115,17 @@ class JaxAdapter(Generic[Tree]):
 
         def convert_model(model: Model) -> Tree:
             """The static fields are those of `tree`, which may differ from the template's."""
-            leaves = _name_leaves(self._convert_model(model))
+            leaves = _name_leaves(self._convert_model(model, self._read_local_arrays(model)))
             result: Tree = jax.tree.unflatten(treedef, [leaves[name] for name in names])
             return result
 
         return self._client.sync_and_apply(uploaded, convert_model, stage_file if local_arrays else None)
 
     def _get_cloud_name(self, name: str, cloud_names: Container[str]) -> str:
-        """A federation that an earlier release has exported lacks the prefix."""
-        return _STATISTICS_PREFIX * (name in self._statistic_names and name not in cloud_names) + name
+        """A federation that an earlier release has exported may have the prefix on other pairs."""
+        return _STATISTICS_PREFIX * (name in self._prefixable_names and name not in cloud_names) + name
 
-    def _convert_model(self, model: Model) -> Tree:
+    def _convert_model(self, model: Model, local_arrays: Parameters) -> Tree:
         cloud_arrays = dict(model.parameters)
         arrays = {
             name: cloud_arrays.pop(self._get_cloud_name(name, model.parameters), None)
@@ -144,7 +146,7 @@ class JaxAdapter(Generic[Tree]):
             )
         self.model = model
         received = {name: array for name, array in arrays.items() if array is not None}
-        values = self._initial_local_arrays | received | self._read_local_arrays(model)
+        values = self._initial_local_arrays | received | local_arrays
         tree: Tree = jax.tree.unflatten(
             self._treedef, [self._convert_to_leaf(name, values[name]) for name in self._descriptions]
         )
@@ -161,7 +163,14 @@ class JaxAdapter(Generic[Tree]):
             raise ConfigurationError(
                 f"cannot read {path} (delete it to start with the template's counters and keys): {error}"
             ) from error
-        return {name: array for name, array in saved.items() if name in self._initial_local_arrays}
+        arrays = {name: array for name, array in saved.items() if name in self._initial_local_arrays}
+        for name, array in arrays.items():
+            if array.shape != (shape := self._initial_local_arrays[name].shape):
+                raise ConfigurationError(
+                    f"leaf {name!r} has the shape {shape}, but {array.shape} in {path}: delete that file to "
+                    "start with the template's counters and keys"
+                )
+        return arrays
 
     def _convert_to_leaf(self, name: str, array: NDArray[Any]) -> Any:
         """Unless `jax_enable_x64` is set, a JAX array would narrow 64 bits, so they stay a NumPy array."""
@@ -188,18 +197,24 @@ def _find_trained_names(tree: Any) -> set[str]:
     return {
         name
         for name in _name_leaves(tree)
-        if "params" in name.split(".") or name.removesuffix(".value") in trained_paths
+        if "params" in _NAME_SEPARATOR.split(name) or name.removesuffix(".value") in trained_paths
     }
 
 
-def _find_statistic_names(tree: Any) -> set[str]:
-    """Return the pairs of `mean` and `var` outside Linen's collections and NNX's trained variables."""
+def _find_statistic_names(tree: Any, requires_layer: bool = True) -> set[str]:
+    """Return the pairs of `mean` and `var` outside Linen's collections and NNX's trained variables.
+
+    With `requires_layer`, they must be NNX variables, or stand beside the `scale` or `bias` of a
+    normalization layer. Other pairs may be trained, as in a Bayesian layer.
+    """
     names = _name_leaves(tree).keys()
     statistic_names = set()
     for name in names - _find_trained_names(tree):
-        match = None if "batch_stats" in name.split(".") else _VARIANCE_NAME.fullmatch(name)
+        match = None if "batch_stats" in _NAME_SEPARATOR.split(name) else _VARIANCE_NAME.fullmatch(name)
         if match and (mean_name := match.expand(r"\1mean\2")) in names:
-            statistic_names |= {name, mean_name}
+            is_in_layer = match[2] or any(match[1] + each in names for each in ("scale", "bias", "offset"))
+            if is_in_layer or not requires_layer:
+                statistic_names |= {name, mean_name}
     return statistic_names
 
 

@@ -6,10 +6,16 @@ import torch
 
 from fedkin.client.client import Client
 from fedkin.client.model import Model
-from fedkin.client.pytorch.checkpoints import CheckpointLog, install_checkpoint_hooks
+from fedkin.client.pytorch.checkpoints import CheckpointLog, has_checkpoint_hooks, install_checkpoint_hooks
 from fedkin.client.pytorch.conversion import convert_to_parameters, convert_to_state_dict
+from fedkin.client.pytorch.correlation import find_correlated_names
 from fedkin.client.pytorch.digests import compute_tensor_digest, is_readable
-from fedkin.client.pytorch.local_tensors import LocalTensors, select_local_tensors
+from fedkin.client.pytorch.local_tensors import (
+    LocalTensors,
+    SavedTensors,
+    read_saved_tensors,
+    select_local_tensors,
+)
 from fedkin.client.pytorch.proximal import compute_proximal_term
 from fedkin.client.pytorch.structure import ModuleStructure, is_binary, read_state_dict
 from fedkin.client.sync.own_rows import is_embedding
@@ -21,9 +27,10 @@ class TorchAdapter:
 
     The constructor loads both as of the last sync. It leaves a tensor as it is if that comes from a
     checkpoint which the program took after the last sync, or with `keep_module`. It raises
-    `ConfigurationError` if a local parameter cannot get its value of the last sync, unless
-    `keep_unsaved_tensors` accepts the module's. Tensors are overwritten in place, so the module's device and
-    its optimizer stay valid.
+    `ConfigurationError` if the module has trained values of unknown age, unless `keep_module` is True or
+    False, and if a local parameter cannot get its value of the last sync, unless `keep_unsaved_tensors`
+    accepts the module's. Tensors are overwritten in place, so the module's device and its optimizer stay
+    valid.
     """
 
     def __init__(
@@ -32,7 +39,7 @@ class TorchAdapter:
         module: torch.nn.Module,
         *,
         proximal_weight: float = 0.01,
-        keep_module: bool = False,
+        keep_module: bool | None = None,
         keep_unsaved_tensors: bool = False,
     ) -> None:
         self._client = client
@@ -42,15 +49,23 @@ class TorchAdapter:
         self._sequence_before_sync: int | None = None
         """Set during a sync. A checkpoint of that time is older than the sync's result."""
         structure = ModuleStructure(module)
-        self._set_model(client.get_model(), structure)
-        self._local = LocalTensors(client.directory.path, self._select_local_tensors(structure))
-        self._restore_tensors(structure, keep_module, keep_unsaved_tensors)
+        model, saved = client.get_model_and_files(
+            lambda model: read_saved_tensors(client.directory.path, model.get_upload_sequence())
+        )
+        self._set_model(model, structure)
+        self._local = LocalTensors(client.directory.path, self._select_local_tensors(structure), saved)
+        if keep_module:
+            self._checkpoints.add_start_values(self._select_synced_parameters(structure, saved))
+            self._local.add_loaded_buffers(structure, structure.names.values(), saved)
+        else:
+            self._restore_tensors(structure, saved, keep_module is None, keep_unsaved_tensors)
         self._install_hooks(ModuleStructure(module))
 
     def compute_proximal_loss(self) -> torch.Tensor:
         """Return FedAMP's term: `proximal_weight` / 2 times the squared distance from the cloud model."""
         if list(map(id, self._module.parameters())) != list(map(id, self._parameters)):
-            self._set_model(self.model, ModuleStructure(self._module))
+            self._set_model(self.model, structure := ModuleStructure(self._module))
+            self._install_hooks(structure)
         return compute_proximal_term(self._module, self._proximal_pairs, self._proximal_weight)
 
     def sync(self) -> Model:
@@ -121,23 +136,53 @@ class TorchAdapter:
     def _select_local_tensors(self, structure: ModuleStructure) -> dict[str, torch.Tensor]:
         return select_local_tensors(structure, self._list_loaded_keys(structure))
 
+    def _select_synced_parameters(
+        self, structure: ModuleStructure, saved: SavedTensors
+    ) -> dict[str, torch.Tensor]:
+        """Return, by name, the module's parameters that have or will get a value of a sync."""
+        return {
+            name: tensor
+            for key, name in structure.names.items()
+            if is_readable(tensor := structure.tensors[key])
+            and not structure.is_buffer(key)
+            and (tensor.requires_grad or key in self._cloud_tensors or name in saved.tensors)
+        }
+
+    def _check_age_is_known(
+        self, structure: ModuleStructure, saved: SavedTensors, parameters: Mapping[str, torch.Tensor]
+    ) -> None:
+        """Raise for `parameters` from a checkpoint that no `state_dict()` has read, which may be newer."""
+        synced = {structure.names[key]: tensor for key, tensor in self._cloud_tensors.items()} | saved.tensors
+        pairs = {
+            name: (parameters[name], synced[name])
+            for name in sorted(self._checkpoints.find_unknown_names(parameters) & synced.keys())
+            if compute_tensor_digest([parameters[name]]) != compute_tensor_digest([synced[name]])
+        }
+        if names := find_correlated_names(pairs):
+            raise ConfigurationError(
+                f"the module's tensors {names[:10]} resemble those of the last sync, but nothing shows "
+                "whether they are older or newer. Pass keep_module=True to keep the module's values, "
+                "or keep_module=False to load those of the last sync"
+            )
+
     def _restore_tensors(
-        self, structure: ModuleStructure, keep_module: bool, keep_unsaved_tensors: bool
+        self,
+        structure: ModuleStructure,
+        saved: SavedTensors,
+        should_check_age: bool,
+        keep_unsaved_tensors: bool,
     ) -> None:
         """Give each tensor its value of the last sync, unless it has a newer one."""
         sequence = self.model.get_upload_sequence()
-        saved = self._local.read(sequence)
-        if keep_module:
-            return
         local_tensors = select_local_tensors(structure, self._list_loaded_keys(structure), include_lazy=True)
         local_keys = structure.find_keys(list(local_tensors))
-        parameters = {
+        required_tensors = {
             name: tensor
             for name, tensor in local_tensors.items()
-            if not structure.is_buffer(local_keys[name])
+            if (name in saved.frozen_digests or not structure.is_buffer(local_keys[name]))
             and not structure.is_replaced_by_peft(local_keys[name])
         }
-        mismatches = self._local.find_mismatches(parameters, saved, has_uploaded=sequence > 0)
+        mismatches = self._local.find_mismatches(required_tensors, saved, has_uploaded=sequence > 0)
         saved_names = [name for name in saved.tensors if name in local_tensors]
         # The program computes these at each start. They may be random, and a personal layer then needs them.
         computed_names = {
@@ -157,6 +202,9 @@ class TorchAdapter:
         shared_names = [structure.names[key] for key in self._keys.values()]
         tensors = {structure.names[key]: structure.tensors[key] for key in self._keys.values()}
         tensors |= {name: local_tensors[name] for name in (*saved_names, *mismatches)}
+        tensors |= {
+            name: item for name, item in local_tensors.items() if structure.is_small_buffer(local_keys[name])
+        }
         newer_names = self._checkpoints.find_recorded_names(sequence, tensors, [shared_names, saved_names])
         slots = structure.list_buffer_slots()
         unknown_names = saved.tensors.keys() - {*structure.names.values(), *slots, *saved.constant_names}
@@ -168,6 +216,13 @@ class TorchAdapter:
                 "Restore that file or the module, or pass keep_unsaved_tensors=True to continue with the "
                 "module's values of these tensors"
             )
+        parameters = self._select_synced_parameters(structure, saved)
+        parameters = {name: tensor for name, tensor in parameters.items() if name not in newer_names}
+        # A module that serves several clients in turn has the values of the previous one.
+        if should_check_age and sequence and not has_checkpoint_hooks(self._module):
+            self._check_age_is_known(structure, saved, parameters)
+        self._checkpoints.add_start_values(parameters)
+        self._local.add_loaded_buffers(structure, newer_names, saved)
         blended_keys = set(self._list_loaded_keys(structure))
         restored = {
             key: tensor
@@ -182,7 +237,8 @@ class TorchAdapter:
             buffer = getattr(layer, attribute)
             if buffer is not None and (torch.nn.parameter.is_lazy(buffer) or buffer.shape == tensor.shape):
                 continue
-            if name in saved.constant_names:  # The program has changed it.
+            # The program has changed a constant.
+            if name in computed_names or (buffer is None and name in saved.constant_names):
                 restored.pop(local_keys.get(name, ""), None)
             elif buffer is None or name in local_keys:  # Training has created or resized it.
                 device = (next(self._module.parameters(), tensor) if buffer is None else buffer).device
@@ -192,12 +248,9 @@ class TorchAdapter:
         )
 
     def _is_in_personal_layer(self, structure: ModuleStructure, key: str) -> bool:
-        """Whether the closest layer around a buffer that has parameters has no shared one."""
-        shared_ids = {id(parameter) for parameter, _ in self._proximal_pairs}
-        for layer in structure.list_enclosing_layers(key):
-            if parameter_ids := set(map(id, layer.parameters())):
-                return parameter_ids.isdisjoint(shared_ids)
-        return False
+        """Whether the layer of a buffer contains no shared parameter."""
+        parameter_ids = map(id, structure.list_enclosing_layers(key)[0].parameters())
+        return {id(parameter) for parameter, _ in self._proximal_pairs}.isdisjoint(parameter_ids)
 
     def _load_tensors(self, tensors: Mapping[str, torch.Tensor]) -> None:
         state_dict = read_state_dict(self._module)
@@ -216,6 +269,9 @@ class TorchAdapter:
     def _install_hooks(self, structure: ModuleStructure) -> None:
         """Frozen layers get hooks too, since the program may train them before its next sync."""
         self._tracked_names = {structure.names[key] for key in self._cloud_tensors} | self._local.names
+        self._tracked_names |= {
+            name for key, name in structure.names.items() if structure.is_small_buffer(key)
+        }
         keys = [
             key
             for key, name in structure.names.items()

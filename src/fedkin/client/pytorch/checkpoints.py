@@ -16,12 +16,16 @@ import torch
 from fedkin.client.http.threads import submit_work
 from fedkin.client.pytorch.digests import compute_tensor_digest, is_readable
 from fedkin.client.pytorch.structure import ModuleStructure, is_internal_read, list_own_tensors
-from fedkin.protocol.files import sync_directory, sync_path
+from fedkin.protocol.files import sync_directory, sync_path, write_atomically
 from fedkin.protocol.schema import compute_digest
 
 FILE_NAME = "checkpoints-2.txt"
 """The number is the format version."""
 _FORMAT_1_FILE_NAME = "checkpoints-1.txt"
+_EARLIER_FILE_NAME = "earlier-checkpoints-1.txt"
+_START_FILE_NAME = "start-values-1.txt"
+_MAX_EARLIER_BYTES = 4 * 2**20
+"""For each of these two files. A digest takes 21 bytes."""
 
 _queued_syncs: set[tuple[int, Path]] = set()
 
@@ -31,6 +35,7 @@ class CheckpointLog:
 
     def __init__(self, directory: Path) -> None:
         self._path, self._format_1_path = directory / FILE_NAME, directory / _FORMAT_1_FILE_NAME
+        self._earlier_path, self._start_path = directory / _EARLIER_FILE_NAME, directory / _START_FILE_NAME
         self._last_entries: dict[str, tuple[int, str]] = {}
 
     def add_tensors(self, highest_sequence: int, tensors: Mapping[str, torch.Tensor]) -> None:
@@ -63,11 +68,38 @@ class CheckpointLog:
                     names.update(group)
         return {name for name in names if is_readable(tensors[name])}
 
+    def add_start_values(self, tensors: Mapping[str, torch.Tensor]) -> None:
+        """Record the `tensors` with which the program has started, as it may again."""
+        digests = (_compute_named_digest(name, tensor) for name, tensor in tensors.items())
+        _append_lines(self._start_path, f"\n0 {' '.join(digests)}".encode())
+
+    def find_unknown_names(self, tensors: Mapping[str, torch.Tensor]) -> set[str]:
+        """Return the `tensors` whose values no start and no checkpoint has had, if any start is recorded."""
+        if not (digests := _read_digests(self._start_path, 0)):
+            return set()
+        digests |= _read_digests(self._earlier_path, 0) | _read_digests(self._path, 0)
+        return {name for name, item in tensors.items() if _compute_named_digest(name, item) not in digests}
+
     def clear(self) -> None:
+        """Mark all checkpoints as older than the last sync."""
         self._last_entries = {}
+        with suppress(OSError):
+            _append_lines(self._earlier_path, self._path.read_bytes())
         for path in (self._path, self._format_1_path):
             with suppress(OSError):
                 path.unlink()
+
+
+def _append_lines(path: Path, lines: bytes) -> None:
+    """A file that has become too large keeps `lines`, and the newest half of the limit before them."""
+    with suppress(OSError):
+        with path.open("ab") as file:
+            size_bytes = file.tell()
+            file.write(lines)
+        if size_bytes > _MAX_EARLIER_BYTES:
+            content = path.read_bytes()[size_bytes - _MAX_EARLIER_BYTES // 2 :]
+            write_atomically(path, b"0 " + content, 0o600)
+        _sync_in_background(path)
 
 
 def _sync_in_background(path: Path) -> None:
@@ -117,6 +149,15 @@ class _CheckpointHook:
         return functools.partial, (slice,)
 
 
+def has_checkpoint_hooks(module: torch.nn.Module) -> bool:
+    """Whether an adapter has had `module`, or the module that it is a copy of."""
+    return any(
+        isinstance(hook, _CheckpointHook) or getattr(hook, "func", None) is slice
+        for layer in module.modules()
+        for hook in layer._state_dict_pre_hooks.values()
+    )
+
+
 def install_checkpoint_hooks(
     module: torch.nn.Module,
     structure: ModuleStructure,
@@ -132,20 +173,28 @@ def install_checkpoint_hooks(
         for hook_id in [hook_id for hook_id, hook in hooks.items() if isinstance(hook, _CheckpointHook)]:
             del hooks[hook_id]
 
-    def record_layer(layer: torch.nn.Module, attributes: dict[str, str | None]) -> None:
+    def record_layer(
+        layer: torch.nn.Module, attributes: dict[str, str | None], children: set[torch.nn.Module]
+    ) -> None:
         # The tensors are looked up again, since `to()` replaces buffers.
         own_tensors = list_own_tensors(layer)
         tensors = {name: own_tensors[key] for name, key in attributes.items() if key in own_tensors}
-        if len(tensors) < len(attributes):  # A hook of the layer creates them, or they were renamed.
+        new_children = set(layer.children()) - children  # They have no hooks.
+        if new_children or len(tensors) < len(attributes):  # A hook may create or rename tensors.
             current = ModuleStructure(module)
             tensors = {name: current.tensors[key] for name, key in current.find_keys([*attributes]).items()}
+            for key in current.tensors if new_children else ():
+                if not new_children.isdisjoint(current.list_enclosing_layers(key)):
+                    tensors[current.names[key]] = current.tensors[key]
         record_tensors(tensors)
 
-    attributes_by_layer: dict[torch.nn.Module, dict[str, str | None]] = {}
+    attributes_by_layer: dict[torch.nn.Module, dict[str, str | None]] = {
+        layer: {} for layer in module.modules() if any(True for _ in layer.children())
+    }
     for key in keys:
         layer, attribute = structure.list_enclosing_layers(key)[0], structure.get_attribute_name(key)
         attributes_by_layer.setdefault(layer, {})[structure.names[key]] = attribute
     for layer, attributes in attributes_by_layer.items():
         if not isinstance(layer, torch.jit.ScriptModule):  # It has no hooks.
-            hook = _CheckpointHook(functools.partial(record_layer, layer, attributes))
+            hook = _CheckpointHook(functools.partial(record_layer, layer, attributes, set(layer.children())))
             layer.register_state_dict_pre_hook(hook)  # type: ignore[no-untyped-call]

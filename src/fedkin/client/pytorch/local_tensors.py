@@ -20,7 +20,7 @@ FILE_NAME = "local-tensors.pt"
 class SavedTensors(NamedTuple):
     tensors: dict[str, torch.Tensor]
     frozen_digests: dict[str, str]
-    """Of the frozen parameters that the program loads itself, and that the file therefore omits."""
+    """Of the tensors of frozen layers that the program loads itself, and that the file therefore omits."""
     constant_names: list[str]
     """The saved buffers that training has not changed."""
 
@@ -31,19 +31,33 @@ class LocalTensors:
     So the tensors are staged before an upload, and take effect once it is known to be applied.
     """
 
-    def __init__(self, directory: Path, tensors: Mapping[str, torch.Tensor]) -> None:
-        """`tensors` are the local ones by name, as the program creates them at each start."""
+    def __init__(self, directory: Path, tensors: Mapping[str, torch.Tensor], saved: SavedTensors) -> None:
+        """`tensors` are the local ones by name, as the program has passed them."""
         self.path = directory / FILE_NAME
-        self.names: set[str] = set()
+        self.names = set(saved.tensors)
         """The tensors that were restored or staged."""
         self.initial_digests = {
             name: compute_tensor_digest([tensor])
             for name, tensor in tensors.items()
             if not tensor.requires_grad
         }
-        self._trained_names: set[str] = set()
+        self._trained_names = self.names.difference(saved.constant_names)
         """The tensors that were saved as changed by training, whatever they start with in this process."""
         self._file = StagedFile(self.path)
+
+    def add_loaded_buffers(
+        self, structure: ModuleStructure, names: Collection[str], saved: SavedTensors
+    ) -> None:
+        """The next start may not load these tensors, so a buffer among them is no new constant."""
+        for name, key in structure.find_keys(
+            [name for name in names if name in self.initial_digests]
+        ).items():
+            digest = saved.frozen_digests.get(name)
+            if name in saved.constant_names:
+                digest = compute_tensor_digest([saved.tensors[name]])
+            if structure.is_small_buffer(key) and digest != self.initial_digests[name]:
+                self.names.add(name)
+                self._trained_names.add(name)
 
     def prepare_staging(
         self, structure: ModuleStructure, tensors: Mapping[str, torch.Tensor]
@@ -85,7 +99,7 @@ class LocalTensors:
         for name in parameter_names & copies.keys():
             if copies[name].isnan().any():
                 raise InvalidUploadError(f"the local tensor {name!r} contains NaN")
-        frozen_digests = {name: self.initial_digests[name] for name in parameter_names - self.names}
+        frozen_digests = {name: self.initial_digests[name] for name in tensors.keys() - self.names}
         content = {
             "format_version": FORMAT_VERSION,
             "tensors": copies,
@@ -99,34 +113,17 @@ class LocalTensors:
             except (OSError, RuntimeError) as error:  # PyTorch reports a full disk as `RuntimeError`.
                 raise ConfigurationError(f"cannot write {self.path}: {error}") from error
 
-        return stage_file if copies or frozen_digests else None
+        return stage_file if copies or frozen_digests or self.path.exists() else None
 
     def commit(self, model_sequence: int) -> None:
-        try:
-            self._file.commit(model_sequence)
-        except OSError as error:
-            raise ConfigurationError(f"cannot replace {self.path}: {error}") from error
-
-    def read(self, model_sequence: int) -> SavedTensors:
-        """Return the tensors that belong to the cloud model whose own upload is `model_sequence`."""
-        if (path := self.path.with_name(f"staged-{FILE_NAME}")).exists():  # Format 1.
-            with suppress(FileNotFoundError):
-                path.replace(self._file.get_staged_path(_read_file(path)["model_sequence"] + 1))
-        self.commit(model_sequence)
-        content = _read_file(self.path) if self.path.exists() else {}
-        saved = SavedTensors(
-            content.get("tensors", {}), content.get("frozen_digests", {}), content.get("constant_names", [])
-        )
-        self.names = set(saved.tensors)
-        self._trained_names = self.names.difference(saved.constant_names)
-        return saved
+        _commit_file(self._file, model_sequence)
 
     def find_mismatches(
-        self, parameters: Mapping[str, torch.Tensor], saved: SavedTensors, has_uploaded: bool
+        self, tensors: Mapping[str, torch.Tensor], saved: SavedTensors, has_uploaded: bool
     ) -> dict[str, str]:
-        """Return, by name, why local `parameters` cannot get the values that they had at the last sync."""
+        """Return, by name, why local `tensors` cannot get the values that they had at the last sync."""
         causes = {}
-        for name, tensor in parameters.items():
+        for name, tensor in tensors.items():
             if name in saved.tensors:
                 shape = saved.tensors[name].shape
                 if not torch.nn.parameter.is_lazy(tensor) and shape != tensor.shape:
@@ -140,6 +137,19 @@ class LocalTensors:
         return causes
 
 
+def read_saved_tensors(directory: Path, model_sequence: int) -> SavedTensors:
+    """Return the tensors that belong to the cloud model whose own upload is `model_sequence`."""
+    file = StagedFile(directory / FILE_NAME)
+    if (path := directory / f"staged-{FILE_NAME}").exists():  # Format 1.
+        with suppress(FileNotFoundError):
+            path.replace(file.get_staged_path(_read_file(path)["model_sequence"] + 1))
+    _commit_file(file, model_sequence)
+    content = _read_file(file.path) if file.path.exists() else {}
+    return SavedTensors(
+        content.get("tensors", {}), content.get("frozen_digests", {}), content.get("constant_names", [])
+    )
+
+
 def select_local_tensors(
     structure: ModuleStructure, blended_keys: Collection[str], include_lazy: bool = False
 ) -> dict[str, torch.Tensor]:
@@ -151,6 +161,13 @@ def select_local_tensors(
         if id(tensor) not in blended_ids
         and (is_readable(tensor) or (include_lazy and torch.nn.parameter.is_lazy(tensor)))
     }
+
+
+def _commit_file(file: StagedFile, model_sequence: int) -> None:
+    try:
+        file.commit(model_sequence)
+    except OSError as error:
+        raise ConfigurationError(f"cannot replace {file.path}: {error}") from error
 
 
 def _read_file(path: Path) -> dict[str, Any]:

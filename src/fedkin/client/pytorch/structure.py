@@ -81,15 +81,21 @@ class ModuleStructure:
         return False
 
     def is_builtin_buffer(self, key: str) -> bool:
-        """Whether PyTorch sets the buffer: running statistics, or those of a reparametrized weight."""
+        """Whether PyTorch sets the buffer: running statistics, a quantizer's or a parametrization's."""
         layers = self.list_enclosing_layers(key)
         attribute = self.get_attribute_name(key) or ""
-        if attribute in ("running_mean", "running_var", "num_batches_tracked"):
+        if attribute in ("running_mean", "running_var", "num_batches_tracked") or hasattr(
+            layers[0], "calculate_qparams"
+        ):
             return True
         weight_name = attribute.rpartition("_")[0]
         return hasattr(layers[0], f"{weight_name}_orig") or any(
             isinstance(layer, torch.nn.utils.parametrize.ParametrizationList) for layer in layers
         )
+
+    def is_small_buffer(self, key: str) -> bool:
+        """The buffers of a frozen layer, other than PyTorch's own, may be its quantized weights."""
+        return self.is_buffer(key) and (self.is_builtin_buffer(key) or not self.is_in_frozen_layer(key))
 
     def is_replaced_by_peft(self, key: str) -> bool:
         """Whether the tensor is in the unused original of one of PEFT's `modules_to_save`."""

@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator, Callable, Iterator
 from concurrent.futures import Future
 from contextlib import asynccontextmanager, contextmanager, suppress
 from pathlib import Path
-from typing import Final, Literal
+from typing import Any, Final, Literal, TypeVar
 
 import msgspec
 
@@ -26,6 +26,8 @@ STAMP_NAME = "state.stamp"
 MAX_UNDELIVERED_UPLOAD_COUNT = 64
 DELIVERY_TIMEOUT_S = 5.0
 STATE_PADDING_BYTES = 1024
+
+T = TypeVar("T")
 
 
 class ForeignStateError(ConfigurationError):
@@ -104,7 +106,7 @@ class StateDirectory:
         self._slot_paths = (self.path / "state.0", self.path / "state.1")
         self._task_lock = asyncio.Lock()
         self._loop: asyncio.AbstractEventLoop | None = None
-        self._write: Future[None] | None = None
+        self._write: Future[Any] | None = None
         self._schema: Schema | None = None
         with self.translate_os_errors():
             create_directory(self.path, 0o700)
@@ -131,11 +133,11 @@ class StateDirectory:
                 else:
                     file_lock.close()
 
-    async def run_write(self, write_files: Callable[[], None]) -> None:
+    async def run_write(self, write_files: Callable[[], T]) -> T:
         """Run `write_files` on a thread. The directory stays locked until it ends, also if cancelled."""
-        self._write = submit_work("disk", write_files)
+        self._write = write = submit_work("disk", write_files)
         with self.translate_os_errors():
-            await asyncio.wrap_future(self._write)
+            return await asyncio.wrap_future(write)
 
     async def update(self, **changes: object) -> None:
         state = msgspec.structs.replace(self.state, **changes)

@@ -1,0 +1,133 @@
+"""A restart loses no trained value silently, whatever the program did before the adapter saw its module."""
+
+import threading
+
+import pytest
+
+from fedkin import ConfigurationError
+from tests.client.test_torch_restarts import federation, load_checkpoint, restart, train_and_sync
+from tests.client.torch_modules import (
+    Network,
+    assert_state,
+    copy_state,
+    create_checkpoint,
+    nn,
+    torch,
+    train_module,
+)
+
+# isort: split
+from fedkin.client.pytorch import TorchAdapter, export_parameters, local_tensors
+
+__all__ = ["federation"]
+
+
+def test_checkpoint_from_named_parameters_is_refused_until_keep_module_decides(federation):
+    train_and_sync(federation.create_client(), module := Network())
+    synced_state = copy_state(module)
+    train_module(module)
+    resumed = load_checkpoint(checkpoint := copy_state(module))
+    for _ in range(2):
+        with pytest.raises(ConfigurationError, match=r"body\.0\.weight.*keep_module=True.*keep_module=False"):
+            restart(federation, resumed)
+    assert_state(restart(federation, resumed, keep_module=True), checkpoint)
+    assert_state(restart(federation, load_checkpoint(checkpoint), keep_module=False), synced_state)
+
+
+def test_seeded_and_random_modules_and_older_checkpoints_are_replaced_without_an_error(
+    federation, monkeypatch
+):
+    def create_module(seed):
+        torch.manual_seed(seed)
+        return Network()
+
+    monkeypatch.setattr("fedkin.client.pytorch.checkpoints._MAX_EARLIER_BYTES", 1500)
+    adapter = TorchAdapter(federation.create_client(), module := create_module(0))
+    checkpoints = []
+    for _ in range(20):
+        train_module(module, 1)
+        checkpoints.append(create_checkpoint(module))
+        adapter.sync()
+    assert (federation.directory / "a" / "earlier-checkpoints-1.txt").stat().st_size < 2000
+    for restarted in (*map(load_checkpoint, checkpoints[-2:]), *map(create_module, range(100))):
+        assert_state(restart(federation, restarted), copy_state(module))
+
+
+@pytest.mark.parametrize(
+    "change_module",
+    [lambda module: setattr(module, "head", nn.Linear(6, 1)), nn.SyncBatchNorm.convert_sync_batchnorm],
+    ids=["head", "normalization"],
+)
+def test_checkpoint_of_a_layer_that_was_replaced_since_the_sync_is_kept(federation, change_module):
+    train_and_sync(federation.create_client(), module := Network())
+    change_module(module)
+    train_module(module)
+    assert_state(restart(federation, load_checkpoint(create_checkpoint(module))), copy_state(module))
+
+
+def create_frozen_module():
+    torch.manual_seed(0)
+    return nn.Sequential(
+        nn.Sequential(nn.Linear(4, 8), nn.BatchNorm1d(8)).requires_grad_(False), nn.Linear(8, 1)
+    )
+
+
+def create_quantized_module():
+    quantization = torch.ao.quantization
+    module = nn.Sequential(quantization.QuantStub(), nn.Linear(4, 1), quantization.DeQuantStub())
+    module.qconfig = quantization.get_default_qat_qconfig("x86")
+    return quantization.prepare_qat(module)
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("create_module", [create_frozen_module, create_quantized_module])
+def test_statistics_of_a_kept_module_survive_a_restart(single_node, create_federation, create_module):
+    federation = create_federation(single_node, export_parameters(create_module()))
+    train_module(module := create_module())
+    TorchAdapter(federation.create_client(), module, keep_module=True).sync()
+    assert_state(restart(federation, create_module()), copy_state(module))
+
+
+def create_projected_module(is_frozen, seed):
+    projection = nn.Identity()
+    projection.register_buffer("matrix", torch.randn(4, 4, generator=torch.Generator().manual_seed(seed)))
+    if is_frozen:
+        projection.gain = nn.Parameter(torch.ones(1), requires_grad=False)
+    return nn.Sequential(nn.Linear(4, 1), projection)
+
+
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_random_buffer_of_an_excluded_or_frozen_layer_is_refused(single_node, create_federation, is_frozen):
+    parameters = export_parameters(create_projected_module(is_frozen, 0), exclude=() if is_frozen else "1")
+    federation = create_federation(single_node, parameters)
+    train_and_sync(federation.create_client(), module := create_projected_module(is_frozen, 0))
+    assert_state(restart(federation, create_projected_module(is_frozen, 0)), copy_state(module))
+    with pytest.raises(ConfigurationError, match=r"'1\.matrix' was (constant|frozen) with other values"):
+        restart(federation, create_projected_module(is_frozen, 1))
+
+
+def test_buffer_from_a_checkpoint_is_no_constant(single_node, create_federation):
+    federation = create_federation(
+        single_node, export_parameters(create_projected_module(False, 0), exclude="1")
+    )
+    TorchAdapter(federation.create_client(), module := create_projected_module(False, 0))
+    module[1].matrix.fill_(5)
+    (resumed := create_projected_module(False, 0)).load_state_dict(create_checkpoint(module))
+    train_and_sync(federation.create_client(), resumed)
+    assert_state(restart(federation, create_projected_module(False, 0)), copy_state(resumed))
+
+
+def test_head_fits_the_body_while_another_process_syncs(federation, monkeypatch):
+    adapter = train_and_sync(federation.create_client(), module := Network())
+    expected, read_file = copy_state(module), local_tensors._read_file
+    train_module(module)
+    thread = threading.Thread(target=adapter.sync)
+
+    def read_after_a_sync(path):
+        thread.start()
+        thread.join(2)  # The sync ends here unless the directory is locked.
+        return read_file(path)
+
+    monkeypatch.setattr(local_tensors, "_read_file", read_after_a_sync)
+    assert_state(restart(federation), expected)
+    thread.join()
