@@ -19,7 +19,7 @@ from fedkin.server.sync.shared_blends import PendingBlend, SharedBlends
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.http.raw_client import RawClient, create_body, create_parameters, read_metrics
-from tests.server.test_separate_failures import FAULTY_NODE_COMMAND, inject_fault
+from tests.server.test_separate_failures import FAULTY_NODE_COMMAND, count_nodes, inject_fault
 from tests.server.test_side_failures import sync_model
 
 MIB = 2**20
@@ -129,6 +129,23 @@ def test_node_stands_in_while_the_blends_of_all_holders_of_a_slice_hang():
         with inject_fault(cluster, [1, 3, 5], "delay_blends"):
             sync_model(client, 1)
             assert audit_model(cluster.admin, "f", client.client_id).problems == []
+
+
+def test_read_that_waits_for_a_stand_in_does_not_start_a_round_for_each_attempt():
+    # Without a hedge no round sends full copies.
+    command = create_patched_command("import fedkin.server.timeouts as module\nmodule.MIN_HEDGE_DELAY_S = 60")
+    with LocalCluster(7, node_command=command) as cluster:
+        client = enroll_client(cluster)
+        wait_until(lambda: client.send("PUT", "/uploads/1", create_body(1, 10)).status == 200, "it is saved")
+        with inject_fault(cluster, range(7), "block_catch_up"):
+            for index in (1, 3, 5):
+                cluster.kill_node(index)
+            wait_until(lambda: count_nodes(cluster, "unreachable") == 3, "the holders of a slice are down")
+            wait_until(lambda: client.send("GET").status == 200, "the other nodes have a quorum")
+            round_count = read_metrics(cluster)["fedkin_round_uploads_count"]
+            client.send("GET", "/model")
+            assert read_metrics(cluster)["fedkin_round_uploads_count"] - round_count <= 5
+        wait_until(lambda: client.send("GET", "/model").status == 200, "the stand-in has the input")
 
 
 async def test_late_models_are_retained_within_a_size_and_a_time(monkeypatch):

@@ -88,12 +88,13 @@ class Assembly:
     def wait_for_models(self, late_at: float = math.inf) -> None:
         """Set `models` to each plan's complete model, or its error once every holder of a slice has declined.
 
-        If the blend is unfinished at `late_at`, `models` stays empty, and a later call continues it.
+        If the blend is unfinished at `late_at`, or waits for a stand-in's catch-up before, `models` stays
+        empty, and a call without `late_at` continues it.
         """
         while (timeout_s := self._request_open_slices()) is not None:
             if (now := time.monotonic()) >= self._started_at + self._get_timeout_s():
                 break
-            if now >= late_at:
+            if now >= late_at or (late_at < math.inf and self._is_declined()):
                 return
             self._has_reply.wait(min(timeout_s, late_at - now))
             self._has_reply.clear()
@@ -107,6 +108,9 @@ class Assembly:
         inputs = self._rows.inputs
         for index in np.flatnonzero(inputs["upload_id"] == 0):
             inputs["upload_id"][index] = upload_ids.get(inputs["key"][index].tobytes(), 0)
+
+    def _is_declined(self) -> bool:
+        return any(not each.pending_nodes and not each.addresses.all() for each in self._slices)
 
     def _get_timeout_s(self) -> float:
         """A holder gets the time to read all inputs, unless the blend is open because another declined."""
@@ -132,7 +136,7 @@ class Assembly:
                 is_due = not each.pending_nodes or now >= min(each.late_at, self._lagging_at)
                 if is_due and (nodes := self._list_candidates(each, statuses, now)):
                     self._send_request(each, nodes[0], now)
-                if each.pending_nodes:
+                if each.pending_nodes or self._awaits_stand_in(each, statuses, now):
                     timeouts_s.append(each.late_at - now if now < each.late_at else HEARTBEAT_INTERVAL_S)
         return min([*timeouts_s, HEARTBEAT_INTERVAL_S]) if timeouts_s else None
 
@@ -143,14 +147,25 @@ class Assembly:
             holders = self._list_stand_ins(each.index, statuses, is_lagging=now >= self._lagging_at)
         if nodes := [node for node in holders if node in statuses and node not in each.requested_nodes]:
             return sorted(nodes, key=lambda node: (not statuses[node].is_in_sync, self._rank_node(node)))
-        if not each.pending_nodes:
+        if not each.pending_nodes and not self._awaits_stand_in(each, statuses, now):
             return []
         # The pending nodes may hang, and a node that has declined may have caught up since.
         return [
             node
             for node, replied_at in each.replied_at.items()
-            if node in statuses and now >= replied_at + FAILURE_TIMEOUT_S
+            if node in statuses and now >= replied_at + min(replied_at - self._started_at, FAILURE_TIMEOUT_S)
         ]
+
+    def _awaits_stand_in(self, each: _Slice, statuses: dict[int, PeerStatus], now: float) -> bool:
+        """Whether a stand-in is copying the inputs. A new blend would repeat the other slices meanwhile."""
+        return (
+            now < self._started_at + TRANSFER_TIMEOUT_S
+            and not self._lost_ids
+            and any(
+                self._context.grid.get_slice_index(node) != each.index and not statuses[node].is_disk_full
+                for node in statuses.keys() & each.replied_at
+            )
+        )
 
     def _list_stand_ins(
         self, slice_index: int, statuses: dict[int, PeerStatus], *, is_lagging: bool
