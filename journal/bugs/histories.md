@@ -27,6 +27,7 @@ bootstrap the id is part of etcd's cluster token, so the members reject each oth
 instead raise their Raft term to the Unix time in milliseconds, with the message that starts an early election. The old member can then win no election.
 Until its node exits it still answers the leader with its own commit index. On etcd 3.6 that made the leader panic with `need non-empty snapshot` in most runs,
 and the cluster stalled for its restarts; no entry was lost. Nine runs on 3.4.23 showed no panic.
+Copies have since got [a cluster id of their own](running-survivor-wins-first-election.md).
 
 | Considered | Why not |
 |---|---|

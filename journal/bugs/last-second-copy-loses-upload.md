@@ -9,9 +9,13 @@
 **Fix.** The marker is read first, and a copy never votes in the history that it was taken from ([histories.md](histories.md)). The cost is that a copy waits for a
 quorum of the others.
 
-**Still open:** a snapshot of the file system or machine keeps the marker. Advancing the version with each commit would put a synced write on f peers before every etcd
-acknowledgement, inside etcd. Starting only the member with the longest log and f others would cover the case in which all nodes are up, but needs a parser of etcd's
-write-ahead log on the path of every restart; it was not built. With the node that has the entry down, nothing can know of it.
+**A snapshot of the file system or machine** keeps the marker, so it cannot be recognized. But it does harm only if its member helps to elect one that lacks the entry too. So the starts are
+ordered (`cluster/membership/start_order.py`). If more than f peers run their members, a starting node waits until they have committed without it, after which every earlier entry is on a
+quorum of them. Otherwise the nodes read the ends of their Raft logs, and at most f of those that are behind the most current one start. Every quorum then needs that one's vote.
+The others follow once there is a quorum, or after 20 election timeouts, when the awaited member counts as failed. The cost is one commit before a restart, and a later start for up to f nodes after a stop of all.
 
-**Test.** `test_copy_with_the_current_disk_version_does_not_vote`. The open case is `test_file_system_rolled_back_to_its_last_second_does_not_vote`, which is expected to
-fail.
+**No fix is possible if every node with the entry is down.** Take a run in which node 1 crashes at the time of the snapshot, and node 0 is lost for good. Nodes 1 and 2 have the same disks in it, and see the
+same. There they must serve, since only a minority has failed. The rollback and the node that is down are f + 1 failures.
+
+**Test.** `test_copy_with_the_current_disk_version_does_not_vote`, `test_rolled_back_member_elects_no_leader_before_the_longest_log_has_started`. The open case is
+`test_file_system_rolled_back_to_its_last_second_does_not_vote`, which is expected to fail.

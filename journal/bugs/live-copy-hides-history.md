@@ -14,5 +14,4 @@ fails. Any file up to 256 MiB gets it at each start.
 tester's copies showed the bug only in 3 of 7 tries.
 
 **Cost.** A restored node reads its whole database before it starts. A large file is not checked after a crash: SQLite's log makes that safe, and the
-check would add the time of reading 73 GB to a recovery from a power loss. A large copy that overwrites the node's files in place, with no restart
-since it was taken, keeps its marker and is not checked either.
+check would add the time of reading 73 GB to a recovery from a power loss.

@@ -6,9 +6,10 @@
 
 **Cause** (inferred from the code; the logs were not kept). The founders raise their Raft term only after their first election, and the survivor takes up to a second to see them and exit. In that second its member has the longest log.
 
-**Fix.** A founder starts etcd only once no node of another history answers, or after 10 s.
+**First fix.** A founder started etcd only once no node of another history answered, or after 10 s. But copies kept their etcd cluster id, so a survivor's member was still heard if its
+node was frozen or could not reach a quorum of founders. On etcd 3.6 the leader then panicked and restarted.
 
-**Still open.** Copies keep their etcd cluster id, so a survivor's member is heard if its node is frozen or cannot reach a quorum of founders.
-On etcd 3.6 the leader then panics and restarts. `test_members_of_copies_reject_the_messages_of_a_surviving_member` is expected to fail.
+**Fix.** Before each start of etcd, a member of a history of copies derives its cluster id from the history's id ([wal-edits.md](wal-edits.md)). etcd rejects every message with
+another one, in both directions. The wait is removed.
 
-**Test.** `test_second_restore_of_a_majority_does_not_join_the_survivor_of_the_first`. Without the fix it fails only when the survivor wins the race.
+**Test.** `test_members_of_copies_reject_the_messages_of_a_surviving_member`, `test_second_restore_of_a_majority_does_not_join_the_survivor_of_the_first`.

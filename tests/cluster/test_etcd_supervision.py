@@ -15,7 +15,7 @@ import msgspec
 import pytest
 
 from fedkin import ConfigurationError
-from fedkin.cluster.etcd.version import EtcdVersion, check_version
+from fedkin.cluster.etcd.version import EtcdVersion, check_version, find_etcd
 from fedkin.testing.local_cluster import NodeStartError
 from tests.cluster.log_cluster import LogCluster
 
@@ -197,3 +197,19 @@ def test_release_that_loses_writes_in_a_crash_is_refused(install_etcd):
     install_etcd("3.5", patch=2)
     with pytest.raises(ConfigurationError, match="can lose committed writes"):
         LogCluster()
+
+
+def test_frozen_etcd_is_restarted_but_not_an_idle_wrapper(install_etcd):
+    with LogCluster() as cluster:
+        install_etcd(
+            "{}.{}".format(*find_etcd().version), f'setpriv --pdeathsig KILL {find_etcd().path} "$@"; exit'
+        )
+        cluster.kill_node(2)
+        cluster.start_node(2)
+        cluster.commit_entries(0)
+        member_id, etcd_pids = cluster.get_member_id(1), list(map(cluster.get_etcd_pid, range(3)))
+        os.kill(etcd_pids[1], signal.SIGSTOP)
+        cluster.wait_for_log_event(1, "etcd_member_voting", 2)
+        assert cluster.get_member_id(1) == member_id
+        assert [cluster.get_etcd_pid(index) == etcd_pids[index] for index in range(3)] == [True, False, True]
+        cluster.assert_consistent()

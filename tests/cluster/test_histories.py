@@ -86,7 +86,6 @@ def test_running_node_with_a_higher_term_overwrites_no_new_history(uses_bootstra
 
         cluster.resume_node(2)
         wait_until(lambda: not cluster.is_node_running(2), "the node of the earlier history stops", 30)
-        # A leader of etcd 3.6 exits when a follower reports a longer log, and is restarted.
         for index in (0, 1):
             cluster.commit_entries(index)
         assert [cluster.read_entries(index)[: len(expected_entries)] for index in (0, 1)] == [
@@ -341,3 +340,14 @@ def test_end_of_the_write_ahead_log_is_that_of_the_member():
         assert 20 < commit_index <= status.raft_index <= last_index
         shutil.rmtree(directory / "wal")
         assert read_log_end(directory) is None
+
+
+def test_members_of_copies_reject_the_messages_of_a_surviving_member():
+    """etcd rejects only another cluster id. A leader of etcd 3.6 panics at the survivor's longer log."""
+    with LogCluster() as cluster:
+        copies = create_cold_copies(cluster)
+        start_nodes(cluster, range(3))
+        survivor_cluster_id = cluster.call_etcd(2, "Maintenance/Status").header.cluster_id
+        cluster.pause_node(2)
+        replace_majority(cluster, copies, uses_bootstrap=False)
+        assert cluster.call_etcd(0, "Maintenance/Status").header.cluster_id != survivor_cluster_id

@@ -3,15 +3,19 @@
 import asyncio
 import json
 import shutil
+import socket
+import ssl
 import subprocess
 import sys
 import zlib
-from contextlib import closing
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 import pytest
 
 from fedkin.cluster.etcd.member_state import write_bootstrap_marker
+from fedkin.cluster.etcd.process import connect_to_members
 from fedkin.cluster.etcd.version import find_etcd
 from fedkin.cluster.membership.replacement import EtcdMember, get_retired_url, plan_addition, plan_promotion
 from fedkin.cluster.network.tls import create_client_context
@@ -252,3 +256,100 @@ def test_moved_node_that_is_bootstrapped_by_mistake_rejoins():
         write_bootstrap_marker(cluster.configs[2])
         cluster.start_node(2)
         assert cluster.read_entries(2) == cluster.acknowledged
+
+
+def test_cluster_restarts_after_a_replacement_by_release_0_3_0(monkeypatch):
+    """That release gave the learner the URL of the retired member. Only etcd 3.6 fails."""
+    program = (
+        "import runpy, sys; from fedkin.cluster.membership import replacement; "
+        "replacement.create_learner_url = str; runpy.run_path(sys.argv[1], run_name='__main__')"
+    )
+    with LogCluster() as cluster:
+        cluster.commit_entries(0)
+        cluster.wipe_node(1)
+        with monkeypatch.context() as patch:
+            patch.setattr(cluster, "_node_command", [sys.executable, "-c", program, cluster._node_command[1]])
+            cluster.start_node(1)
+        cluster.commit_entries(1)
+        for index in range(3):
+            cluster.stop_node(index)
+        for index in range(3):
+            cluster.start_node(index, wait=False)
+        cluster.wait_until_ready()
+        cluster.assert_consistent()
+
+
+async def commit_empty_entries(config, entry_count):
+    """Each linearizable read is one Raft entry."""
+    with closing(connect_to_members(config)[config.node_index]) as connection:
+
+        async def read_repeatedly():
+            for _ in range(entry_count // 20):
+                while True:
+                    with suppress(EtcdError):
+                        await connection.get_committed_revision(10)
+                        break
+
+        await asyncio.wait_for(asyncio.gather(*(read_repeatedly() for _ in range(20))), 120)
+
+
+@pytest.mark.parametrize("moved_indexes", [(0, 1, 2), (0,)])
+def test_moved_member_that_needs_a_raft_snapshot_completes_the_quorum(moved_indexes):
+    with LogCluster() as cluster:
+        cluster.kill_node(0)
+        cluster.commit_entries(1)
+        asyncio.run(commit_empty_entries(cluster.configs[1], 9000))
+        cluster.kill_node(1)
+        cluster.wipe_node(2)
+        move_nodes(cluster, moved_indexes)
+        start_nodes(cluster, range(3))
+        cluster.assert_consistent()
+
+
+def test_lagging_node_keeps_its_member_at_the_previous_address_of_another_node():
+    """The leader's heartbeats for node 1 have a commit index beyond the log of node 0."""
+    with LogCluster(5) as cluster:
+        member_ids = list(map(cluster.get_member_id, (0, 1)))
+        for index in (0, 1):
+            cluster.stop_node(index)
+            cluster.commit_entries(2, 20)
+        exchange_addresses(cluster, 0, 1)
+        cluster.start_node(0, wait=False)
+        log_path = cluster.get_log_path(0)
+        wait_until(
+            lambda: "tocommit" in (log := log_path.read_text()) or log.count("etcd_member_voting") > 1,
+            "the member of node 0 votes or panics",
+        )
+        assert "tocommit" not in log_path.read_text()
+        cluster.start_node(1)
+        for index in (2, 3, 4):
+            cluster.stop_node(index)
+            cluster.start_node(index)
+        cluster.assert_consistent()
+        assert list(map(cluster.get_member_id, (0, 1))) == member_ids
+
+
+def test_replacement_does_not_wait_for_a_frozen_node():
+    """The member of node 0 freezes after each TLS handshake, from where etcd waits without a timeout."""
+    with LogCluster(5) as cluster, ExitStack() as sockets, ThreadPoolExecutor(1) as executor:
+        cluster.kill_node(0)
+        cluster.wipe_node(4)
+        cluster.commit_entries(1)
+        member, files = cluster.configs[0].member, cluster.configs[0].certificate_files
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.load_cert_chain(files.certificate_file, files.key_file)
+        server = sockets.enter_context(socket.create_server((member.host, member.etcd_peer_port)))
+
+        def accept_connections():
+            while True:
+                connection, _ = server.accept()
+                connection.settimeout(1)
+                with suppress(OSError):
+                    sockets.enter_context(context.wrap_socket(connection, server_side=True))
+
+        executor.submit(accept_connections)
+        try:
+            cluster.start_node(4)
+        finally:
+            server.shutdown(socket.SHUT_RDWR)
+        assert cluster.read_entries(4) == cluster.acknowledged

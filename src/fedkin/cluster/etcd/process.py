@@ -1,11 +1,14 @@
 """The node's etcd child process and the connections to all members."""
 
 import asyncio
+import contextlib
 import os
+import signal
 import socket
 import subprocess
 import threading
-from collections.abc import Mapping, Sequence
+import time
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
 import structlog
@@ -19,6 +22,10 @@ from fedkin.ledger.etcd.timeouts import EtcdTimeouts
 
 # Go's monitor thread polls every 20 microseconds after each wake-up. Timer slack merges those polls.
 _SET_TIMER_SLACK = 'echo 4000000 > /proc/self/timerslack_ns; exec "$@"'
+_CPUCLOCK_SCHED = 2
+"""Linux derives the id of a process's CPU clock from this and the pid. `os` lacks `clock_getcpuclockid`."""
+_FROZEN_CHECK_COUNT = 20
+_FROZEN_CHECK_INTERVAL_S = 1.0
 
 _logger = structlog.get_logger()
 
@@ -59,6 +66,7 @@ class EtcdProcess:
             errors="replace",
         )
         self._has_exited = asyncio.Event()
+        self._is_paused = False
         loop = asyncio.get_running_loop()
         threading.Thread(target=self._read_output, args=(loop,), name="etcd-output", daemon=True).start()
 
@@ -70,6 +78,30 @@ class EtcdProcess:
         """Return the exit code, or the negated number of the signal that ended the process."""
         await self._has_exited.wait()
         return self._process.returncode
+
+    async def wait_until_frozen(self) -> None:
+        """Return once no thread of the process has run for 20 s, in which this process was running.
+
+        Raft's ticks wake etcd several times a second, also while it has no quorum or rewrites its database.
+        """
+        unchanged_count, last_cpu_time_s = 0, None
+        while unchanged_count < _FROZEN_CHECK_COUNT:
+            await asyncio.sleep(_FROZEN_CHECK_INTERVAL_S)
+            cpu_time_s = None
+            with contextlib.suppress(OSError):
+                cpu_time_s = time.clock_gettime(~self._process.pid << 3 | _CPUCLOCK_SCHED)
+            is_unchanged = cpu_time_s is not None and cpu_time_s == last_cpu_time_s and not self._is_paused
+            unchanged_count, last_cpu_time_s = (unchanged_count + 1) * is_unchanged, cpu_time_s
+
+    @contextlib.contextmanager
+    def pause(self) -> Iterator[None]:
+        self._process.send_signal(signal.SIGSTOP)
+        self._is_paused = True
+        try:
+            yield
+        finally:
+            self._is_paused = False
+            self._process.send_signal(signal.SIGCONT)
 
     async def kill(self) -> None:
         """etcd syncs everything that it acknowledges.

@@ -6,9 +6,11 @@ etcd's API can move leadership only through the leader, and change an address on
 import asyncio
 import contextlib
 import email
+import os
 import ssl
 from collections.abc import AsyncIterator, Mapping
 from email.message import Message
+from typing import BinaryIO
 
 import msgspec
 
@@ -21,6 +23,8 @@ from fedkin.protocol.host_names import connect_to_host
 
 _SILENCE_TIMEOUT_S = 5.0
 """A member sends a heartbeat on each stream every 1.7 s."""
+_SNAPSHOT_TIMEOUT_S = 60.0
+_CHUNK_BYTES = 2**20
 _RETRY_INTERVAL_S = 0.2
 
 
@@ -41,6 +45,11 @@ async def open_peer_port(
     )
 
 
+def _encode_head(request: str, headers: Mapping[str, str], size_bytes: int) -> bytes:
+    lines = [f"{request} HTTP/1.0", f"Content-Length: {size_bytes}", *map(": ".join, headers.items())]
+    return "\r\n".join([*lines, "", ""]).encode()
+
+
 class _Connection:
     def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         self.reader = reader
@@ -48,10 +57,21 @@ class _Connection:
 
     async def send_request(self, request: str, headers: Mapping[str, str], body: bytes = b"") -> Message:
         """Return the response's headers. Its body follows in `reader`: HTTP/1.0 has no chunks."""
-        lines = [f"{request} HTTP/1.0", f"Content-Length: {len(body)}", *map(": ".join, headers.items())]
-        self._writer.write("\r\n".join([*lines, "", ""]).encode() + body)
+        self._writer.write(_encode_head(request, headers, len(body)) + body)
+        return await self._read_response(request, _SILENCE_TIMEOUT_S)
+
+    async def post_snapshot(self, headers: Mapping[str, str], message: bytes, database: BinaryIO) -> None:
+        request, prefix = "POST /raft/snapshot", len(message).to_bytes(8) + message
+        size_bytes = len(prefix) + os.fstat(database.fileno()).st_size
+        self._writer.write(_encode_head(request, headers, size_bytes) + prefix)
+        while chunk := await asyncio.to_thread(database.read, _CHUNK_BYTES):
+            self._writer.write(chunk)
+            await asyncio.wait_for(self._writer.drain(), _SNAPSHOT_TIMEOUT_S)
+        await self._read_response(request, _SNAPSHOT_TIMEOUT_S)
+
+    async def _read_response(self, request: str, timeout_s: float) -> Message:
         try:
-            async with asyncio.timeout(_SILENCE_TIMEOUT_S):
+            async with asyncio.timeout(timeout_s):
                 status_line, _, head = (await self.reader.readuntil(b"\r\n\r\n")).partition(b"\r\n")
         except (EOFError, asyncio.LimitOverrunError) as error:
             raise ConnectionError(f"{request} got no response") from error
@@ -74,6 +94,27 @@ class RaftTransport:
         async with self._open_connection(node_index) as connection:
             await connection.post_message(message, cluster_id, version)
 
+    async def probe_local_member(self) -> bool:
+        """Return whether it answers, for which it needs no quorum."""
+        with contextlib.suppress(OSError):
+            async with self._open_connection(self._config.node_index) as connection:
+                await connection.send_request("GET /raft/probing", {})
+                return True
+        return False
+
+    async def post_snapshot(
+        self,
+        node_index: int,
+        message: bytes,
+        database: BinaryIO,
+        cluster_id: str,
+        version: EtcdVersion,
+    ) -> None:
+        """Raises `OSError`."""
+        headers = {"X-Etcd-Cluster-ID": cluster_id, "X-Server-Version": "{}.{}.{}".format(*version)}
+        async with self._open_connection(node_index) as connection:
+            await connection.post_snapshot(headers, message, database)
+
     async def relay_messages(self, version: EtcdVersion) -> None:
         """Carry messages from the members that have moved to the local one, which has moved too.
 
@@ -95,7 +136,7 @@ class RaftTransport:
         async with self._open_connection(local_index) as connection:
             cluster_id = (await connection.send_request("GET /members", {}))["X-Etcd-Cluster-ID"]
             listed = msgspec.json.decode(await connection.reader.read(), type=list[_ListedMember])
-        members = {each.name: each for each in listed if each.peer_urls[0].startswith("http")}
+        members = {each.name: each for each in listed if not each.peer_urls[0].startswith("unix")}
         local, sender = (members.get(get_member_name(index)) for index in (local_index, sender_index))
         if not (local and sender):
             raise ConnectionError("the local member has not loaded both members")

@@ -1,12 +1,14 @@
 """Recognizes a copy of a data directory, which no peer can do if the copy is recent or the peers are copies.
 
-At each start a node creates a marker file that holds its own inode number and birth time. A copy of the file
-has others. A rollback of a whole file system or virtual machine keeps both, and is not detected.
+A node creates a marker file that holds its own inode number and birth time. A copy of the file has others.
+It does so every second, since a restore in place skips an unchanged file, or keeps its inode. A rollback of
+a whole file system or virtual machine keeps both values, and is not detected.
 """
 
 import ctypes
 import os
 import struct
+import time
 from pathlib import Path
 
 from fedkin.protocol.files import sync_directory
@@ -31,12 +33,15 @@ def write_marker(data_path: Path) -> None:
     """From now on `data_path` is no copy. Raises `OSError`."""
     path = data_path / _MARKER_NAME
     new_path = path.with_suffix(".new")
-    new_path.unlink(missing_ok=True)
-    with new_path.open("xb") as file:
+    # rsync compares modification times in whole seconds.
+    modified_at_s = max(time.time(), path.stat().st_mtime + 1 if path.exists() else 0)
+    with new_path.open("wb") as file:
         file.write(_read_identity(new_path))
         file.flush()
+        os.utime(file.fileno(), (modified_at_s, modified_at_s))
         os.fsync(file.fileno())
     new_path.replace(path)
+    new_path.touch()  # A file that vanishes would fail a copy of the running node's directory.
     sync_directory(path.parent)
 
 

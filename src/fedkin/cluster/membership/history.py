@@ -143,7 +143,7 @@ def _choose_for_copy(own: DiskReport, peers: Mapping[int, DiskReport], is_waitin
 def _can_found(own: DiskReport, history: History) -> bool:
     """Whether the disk has not run since it was bootstrapped, or was chosen as a founder of `history` too."""
     if own.phase == "bootstrap":
-        # Copies keep the etcd cluster id of an earlier history, which a bootstrap cannot derive.
+        # Copies keep the etcd member ids of an earlier history, which a bootstrap cannot derive.
         return own.disk_version == (1, 0) and not history.founders
     founder = get_unused_founder(own)
     return founder is not None and founder == history.founders.get(own.node_index)

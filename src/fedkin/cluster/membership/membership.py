@@ -2,11 +2,13 @@
 
 import asyncio
 import contextlib
+from concurrent.futures import ThreadPoolExecutor
 
 from fedkin.cluster import upgrade_check
 from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.etcd.member_state import StateFile, get_etcd_directory, lock_data_directory
 from fedkin.cluster.etcd.version import find_etcd
+from fedkin.cluster.membership.disk_marker import write_marker
 from fedkin.cluster.membership.supervisor import EtcdSupervisor
 from fedkin.cluster.membership.witness import DiskWitness
 from fedkin.cluster.network.peers import Peers
@@ -14,6 +16,8 @@ from fedkin.ledger.etcd.log import EtcdLog
 from fedkin.ledger.log.embedded import EmbeddedLog
 from fedkin.ledger.log.interface import Log
 from fedkin.protocol.errors import ConfigurationError
+
+_MARKER_INTERVAL_S = 1.0
 
 
 class Membership:
@@ -29,6 +33,7 @@ class Membership:
         self._peers = peers
         peers.register_channel(upgrade_check.CHANNEL_NAME, lambda channel: None)
         self._supervisor: EtcdSupervisor | None = None
+        self._marker_writer = ThreadPoolExecutor(max_workers=1, thread_name_prefix="disk-marker")
         self._resources = contextlib.AsyncExitStack()
 
     @property
@@ -69,16 +74,34 @@ class Membership:
             await self._supervisor.wait_until_joined()
             connections, election = self._supervisor.connections, self._supervisor.election
             log = EtcdLog(connections, self._config.node_index, election.replace_silent_leader)
+        self._resources.push_async_callback(self._renew_marker)
         self._resources.push_async_callback(log.close)
         return log
 
     async def run(self) -> None:
         """Wait until cancelled. Raises if supervision fails."""
-        await (asyncio.shield(self._supervisor.task) if self._supervisor else asyncio.Future())
+        renewals = asyncio.create_task(self._renew_marker_repeatedly())
+        try:
+            await asyncio.gather(
+                renewals, *([asyncio.shield(self._supervisor.task)] if self._supervisor else [])
+            )
+        finally:
+            renewals.cancel()
 
     async def close(self) -> None:
         """Close the log, hand over etcd's leadership and stop etcd."""
         await self._resources.aclose()
+
+    async def _renew_marker_repeatedly(self) -> None:
+        while True:
+            await asyncio.sleep(_MARKER_INTERVAL_S)
+            await self._renew_marker()
+
+    async def _renew_marker(self) -> None:
+        with contextlib.suppress(OSError):  # The previous marker stays valid.
+            await asyncio.get_running_loop().run_in_executor(
+                self._marker_writer, write_marker, self._config.data_path
+            )
 
     async def _open_embedded_log(self) -> EmbeddedLog:
         state, path = self._state_file.state, get_etcd_directory(self._config) / "log.sqlite"

@@ -54,6 +54,14 @@ class EtcdMember:
 
 
 @dataclass(frozen=True)
+class Learner:
+    member_id: int
+    cluster_id: int
+    peer_url: str
+    generation: int
+
+
+@dataclass(frozen=True)
 class Step:
     action: Literal["retire", "remove", "add", "wait", "promote", "done", "restart"]
     member_id: int = 0
@@ -123,12 +131,17 @@ class MemberReplacement:
         self._peers = peers
         self._local = connections[config.node_index]
         self._timeouts = self._local.timeouts
-        self._remotes = itertools.cycle([other for other in connections if other is not self._local])
-        self._remote = next(self._remotes)
+        self._connections = connections
+        self._remote_indexes = itertools.cycle(sorted(set(range(config.node_count)) - {config.node_index}))
+        self._remote_index = next(self._remote_indexes)
         self._name = get_member_name(config.node_index)
         self._peer_url = config.get_etcd_peer_url(config.node_index)
         self._process_id = secrets.token_hex(8)
         peers.register(GetProcessId, self._handle_process_id_request)
+
+    @property
+    def _remote(self) -> EtcdConnection:
+        return self._connections[self._remote_index]
 
     async def has_remote_quorum(self) -> bool:
         for _ in range(self._config.node_count - 1):
@@ -141,8 +154,8 @@ class MemberReplacement:
 
     async def add_learner(
         self, last_peer_url: str, record_generation: Callable[[int], Awaitable[None]]
-    ) -> tuple[dict[str, list[str]], int]:
-        """Return the peer URLs by member name with which etcd must start, and the new member's generation.
+    ) -> Learner:
+        """Retire the node's member, and add a new one.
 
         `last_peer_url` is that of the disk's last member. Raises `ConfigurationError` if another machine has
         taken over this node. `record_generation` makes the peers take every earlier disk for old.
@@ -159,11 +172,8 @@ class MemberReplacement:
                     added = await self._change_membership(
                         "MemberAdd", peer_urls=[create_learner_url(peer_url)], is_learner=True
                     )
-                    peer_urls = {
-                        name if member.id == added.member.id else f"{member.id:x}": list(member.peer_urls)
-                        for member in added.members
-                    }
-                    return peer_urls, await self._get_raft_index()
+                    member, generation = added.member, await self._get_raft_index()
+                    return Learner(member.id, added.header.cluster_id, member.peer_urls[0], generation)
                 if step.action == "wait":
                     if step.member_id != learner_id:
                         learner_id, wait_start_time = step.member_id, time.monotonic()
@@ -194,7 +204,9 @@ class MemberReplacement:
         revision = None
         while True:
             try:
-                revision = revision or await self._get_revision()
+                # After a snapshot, etcd opens its client port only once an entry has followed, such as this.
+                current_revision = await self._get_revision()
+                revision = revision or current_revision
                 status = await self._local.call("Maintenance/Status", self._timeouts.response_s)
                 if status.header.revision >= revision:
                     return
@@ -227,6 +239,25 @@ class MemberReplacement:
                     peer_url = create_learner_url(peer_url)
                 await self._change_membership("MemberUpdate", id=member.id, peer_urls=[peer_url])
                 return peer_url
+            except EtcdError as error:
+                await self._handle_error(error)
+
+    async def release_address(self) -> None:
+        """With a quorum, give a member that still has this node's address the one of its own node.
+
+        etcd 3.4 takes a heartbeat for that member as its own, and panics if it lacks the committed entries.
+        """
+        config = self._config
+        peer_urls = {get_member_name(i): config.get_etcd_peer_url(i) for i in range(config.node_count)}
+        for _ in range(config.node_count - 1):
+            try:
+                for member in await self._list_members():
+                    if member.peer_url == self._peer_url != peer_urls.get(member.name, self._peer_url):
+                        peer_url = create_learner_url(peer_urls[member.name])
+                        await self._change_membership("MemberUpdate", id=member.id, peer_urls=[peer_url])
+                        # The leader may apply the change after the member that has answered.
+                        await self._get_revision()
+                return
             except EtcdError as error:
                 await self._handle_error(error)
 
@@ -285,6 +316,10 @@ class MemberReplacement:
         return int((await self._remote.call("Maintenance/Status", self._timeouts.response_s)).raft_index)
 
     async def _get_revision(self) -> int:
+        # The member of a frozen node would use up the timeout. If no node is alive, this changes nothing.
+        for _ in range(self._config.node_count - 1):
+            if not self._peers.is_alive(self._remote_index):
+                self._remote_index = next(self._remote_indexes)
         return await self._remote.get_committed_revision(self._timeouts.commit_s)
 
     async def _list_members(self) -> list[EtcdMember]:
@@ -310,5 +345,5 @@ class MemberReplacement:
 
     async def _handle_error(self, error: EtcdError) -> None:
         _logger.debug("etcd_membership_call_failed", error=str(error))
-        self._remote = next(self._remotes)
+        self._remote_index = next(self._remote_indexes)
         await asyncio.sleep(_RETRY_INTERVAL_S)

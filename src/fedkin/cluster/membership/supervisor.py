@@ -13,8 +13,9 @@ from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.etcd.election import EarlyElection
 from fedkin.cluster.etcd.leadership import Leadership
 from fedkin.cluster.etcd.maintenance import EtcdMaintenance
-from fedkin.cluster.etcd.member_state import StateFile
+from fedkin.cluster.etcd.member_state import History, StateFile
 from fedkin.cluster.etcd.process import (
+    EtcdProcess,
     connect_to_members,
     get_member_directory,
     get_member_name,
@@ -22,15 +23,18 @@ from fedkin.cluster.etcd.process import (
 )
 from fedkin.cluster.etcd.raft_transport import RaftTransport
 from fedkin.cluster.etcd.reachability import EtcdReachability
+from fedkin.cluster.etcd.snapshot_relay import SnapshotRelay
 from fedkin.cluster.etcd.version import EtcdProgram, find_etcd
+from fedkin.cluster.etcd.wal import read_log_end
+from fedkin.cluster.etcd.wal_edits import create_empty_wal, derive_cluster_id, distinguish_learner_urls
 from fedkin.cluster.membership.diagnosis import find_environment_fault
 from fedkin.cluster.membership.member_check import verify_member
-from fedkin.cluster.membership.replacement import MemberReplacement, get_address
+from fedkin.cluster.membership.replacement import Learner, MemberReplacement, get_address
+from fedkin.cluster.membership.start_order import StartOrder
 from fedkin.cluster.membership.witness import DiskWitness, log_rejoin
 from fedkin.cluster.network.peers import Peers
 from fedkin.ledger.etcd.connection import EtcdError
 from fedkin.protocol.errors import ConfigurationError
-from fedkin.protocol.files import sync_directory
 
 _MIN_BACKOFF_S = 0.1
 _MAX_BACKOFF_S = 5.0
@@ -51,6 +55,8 @@ class EtcdSupervisor:
         self._witness = witness
         self._peer_url = config.get_etcd_peer_url(config.node_index)
         self._replacement = MemberReplacement(config, peers, self.connections)
+        self._start_order = StartOrder(config, peers)
+        self._snapshot_relay = SnapshotRelay(config, peers)
         self.election = EarlyElection(config, self.connections, peers.get_status)
         self._leadership = Leadership(self.connections, peers, witness.commit_delays)
         self._maintenance = EtcdMaintenance(config, self.connections[config.node_index], self._leadership)
@@ -122,7 +128,6 @@ class EtcdSupervisor:
         if self._is_verified:
             return
         await self._witness.verify_history(self._replacement.has_remote_quorum)
-        await self._witness.wait_for_survivors_to_exit()
         if self._state.may_resume_member:
             has_data = get_member_directory(self._config).exists()
             if has_data and await self._witness.should_resume_member(self._replacement.has_remote_quorum):
@@ -137,6 +142,10 @@ class EtcdSupervisor:
             await self._abandon_member("the disk is older than the peers remember")
         else:
             await self._witness.record_start()
+            if self._state.phase == "member":
+                witness_indexes = self._witness.witness_indexes
+                await self._start_order.wait_for_turn(witness_indexes, self._replacement.has_remote_quorum)
+        self._start_order.has_started = self._state.phase != "replace"
         self._is_verified = True
 
     async def _abandon_member(self, reason: str) -> None:
@@ -151,18 +160,24 @@ class EtcdSupervisor:
             log_rejoin()
             await self._state_file.save()
         await self._admit_version(program)
+        assert self._state.history
+        peer_url = self._peer_url
         if self._state.phase == "replace":
-            peer_urls, generation = await self._replacement.add_learner(
+            learner = await self._replacement.add_learner(
                 self._state.etcd_peer_url, self._witness.record_start
             )
-            await asyncio.to_thread(self._delete_member_directory)
-        elif self._state.phase == "bootstrap":
+            peer_url, generation = learner.peer_url, learner.generation
+            await asyncio.to_thread(self._create_member_directory, learner)
+        elif self._state.phase == "member":
+            await asyncio.to_thread(self._edit_wal, self._state.history, program)
+            if self._has_moved():
+                await self._replacement.release_address()
+        if self._state.phase == "bootstrap":
             peer_urls = {get_member_name(i): [config.get_etcd_peer_url(i)] for i in range(config.node_count)}
         else:
             # With no peer to ask, an etcd whose data has disappeared exits instead of voting with an
             # empty log.
-            peer_urls = {get_member_name(config.node_index): [self._peer_url]}
-        assert self._state.history
+            peer_urls = {get_member_name(config.node_index): [peer_url]}
         process = await start_etcd(
             config,
             program,
@@ -170,10 +185,11 @@ class EtcdSupervisor:
             is_new_cluster=self._state.phase == "bootstrap",
             history_id=self._state.history.id,
         )
-        peer_url = peer_urls[get_member_name(config.node_index)][0]
+        self._snapshot_relay.process = process
         try:
             return_code: int | None = await _wait_for_first(
                 process.wait(),
+                self._kill_if_frozen(process),
                 self._relay_messages(program),
                 self._operate_member(program, peer_url, generation),
             )
@@ -190,10 +206,13 @@ class EtcdSupervisor:
             self._state.phase, self._state.etcd_peer_url = "member", peer_url
             self._state.incarnation = self._state.incarnation or generation
             await self._witness.record_start(generation)
-        # A moved member gets no Raft snapshot before this update, and its client port may stay closed.
-        if self._has_moved() and not await self._update_peer_url():
+        # etcd sends a moved member no Raft snapshot before this update, and its client port may stay closed.
+        if self._has_moved() and not await _wait_for_first(
+            self._update_peer_url(), self._snapshot_relay.request_snapshots(program.version)
+        ):
             return await self._abandon_member("the cluster has removed the member")
-        status = await self._wait_for_status()
+        if not (status := await _wait_for_first(self._wait_for_status(), self._wait_until_overtaken())):
+            return await self._abandon_member("its copy has entries that the leader of the copies lacks")
         for connection in self.connections:
             connection.cluster_id = status.header.cluster_id
         if status.is_learner and not await self._replacement.promote_learner(status.header.member_id):
@@ -214,13 +233,22 @@ class EtcdSupervisor:
         if self._state.etcd_versions[self._config.node_index] != program.version:
             self._state.etcd_versions[self._config.node_index] = program.version
             await self._witness.record_start()
-        self._is_voter = True
+        self._is_voter = self._start_order.has_started = True
         self._has_joined.set()
         _logger.info("etcd_member_voting", member_id=f"{status.header.member_id:x}")
         await _wait_for_first(
             self._maintenance.run(), self.reachability.run(), self._witness.announce_versions()
         )
         raise AssertionError("maintenance and announcements run until cancelled")
+
+    async def _kill_if_frozen(self, process: EtcdProcess) -> int:
+        await process.wait_until_frozen()
+        # The process may be a wrapper that waits for etcd.
+        while await RaftTransport(self._config).probe_local_member():
+            await process.wait_until_frozen()
+        _logger.error("etcd_frozen")
+        await process.kill()
+        return await process.wait()
 
     def _has_moved(self) -> bool:
         return self._state.phase != "replace" and get_address(self._state.etcd_peer_url) != get_address(
@@ -243,7 +271,7 @@ class EtcdSupervisor:
         return bool(peer_url)
 
     async def _raise_term(self, status: Any) -> None:
-        """Keep a member of the parent history from winning an election, if it has been running all along."""
+        """Keep a disk that joins a history of copies late from winning an election by its earlier term."""
         assert self._state.history
         while status.raft_term < (min_term := self._state.history.min_term):
             await self.election.request_election(self._config.node_index, status, min_term)
@@ -257,11 +285,36 @@ class EtcdSupervisor:
                 return await self._maintenance.get_status()
             await asyncio.sleep(_MIN_BACKOFF_S)
 
-    def _delete_member_directory(self) -> None:
+    async def _wait_until_overtaken(self) -> None:
+        """Return if the member is a founder with extra entries, and the others commit without it.
+
+        Raft never replaces an entry that a member has committed, so that member would never start.
+        """
+        history, directory = self._state.history, get_member_directory(self._config)
+        while history and history.last_raft_entry:
+            had_quorum = await self._replacement.has_remote_quorum()
+            await asyncio.sleep(self.connections[0].timeouts.silence_s)
+            log_end = await asyncio.to_thread(read_log_end, directory)
+            if not (log_end and history.last_raft_entry < log_end.last_entry < (history.min_term, 0)):
+                break
+            if had_quorum and await self._replacement.has_remote_quorum():
+                return
+        await asyncio.Future()
+
+    def _edit_wal(self, history: History, program: EtcdProgram) -> None:
+        directory = get_member_directory(self._config)
+        # If that fails, so does etcd, and its exits decide whether the data is corrupt.
+        with contextlib.suppress(OSError):
+            if history.founders:
+                derive_cluster_id(directory, history.id)
+            if program.version >= (3, 6):
+                distinguish_learner_urls(directory)
+
+    def _create_member_directory(self, learner: Learner) -> None:
         directory = get_member_directory(self._config)
         if directory.exists():
             shutil.rmtree(directory)
-            sync_directory(directory.parent)
+        create_empty_wal(directory, learner.member_id, learner.cluster_id)
 
 
 async def _wait_for_program() -> EtcdProgram:

@@ -23,7 +23,6 @@ from fedkin.cluster.membership.history import (
     DiskReport,
     choose_history,
     find_other_history,
-    get_unused_founder,
     is_founder,
 )
 from fedkin.cluster.network.peers import PeerError, Peers
@@ -35,7 +34,6 @@ _CALL_TIMEOUT_S = 1.0
 _RETRY_INTERVAL_S = 0.05
 _WARNING_INTERVAL_S = 10.0
 _QUORUM_TIMEOUT_S = 10.0
-_SURVIVOR_TIMEOUT_S = 10.0
 WITNESS_TIMEOUT_S = 3.0
 """How long a starting node waits for f + 1 witnesses before f are enough."""
 
@@ -84,6 +82,8 @@ class DiskWitness:
         self._last_raft_entry = log_end.last_entry if log_end else None
         if not self._has_member() or is_founder(self._get_report(), self._state.history):
             self._copy_id = ""
+        self.witness_indexes: list[int] = []
+        """The peers that took part in `verify_disk`."""
         self._peer_addresses: dict[int, Member] = {}
         self.on_peer_moved: Callable[[int], None] = lambda node_index: None
         self.commit_delays = CommitDelays()
@@ -140,25 +140,12 @@ class DiskWitness:
         except OSError as error:  # A node with a full disk still serves reads.
             _logger.warning("disk_marker_not_saved", error=str(error))
 
-    async def wait_for_survivors_to_exit(self) -> None:
-        """Until the founders have raised their term, a running member of another history can win an election.
-
-        Its node exits within a second of seeing them, unless it is still starting.
-        """
-        deadline = time.monotonic() + _SURVIVOR_TIMEOUT_S
-        while get_unused_founder(self._get_report()) and time.monotonic() < deadline:
-            reports = _get_reports(await self._exchange_with_peers(should_save=False))
-            silent_indexes = set(range(self._config.node_count)) - {self._config.node_index, *reports}
-            if not any(map(self._peers.is_alive, silent_indexes)) and not any(
-                each.history != self._state.history and each.is_witness_of(each.history)
-                for each in reports.values()
-            ):
-                return
-            await asyncio.sleep(_RETRY_INTERVAL_S)
-
     async def verify_disk(self) -> bool:
         """Wait for enough witnesses, and return whether none has seen a later version of this disk."""
         reports = await self._collect_reports(should_save=False)
+        self.witness_indexes = [
+            index for index, report in reports.items() if report.is_witness_of(self._state.history)
+        ]
         if is_old := self._is_disk_old(reports):
             _logger.warning("old_disk_detected", disk_version=self._saved_version)
         return not is_old

@@ -38,7 +38,7 @@ _MESSAGES: dict[str, dict[str, tuple[int, str]]] = {
     "MemberRequest": {"id": (1, "uint64")},
     "MemberUpdateRequest": {"id": (1, "uint64"), "peer_urls": (2, "repeated string")},
     "MemberAddRequest": {"peer_urls": (1, "repeated string"), "is_learner": (2, "bool")},
-    "MemberAddResponse": {"member": (2, "Member"), "members": (3, "repeated Member")},
+    "MemberAddResponse": {**_HEADER, "member": (2, "Member")},
     "MemberListResponse": {**_HEADER, "members": (2, "repeated Member")},
     "StatusResponse": {
         **_HEADER,
@@ -60,11 +60,14 @@ _MESSAGES: dict[str, dict[str, tuple[int, str]]] = {
         "receiver": (2, "uint64"),
         "sender": (3, "uint64"),
         "term": (4, "uint64"),
+        "snapshot": (9, "bytes"),
     },
+    "SnapshotFile": {"data": (2, "bytes")},
     # The records of etcd's write-ahead log, from record.proto and raft.proto.
-    "WalRecord": {"type": (1, "int64"), "data": (3, "bytes")},
-    "RaftEntry": {"term": (2, "uint64"), "index": (3, "uint64")},
-    "HardState": {"commit": (3, "uint64")},
+    "WalRecord": {"type": (1, "int64"), "crc": (2, "uint32"), "data": (3, "bytes")},
+    "WalMetadata": {"member_id": (1, "uint64"), "cluster_id": (2, "uint64")},
+    "RaftEntry": {"type": (1, "int32"), "term": (2, "uint64"), "index": (3, "uint64"), "data": (4, "bytes")},
+    "HardState": {"term": (1, "uint64"), "vote": (2, "uint64"), "commit": (3, "uint64")},
     "WalSnapshot": {"index": (1, "uint64"), "term": (2, "uint64")},
 }
 
@@ -108,5 +111,11 @@ METHOD_TYPES = {method: (_CLASSES[request], _CLASSES[reply]) for method, (reques
 """The request class and the response class of each method."""
 RaftMessage = _CLASSES["RaftMessage"]
 WalRecord = _CLASSES["WalRecord"]
-WAL_PAYLOAD_TYPES = {2: _CLASSES["RaftEntry"], 3: _CLASSES["HardState"], 5: _CLASSES["WalSnapshot"]}
+SnapshotFile = _CLASSES["SnapshotFile"]
+WAL_PAYLOAD_TYPES = {
+    1: _CLASSES["WalMetadata"],
+    2: _CLASSES["RaftEntry"],
+    3: _CLASSES["HardState"],
+    5: _CLASSES["WalSnapshot"],
+}
 """The class of a `WalRecord`'s data, by its type."""
