@@ -18,3 +18,15 @@ The agent does not report an ignored table.
 
 **Tests.** `test_one_store_cannot_multiply_the_coming_week_of_another`, and `test_jump_that_the_store_had_a_year_before_is_forecast` for the other side.
 `test_one_store_cannot_double_the_coming_week_of_another` is expected to fail.
+
+## Mature stores
+
+A store that has seen the dates itself now [weighs its own season](noise-harms-mature-stores.md), and the shared one moves that by at most 13%
+(`test_one_store_cannot_double_the_coming_week_of_a_mature_store`). Product seasons have only the bound above.
+
+## Why a first-year store cannot be protected
+
+Take two fleets of three young stores and a fourth. In one the fourth is honest, and really doubled in the coming week of last year. In the other it runs the same agent on
+invented sales with that peak. Every upload is the same, so any rule on the server or in the agent gives the same forecast in both. A young store has no sales of those dates to
+check it with. Learning the peak in the first fleet is the purpose of the table. A median over stores would help only where honest mature stores are the majority, and needs
+their single uploads, whereas a model is a weighted sum.

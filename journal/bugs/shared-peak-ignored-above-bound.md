@@ -13,4 +13,10 @@ absurd table into a 2.5-fold order. The reproduction now gives 273 to 282 units,
 
 **Cost.** A false table with a factor between 2.5 and about 4.6 now acts at up to the bound, where it was ignored. A real peak above that is still lost.
 
+## Higher peaks
+
+A twelvefold peak was still forecast at the ordinary level. The store season's scales now go down to 0.4, which leaves out only a table at its limit of twentyfold.
+The forecast is 69 units for a demand of 240 and an ordinary 20 (`test_young_store_learns_part_of_a_twelvefold_peak`). A malicious store gains nothing, since it could already
+choose 4.6. The rest of such a peak cannot be had [together with a bound](poisoned-season-table.md#why-a-first-year-store-cannot-be-protected).
+
 **Test.** `test_young_store_learns_a_peak_above_the_weekly_bound`.

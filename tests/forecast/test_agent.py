@@ -11,6 +11,7 @@ import signal
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import numpy as np
 import polars as pl
@@ -20,8 +21,9 @@ from click.testing import CliRunner
 from fedkin.cli import main
 from fedkin.client.client import Client
 from fedkin.client.credentials import save_credentials
+from fedkin.client.transfer.backup import back_up_federation, restore_federation
 from fedkin.forecast.agent import AgentSettings, Cycle
-from fedkin.forecast.agent_state import load_model, lock_agent
+from fedkin.forecast.agent_state import load_model, load_or_create_secret, lock_agent
 from fedkin.forecast.catalog import FINGERPRINT_NAME, Catalog, read_catalog
 from fedkin.forecast.model import create_initial_parameters
 from fedkin.forecast.sales import read_sales
@@ -599,6 +601,42 @@ def test_lost_state_directory_shows_no_further_products(store):
     (store.directory / "a.secret").write_bytes(copy)
     store.run_command()
     assert not any("is lost" in warning for warning in store.read_report()["warnings"])
+
+
+def test_first_cycle_after_a_restore_shares_products(store):
+    federation, admin = store.federation, store.federation.cluster.admin
+    back_up_federation(admin, federation.name, store.directory / "backup")
+    restore_federation(admin, store.directory / "backup", replaces=True)
+    admin.resume_federation(federation.name, confirm=federation.name, trust_credentials=True)
+    store.run_command()
+    assert not any("is lost" in warning for warning in store.read_report()["warnings"])
+    upload = federation.get_upload(federation.get_status().highest_sequence)
+    assert np.count_nonzero(upload["demand2.relative_levels"][:, 1]) == 3
+
+
+def test_secret_without_a_copy_is_reported(store):
+    os.mkdir("a.secret")
+    os.mkdir("a.state")
+    load_or_create_secret(store.directory / "a.state" / "secret.msgpack")
+    store.run_command()
+    assert any("secret has no copy" in warning for warning in store.read_report()["warnings"])
+
+
+def test_service_may_write_the_copy_of_the_secret():
+    unit = (Path(__file__).parents[2] / "deploy" / "fedkin-store.service").read_text()
+    directory = os.path.dirname(re.search(r"--credentials (\S+)", unit)[1])
+    assert directory in re.search(r"^ReadWritePaths=(.*)", unit, re.MULTILINE)[1].split()
+
+
+def test_store_that_returns_to_an_earlier_catalog_keeps_forecasting(store):
+    write_catalog([*PRODUCTS, "x"], "first.csv")
+    write_catalog([*PRODUCTS, "x", "y"], "second.csv")
+    for path in ("first.csv", "second.csv"):
+        extend_catalog(store.federation, path)
+    store.run_command("--catalog", "second.csv")
+    store.run_command("--catalog", "first.csv", "--horizon-days", "7")
+    assert store.read_forecast().height == 7 * len(PRODUCTS)
+    assert store.read_report()["cloud_version"] == 2
 
 
 def test_forecast_follows_a_link_and_is_kept_if_the_order_cannot_be_written(store):

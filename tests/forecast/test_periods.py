@@ -16,6 +16,7 @@ from fedkin.forecast.model import create_initial_parameters
 from fedkin.forecast.order_plan import OrderPlan
 from fedkin.forecast.sales import read_sales
 from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.schema import compute_digest
 
 TODAY = datetime.date.today()
 PRODUCTS = list("abcdefgh")
@@ -298,3 +299,130 @@ def test_sales_of_today_relist_a_product_unless_they_are_few(load_store, units, 
     rows = create_rows(map(add_days, range(-150, 0)), 20, products=PRODUCTS[1:])
     rows += [*create_rows(map(add_days, range(-150, -60)), 20, products="a"), (TODAY, "a", units)]
     assert get_orders(load_store(rows))["a"]["mean_units"] == pytest.approx(expected_units, rel=0.2)
+
+
+def test_bulk_sales_on_consecutive_days_are_both_left_out(load_store):
+    rows = create_rows(map(add_days, range(-120, 0)), 5) + [(add_days(day), "a", 500) for day in (-3, -2)]
+    assert len(load_store(rows).list_bulk_sales()) == 2
+
+
+def test_leftover_unit_does_not_relist_a_product(load_store):
+    rows = create_rows(map(add_days, range(-300, 0)), 20, products=PRODUCTS[1:])
+    rows += [*create_rows(map(add_days, range(-300, -150)), 10, products="a"), (add_days(-1), "a", 1)]
+    assert get_orders(load_store(rows))["a"]["mean_units"] < 7
+
+
+def test_unlisted_codes_that_differ_in_a_zero_are_two_products(load_store):
+    rows = create_rows(map(add_days, range(-30, 0)), 20, products=["a", "042", "42"])
+    assert len(get_orders(load_store(rows))) == 3
+
+
+def test_one_day_promotion_of_a_slow_product_keeps_its_lift():
+    generator = np.random.default_rng(0)
+    promotions = generator.random((252, 300)) < 0.05
+    units = generator.poisson(np.where(promotions, 2.4, 0.2))
+    days, columns = np.nonzero(units)
+    dates = np.datetime64("2025-01-06") + days
+    history = SalesHistory.from_rows(dates, columns, units[days, columns], None, promotions[days, columns])
+    assert np.nanmean(history.units[history.promotions > 0]) == pytest.approx(2.4, rel=0.25)
+
+
+def test_unlisted_code_that_loses_its_zero_stays_one_product(load_store):
+    rows = create_rows(map(add_days, range(-30, -10)), 20, products=["a", "042"])
+    rows += create_rows(map(add_days, range(-10, 0)), 20, products=["a", "42"])
+    assert len(get_orders(load_store(rows))) == 2
+
+
+def test_swap_of_codes_that_differ_in_a_zero_changes_the_fingerprint():
+    catalog, swapped = Catalog(["042", "42", "07"]), Catalog(["42", "042", "07"])
+    assert Catalog(["042", "42", "7"]).match_fingerprint(catalog.create_fingerprint()) == 3
+    assert swapped.match_fingerprint(catalog.create_fingerprint()) is None
+    earlier = (3).to_bytes(8, "little") + bytes.fromhex(compute_digest(b'["42","42","7"]'))
+    assert catalog.match_fingerprint(np.frombuffer(earlier, np.uint8)) == 3
+
+
+@pytest.mark.parametrize(("age_days", "units", "expected"), [(20, 1, 0), (2, 2, 0), (1, 9, 70)])
+def test_only_more_than_leftovers_relist_a_product(load_store, age_days, units, expected):
+    rows = create_rows(map(add_days, range(-300, 0)), 20, products=PRODUCTS[1:])
+    rows += [
+        *create_rows(map(add_days, range(-300, -150)), 10, products="a"),
+        (add_days(-age_days), "a", units),
+    ]
+    order = get_orders(load_store(rows))["a"]
+    assert order["mean_units"] == pytest.approx(expected, rel=0.2)
+    assert order["state"] == ("selling" if expected else "discontinued")
+
+
+def test_days_from_today_to_the_order_date_close_no_weekday(load_store):
+    rows = create_rows([add_days(day) for day in range(-60, 0) if day not in (-7, -14)], 20)
+    assert load_store(rows, order_date=add_days(1)).forecast(PARAMETERS, 7)["units"].min() > 10
+
+
+@pytest.mark.parametrize(
+    ("promotion_days", "frequency_lift", "basket_units"),
+    [(1, 1, 1), (2, 6, 1), (7, 4, 1), (7, 1, 3), (14, 1, 3)],
+)
+def test_lift_in_an_export_without_zeros_is_that_of_the_sales(promotion_days, frequency_lift, basket_units):
+    generator = np.random.default_rng(0)
+    promotions = (generator.random((252 // promotion_days, 300)) < 0.1).repeat(promotion_days, axis=0)
+    units = generator.poisson(0.2 * frequency_lift**promotions) * basket_units**promotions
+    days, columns = np.nonzero(units)
+    promoted, dates = promotions[days, columns], np.datetime64("2025-01-06") + days
+    history = SalesHistory.from_rows(dates, columns, units[days, columns], 3 - promoted, promoted)
+    is_promoted = history.promotions > 0
+    assert np.nanmean(history.units[is_promoted]) == pytest.approx(units[promotions].mean(), rel=0.25)
+    assert np.nanmean(history.units[~is_promoted]) == pytest.approx(0.2, rel=0.1)
+    assert (history.prices == 3 - is_promoted)[~np.isnan(history.units)].all()
+
+
+@pytest.mark.parametrize(
+    "sales",
+    [
+        [(0, 2000, 1.5)],
+        [(0, 12, 1.4), (0, 2, 2.0)],
+        [(0, 1, 6.0)],
+        [(-1, 2000, 1.5)],
+        [(-1, 600, 1.8)],
+        [(-1, 3, 1.0)],
+    ],
+    ids=[
+        "bulk sale today",
+        "one case today",
+        "two mistyped prices",
+        "bulk sale",
+        "small discount",
+        "markdown",
+    ],
+)
+def test_exceptional_sale_sets_no_price(load_store, sales):
+    rows = create_rows(map(add_days, range(-180, -21)), 20, 2.0) + create_rows(
+        map(add_days, range(-14, 0)), 20, 2.0
+    )
+    rows += create_rows(map(add_days, range(-21, -14)), 60, 1.5)
+    rows.append((add_days(-100), "a", 1, 200.0 if sales == [(0, 1, 6.0)] else 2.0))
+    added = [(add_days(day), "a", *cells) for day, *cells in sales]
+    expected, actual = (
+        get_orders(load_store(each, "date,product,units,price"))["a"]["mean_units"]
+        for each in (rows, rows + added)
+    )
+    assert actual == pytest.approx(expected, rel=0.1)
+
+
+def test_zeros_before_a_launch_do_not_let_a_few_reduced_units_set_the_price(load_store):
+    rows = create_rows(map(add_days, range(-200, -20)), 0, 3.0, products="a")
+    rows += create_rows(map(add_days, range(-20, 0)), 40, 3.0)
+    expected, actual = (
+        get_orders(load_store(each, "date,product,units,price"))
+        for each in (rows, [*rows, (TODAY, "a", 6, 1.5)])
+    )
+    assert actual == expected
+
+
+def test_price_of_a_bulk_sale_does_not_last_until_the_next_sale(load_store):
+    rows = create_rows(map(add_days, range(-120, 0)), 20, 2.0, products=PRODUCTS[1:])
+    rows += [(add_days(day), "a", 1, 2.0) for day in range(-120, -5, 3)]
+    expected, actual = (
+        get_orders(load_store(each, "date,product,units,price"))["a"]["mean_units"]
+        for each in (rows, [*rows, (add_days(-3), "a", 500, 1.4)])
+    )
+    assert actual == pytest.approx(expected, rel=0.15)

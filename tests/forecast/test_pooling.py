@@ -35,7 +35,7 @@ from fedkin.forecast.pooling.tables import (
 from fedkin.forecast.pooling.upload import write_evidence
 from fedkin.forecast.sales import read_sales
 from fedkin.forecast.sharing import MIN_DATE_AGE_DAYS
-from fedkin.forecast.training import train_model
+from fedkin.forecast.training import refit_private_model, train_model
 from fedkin.simulation.evaluation.aggregator import ServerAggregator
 from fedkin.simulation.evaluation.encoded_aggregator import EncodedAggregator
 from fedkin.simulation.evaluation.runner import run_rounds
@@ -326,3 +326,34 @@ def test_young_store_learns_a_peak_above_the_weekly_bound(peak_ratio):
     histories = [create_history(means, seed) for seed in range(4)]
     young = FeatureTable(histories[3].slice_periods(1074, 1164))
     assert 36 < forecast_demand(blend_tables(histories[:3]), young, 7).mean() < 60
+
+
+def test_young_store_learns_part_of_a_twelvefold_peak():
+    means = np.full((1164, 8), 20)
+    means[72:79] = means[436:443] = means[800:807] = 240
+    histories = [create_history(means, seed) for seed in range(4)]
+    young = FeatureTable(histories[3].slice_periods(1074, 1164))
+    assert 36 < forecast_demand(blend_tables(histories[:3]), young, 7).mean() < 240
+
+
+def test_one_store_cannot_double_the_coming_week_of_a_mature_store():
+    histories = [create_history(np.full((800, 8), 20), seed) for seed in range(3)]
+    blend, table = blend_tables(histories), FeatureTable(histories[0])
+    blend[STORE_SEASON_NAME][table.reader.calendar.indexes[800:807]] += blend[STORE_SEASON_NAME][-1]
+    assert forecast_demand(blend, table, 7).mean() < 1.15 * 20
+
+
+def test_noise_of_its_uploads_does_not_raise_the_error_of_a_mature_store():
+    """No neighbor averages the noise of a store that is alone in its federation."""
+    factors = np.random.default_rng(0).lognormal(0, 0.15, 364)
+    errors = np.zeros(2)
+    for seed in range(3):
+        means = np.resize(500 * factors, (828, 1))
+        table = FeatureTable(create_history(means[:800], seed))
+        for index, secret in enumerate((None, bytes([seed]) * 32)):
+            model = INITIAL_PARAMETERS
+            for round_index in range(8):
+                model = train_model(model, table, seed=round_index, secret=secret)
+            forecast = forecast_demand(refit_private_model(model, table), table, 28)
+            errors[index] += compute_wape(forecast, means[800:])
+    assert errors[1] < 1.3 * errors[0] and errors[1] / 3 < 0.12

@@ -15,6 +15,7 @@ from fedkin.forecast.pooling.store_season import list_effect_indexes
 from fedkin.forecast.sales import SalesTable
 from fedkin.forecast.sharing import StoreSecret, select_shared_columns
 from fedkin.forecast.training import train_model
+from fedkin.protocol.errors import ConfigurationError
 from tests.forecast.test_pooling import INITIAL_PARAMETERS, MONDAY, SECRET, create_history, write_tables
 
 MAX_CORRELATION = 0.65
@@ -131,3 +132,30 @@ def test_network_of_a_young_store_is_not_trained_on_its_last_14_days(day_count):
     )
     np.testing.assert_equal(select_network(first), select_network(second))
     assert (first[tables.PROFILE_NAME] != second[tables.PROFILE_NAME]).any()
+
+
+@pytest.mark.parametrize("secret", [StoreSecret(SECRET, is_replacement=True), None])
+def test_store_without_its_lasting_secret_writes_no_table(secret):
+    units = np.random.default_rng(0).poisson(20 * draw_factors(0.3, (500, 8)))
+    upload = create_upload(units, PRODUCTS[:8], PRODUCTS, secret)
+    assert [name for name in (*tables.TABLE_NAMES, tables.PROFILE_NAME) if upload[name].any()] == []
+
+
+def test_damaged_copy_of_the_secret_is_replaced_only_by_the_original(tmp_path):
+    path, copy_path = tmp_path / "secret", tmp_path / "copy"
+    key = load_or_create_secret(path, copy_path).key
+    copy_path.write_bytes(b"damaged")
+    assert load_or_create_secret(path, copy_path).key == load_or_create_secret(copy_path).key == key
+    path.unlink()
+    copy_path.write_bytes(b"damaged")
+    with pytest.raises(ConfigurationError, match="cannot read"):
+        load_or_create_secret(path, copy_path, has_uploaded=True)
+    assert copy_path.read_bytes() == b"damaged"
+
+
+def test_upload_does_not_tell_a_small_store_from_a_large_one():
+    small, large = (
+        write_tables(create_history(np.full((200, 8), mean), 0))[tables.PRODUCT_EFFECTS_NAME]
+        for mean in (0.3, 300)
+    )
+    assert small[..., -1].sum() == pytest.approx(large[..., -1].sum(), rel=0.05)

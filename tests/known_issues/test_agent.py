@@ -6,17 +6,12 @@ import os
 import re
 import zipfile
 
-import numpy as np
 import pytest
 
-from fedkin.forecast.agent_state import load_or_create_secret
-from fedkin.forecast.history import SalesHistory
 from fedkin.forecast.order_plan import OrderPlan
-from fedkin.forecast.pooling.tables import PRODUCT_EFFECTS_NAME
 from fedkin.forecast.sales import read_sales, workbooks
-from tests.forecast import test_pooling
 from tests.forecast.answers import inspect_file
-from tests.forecast.test_periods import PRODUCTS, TODAY, add_days, create_rows, get_orders, load_store
+from tests.forecast.test_periods import TODAY, add_days, create_rows, load_store
 from tests.forecast.test_row_meaning import write_export
 from tests.forecast.test_sales import write_workbook
 
@@ -90,42 +85,6 @@ def test_weeks_dated_by_their_last_day_under_a_plain_header_keep_their_days(load
     assert store.history.start_date == add_days(-80)
 
 
-@mark_open("The second peak looks like a lasting rise")
-def test_bulk_sales_on_consecutive_days_are_both_left_out(load_store):
-    rows = create_rows(map(add_days, range(-120, 0)), 5) + [(add_days(day), "a", 500) for day in (-3, -2)]
-    assert len(load_store(rows).list_bulk_sales()) == 2
-
-
-@mark_open("Any sale starts a new season")
-def test_leftover_unit_does_not_relist_a_product(load_store):
-    rows = create_rows(map(add_days, range(-300, 0)), 20, products=PRODUCTS[1:])
-    rows += [*create_rows(map(add_days, range(-300, -150)), 10, products="a"), (add_days(-1), "a", 1)]
-    assert get_orders(load_store(rows))["a"]["mean_units"] < 7
-
-
-@mark_open("Codes outside the catalog are merged without their leading zeros")
-def test_unlisted_codes_that_differ_in_a_zero_are_two_products(load_store):
-    rows = create_rows(map(add_days, range(-30, 0)), 20, products=["a", "042", "42"])
-    assert len(get_orders(load_store(rows))) == 3
-
-
-@mark_open("The precision of an effect follows the noise of small counts")
-def test_upload_does_not_tell_a_small_store_from_a_large_one():
-    small, large = (
-        test_pooling.write_tables(test_pooling.create_history(np.full((200, 8), mean), 0))[
-            PRODUCT_EFFECTS_NAME
-        ]
-        for mean in (0.3, 300)
-    )
-    assert small[..., -1].sum() == pytest.approx(large[..., -1].sum(), rel=0.05)
-
-
-@mark_open("Each replacement of a lost secret draws new noise for the recent course")
-def test_store_without_any_lasting_file_keeps_its_noise(tmp_path):
-    first, second = (load_or_create_secret(tmp_path / name, has_uploaded=True) for name in "ab")
-    assert first.key == second.key
-
-
 @mark_open("Only rows with numbers and without a namespace prefix are split")
 def test_sheet_without_row_numbers_is_read_in_parts(tmp_path, monkeypatch):
     monkeypatch.setattr(workbooks, "PART_BYTES", 2**12)
@@ -135,17 +94,6 @@ def test_sheet_without_row_numbers_is_read_in_parts(tmp_path, monkeypatch):
         for name in source.namelist():
             copy.writestr(name, re.sub(rb'<row r="\d+"', b"<row", source.read(name)))
     assert len(list(workbooks.split_workbook(content.getvalue()))) > 1
-
-
-@mark_open("A day without a row takes the promotion of the nearest row, however short that was")
-def test_one_day_promotion_of_a_slow_product_keeps_its_lift():
-    generator = np.random.default_rng(0)
-    promotions = generator.random((252, 300)) < 0.05
-    units = generator.poisson(np.where(promotions, 2.4, 0.2))
-    days, columns = np.nonzero(units)
-    dates = np.datetime64("2025-01-06") + days
-    history = SalesHistory.from_rows(dates, columns, units[days, columns], None, promotions[days, columns])
-    assert np.nanmean(history.units[history.promotions > 0]) == pytest.approx(2.4, rel=0.25)
 
 
 @mark_open("Margins are told from revenue, and stock from sales, by lists of header words")

@@ -109,7 +109,9 @@ class Cycle:
         self.data = LocalData(sales, catalog, settings.holiday_region, self._plan)
         self.candidates: dict[str, Candidate] = {}
         self._fingerprint: Parameters = {}
-        self._has_forecast = self._had_cloud_model = False
+        self._has_forecast = False
+        self._has_forgotten_uploads = False
+        """Whether the cluster knows uploads of this store, although the state directory had no model."""
         self._warnings = [f"rows left out: {issue}" for issue in sales.left_out]
         self._warnings += [f"values ignored: {issue}" for issue in sales.ignored_values] + sales.warnings
         self.permanent_error: FedkinError | None = None
@@ -119,11 +121,10 @@ class Cycle:
         self._load_candidate("previous", self._adopted_path)
         # The last sync returned the cloud model, so reading it again would only double the load.
         self._load_candidate("cloud", self._cloud_path)
-        self._had_cloud_model = "cloud" in self.candidates
         self._check_export_age()
         self._check_export()
         if "cloud" not in self.candidates:
-            self._exchange_model("cloud", Client.get_model)
+            self._exchange_model("cloud", self._fetch_first_model)
         if len(self._catalog) < len(self._catalog_file):
             self._request_catalog_extension()
         self._sales = None
@@ -136,6 +137,18 @@ class Cycle:
                 "blended", lambda client: client.sync(trained.parameters | self._fingerprint)
             )
         return self._write_forecast()
+
+    def _fetch_first_model(self, client: Client) -> Model:
+        model = client.get_model()
+        sequence = model.get_upload_sequence()
+        # The initial parameters have a version above 0 after a restore, and after an erasure of the uploads.
+        if model.version and not sequence:
+            status = client.get_status()
+            sequence = (
+                status.highest_sequence if status.restored_sequence is None else status.restored_sequence
+            )
+        self._has_forgotten_uploads = sequence > 0
+        return model
 
     def _train_model(self) -> None:
         start = self._choose_start()
@@ -153,11 +166,14 @@ class Cycle:
     def _load_secret(self) -> StoreSecret | None:
         settings, secret = self._settings, None
         path = (settings.secret_directory or settings.state_directory) / "secret.msgpack"
-        # Release 0.1.0 saved its models and had no secret.
-        has_uploaded = bool(self.candidates["cloud"].cloud_version) and not self._had_cloud_model
         with self._report_errors("no product shared"):
             secret = load_or_create_secret(
-                path, settings.secret_copy_path, self._catalog.products, has_uploaded
+                path, settings.secret_copy_path, self._catalog.products, self._has_forgotten_uploads
+            )
+        if secret is not None and secret.copy_error:
+            self._warnings.append(
+                f"the store's secret has no copy, and would be lost with the state directory: "
+                f"{secret.copy_error}. Copy {path} there"
             )
         if secret is not None and secret.is_replacement:
             self._warnings.append(
@@ -174,7 +190,7 @@ class Cycle:
             if not is_untrained(model.parameters) and math.isfinite(model.error)
         ]
         name = min(names or self.candidates, key=lambda name: self.candidates[name].error)
-        parameters, settings = self._add_latest_tables(self.candidates[name]), self._settings
+        parameters, settings = self.data.refit(self._add_latest_tables(self.candidates[name])), self._settings
         forecast = self.data.forecast(parameters, settings.horizon_days)
         lead_time = self.data.forecast_lead_time(parameters, settings.lead_time_days, settings.service_levels)
         self._save_candidate(name, self._adopted_path)
@@ -253,7 +269,12 @@ class Cycle:
         model = load_model(path)
         if model is None:
             return
-        if FINGERPRINT_NAME not in model.parameters:
+        if FINGERPRINT_NAME in model.parameters:
+            # A store that returns to an earlier catalog keeps the products that it has shared since.
+            saved = Catalog(model.products)
+            if len(saved) > (saved.match_fingerprint(self._catalog_file.create_fingerprint()) or math.inf):
+                self._catalog_file = saved
+        else:
             products = list(map(normalize_code, self._catalog_file.products[: len(model.products)]))
             if products != list(map(normalize_code, model.products)):
                 if model.cloud_version is None:

@@ -4,7 +4,7 @@ import logging
 import secrets
 import time
 from collections.abc import Iterator, Sequence
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
@@ -100,8 +100,11 @@ def load_or_create_secret(
     """
     stored, copied = _load_secret(path), None
     if copy_path is not None:
-        with suppress(ConfigurationError):
+        try:
             copied = _load_secret(copy_path)
+        except ConfigurationError:
+            if stored is None:  # The unreadable file may be the only copy.
+                raise
     # A replacement gives way to the original, once that is restored.
     content = min(filter(None, (stored, copied)), key=lambda each: each.is_replacement, default=None)
     if content is None:
@@ -110,10 +113,13 @@ def load_or_create_secret(
         content = _SecretFile(content.secret, list(map(normalize_code, products)))
     if content != stored:
         save_file(path, content)
+    copy_error = None
     if copy_path is not None and content != copied:
-        with suppress(ConfigurationError):  # The directory of the credentials may be read-only.
+        try:
             save_file(copy_path, content, mode=0o600)
-    return StoreSecret(content.secret, content.indexed_products, content.is_replacement)
+        except ConfigurationError as error:  # The directory of the credentials may be read-only.
+            copy_error = str(error)
+    return StoreSecret(content.secret, content.indexed_products, content.is_replacement, copy_error)
 
 
 def _load_secret(path: Path) -> _SecretFile | None:

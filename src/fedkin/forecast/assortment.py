@@ -26,6 +26,9 @@ _MIN_SALE_FREQUENCIES = {1: 0.2, 7: 0.8}
 # A returned product follows its earlier seasons for this many periods, and they weigh as much as the second.
 _RETURN_LENGTHS, _PRIOR_LENGTHS = {1: 7, 7: 2}, {1: 2, 7: 1}
 _STORE_LEVEL_DAYS = 56
+# Leftovers are at most these units, or the first share of one period's earlier demand. They are also below
+# the second share of the demand since their first sale.
+_MAX_LEFTOVER_UNITS, _MAX_LEFTOVER_PERIOD_SHARE, _MAX_LEFTOVER_DEMAND_SHARE = 3, 0.1, 0.25
 
 
 class AssortmentChanges(NamedTuple):
@@ -42,7 +45,7 @@ def forecast_assortment_changes(
     history: SalesHistory, states: ProductStates, horizon: int
 ) -> AssortmentChanges:
     units = np.full((horizon, history.units.shape[1]), np.nan, np.float32)
-    is_returning, was_sold_last_year = np.zeros((2, units.shape[1]), np.bool_)
+    is_returning, was_sold_last_year, is_leftover = np.zeros((3, units.shape[1]), np.bool_)
     store = _Store(history, horizon)
     has_sales = (history.units > 0).any(axis=0)
     units[:, states.is_discontinued & ~has_sales] = 0
@@ -53,9 +56,11 @@ def forecast_assortment_changes(
             units[:, column] = product.forecast_return()
             is_returning[column] = units[:, column].any()
             was_sold_last_year[column] = not is_returning[column] and product.had_single_season()
+        elif product.has_only_leftovers():
+            units[:, column], is_leftover[column] = 0, True
         elif product.has_returned:
             units[:, column] = product.forecast_season(bool(states.is_out_of_stock[column]))
-    is_delisted = (states.is_discontinued | states.is_out_of_stock) & (units == 0).all(axis=0)
+    is_delisted = (states.is_discontinued | states.is_out_of_stock | is_leftover) & (units == 0).all(axis=0)
     return AssortmentChanges(units, is_returning, is_delisted, was_sold_last_year)
 
 
@@ -148,6 +153,24 @@ class _Product:
             units[(earlier_demand == 0).all(axis=0)] = 0
         is_planned = store.targets <= max(store.history.list_planned_periods(self._column), default=-1)
         return np.where((units == 0) & is_planned, np.float32(np.nan), units)
+
+    def has_only_leftovers(self) -> bool:
+        """Whether it has sold only a few units since its break, and no stock, plan or season relists it."""
+        store, earlier, latest = self._store, self._seasons[:-1], self._seasons[-1]
+        if not self.has_returned or not self._is_dense(earlier):
+            return False
+        demand, units = self._compute_usual_demand(earlier), self._units[latest].sum()
+        max_units = min(
+            max(_MAX_LEFTOVER_UNITS, _MAX_LEFTOVER_PERIOD_SHARE * demand),
+            _MAX_LEFTOVER_DEMAND_SHARE * demand * store.is_open[latest[0] :].sum(),
+        )
+        stock = store.history.stock
+        is_stated = stock is not None and stock[store.last_period, self._column] > 0
+        if units > max_units or is_stated or len(store.history.list_planned_periods(self._column)):
+            return False
+        smoothed = self._smooth_demand()
+        lags, is_repeated = self._align_years(smoothed)
+        return not (is_repeated and self._average_years(smoothed, lags, store.targets).any())
 
     def had_single_season(self) -> bool:
         periods = self._store.targets - self._store.lags[0, 0]

@@ -24,6 +24,8 @@ _MAX_ELASTICITY = 5
 _ANNIVERSARY_RADIUS_DAYS = 11  # A feast of the lunar calendar moves by this much.
 _MIN_REPEATED_SHARE = 1 / 3
 _STORE_PRODUCT_COUNT = 100
+# By `period_days`: a peak of this multiple of the mean is no lasting rise, even directly after another.
+_MAX_RISE_RATIOS = {1: 8.0, 7: np.inf}
 
 
 class BulkSales(NamedTuple):
@@ -60,6 +62,19 @@ def find_bulk_sales(history: SalesHistory) -> BulkSales:
     return BulkSales(*map(np.concatenate, zip(*parts, strict=True)))
 
 
+def clear_bulk_prices(history: SalesHistory, bulk_sales: BulkSales) -> Floats:
+    """Return the prices without those of `bulk_sales`, which adjacent periods without a sale may share."""
+    prices = history.prices.copy()
+    for period, column in zip(bulk_sales.periods.tolist(), bulk_sales.columns.tolist(), strict=True):
+        is_copy = prices[: history.period_count, column] == prices[period, column]
+        is_copy &= ~(history.units[:, column] > 0)
+        is_copy |= np.isnan(prices[: history.period_count, column])
+        is_copy[period] = True
+        runs = np.cumsum(~is_copy)
+        prices[np.flatnonzero(is_copy & (runs == runs[period])), column] = np.nan
+    return prices
+
+
 def _judge_peaks(
     history: SalesHistory, period: int, columns: Indexes, store_factor: float
 ) -> tuple[Floats, NDArray[np.bool_]]:
@@ -67,7 +82,8 @@ def _judge_peaks(
     reference, units = history.units[rows, columns], history.units[period, columns]
     second_largest, largest = np.sort(np.nan_to_num(reference), axis=0)[-2:]
     means = (np.nansum(reference, axis=0) - largest) / ((~np.isnan(reference)).sum(axis=0) - 1)
-    peaks = np.fmax(second_largest, np.fmax.reduce(reference[-2:]))
+    may_be_rise = units / store_factor / _MAX_RISE_RATIOS[history.period_days] <= means
+    peaks = np.fmax(second_largest, np.fmax.reduce(reference[-2:]) * may_be_rise)
     is_bulk = units / store_factor - means > np.maximum(MIN_PEAK_RATIO * (peaks - means), MIN_EXCESS_UNITS)
     is_bulk &= units / store_factor > MIN_MEAN_RATIOS[history.period_days] * means
     # A few days do not show how large the rare sales of a lumpy product are.

@@ -1,6 +1,7 @@
 """The federation's product catalog, which gives each product the same embedding row in every store."""
 
 import collections
+import itertools
 import os
 from collections.abc import Iterable, Sequence
 from pathlib import Path
@@ -62,9 +63,10 @@ class Catalog:
         """Return the product count of `fingerprint` if this catalog begins with those products, else None."""
         count = int.from_bytes(fingerprint[:_COUNT_BYTES].tobytes(), "little")
         # A fingerprint of an earlier release counts such a label as its last product.
-        for labels in ([], self.total_labels[-1:]):
+        # It also normalizes the codes that only their spelling tells apart.
+        for labels, keeps_spellings in itertools.product(([], self.total_labels[-1:]), (True, False)):
             products = self.products[: count - len(labels)]
-            if np.array_equal(_create_fingerprint(products + labels), fingerprint):
+            if np.array_equal(_create_fingerprint(products + labels, keeps_spellings), fingerprint):
                 return len(products)
         return None
 
@@ -118,8 +120,12 @@ def decode_fingerprint(text: str) -> Bytes:
     return np.frombuffer(bytes.fromhex(text), np.uint8)
 
 
-def _create_fingerprint(products: Sequence[str]) -> Bytes:
-    digest = compute_digest(msgspec.json.encode([normalize_code(product) for product in products]))
+def _create_fingerprint(products: Sequence[str], keeps_spellings: bool = True) -> Bytes:
+    """With `keeps_spellings`, a swap of two codes that have the same normalized code changes the result."""
+    keys = list(map(normalize_code, products))
+    counts = collections.Counter(keys if keeps_spellings else ())
+    keys = [code if counts[key] > 1 else key for code, key in zip(products, keys, strict=True)]
+    digest = compute_digest(msgspec.json.encode(keys))
     return np.frombuffer(len(products).to_bytes(_COUNT_BYTES, "little") + bytes.fromhex(digest), np.uint8)
 
 

@@ -35,6 +35,11 @@ def predict_closures(history: SalesHistory, horizon: int, region: str | None) ->
     is_open, day_count = history.is_open, history.period_count
     if history.period_days != 1:
         return np.zeros(horizon, np.bool_)
+    if history.first_running_date is not None:
+        known_count = int((history.first_running_date - history.start_date).astype(np.int64))
+        if (pending_count := day_count - known_count) > 0:
+            known = history.slice_periods(0, known_count)
+            return predict_closures(known, pending_count + horizon, region)[pending_count:]
     trading_days = find_trading_periods(is_open, 1)
     is_weekday_closed = np.zeros(7, np.bool_)
     for weekday in range(7):

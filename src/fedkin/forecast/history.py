@@ -8,6 +8,7 @@ from typing import Any, Self, TypeAlias
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from fedkin.forecast.unknown_offers import fill_unknown_offers
 from fedkin.protocol.errors import ConfigurationError
 
 Floats: TypeAlias = NDArray[np.float32]
@@ -20,6 +21,8 @@ MAX_HORIZON = {1: 28, 7: 8}
 PROMOTION_KIND_COUNT = 256
 MIN_PRICE_WEIGHT = 1e-9
 """A period's price is the mean over its units. A row without any has this weight."""
+_MATURE_DAYS = 364
+_MIN_MARKDOWN_RATIO = 0.85
 _MISSING_MIN_DAYS = 14
 _MISSING_MIN_EXPECTED_SALE_COUNT = 8
 _MIN_CONTRADICTING_SALE_COUNT, _MIN_CONTRADICTING_DAYS = 7, 42
@@ -49,6 +52,8 @@ class SalesHistory:
     """With at most the rows of `prices`: a hash of the promotion's name, or 0 without one."""
     product_keys: list[bytes] | None = None
     """By column: what identifies a product in secret choices. The default is its catalog index."""
+    first_running_date: np.datetime64 | None = None
+    """From this date, a period without sales is not known to be closed."""
 
     @classmethod
     def from_rows(
@@ -68,7 +73,7 @@ class SalesHistory:
         Rows of one product and period are summed, and a negative sum counts as 0. A row whose `units` is
         NaN only states a price or promotion, and may lie in the future. A period without any sale counts
         as closed. In an open period, a product without a row sold 0, unless it is new or missing,
-        and has the offer of its nearest row.
+        and has the offer of a row beside it.
         `in_stock` is 1, 0 or NaN (not stated). Unless it is 0, a future row also relists its product.
         """
         row_dates = np.asarray(dates, "datetime64[D]")
@@ -116,7 +121,7 @@ class SalesHistory:
         # A product that the export has listed for weeks without a sale or a plan has no demand.
         has_row = sum_cells(~np.isnan(row_units))[:period_count] > 0
         offers = [cell_prices, cell_promotions.reshape(shape), *([] if cell_kinds is None else [cell_kinds])]
-        _fill_unknown_offers(offers, cell_promotions.reshape(shape)[:period_count] > 0, has_row, cell_units)
+        fill_unknown_offers(offers, cell_promotions.reshape(shape)[:period_count] > 0, has_row, cell_units)
         is_planned = sum_cells(np.isnan(row_units) & (row_stock != 0)) > 0
         is_stated = sum_cells(row_stock == 1)[period_count:] > 0
         is_listed = has_row if stock is None else has_row & (stock >= 0)
@@ -148,6 +153,11 @@ class SalesHistory:
         return min(self.period_count, 7 * int(self.is_open.sum()) // 5) * self.period_days
 
     @property
+    def is_mature(self) -> bool:
+        """Whether it has the year of sales that separates the effects of dates from the others."""
+        return self.trading_day_count >= _MATURE_DAYS
+
+    @property
     def is_open(self) -> NDArray[np.bool_]:
         """Whether any demand was observed, per period."""
         return np.asarray(~np.isnan(self.units).all(axis=1))
@@ -170,15 +180,14 @@ class SalesHistory:
             promotion_kinds=None if self.promotion_kinds is None else self.promotion_kinds[start:],
         )
 
-    def append_closed_periods(self, count: int) -> Self:
+    def append_closed_periods(self, count: int, first_running_date: np.datetime64 | None = None) -> Self:
         """Move the forecast origin `count` periods later, without any sales in them."""
         if not count:
             return self
         padding = ((0, count), (0, 0))
         stock = None if self.stock is None else np.pad(self.stock, padding)
-        return dataclasses.replace(
-            self, units=np.pad(self.units, padding, constant_values=np.nan), stock=stock
-        )
+        units = np.pad(self.units, padding, constant_values=np.nan)
+        return dataclasses.replace(self, units=units, stock=stock, first_running_date=first_running_date)
 
     def select_columns(self, columns: Indexes) -> Self:
         names = ("units", "prices", "promotions", "stock", "plans", "promotion_kinds")
@@ -202,9 +211,17 @@ class SalesHistory:
         prices = np.pad(self.prices, padding, constant_values=np.nan)
         promotions = np.pad(self.promotions, padding)
         regular_prices = np.full(prices.shape[1], np.nan, np.float32)
+        latest = np.full((3, prices.shape[1]), np.nan, np.float32)
         for period in range(self.period_count + horizon):
             is_regular, is_known = promotions[period] == 0, ~np.isnan(prices[period])
             np.copyto(regular_prices, prices[period], where=is_regular & is_known)
+            if period < self.period_count and self.period_days == 1:
+                np.copyto(latest, np.vstack([latest[1:], prices[period]]), where=is_regular & is_known)
+            if period == self.period_count - 1:
+                # A few reduced units lower the mean price of one day a little.
+                medians = np.median(latest, axis=0)
+                is_markdown = (regular_prices < medians) & (regular_prices > _MIN_MARKDOWN_RATIO * medians)
+                np.copyto(regular_prices, medians, where=is_markdown)
             if period >= self.period_count:
                 np.copyto(prices[period], regular_prices, where=is_regular)
         return dataclasses.replace(self, prices=prices, promotions=promotions)
@@ -249,34 +266,6 @@ def _clear_contradicted_stock(stock: NDArray[np.int8], units: NDArray[np.float64
             sales = periods[runs[periods] == run]
             if (sales[-1] - sales[0]) * period_days > _MIN_CONTRADICTING_DAYS:
                 stock[sales[0] : sales[-1], column] = 0
-
-
-def _fill_unknown_offers(
-    offers: list[NDArray[Any]],
-    is_promoted: NDArray[np.bool_],
-    has_row: NDArray[np.bool_],
-    units: NDArray[np.float64],
-) -> None:
-    """Give each open period without a row the `offers` of the product's nearest row.
-
-    An export with rows only for sales would otherwise show a sale in every promoted period.
-    """
-    is_unknown = ~has_row & units.any(axis=1, keepdims=True) & np.logical_or.accumulate(has_row, axis=0)
-    if not is_unknown.any():
-        return
-    # An export that lists promoted periods without a sale leaves out only regular ones.
-    if (
-        is_promoted.any()
-        and (units[is_promoted] == 0).mean() > is_unknown.sum() / (is_unknown | has_row).sum() / 2
-    ):
-        return
-    periods = np.arange(len(units), dtype=np.int16)[:, None]
-    earlier = np.maximum.accumulate(np.where(has_row, periods, np.int16(0)), axis=0)
-    later = np.minimum.accumulate(np.where(has_row, periods, np.int16(3 * len(units)))[::-1], axis=0)[::-1]
-    # Ties alternate, so that neither the start nor the end of an offer is favored.
-    nearest = np.where(periods - earlier + periods % 2 <= later - periods, earlier, later)
-    for values in offers:
-        np.copyto(values[: len(units)], np.take_along_axis(values, nearest, axis=0), where=is_unknown)
 
 
 def _select_listing_plans(

@@ -100,7 +100,10 @@ def _estimate_deviations(
 
 def _collect_errors(parameters: Parameters, table: FeatureTable, period_count: int) -> Floats:
     """Return the forecast totals, their standardized errors and their weights at earlier origins."""
-    history = table.history
+    history, priors = table.history, table.reader.priors
+    assert priors is not None
+    # A season that is fitted to these very periods would hide their errors.
+    table = table.apply_priors(priors._replace(store_log_indexes=priors.shared_store_log_indexes))
     # Past forecasts skip as many periods as lie between the last sale and the order date.
     gap_count = int(history.is_open[::-1].argmax())
     horizon = min(gap_count + period_count, table.max_horizon)

@@ -10,6 +10,7 @@ import numpy as np
 import polars as pl
 
 from fedkin.forecast.accuracy import compute_bias, compute_wape, forecast_seasonal_naive
+from fedkin.forecast.bulk_sales import clear_bulk_prices, find_bulk_sales
 from fedkin.forecast.catalog import Catalog, normalize_code
 from fedkin.forecast.closures import predict_closures
 from fedkin.forecast.features import FeatureTable
@@ -20,7 +21,7 @@ from fedkin.forecast.order_plan import OrderPlan, OrderWindow
 from fedkin.forecast.product_states import find_product_states
 from fedkin.forecast.sales import SalesTable
 from fedkin.forecast.sharing import StoreSecret
-from fedkin.forecast.training import TrainingSettings, share_estimates, train_model
+from fedkin.forecast.training import TrainingSettings, refit_private_model, share_estimates, train_model
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.schema import Parameters
 
@@ -70,10 +71,10 @@ class LocalData:
                 f"the sales have {self.unlisted_products[:3]}, the catalog has {catalog.products[:3]}"
             )
         self._catalog_size = len(catalog)
-        catalog_keys = set(map(normalize_code, catalog.products))
-        # Spellings of one new product are merged, unless they resemble several listed products.
+        # Spellings of one new product are merged, unless they can be those of several products.
+        ambiguous_keys = {*map(normalize_code, catalog.products), *_find_concurrent_keys(sales)}
         local_products = {
-            code if normalize_code(code) in catalog_keys else normalize_code(code): code
+            code if normalize_code(code) in ambiguous_keys else normalize_code(code): code
             for code in self.unlisted_products
         }
         local_catalog = Catalog([*catalog.products, *local_products.values()])
@@ -82,8 +83,12 @@ class LocalData:
         self._local_capacity = len(local_catalog)
         holdout_count = min(HOLDOUT_PERIOD_COUNTS[history.period_days], history.period_count // 4)
         self._training_count = history.period_count - holdout_count
-        self.window = OrderWindow(plan or OrderPlan(), history, local_catalog)
-        extended = history.append_closed_periods(self.window.gap_period_count)
+        plan = plan or OrderPlan()
+        self.window = OrderWindow(plan, history, local_catalog)
+        running_date = np.datetime64(max(plan.first_running_date, self.window.gap_start))
+        extended = history.append_closed_periods(self.window.gap_period_count, running_date)
+        # The discount of a bulk sale is no regular price.
+        extended = dataclasses.replace(extended, prices=clear_bulk_prices(history, find_bulk_sales(history)))
         self._table = FeatureTable(extended.fill_regular_prices(MAX_HORIZON[history.period_days]), region)
         self._training_table = self._table.truncate(self._training_count)
         self._training_table.assumes_restocking = False
@@ -118,6 +123,10 @@ class LocalData:
             trained = share_estimates(local_parameters, training_table, table, key, settings)
         listed = resize_product_capacity(trained, self._catalog_size)
         return resize_product_capacity(listed, get_product_capacity(parameters))
+
+    def refit(self, parameters: Parameters) -> Parameters:
+        """Return `refit_private_model`, which like an upload is not trained on the held-out periods."""
+        return refit_private_model(self._add_local_rows(parameters), self._training_table)
 
     def compute_holdout_error(self, parameters: Parameters) -> float:
         """Return the WAPE on the held-out periods: infinite for a broken model, 0 without such periods."""
@@ -207,6 +216,23 @@ class LocalData:
         # Rows past this store's catalog may belong to products that a newer catalog lists.
         capacity = max(get_product_capacity(parameters), self._local_capacity)
         return resize_product_capacity(resize_product_capacity(parameters, self._catalog_size), capacity)
+
+
+def _find_concurrent_keys(sales: SalesTable) -> set[str]:
+    """Return the normalized codes that were sold with different leading zeros during the same time."""
+    spans = sales.rows.group_by("product").agg(
+        first=pl.col("date").filter(pl.col("units") > 0).min(),
+        last=pl.col("date").filter(pl.col("units") > 0).max(),
+    )
+    keys: set[str] = set()
+    latest: dict[str, tuple[datetime.date, int]] = {}
+    for code, first_date, last_date in spans.drop_nulls().sort("first", "product").iter_rows():
+        key, span_end = normalize_code(code), (last_date, len(code))
+        previous = latest.get(key, span_end)
+        if previous[1] != len(code) and first_date < previous[0]:
+            keys.add(key)
+        latest[key] = max(previous, span_end)
+    return keys
 
 
 def _round_units(units: Floats) -> pl.Series:

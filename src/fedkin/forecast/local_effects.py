@@ -107,6 +107,21 @@ def fit_local_effects(
     return _solve_hierarchy(moments, degrees_of_freedom, prior_variance + 1 / means)
 
 
+def compute_design_shares(weights: Floats, covariates: Floats, block_length: int, variance: float) -> Floats:
+    """Return about how far each coefficient would be determined if every period had the error `variance`.
+
+    The arguments are those of `fit_local_effects`. The result does not depend on the units sold.
+    """
+    shape = (len(weights), weights.shape[1] // block_length, block_length)
+    weights, covariates = weights.reshape(*shape, 1), covariates.reshape(*shape, COVARIATE_COUNT)
+    means = (weights * covariates).sum(axis=2, keepdims=True) / weights.sum(axis=2, keepdims=True).clip(1)
+    squares = _BLOCK_DECAY ** np.arange(shape[1])[::-1] @ (weights * np.square(covariates - means)).sum(
+        axis=2
+    )
+    signals = squares * np.repeat(_PRODUCT_DEVIATIONS, _GROUP_SIZES) ** 2
+    return np.asarray(signals / (signals + variance), np.float32)
+
+
 def _solve_hierarchy(moments: Doubles, degrees_of_freedom: Floats, prior_variances: Floats) -> LocalEffects:
     """Alternate between the coefficients and their variances.
 

@@ -28,8 +28,13 @@ _ANCHOR_DATE_COUNT = 13
 _MIN_WEEKLY_PREFIX_COUNT = 4
 # A running week of at most this many days does not reach this share of a usual week's units.
 _MAX_EARLY_DAY_COUNT, _MIN_COMPLETE_SHARE = 2, 0.8
-# With this share of the mean units, by `period_days`, and this many, a running price is no single markdown.
-_MIN_PRICED_SHARES, _MIN_PRICED_UNITS = {1: 0.5, 7: 0.2}, 5
+# With this share of the mean units, and this many, a running price is no single markdown. The shares are by
+# `period_days`, for a lower and for a higher price.
+_MIN_PRICED_SHARES, _MIN_PRICED_UNITS = {1: (1.0, 0.5), 7: (0.2, 0.2)}, 5
+# Above this multiple of the second largest period, it may be the price of a bulk sale.
+_MAX_PRICED_PEAK_RATIO = 3
+# The highest regular price may be mistyped.
+_HIGH_PRICE_QUANTILE = 0.9
 # With this share of the mean units, and this many, a discontinued product's sales are no leftover stock.
 _MIN_RELISTING_SHARE, _MIN_RELISTING_UNITS = 0.2, 2
 
@@ -105,14 +110,15 @@ def _classify_running_sales(
         .filter(is_complete, pl.col("product").is_in(pl.col("product").filter(~is_complete).implode()))
         .group_by("product")
         .agg(
-            mean_units=units.mean(),
+            mean_units=units.filter(units > 0).mean().fill_null(0),
             last_sale_date=pl.col("date").filter(units > 0).max(),
             last_price=regular_prices.last(),
-            max_price=regular_prices.max(),
+            max_price=regular_prices.quantile(_HIGH_PRICE_QUANTILE, "higher"),
+            peak_units=units.top_k(2).min(),
         )
         .collect()
     )
-    mean_units, last_sale_date, last_price, max_price = (
+    mean_units, last_sale_date, last_price, max_price, peak_units = (
         pl.col("product").replace_strict(
             statistics["product"], values, default=None, return_dtype=values.dtype
         )
@@ -121,8 +127,11 @@ def _classify_running_sales(
     is_returning = (last_sale_date < first_date - MAX_OUT_OF_STOCK_DAYS * _DAY) & (
         units >= (_MIN_RELISTING_SHARE * mean_units).clip(_MIN_RELISTING_UNITS)
     )
-    min_priced_units = (_MIN_PRICED_SHARES[sales.period_days or 1] * mean_units).clip(_MIN_PRICED_UNITS)
-    has_valid_price = (units >= min_priced_units) | ((price > last_price) & (price <= max_price))
+    cut_share, rise_share = _MIN_PRICED_SHARES[sales.period_days or 1]
+    min_units = pl.when(price < last_price).then(cut_share).otherwise(rise_share) * mean_units
+    max_units = (_MAX_PRICED_PEAK_RATIO * peak_units).clip(2 * _MIN_PRICED_UNITS)
+    has_valid_price = units.is_between(min_units.clip(_MIN_PRICED_UNITS), max_units)
+    has_valid_price |= (price > last_price) & (price <= max_price)
     return (units > 0) & (last_sale_date.is_null() | is_returning), has_valid_price
 
 

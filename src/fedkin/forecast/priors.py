@@ -13,6 +13,8 @@ LAUNCH_WEEK_COUNT = 8
 class Priors(NamedTuple):
     store_log_indexes: Floats
     """By period: the season of the whole store."""
+    shared_store_log_indexes: Floats
+    """The same before it was fitted to this store's own sales."""
     date_share: float
     """The part of the network's date effects that `store_log_indexes` does not replace."""
     season_design: Floats

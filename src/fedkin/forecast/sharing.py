@@ -27,6 +27,8 @@ class StoreSecret(NamedTuple):
     """Normalized codes that are identified by their index here, as release 0.3.0 did."""
     is_replacement: bool = False
     """Whether an earlier secret was lost. Uploads under both would show more products, and less noise."""
+    copy_error: str | None = None
+    """Why the secret has no copy outside the state directory."""
 
     def list_product_keys(self, normalized_codes: Sequence[str]) -> list[bytes]:
         indexes = {code: index for index, code in enumerate(self.indexed_products)}

@@ -85,7 +85,7 @@ class TrainingSettings:
     shared_fraction: float = DEFAULT_SHARED_FRACTION
     """Of the products. More helps where store types differ by product, and shows more of the range."""
     shares_dates: bool = True
-    """Whether a store with a year of sales uploads its seasons and the effects of dates."""
+    """Whether the store uploads what only lasting noise hides: its profile, seasons, dates and promotions."""
 
 
 class _Coefficients(NamedTuple):
@@ -122,6 +122,44 @@ def train_model(
     has_all_tables = PROFILE_NAME in parameters
     full_table = full_table if full_table and has_all_tables else table
     shared_columns = select_shared_columns(full_table.history, secret, settings.shared_fraction)
+    date_noise = get_own_estimates(
+        parameters, table, full_table, secret, shared_columns, settings.shares_dates
+    ).date_noise
+    result = _train_network(
+        parameters,
+        table,
+        generator,
+        settings,
+        embedded_columns=shared_columns[:0] if has_all_tables else shared_columns,
+        period_weights=draw_period_weights(table.history, secret),
+        date_factors=None if date_noise is None else date_noise.factors,
+    )
+    return share_estimates(result, table, full_table, secret, settings)
+
+
+def refit_private_model(parameters: Parameters, table: FeatureTable) -> Parameters:
+    """Return the model for a store's own forecasts. It shows the store's sales, so never upload it.
+
+    A store with a year of sales trains its uploads on noisy ones. This continues on the exact sales.
+    """
+    if is_untrained(parameters) or not table.history.is_mature or not table.is_trainable:
+        return parameters
+    check_product_capacity(parameters, table.history)
+    ones = np.ones(table.history.period_count, np.float32)
+    settings = TrainingSettings(step_count=_MAX_STEP_COUNT)
+    return _train_network(parameters, table, np.random.default_rng(0), settings, np.arange(0), ones, ones)
+
+
+def _train_network(
+    parameters: Parameters,
+    table: FeatureTable,
+    generator: np.random.Generator,
+    settings: TrainingSettings,
+    embedded_columns: Indexes,
+    period_weights: Floats,
+    date_factors: Floats | None,
+) -> Parameters:
+    """`date_factors` multiply the sales of old periods. Without them, no date's effect is trained."""
     batch_size = 128 if get_product_capacity(parameters) < 500 else 512
     min_step_count = _MIN_FIRST_STEP_COUNT if is_untrained(parameters) else 1
     pass_step_count = min(table.history.observed_count // batch_size, _MAX_STEP_COUNT)
@@ -129,29 +167,23 @@ def train_model(
     # The rate decays linearly, so that the upload holds little noise from the last batches.
     rates = np.linspace(settings.learning_rate, 0, chunk_count * _CHUNK_STEP_COUNT, False, dtype=np.float32)
     start = select_network(parameters)
-    embedded_columns = shared_columns[:0] if has_all_tables else shared_columns
-    # With under a year of sales, a date's effect cannot be separated from the other effects.
-    date_noise = get_own_estimates(
-        parameters, table, full_table, secret, shared_columns, settings.shares_dates
-    ).date_noise
-    gains = _compute_gains(start, table, embedded_columns, batch_size, trains_dates=date_noise is not None)
+    gains = _compute_gains(start, table, embedded_columns, batch_size, trains_dates=date_factors is not None)
     prior_weights = _compute_prior_weights(start, table, generator)
     for name, weights in prior_weights.items():
         prior_weights[name] = np.minimum(weights, _MAX_PRIOR_STIFFNESS / max(1, gains[name].max()))
     coefficients = _Coefficients(settings.proximal_weight, gains, prior_weights)
-    period_weights, is_old = draw_period_weights(table.history, secret), find_old_periods(table.history)
+    is_old = find_old_periods(table.history)
     trained, state = start, _initialize_optimizer(start)
     for chunk_rates in rates.reshape(chunk_count, -1):
         examples = table.sample_examples(_CHUNK_STEP_COUNT * batch_size, generator)
-        if date_noise is not None:
-            factors = np.where(is_old[examples.targets], date_noise.factors[examples.targets], np.float32(1))
+        if date_factors is not None:
+            factors = np.where(is_old[examples.targets], date_factors[examples.targets], np.float32(1))
             examples = examples._replace(units=examples.units * factors)
         batches = _Batch(examples, period_weights[examples.targets], is_old[examples.targets])
         trained, state = _run_steps(trained, state, start, batches, chunk_rates, coefficients)
     share = 1 if is_untrained(parameters) else min(1, table.history.trading_day_count / _FULL_STEP_DAYS)
     changes = {name: share * (np.asarray(tensor) - start[name]) for name, tensor in trained.items()}
-    result = parameters | {name: start[name] + change for name, change in changes.items()}
-    return share_estimates(result, table, full_table, secret, settings)
+    return parameters | {name: start[name] + change for name, change in changes.items()}
 
 
 def share_estimates(

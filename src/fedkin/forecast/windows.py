@@ -6,7 +6,7 @@ from typing import NamedTuple, Self
 import numpy as np
 
 from fedkin.forecast.availability import ZeroRuns
-from fedkin.forecast.bulk_sales import find_bulk_sales
+from fedkin.forecast.bulk_sales import clear_bulk_prices, find_bulk_sales
 from fedkin.forecast.calendar_features import CalendarFeatures
 from fedkin.forecast.history import MAX_HORIZON, Floats, Indexes, SalesHistory
 from fedkin.forecast.launches import find_launches
@@ -45,7 +45,8 @@ class WindowReader:
         self.promotion_kinds = np.zeros(self.promotions.shape, np.uint8)
         if history.promotion_kinds is not None:
             self.promotion_kinds[: len(history.promotion_kinds)] = history.promotion_kinds[:row_count]
-        self.log_prices = _fill_log_prices(_resize_rows(history.prices, row_count, np.nan))
+        prices = clear_bulk_prices(history, self.bulk_sales)
+        self.log_prices = _fill_log_prices(_resize_rows(prices, row_count, np.nan))
         self.dates = history.get_dates(np.arange(row_count))
         self.calendar = CalendarFeatures(self.dates, history.period_days, region)
         self.zero_runs = ZeroRuns(history)

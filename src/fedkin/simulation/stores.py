@@ -13,7 +13,7 @@ from fedkin.forecast.features import FeatureTable
 from fedkin.forecast.history import Floats, Indexes, SalesHistory
 from fedkin.forecast.model import forecast_demand
 from fedkin.forecast.sharing import SECRET_SIZE_BYTES
-from fedkin.forecast.training import TrainingSettings, train_model
+from fedkin.forecast.training import TrainingSettings, refit_private_model, train_model
 from fedkin.protocol.schema import Parameters
 
 
@@ -63,7 +63,9 @@ class Store:
         return Scores(compute_wape(*cells), compute_total_wape(forecasts, units), compute_bias(*cells))
 
     def score_model(self, parameters: Parameters) -> Scores:
-        return self.score_forecasts(functools.partial(forecast_demand, parameters))
+        return self.score_forecasts(
+            functools.partial(forecast_demand, refit_private_model(parameters, self.table))
+        )
 
     def compute_error(self, parameters: Parameters) -> float:
         """Return the WAPE of the model's forecasts of the held-out sales."""

@@ -7,6 +7,7 @@ from fedkin.forecast.features import FeatureTable
 from fedkin.forecast.history import Floats, SalesHistory
 from fedkin.forecast.local_effects import COVARIATE_COUNT
 from fedkin.forecast.pooling.launch_course import find_launch_periods
+from fedkin.forecast.pooling.own_season import correct_store_season
 from fedkin.forecast.pooling.product_seasons import PRIOR_SLOPES, create_design, split_seasons
 from fedkin.forecast.pooling.promotion_kinds import center_promotion_lifts
 from fedkin.forecast.pooling.store_season import list_effect_indexes
@@ -36,6 +37,8 @@ _MAX_WEEKLY_RATIO = 2.5
 _REFERENCE_WEEK_COUNT = 4
 _SEASON_SCALES = (1.0, 0.9, 0.8, 0.7, 0.6)
 """A real peak may exceed `_MAX_WEEKLY_RATIO`. A table that exceeds it at the last scale is ignored."""
+_STORE_SEASON_SCALES = (*_SEASON_SCALES, 0.55, 0.5, 0.45, 0.4)
+"""The last leaves out only a peak of about `MAX_LOG_INDEX`, which is beyond what the table can hold."""
 
 
 def decode_priors(parameters: Parameters, table: FeatureTable, prior_lift: float) -> Priors:
@@ -43,9 +46,10 @@ def decode_priors(parameters: Parameters, table: FeatureTable, prior_lift: float
     reader, product_indexes = table.reader, table.history.product_indexes
     periods = np.arange(len(reader.dates))
     store_season, known_share = decode_evidence(parameters[STORE_SEASON_NAME], MAX_LOG_INDEX)
-    store_log_indexes = store_season[list_effect_indexes(reader, periods)].sum(axis=2).mean(axis=1)
-    scale = _find_plausible_scale(_STORE_SEASON_SHARE * store_log_indexes, table.history)
-    store_log_indexes, known_share = scale * store_log_indexes, scale * known_share
+    shared_indexes = store_season[list_effect_indexes(reader, periods)].sum(axis=2).mean(axis=1)
+    scale = _find_plausible_scale(_STORE_SEASON_SHARE * shared_indexes, table.history, _STORE_SEASON_SCALES)
+    shared_indexes, season_share = scale * shared_indexes, scale * float(known_share)
+    own_indexes = correct_store_season(shared_indexes, season_share, table) if known_share else None
     seasons, _ = decode_evidence(parameters[PRODUCT_SEASONS_NAME][product_indexes], MAX_LOG_INDEX)
     slopes, known_slope_share = decode_evidence(parameters[SEASON_SLOPES_NAME], 2)
     effects = decode_evidence(parameters[PRODUCT_EFFECTS_NAME][product_indexes], _MAX_EFFECT)[0][..., 0]
@@ -53,10 +57,11 @@ def decode_priors(parameters: Parameters, table: FeatureTable, prior_lift: float
     lifts, known_lift_shares = decode_evidence(parameters[PROMOTION_KINDS_NAME], MAX_LOG_INDEX)
     season_design = create_design(reader, periods)
     seasons = split_seasons(seasons) @ (slopes + (1 - known_slope_share) * PRIOR_SLOPES)
-    seasons = _find_plausible_scale(season_design @ seasons.mean(axis=0), table.history) * seasons
+    seasons *= _find_plausible_scale(season_design @ seasons.mean(axis=0), table.history, _SEASON_SCALES)
     return Priors(
-        store_log_indexes=_STORE_SEASON_SHARE * store_log_indexes,
-        date_share=1 - _STORE_SEASON_SHARE * float(known_share),
+        store_log_indexes=_STORE_SEASON_SHARE * (shared_indexes if own_indexes is None else own_indexes),
+        shared_store_log_indexes=_STORE_SEASON_SHARE * shared_indexes,
+        date_share=1 - _STORE_SEASON_SHARE * (season_share if own_indexes is None else 1),
         season_design=season_design,
         seasons=seasons,
         effects=np.pad(effects, ((0, 0), (0, COVARIATE_COUNT - effects.shape[1]))),
@@ -71,9 +76,11 @@ def decode_priors(parameters: Parameters, table: FeatureTable, prior_lift: float
     )
 
 
-def _find_plausible_scale(store_log_indexes: Floats, history: SalesHistory) -> float:
-    """Return the largest of `_SEASON_SCALES` at which `store_log_indexes` is plausible, or 0."""
-    return next((scale for scale in _SEASON_SCALES if _is_plausible(scale * store_log_indexes, history)), 0.0)
+def _find_plausible_scale(
+    store_log_indexes: Floats, history: SalesHistory, scales: tuple[float, ...]
+) -> float:
+    """Return the largest of `scales` at which `store_log_indexes` is plausible, or 0."""
+    return next((scale for scale in scales if _is_plausible(scale * store_log_indexes, history)), 0.0)
 
 
 def _is_plausible(store_log_indexes: Floats, history: SalesHistory) -> bool:

@@ -12,13 +12,14 @@ import numpy as np
 
 from fedkin.forecast.features import FeatureTable
 from fedkin.forecast.history import PROMOTION_KIND_COUNT, Floats, Indexes, SalesHistory
+from fedkin.forecast.local_effects import compute_design_shares
 from fedkin.forecast.pooling.launch_course import estimate_launch_course, find_launch_periods
 from fedkin.forecast.pooling.past_sales import list_weeks, read_past_sales
 from fedkin.forecast.pooling.product_seasons import RecentWeeks, fit_product_seasons, select_recent_weeks
 from fedkin.forecast.pooling.profile import OwnProfile, fit_profile
 from fedkin.forecast.pooling.promotion_kinds import estimate_promotion_lifts
 from fedkin.forecast.pooling.sales_noise import StoreNoise, draw_product_noise, draw_store_noise
-from fedkin.forecast.pooling.store_season import fit_store_season
+from fedkin.forecast.pooling.store_season import fit_store_season, list_season_periods
 from fedkin.forecast.pooling.tables import (
     LAUNCH_COURSE_NAME,
     MAX_LOG_LEVEL,
@@ -30,7 +31,6 @@ from fedkin.forecast.pooling.tables import (
 )
 from fedkin.forecast.priors import LAUNCH_WEEK_COUNT, list_launch_weeks
 from fedkin.forecast.recent_sales import RecentSales
-from fedkin.forecast.seasons import MAX_YEAR_COUNT, YEAR_DAYS
 from fedkin.forecast.sharing import MIN_DATE_AGE_DAYS, draw_secret_noise, get_product_keys
 from fedkin.forecast.windows import WindowReader
 
@@ -39,6 +39,8 @@ _LEVEL_WINDOW_DAYS = 168
 # By this much a product's relative level differs between similar stores.
 _LEVEL_DEVIATION = 0.4
 _MIN_EFFECT_PRECISION = 0.02
+# By `period_days`: the squared relative error of a typical product in one period.
+_TYPICAL_VARIANCES = {1: 0.1, 7: 0.05}
 # One day is 1 / n of a weekday's effect over n weeks. Fewer weeks than this get more noise in return.
 _HIDING_WEEK_COUNT = 32
 # The blend averages the noise of several stores, so each shrinks its estimate as if it were this many.
@@ -87,16 +89,16 @@ def estimate_tables(
             levels, _estimate_levels(full_table, full_origin, columns, secret), strict=True
         ):
             values[is_launch] = latest[is_launch]
-    if has_all_tables and reader.is_open[:full_origin].any():
+    if has_all_tables and shares_dates and reader.is_open[:full_origin].any():
         profile = fit_profile(full_table.reader, full_origin, secret)
     old_origin, date_noise = origin - MIN_DATE_AGE_DAYS // reader.period_days, None
-    if shares_dates and table.history.trading_day_count >= YEAR_DAYS:
+    if shares_dates and table.history.is_mature:
         date_noise = draw_store_noise(reader, old_origin, secret)
     if not has_all_tables or not reader.is_open[:origin].any():
         return OwnEstimates(levels, {}, profile, None, date_noise)
     recent = RecentSales(reader, origin, 0)
     tables = {PRODUCT_EFFECTS_NAME: _estimate_effects(recent, columns, secret)}
-    if table.history.promotion_kinds is not None:
+    if shares_dates and table.history.promotion_kinds is not None:
         noise = draw_secret_noise(
             secret, f"promotions {_identify_sales(reader, origin)}", (PROMOTION_KIND_COUNT,)
         )
@@ -162,16 +164,21 @@ def _estimate_effects(recent: RecentSales, columns: Indexes, secret: bytes | Non
     noise_ratio = max(1, _HIDING_WEEK_COUNT * 7 / ((recent.periods >= 0).sum() * recent.reader.period_days))
     deviations += np.sqrt(noise_ratio) * effects.standard_errors[columns] * noise
     errors = (1 - shares) * (1 + noise_ratio)
-    precisions = (2 * shares / (shares + errors)).clip(max=1) * (shares > _MIN_EFFECT_PRECISION)
-    return (deviations / (shares + errors / _BLENDED_STORE_COUNT))[..., None], precisions
+    estimates = deviations / (shares + errors / _BLENDED_STORE_COUNT)
+    # `shares` follow the noise of small counts, so they would show the absolute units.
+    window, variance = recent.window, _TYPICAL_VARIANCES[recent.reader.period_days]
+    shares = compute_design_shares(
+        window.is_used[columns], window.covariates[columns], recent.block_length, variance
+    )
+    precisions = (2 * shares / (shares + (1 - shares) * (1 + noise_ratio))).clip(max=1)
+    return estimates[..., None], precisions * (shares > _MIN_EFFECT_PRECISION)
 
 
 def _estimate_seasons(
     recent: RecentSales, noise_variance: float, history: SalesHistory, columns: Indexes, secret: bytes | None
 ) -> dict[str, tuple[Floats, Floats]]:
     reader = recent.reader
-    periods = np.arange(recent.origin)[-MAX_YEAR_COUNT * YEAR_DAYS // reader.period_days :]
-    past = read_past_sales(recent, periods)
+    past = read_past_sales(recent, list_season_periods(recent.origin, reader.period_days))
     open_weeks = past.weeks[past.coverage.any(axis=0)]
     if not len(open_weeks):
         return {}

@@ -9,6 +9,7 @@ from fedkin.forecast.calendar_features import EASTER_EVENTS, MONTH_EVENTS, Calen
 from fedkin.forecast.history import Floats, Indexes
 from fedkin.forecast.pooling.past_sales import PastSales
 from fedkin.forecast.pooling.tables import DATE_COUNT, STORE_SEASON_SIZE, YEAR_DAY_COUNT
+from fedkin.forecast.seasons import MAX_YEAR_COUNT, YEAR_DAYS
 from fedkin.forecast.windows import WindowReader
 
 _EVENT_START = DATE_COUNT + YEAR_DAY_COUNT
@@ -26,6 +27,10 @@ _MIN_SAMPLE_COUNT = 12
 # Of the measured noise. The rest may recur on other days than 364 later, as paydays do.
 _NOISE_SHARE = 0.5
 _ADDED_NOISE_SHARE = 0.15
+
+
+def list_season_periods(origin: int, period_days: int) -> Indexes:
+    return np.arange(origin)[-MAX_YEAR_COUNT * YEAR_DAYS // period_days :]
 
 
 def list_effect_indexes(reader: WindowReader, periods: Indexes) -> NDArray[np.int32]:

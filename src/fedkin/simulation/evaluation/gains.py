@@ -18,6 +18,7 @@ from fedkin.forecast.history import Floats, SalesHistory
 from fedkin.forecast.lead_time import forecast_lead_time_demand
 from fedkin.forecast.model import create_initial_parameters, forecast_demand
 from fedkin.forecast.seasons import YEAR_DAYS
+from fedkin.forecast.training import refit_private_model
 from fedkin.protocol.schema import Parameters
 from fedkin.simulation.evaluation.baselines import FedAvg, LocalOnly
 from fedkin.simulation.evaluation.encoded_aggregator import EncodedAggregator
@@ -167,7 +168,8 @@ def score_groups(scenario: Scenario, window: Window, models: Sequence[Parameters
             bias = compute_bias(np.vstack(forecasts), np.vstack(units))
             rows.setdefault(group, []).append([compute_total_wape(forecasts, units), bias, *coverage])
 
-    for index, (store, model) in enumerate(zip(scenario.stores, models, strict=True)):
+    for index, (store, cloud_model) in enumerate(zip(scenario.stores, models, strict=True)):
+        model = refit_private_model(cloud_model, store.table)
         forecasts = [forecast_demand(model, table, len(units)) for table, units in store.backtests]
         units = [units for _, units in store.backtests]
         if (is_new := scenario.new_products.get(index)) is not None:
