@@ -5,6 +5,8 @@ import pytest
 from msgspec.structs import replace
 
 from fedkin.ledger.database import Database
+from fedkin.ledger.outcomes import Verdict
+from fedkin.ledger.records import InitialChunkRecord, create_attempt_id
 from fedkin.ledger.replica import Replica
 from fedkin.protocol.errors import ConfigurationError
 from tests.ledger.records import LedgerDriver
@@ -149,3 +151,17 @@ async def test_checkpoint_does_not_copy_the_initial_parameters_again(tmp_path):
     tracemalloc.stop()
     assert peak_bytes < 2**21
     assert open_replica(tmp_path / "ledger").state == replica.state
+
+
+async def test_concurrent_creations_of_large_federations_fit_into_a_checkpoint(tmp_path):
+    replica = open_replica(tmp_path / "ledger")
+    driver, chunk = LedgerDriver(3, replica.machine), bytes(2**20)
+    attempt_ids = [create_attempt_id(driver.cluster.position) for _ in range(16)]
+    for offset in range(0, 64 * len(chunk), len(chunk)):
+        attempt_ids = [
+            attempt_id
+            for attempt_id in attempt_ids
+            if driver.apply(InitialChunkRecord(attempt_id, offset, chunk)).verdict is Verdict.APPLIED
+        ]
+    assert await replica.write_checkpoint()
+    assert len(attempt_ids) == 8

@@ -68,7 +68,7 @@ class StateMachine:
             case CredentialRecord():
                 return Outcome(federations.apply_credentials(state, changes, record))
             case InitialChunkRecord():
-                return Outcome(federations.apply_initial_chunk(state, record))
+                return Outcome(federations.apply_initial_chunk(state, record, format_version))
             case FederationRecord():
                 return Outcome(federations.apply_creation(state, changes, record))
             case DeletionRecord():

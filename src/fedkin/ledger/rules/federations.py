@@ -27,12 +27,20 @@ from fedkin.protocol.transfer import ChangeLogInfo
 _CHANGE_LOG_LIFETIME_MS = 90 * 86_400_000
 """A restore does not ask for a change log that has been unused for this long."""
 _MAX_CHANGE_LOG_COUNT = 64
+_MAX_PENDING_BYTES = 512 * 2**20
+"""The chunks of all unfinished creations are in one row of the checkpoint. SQLite refuses a row of 1 GB."""
 
 
-def apply_initial_chunk(state: LedgerState, record: InitialChunkRecord) -> Verdict:
+def apply_initial_chunk(state: LedgerState, record: InitialChunkRecord, format_version: int) -> Verdict:
     cluster = state.cluster
     if record.attempt_id not in cluster.initial_chunks and state.is_attempt_expired(record.attempt_id):
         return Verdict.ATTEMPT_EXPIRED
+    pending_bytes = sum(
+        len(data) for each in cluster.initial_chunks.values() for data in each.by_offset.values()
+    )
+    if format_version >= 5 and pending_bytes + len(record.data) > _MAX_PENDING_BYTES:
+        cluster.initial_chunks.pop(record.attempt_id, None)  # That lets the other creations finish.
+        return Verdict.LIMIT_REACHED
     chunks = cluster.initial_chunks.setdefault(record.attempt_id, InitialChunks(0))
     chunks.last_position, chunks.by_offset[record.offset] = cluster.position, record.data
     return Verdict.APPLIED
