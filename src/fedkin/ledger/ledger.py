@@ -83,6 +83,9 @@ class Ledger:
                 f"no quorum confirmed the ledger's position within {timeout_s} s"
             ) from None
 
+    def get_read_stall_duration_s(self) -> float:
+        return self._barrier.get_stall_duration_s()
+
     async def wait_for_position(self, position: int) -> None:
         while self._replica.state.cluster.position < position:
             await self._position_changed.wait()

@@ -1,6 +1,8 @@
 """Finds the log's committed position for many readers with few requests."""
 
 import asyncio
+import math
+import time
 
 from fedkin.ledger.log.interface import RETRY_DELAY_S, Log, LogUnavailableError
 
@@ -16,11 +18,17 @@ class ReadBarrier:
         self._timeout_s = timeout_s
         self._has_readers = asyncio.Event()
         self._next_position: asyncio.Future[int | None] = asyncio.Future()
+        self._unanswered_since = math.inf
+
+    def get_stall_duration_s(self) -> float:
+        """Return how long readers have been asking without any of them getting a position."""
+        return max(0.0, time.monotonic() - self._unanswered_since)
 
     async def get_position(self) -> int:
         """Return a position that includes every entry committed before this call. It never gives up."""
         while True:
             self._has_readers.set()
+            self._unanswered_since = min(self._unanswered_since, time.monotonic())
             if (position := await asyncio.shield(self._next_position)) is not None:
                 return position
 
@@ -38,6 +46,7 @@ class ReadBarrier:
         retry_at = loop.time() + RETRY_DELAY_S
         try:
             position.set_result(await self._log.get_committed_position(self._timeout_s))
+            self._unanswered_since = math.inf
         except LogUnavailableError:
             await asyncio.sleep(retry_at - loop.time())
             position.set_result(None)

@@ -39,7 +39,7 @@ from fedkin.server.monitoring import metrics
 from fedkin.server.node import Node
 from fedkin.server.runtime.tracebacks import drop_traceback
 from fedkin.server.state.authentication import authenticate, is_admin_token
-from fedkin.server.timeouts import DRAIN_BODY_TIMEOUT_S, REFUSAL_TIMEOUT_S
+from fedkin.server.timeouts import DRAIN_BODY_TIMEOUT_S, FAILURE_TIMEOUT_S, REFUSAL_TIMEOUT_S
 
 QUEUE_DELAY_SMOOTHING_COUNT = 3
 
@@ -223,7 +223,13 @@ class Application:
             delays_s = self._node.get_queue_delays_s() | {self._config.node_index: math.inf}
             if min(delays_s.values()) < MIN_EXCESS_DELAY_S:
                 return 1  # Another node is idle, so this one's backlog is not the client's wait.
+        if kind != "upload" and self._is_read_stalled():
+            return 1  # The queue waits for a quorum, so it says nothing about this node's capacity.
         return self.admission.reserve_retry_delay_s(kind)
+
+    def _is_read_stalled(self) -> bool:
+        context = self._node.context
+        return bool(context.incarnation) and context.ledger.get_read_stall_duration_s() > FAILURE_TIMEOUT_S
 
 
 def _create_error_response(error: FedkinError, retry_after_s: int) -> Response:
