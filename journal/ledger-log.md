@@ -117,7 +117,7 @@ or twice the usual latency), the node sends probes through the log, and fails th
 
 The rest exceed the deadlines of 2 and 2.5 s, which follow from the promised refusal. With 300 ms, two thirds of the reads and retries and a third of the
 new uploads succeed; 0.2.0 had none and 40%. An upload waits for the entry before its own, and a second entry in flight would help, but would give up the
-order of a node's entries. Barriers have no order, so one starts 0.1 s after a slow one. Committing etcd's database every 5 s instead of every second
+order of a node's entries ([it was added later](bugs/slow-syncs-fail-uploads.md)). Barriers have no order, so one starts 0.1 s after a slow one. Committing etcd's database every 5 s instead of every second
 gave 90 of 90 reads, and no difference beyond the noise on fast disks; a commit five times as large would stall a busy cluster, so it stays.
 
 All other timeouts towards etcd are now multiples of the election timeout, in `ledger/etcd/timeouts.py`. Five replace 20 constants.

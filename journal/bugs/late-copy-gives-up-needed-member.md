@@ -14,7 +14,7 @@
 may have applied entries of its last second that the founders lack. If they have none for 10 s, and no peer has seen the disk run since, it resumes its member.
 One founder that has run is enough to name the history, unless it has seen a later version of the disk: that is a second restore. A single copy stays a copy until the other members have a quorum.
 
-**Cost.** Resuming a disk with such extra entries [was a bug](resumed-disk-with-extra-entries.md). With f founders unreachable, a second restore of the late disk can pass the disk check, as any rolled-back disk can.
+**Cost.** Resuming a disk with such extra entries [was a bug](resumed-disk-with-extra-entries.md). So was [a second restore of the late disk](second-restore-of-late-copy-loses-uploads.md).
 
 **Test.** `test_late_copy_keeps_its_member_if_the_etcd_of_a_founder_cannot_start`, `test_late_disk_and_one_founder_replace_the_disk_of_the_other_founder`,
 `test_copy_can_still_found_a_history_after_it_has_met_two_nodes_without_a_quorum`, `test_proposals_are_merged_although_one_copy_is_a_founder_of_none`.

@@ -1,6 +1,7 @@
 """Rollbacks of whole file systems, which keep the disk marker."""
 
 import os
+import re
 import shutil
 
 import pytest
@@ -124,3 +125,26 @@ def test_copy_from_the_last_run_is_recognized_when_it_is_restored_in_place(is_ki
         overwrite_changed_files(tmp_path / "copy", directory)
         cluster.start_node(0)
         assert cluster.admin.get_phase("chain").phase == "suspended"
+
+
+def test_second_restore_of_a_late_copy_waits_for_the_founder_that_has_seen_the_first():
+    with LogCluster() as cluster:
+        copies = create_cold_copies(cluster)
+        for index in range(3):
+            cluster.restore_disk(index, copies[index])
+        start_nodes(cluster, (0, 1))
+        cluster.kill_node(0)
+        cluster.start_node(2)
+        cluster.commit_entries(1)
+        cluster.kill_node(1)
+        cluster.restore_disk(2, copies[2])
+        log_offset = len(cluster.get_log_path(2).read_text())
+        for index in (0, 2):
+            cluster.start_node(index, wait=False)
+        decision = wait_until(
+            lambda: re.search("waiting_for_peers|old_disk", cluster.get_log_path(2).read_text()[log_offset:]),
+            "node 2 has decided",
+        )
+        assert decision[0] == "waiting_for_peers"
+        cluster.start_node(1, wait=False)
+        cluster.assert_consistent()

@@ -3,7 +3,6 @@
 import functools
 import ssl
 import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import psutil
@@ -42,18 +41,6 @@ def test_models_do_not_wait_for_the_catch_up_of_a_stand_in():
             wait_until(lambda: client.send("GET").status == 200, "the other nodes have a quorum")
             for client in clients:
                 assert client.send("GET", "/model").status == 200
-
-
-@expect_failure("the timeout of a commit is fixed, and includes the wait for the previous entry")
-def test_uploads_succeed_with_slow_commits_and_a_matching_election_timeout():
-    settings = {"election_timeout_ms": 10_000}
-    with LocalCluster(1, node_command=FAULTY_NODE_COMMAND, node_settings=settings) as cluster:
-        clients, futures = [enroll_client(cluster), *(RawClient.enroll(cluster, "f") for _ in range(7))], []
-        with inject_fault(cluster, [0], "throttle_commits"), ThreadPoolExecutor(len(clients)) as executor:
-            for client in clients:
-                futures.append(executor.submit(client.send, "PUT", "/uploads/1", create_body(1, 10)))
-                time.sleep(0.5)
-        assert [future.result().status for future in futures] == [200] * len(clients)
 
 
 @expect_failure("a node that answers before the body does not read it while it sends", OSError)

@@ -48,3 +48,24 @@ async def test_new_record_does_not_inherit_the_deadline_of_an_old_one(
     assert await commits[1] == ["new"]
     assert log.applied_names == expected_names
     task.cancel()
+
+
+async def test_commit_does_not_wait_for_a_slow_earlier_entry(monkeypatch):
+    monkeypatch.setattr(appender_module, "COMMIT_TIMEOUT_S", 600)
+    entries = asyncio.Queue()
+
+    class SlowLog:
+        async def append(self, data, timeout_s):
+            entries.put_nowait(decode_entry(data))
+
+    appender, commits, batch_ids = Appender(SlowLog(), 0.01), [], []
+    task = asyncio.create_task(appender.run())
+    for name in ("first", "second"):
+        commits.append(asyncio.create_task(appender.commit([DeletionRecord(name)])))
+        batch_ids.append((await asyncio.wait_for(entries.get(), 30)).batch_id)
+    for index in (1, 0):
+        assert not commits[index].done()
+        appender.resolve_batch(batch_ids[index], [index])
+        assert await commits[index] == [index]
+    assert appender.get_stall_duration_s() == 0
+    task.cancel()

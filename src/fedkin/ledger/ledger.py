@@ -20,6 +20,8 @@ from fedkin.protocol.errors import ConfigurationError, UnavailableError
 
 READ_TIMEOUT_S = 2.0
 _ENTRIES_PER_YIELD = 256
+_MAX_QUEUE_DELAY_S = 0.2
+"""Commits wait this long for an earlier entry, so that slow disks cost them one commit instead of two."""
 
 _logger = structlog.get_logger()
 
@@ -42,9 +44,12 @@ class Ledger:
         replica: Replica,
         listener: LedgerListener,
         restore_snapshot: Callable[[], Awaitable[None]],
+        min_commit_timeout_s: float = 0.0,
     ) -> None:
         self.log = log
-        self.appender = Appender(log)
+        # The embedded log syncs one entry at a time, so smaller ones would only wait longer.
+        max_queue_delay_s = _MAX_QUEUE_DELAY_S if len(replica.state.cluster.nodes) > 1 else None
+        self.appender = Appender(log, max_queue_delay_s, min_commit_timeout_s)
         self.is_restoring = False
         self.is_disputed = False
         """Whether a peer has another state, and no quorum has confirmed this one since."""

@@ -139,7 +139,13 @@ class Node:
                 tasks.create_task(monitor_disk_space(context))
                 await context.peers.start()
                 log = await self._membership.join()
-                context.ledger = Ledger(log, context.replica, self, self._snapshots.restore_snapshot)
+                context.ledger = Ledger(
+                    log,
+                    context.replica,
+                    self,
+                    self._snapshots.restore_snapshot,
+                    2 * self.config.election_timeout_ms / 1000,
+                )
                 tasks.create_task(self._membership.run())
                 tasks.create_task(context.ledger.run())
                 tasks.create_task(write_checkpoints(context))

@@ -29,6 +29,11 @@ def read_copy_id(data_path: Path) -> str:
     return identity.decode().strip()
 
 
+def get_copy_time_s(copy_id: str) -> float:
+    """Return the Unix time at which the copy was made, or 0 if its file system has no birth times."""
+    return float(copy_id.partition(" ")[2])
+
+
 def write_marker(data_path: Path) -> None:
     """From now on `data_path` is no copy. Raises `OSError`."""
     path = data_path / _MARKER_NAME

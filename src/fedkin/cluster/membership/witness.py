@@ -14,11 +14,11 @@ import structlog
 
 from fedkin.cluster.config import Member, NodeConfig
 from fedkin.cluster.etcd.leadership import CommitDelays
-from fedkin.cluster.etcd.member_state import StateFile
+from fedkin.cluster.etcd.member_state import History, StateFile
 from fedkin.cluster.etcd.process import get_member_directory
 from fedkin.cluster.etcd.version import EtcdVersion, check_version
 from fedkin.cluster.etcd.wal import read_log_end
-from fedkin.cluster.membership.disk_marker import read_copy_id, write_marker
+from fedkin.cluster.membership.disk_marker import get_copy_time_s, read_copy_id, write_marker
 from fedkin.cluster.membership.history import (
     DiskReport,
     choose_history,
@@ -114,8 +114,7 @@ class DiskWitness:
                 self._state.history, self._copy_id = history, ""
                 await self._state_file.save()
                 continue
-            if action == "replace" and self._copy_id and history == self._state.history:
-                # While it is a copy, it can still found a history with copies of the other disks.
+            if action == "replace" and self._needs_remote_quorum(history, reports):
                 assert has_remote_quorum
                 action = "replace" if await has_remote_quorum() else "wait"
             if action != "wait":
@@ -244,6 +243,17 @@ class DiskWitness:
             _logger.warning("etcd_member_not_resumed", reason="its Raft log is ahead of the copies")
             return True
         return False
+
+    def _needs_remote_quorum(self, history: History | None, reports: Mapping[int, DiskReport]) -> bool:
+        """Whether the disk must stay a copy until the other members have a quorum."""
+        if not self._copy_id or history == self._state.history:
+            # While it is a copy, it can still found a history with copies of the other disks.
+            return bool(self._copy_id)
+        # An earlier restore of the same copy may have resumed the member, which only a silent founder knows.
+        # That takes `_QUORUM_TIMEOUT_S` from the founding, half of which is left for a difference of clocks.
+        assert history
+        is_new = get_copy_time_s(self._copy_id) > history.min_term / 1000 + _QUORUM_TIMEOUT_S / 2
+        return is_new and not history.founders.keys() <= {self._config.node_index, *reports}
 
     def _has_member(self) -> bool:
         return self._state.phase == "member" or self._state.may_resume_member

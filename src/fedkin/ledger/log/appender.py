@@ -1,6 +1,7 @@
 """Batches records into log entries, and matches applied entries with the callers that wait for them."""
 
 import asyncio
+import math
 import secrets
 from collections import deque
 from collections.abc import Sequence
@@ -39,15 +40,24 @@ class _Commit(NamedTuple):
 
 
 class Appender:
-    """Has one entry in progress. The commits that arrive meanwhile share the next one."""
+    """The commits that arrive while an entry is in progress share the next one.
 
-    def __init__(self, log: Log) -> None:
+    That follows after `max_queue_delay_s` at the latest, so concurrent commits have no order.
+    """
+
+    def __init__(self, log: Log, max_queue_delay_s: float | None = None, min_timeout_s: float = 0.0) -> None:
         self._log = log
+        self._max_queue_delay_s = max_queue_delay_s
+        self._min_timeout_s = min_timeout_s
         self._queue: deque[_Commit] = deque()
         self._has_commits = asyncio.Event()
         self._unconfirmed_since: float | None = None
-        self._batch_id = b""
-        self._batch: list[_Commit] = []
+        self._confirmed_at = -math.inf
+        self._batches: dict[bytes, list[_Commit]] = {}
+
+    @property
+    def timeout_s(self) -> float:
+        return max(COMMIT_TIMEOUT_S, self._min_timeout_s)
 
     async def commit(self, records: Sequence[Record]) -> list[Outcome]:
         """Append `records` in one entry, and return their outcomes once this node has applied it.
@@ -60,7 +70,7 @@ class Appender:
         if len(self._queue) >= MAX_QUEUED_COMMITS:
             raise UnavailableError(f"{len(self._queue)} commits are waiting for the ledger")
         loop = asyncio.get_running_loop()
-        commit = _Commit(encoded, size_bytes, loop.time() + COMMIT_TIMEOUT_S, loop.create_future())
+        commit = _Commit(encoded, size_bytes, loop.time() + self.timeout_s, loop.create_future())
         self._queue.append(commit)
         self._has_commits.set()
         return await commit.outcomes
@@ -72,43 +82,61 @@ class Appender:
         return asyncio.get_running_loop().time() - self._unconfirmed_since
 
     def resolve_batch(self, batch_id: bytes, outcomes: list[Outcome]) -> None:
-        if batch_id != self._batch_id:
+        if (batch := self._batches.pop(batch_id, None)) is None:
             return
-        self._unconfirmed_since = None
+        self._confirmed_at = asyncio.get_running_loop().time()
+        self._unconfirmed_since = self._confirmed_at if self._batches else None
         remaining = iter(outcomes)
-        for commit in self._batch:
+        for commit in batch:
             commit_outcomes = list(islice(remaining, len(commit.records)))
             if not commit.outcomes.done():
                 commit.outcomes.set_result(commit_outcomes)
 
     async def run(self) -> None:
-        while await self._has_commits.wait():
-            self._batch_id, self._batch, size_bytes = secrets.token_bytes(12), [], 0
-            while self._queue and (size_bytes := size_bytes + self._queue[0].size_bytes) <= MAX_BATCH_BYTES:
-                if not (commit := self._queue.popleft()).outcomes.done():
-                    self._batch.append(commit)
-            if self._batch:
-                await self._append_batch()
-            if not self._queue:
-                self._has_commits.clear()
+        async with asyncio.TaskGroup() as tasks:
+            while await self._has_commits.wait():
+                if batch := self._take_batch():
+                    task = tasks.create_task(self._append_batch(batch))
+                    # Only slow commits overlap. A backlog of full entries waits, which bounds their number.
+                    await asyncio.wait([task], timeout=None if self._queue else self._max_queue_delay_s)
+                if not self._queue:
+                    self._has_commits.clear()
 
-    async def _append_batch(self) -> None:
+    def _take_batch(self) -> list[_Commit]:
+        batch, size_bytes = [], 0
+        while self._queue and (size_bytes := size_bytes + self._queue[0].size_bytes) <= MAX_BATCH_BYTES:
+            if not (commit := self._queue.popleft()).outcomes.done():
+                batch.append(commit)
+        return batch
+
+    async def _append_batch(self, batch: list[_Commit]) -> None:
+        batch_id = secrets.token_bytes(12)
+        self._batches[batch_id] = batch
+        try:
+            await self._repeat_entry(batch_id, batch)
+        finally:
+            self._batches.pop(batch_id, None)
+
+    async def _repeat_entry(self, batch_id: bytes, batch: list[_Commit]) -> None:
         """Repeat the entry until it is applied. Each commit fails at its own deadline."""
         loop = asyncio.get_running_loop()
         self._unconfirmed_since = self._unconfirmed_since or loop.time()
-        records = [record for commit in self._batch for record in commit.records]
+        records = [record for commit in batch for record in commit.records]
         _BATCH_SIZE.observe(len(records))
-        entry = encode_entry(self._batch_id, records)
+        entry = encode_entry(batch_id, records)
         was_sent = is_committed = False
-        while oldest := next((commit for commit in self._batch if not commit.outcomes.done()), None):
-            remaining_s = oldest.deadline - loop.time()
+        while oldest := next((commit for commit in batch if not commit.outcomes.done()), None):
+            # The timeout is there to detect a lost quorum, so it starts again when another entry is applied.
+            extended_deadline = min(self._confirmed_at, oldest.deadline) + self.timeout_s
+            remaining_s = max(oldest.deadline, extended_deadline) - loop.time()
             if remaining_s <= 0 and was_sent:
-                message = f"the ledger did not confirm the record within {COMMIT_TIMEOUT_S} s"
+                message = f"the ledger did not confirm the record within {self.timeout_s:g} s"
                 oldest.outcomes.set_exception(OutcomeUnknownError(message))
             elif remaining_s <= 0:
                 oldest.outcomes.set_exception(UnavailableError("the ledger has no quorum"))
                 # The next entry must not contain the refused records.
-                self._queue.extendleft(reversed(self._batch))
+                self._queue.extendleft(reversed(batch))
+                self._has_commits.set()
                 return
             elif is_committed:
                 await asyncio.wait([oldest.outcomes], timeout=remaining_s)

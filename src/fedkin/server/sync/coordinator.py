@@ -12,7 +12,6 @@ import numpy as np
 from prometheus_client import Counter, Histogram
 
 from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S
-from fedkin.ledger.log.appender import COMMIT_TIMEOUT_S
 from fedkin.ledger.outcomes import Outcome
 from fedkin.ledger.records import create_attempt_id
 from fedkin.protocol.errors import FedkinError, OutcomeUnknownError, UnavailableError, UploadRefusedError
@@ -148,7 +147,11 @@ class Coordinator:
         await self._wait_for_quorum()
         self._get_queue(runtime).uploads.append(upload)
         while not upload.result.done():
-            remaining_s = max(arrived_at, self._committed_at) + UPLOAD_TIMEOUT_S - time.monotonic()
+            # The ledger has a timeout of its own, which a slow entry before this upload's does not use up.
+            applied_at = self._context.ledger.applied_at if upload.is_sent_to_ledger else 0.0
+            remaining_s = (
+                max(arrived_at, self._committed_at, applied_at) + UPLOAD_TIMEOUT_S - time.monotonic()
+            )
             if remaining_s <= 0 and (
                 extend_timeout_s(remaining_s, len(upload.payload)) <= 0
                 or not self._context.peers.local_status.has_quorum
@@ -295,9 +298,8 @@ class Coordinator:
     async def _wait_for_quorum(self) -> None:
         """Raise `UploadRefusedError` soon if an upload cannot succeed. A node may have only just joined."""
         context, deadline = self._context, time.monotonic() + FAILURE_TIMEOUT_S
-        while (
-            context.ledger.appender.get_stall_duration_s() > COMMIT_TIMEOUT_S or not context.has_peer_quorum
-        ):
+        appender = context.ledger.appender
+        while appender.get_stall_duration_s() > appender.timeout_s or not context.has_peer_quorum:
             if time.monotonic() + HEARTBEAT_INTERVAL_S > deadline:
                 list_storing_nodes(context)
                 raise UploadRefusedError("the ledger has no quorum")
