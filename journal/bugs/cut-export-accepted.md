@@ -6,7 +6,7 @@
 
 **Cause.** Only the required cells of the last row were checked.
 
-**Fix.** The export record notes the final line break, and its loss is a loss. Many exporters write none, so a first export cannot be judged, and that
-remains open.
+**Fix.** The export record notes the final line break, and its loss is a loss. Many exporters write none, so a first export needs
+[other evidence](cut-first-export-accepted.md).
 
 **Test.** `test_export_that_is_cut_in_its_last_number_is_refused`.

@@ -387,6 +387,13 @@ def test_incomplete_export_keeps_the_forecast_and_is_not_uploaded(store):
     assert store.read_forecast().height == 14 * 6
 
 
+def test_first_export_that_is_cut_in_its_last_day_is_refused(store):
+    create_sales().sort("date", "product").head(-9).write_csv("sales.csv")
+    assert "for 9 of 12 products that always have one" in store.run_command(exit_code=1)
+    assert store.federation.get_status().version == 0
+    store.run_command("--accept-smaller-export")
+
+
 def test_credentials_for_a_new_federation_start_its_own_state(store, single_node, create_federation):
     store.run_command()
     write_catalog(PRODUCTS[::-1], "new.csv")

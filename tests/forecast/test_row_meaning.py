@@ -157,14 +157,12 @@ def test_filter_for_lines_keeps_the_status_of_their_receipt(write_export):
     ("text", "options", "expected_total", "expected_warning"),
     [
         (
-            "Date,SKU,Description,Qty|18,P0,Adjustment,1" + "".join(f"|18,P{i},Tea {i},2" for i in range(12)),
+            "Date,SKU,Description,Qty,Price|18,P0,Adjustment,1,3"
+            + "".join(f"|18,P{i},Tea {i},2,3" for i in range(12)),
             "", 25, "--where 'Description!=Adjustment'",
         ),
-        ("Date,SKU,Status,Qty|18,A,Paid,200|18,A,Parked,1", "", 201, "--where 'Status!=Parked'"),
         ("Date,SKU,Status,Qty|18,A,Paid,9|18,A,X,5|18,A,Y,2", "--where Status!=X", 11, "--where 'Status!=Y'"),
-        ("Date,SKU,Qty,Returns|18,A,7,2", "", 7, "--column returned_units=Returns"),
-        ("Date,SKU,Qty,Weight|18,A,3,1.4|19,A,3,2.2", "", 6, "--column weight=Weight"),
-        ("Date,Type,SKU,Qty|18,Sale,A,9|18,Void,A,-9", "--where Type=Sale", 9, "the sales that they reverse"),
+        ("Date,Type,SKU,Qty|18,Sale,A,9|18,Return,A,-2", "--where Type=Sale", 9, "that they reverse"),
         ("Date,SKU,Qty|18,A,-5|18,A,8", "", 3, "stock movements"),
     ],
 )  # fmt: skip

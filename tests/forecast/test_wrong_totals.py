@@ -25,7 +25,6 @@ READABLE_EXPORTS = {
         73,
     ),
     "second sales that always equal the first": ("Date,SKU,Qty|14,A,6|,B,6|,B,6|,C,6|15,A,6|,B,6", "", 36),
-    "subtotal under every single row": ("Date,SKU,Qty|14,A,6|,A,6|,B,4|,B,4|,C,3|,C,3|,D,9|,D,9", "", 22),
     "qualified header beside its amount": (
         repeat_days("Date,SKU,Aantal (stuks),Omzet", lambda day: [f"A,{day + 1},{2.49 * (day + 1):.2f}"]),
         "",

@@ -22,7 +22,7 @@ from fedkin.forecast.agent_state import (
     save_model,
 )
 from fedkin.forecast.catalog import FINGERPRINT_NAME, Catalog, decode_fingerprint, normalize_code
-from fedkin.forecast.completeness import ExportRecord, ExportSummary
+from fedkin.forecast.completeness import ExportRecord, ExportSummary, describe_cut_period
 from fedkin.forecast.local_data import LocalData
 from fedkin.forecast.model import (
     create_initial_parameters,
@@ -104,6 +104,7 @@ class Cycle:
         )
         self._exported_on = sales.exported_on or self._plan.today
         sales = self._plan.prepare_sales(sales)
+        self._cut_description = describe_cut_period(sales)
         self._sales: SalesTable | None = sales
         """None once the shared catalog is settled, which frees the rows before training."""
         self.data = LocalData(sales, catalog, settings.holiday_region, self._plan)
@@ -227,6 +228,11 @@ class Cycle:
         """Refuse an export that lacks sales of the last one, as one does whose writer has failed."""
         path, summary = self._settings.state_directory / "export.msgpack", self._export_summary
         record = None if self._settings.accepts_smaller_export else load_export_record(path)
+        if record is None and self._cut_description and not self._settings.accepts_smaller_export:
+            raise ConfigurationError(
+                f"the sales file is incomplete: it lacks {self._cut_description}. If those products were not "
+                "sold, run once with --accept-smaller-export"
+            )
         loss = record.find_loss(summary, self._plan.first_running_date) if record else None
         with self._report_errors("not saved"):
             save_file(

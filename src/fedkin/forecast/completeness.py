@@ -24,6 +24,8 @@ MAX_WRITER_PAUSE_S = 30.0
 WRITE_TIMEOUT_S = 60.0
 MAX_MISSING_PRODUCT_FRACTION = 0.05
 MIN_ROW_COUNT_RATIO = 0.75
+_REGULAR_PERIOD_COUNT, _MIN_CUT_FRACTION, _MIN_CUT_PRODUCT_COUNT = 14, 0.25, 5
+"""Of the products with a row in each of so many periods, so many hardly lack one in the next by chance."""
 _DAY = datetime.timedelta(days=1)
 
 
@@ -71,6 +73,28 @@ def _get_signature(path: Path) -> tuple[float, int] | None:
     except OSError:
         return None
     return status.st_mtime, status.st_size
+
+
+def describe_cut_period(sales: SalesTable) -> str | None:
+    """Return what the last period lacks, for an export that has no earlier one to be compared with.
+
+    `sales` has only complete periods, apart from plan rows.
+    """
+    rows = sales.rows.select("date", "product", "units").drop_nulls("units")
+    dates = rows["date"].unique().sort().tail(_REGULAR_PERIOD_COUNT + 1)
+    if len(dates) <= _REGULAR_PERIOD_COUNT:
+        return None
+    is_last = pl.col("date") == dates[-1]
+    products = (
+        rows.filter(pl.col("date") >= dates[0])
+        .group_by("product")
+        .agg(count=pl.col("date").filter(~is_last).n_unique(), is_missing=~is_last.any())
+        .filter(count=_REGULAR_PERIOD_COUNT)
+    )
+    missing_count = int(products["is_missing"].sum())
+    if missing_count < max(_MIN_CUT_PRODUCT_COUNT, _MIN_CUT_FRACTION * products.height):
+        return None
+    return f"the rows of {dates[-1]} for {missing_count} of {products.height} products that always have one"
 
 
 class ExportSummary(msgspec.Struct, frozen=True):

@@ -26,8 +26,10 @@ _DAY = datetime.timedelta(days=1)
 _ANCHOR_DATE_COUNT = 13
 """The most frequent weekday of this many latest dates is the one on which the weeks are dated."""
 _MIN_WEEKLY_PREFIX_COUNT = 4
-# A running week of at most this many days does not reach this share of a usual week's units.
-_MAX_EARLY_DAY_COUNT, _MIN_COMPLETE_SHARE = 2, 0.8
+# A period with less than this share of the usual units may be running.
+_MIN_COMPLETE_SHARE = 0.8
+# The first days of a week hold at most their share of seven days, and this much more.
+_MAX_EXCESS_SHARE = 0.15
 # With this share of the mean units, and this many, a running price is no single markdown. The shares are by
 # `period_days`, for a lower and for a higher price.
 _MIN_PRICED_SHARES, _MIN_PRICED_UNITS = {1: (1.0, 0.5), 7: (0.2, 0.2)}, 5
@@ -75,6 +77,8 @@ def exclude_running_periods(sales: SalesTable, first_date: datetime.date, today:
     has_running_sales = first_date >= today  # An earlier order date hides them too.
     if sales.exported_on is not None and sales.period_days == 7:
         first_date = min(first_date, sales.exported_on + _DAY)
+    if sales.exported_on is not None and sales.exported_on < today and _is_exported_before_closing(sales):
+        first_date = min(first_date, sales.exported_on)
     units, is_complete = pl.col("units"), pl.col("date") + period <= first_date
     is_current = pl.col("date") + period > today
     is_plan, is_launch = units.is_null() | ((units == 0) & is_current), pl.lit(False)
@@ -161,15 +165,36 @@ def _is_dated_by_end(sales: SalesTable, dates: Dates, today: datetime.date | Non
     if re.search(WEEK_END_PATTERN, header):
         return True
     known_dates = [date for date in (sales.exported_on, today) if date is not None]
-    if (
-        not known_dates
-        or len(dates) < 2
-        or (min(known_dates) - dates[-1].item()).days >= _MAX_EARLY_DAY_COUNT
-    ):
+    if not known_dates or len(dates) < 2:
         return False
-    totals = sales.rows.filter(pl.col("units") > 0).group_by("date").agg(pl.sum("units")).sort("date")
-    units = totals["units"].to_numpy()
-    return bool(units[-1] >= _MIN_COMPLETE_SHARE * np.median(units[-5:-1]))
+    day_count = (min(known_dates) - dates[-1].item()).days + 1
+    min_share = max(_MIN_COMPLETE_SHARE, day_count / 7 + _MAX_EXCESS_SHARE)
+    return min_share < 1 and _compute_last_share(sales) >= min_share
+
+
+def _is_exported_before_closing(sales: SalesTable) -> bool:
+    """The closing time is unknown, so low sales on the day of the export are taken for a part of that day."""
+    dates = list_sale_dates(sales)
+    is_last_day = (
+        len(dates) > 1 and dates[-1].item() + ((sales.period_days or 1) - 1) * _DAY == sales.exported_on
+    )
+    return is_last_day and _compute_last_share(sales) < _MIN_COMPLETE_SHARE
+
+
+def _compute_last_share(sales: SalesTable) -> float:
+    """Return the units of the last date as a share of the usual ones, of its weekday if there are any."""
+    totals = (
+        sales.rows.lazy()
+        .filter(pl.col("units") > 0)
+        .group_by("date")
+        .agg(pl.sum("units"))
+        .sort("date")
+        .collect()
+    )
+    weekday = pl.col("date").dt.weekday()
+    same_weekdays = totals.filter(weekday == weekday.last())
+    units = (same_weekdays if same_weekdays.height > 1 else totals)["units"].to_numpy()
+    return float(units[-1] / np.median(units[-5:-1]))
 
 
 def _find_week_anchors(days: Indexes, sale_days: Indexes) -> Indexes:

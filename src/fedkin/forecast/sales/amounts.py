@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 import polars as pl
 
+from fedkin.forecast.sales.headers import normalize_header
 from fedkin.forecast.sales.numbers import parse_other_numbers
 from fedkin.forecast.sales.options import SalesOptions
 from fedkin.forecast.sales.questions import Question
@@ -12,7 +13,11 @@ from fedkin.forecast.sales.questions import Question
 SAMPLE_ROW_COUNT = 50_000
 _PRICE_TOLERANCE = 0.3
 """How far a discount usually takes a price from the product's median."""
-_REVENUE_PATTERN = r"(?i)amount|revenue|sales|total|sum|umsatz|betrag|montant|import"
+_REVENUE_PATTERN = (
+    r"(net(to)?|gross|brutto|line|item|row|sub|gesamt|amount|revenue|sales?|total|sum(me|of)?|value|price"
+    r"|umsatz|betrag|montant|import[eo]|(in|ex)(cl?)?(tax|vat)|eur|usd|gbp)+"
+)
+"""A whole header. Any other word, as in 'Total Markup', may name a margin."""
 
 
 def sample_products(rows: pl.DataFrame, product_column: str = "product") -> pl.DataFrame:
@@ -113,7 +118,7 @@ def check_negative_amounts(
         if ((shares - 1).abs() < _PRICE_TOLERANCE).sum() > shares.is_finite().sum() / 2:
             return price_ratios
         return price_ratios.set(is_negative & ((price_ratios + 1).abs() >= _PRICE_TOLERANCE), None)
-    if re.search(_REVENUE_PATTERN, header) or header in options.accepted_headers:
+    if re.fullmatch(_REVENUE_PATTERN, normalize_header(header)) or header in options.accepted_headers:
         return price_ratios
     frame = rows.select("product", "row", size=price_ratios.abs().round(2))
     unusual = frame.filter(is_negative, (pl.col("size") - 1).abs() >= _PRICE_TOLERANCE)

@@ -1,6 +1,7 @@
 """Arranges the cells of a sales table as one row per date and product, whatever its layout."""
 
 import dataclasses
+import itertools
 import re
 
 import polars as pl
@@ -12,12 +13,13 @@ from fedkin.forecast.sales.numbers import is_numeric, parse_other_numbers
 from fedkin.forecast.sales.options import (
     KIND_COLUMNS,
     OPTIONAL_COLUMNS,
+    REPEATED_ROW_HEADER,
     REQUIRED_COLUMNS,
     RowFilter,
     SalesOptions,
 )
 from fedkin.forecast.sales.questions import Question
-from fedkin.forecast.sales.subtotals import TOTAL_PATTERN
+from fedkin.forecast.sales.subtotals import MIN_DISTINCT_SUM_COUNT, TOTAL_PATTERN
 from fedkin.forecast.sales.tables import Table
 from fedkin.forecast.sales.text_columns import (
     create_constant_column,
@@ -78,7 +80,7 @@ def arrange_cells(
         if "units" not in indexes:
             cells = cells.with_columns(units=create_constant_column("1", cells.height))
             headers["units"] = "a row per unit"
-        cells = _fill_groups(_fill_groups(cells, "date", "product"), "product", "date")
+        cells = _fill_groups(_fill_groups(cells, "date", "product", options), "product", "date", options)
     for index, column in columns.kinds.items():
         headers.setdefault(column, table.header.cells[index])
     return _join_date_parts(cells, headers), headers
@@ -196,7 +198,23 @@ def _fill_stores(cells: pl.DataFrame, indexes: dict[str, int]) -> pl.DataFrame:
     return cells
 
 
-def _fill_groups(cells: pl.DataFrame, group_column: str, member_column: str) -> pl.DataFrame:
+def add_repeated_row_column(table: Table, indexes: dict[str, int], options: SalesOptions) -> Table:
+    """For a row filter, mark the rows that have no date and repeat the product above, or the reverse."""
+    if REPEATED_ROW_HEADER not in options.list_filtered_headers():
+        return table
+    is_repeated = pl.repeat(False, table.cells.height, eager=True)
+    if indexes.keys() >= {"date", "product"}:
+        for group, member in itertools.permutations(
+            table.get_column(indexes[key]) for key in ("date", "product")
+        ):
+            is_repeated |= group.is_null() & (member == member.shift()).fill_null(False)
+    texts = encode_texts(pl.Series(["no", "yes"])).gather(is_repeated.cast(pl.UInt8))
+    return table.add_column(REPEATED_ROW_HEADER, texts)
+
+
+def _fill_groups(
+    cells: pl.DataFrame, group_column: str, member_column: str, options: SalesOptions
+) -> pl.DataFrame:
     """Repeat a value that a grouped report, or a merged cell, states only at the start of its group.
 
     A subtotal row has no member, or repeats the previous row's and sums earlier rows. It is not filled.
@@ -236,12 +254,31 @@ def _fill_groups(cells: pl.DataFrame, group_column: str, member_column: str) -> 
             & (pl.col("is_repeated").sum() >= 0.9 * member_count)
         )
     ).item()
+    if REPEATED_ROW_HEADER in (*options.list_filtered_headers(), *options.accepted_headers):
+        has_subtotals = False
+    elif has_subtotals:
+        _check_subtotal_evidence(cells, is_sum & is_candidate, is_copy & ~is_sum & is_candidate)
     cells = cells.drop("value", "group_index", "is_repeated")
     if not has_subtotals:
         is_member = group.is_null() & member.is_not_null()
     is_heading = member.is_null() & pl.col("units").is_null()
     filled = pl.when(is_member).then(group.forward_fill()).otherwise(group)
     return cells.with_columns(filled.alias(group_column)).filter(~is_heading)
+
+
+def _check_subtotal_evidence(cells: pl.DataFrame, is_sum: pl.Expr, is_copy: pl.Expr) -> None:
+    """Ask unless sums of several rows show subtotals. A copy of one row shows none, nor does a rare sum."""
+    sums = pl.col("value").filter(is_sum)
+    has_sums = (sums.len() >= is_copy.sum()) | (sums.n_unique() >= MIN_DISTINCT_SUM_COUNT)
+    if not cells.select(has_sums & (2 * pl.col("is_repeated").sum() >= pl.col("group_index").max())).item():
+        row = cells.select(pl.col("row").filter(is_sum | is_copy).first()).item()
+        raise Question(
+            f"rows such as row {row} equal the units above them. Are they subtotals, or sales?",
+            [
+                SalesOptions(filters=(f"{REPEATED_ROW_HEADER}=no",)),
+                SalesOptions(accepted_headers=(REPEATED_ROW_HEADER,)),
+            ],
+        )
 
 
 def _join_date_parts(cells: pl.DataFrame, headers: dict[str, str]) -> pl.DataFrame:

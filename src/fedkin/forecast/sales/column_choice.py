@@ -16,7 +16,7 @@ from fedkin.forecast.sales.column_inference import (
 )
 from fedkin.forecast.sales.flag_columns import FLAG_PATTERN, check_unused_flags
 from fedkin.forecast.sales.headers import has_qualifier, is_receipt_log, normalize_header
-from fedkin.forecast.sales.kind_words import find_kind
+from fedkin.forecast.sales.kind_words import SALE_PATTERN, find_kind
 from fedkin.forecast.sales.numbers import MONEY_PATTERN, is_numeric, parse_other_numbers
 from fedkin.forecast.sales.options import KIND_COLUMNS, OPTIONAL_COLUMNS, REQUIRED_COLUMNS, SalesOptions
 from fedkin.forecast.sales.questions import Question
@@ -125,7 +125,7 @@ def _check_not_money(table: Table, index: int, numbers: Sequence[int]) -> None:
 
 
 def _check_qualifier(table: Table, indexes: dict[str, int], numbers: Sequence[int]) -> None:
-    """Ask about 'Qty (on hand)', and about an unknown qualifier if another column could hold the units."""
+    """Ask about 'Qty (on hand)', and about an unknown qualifier unless a word or an amount shows sales."""
     index, product = indexes["units"], str(indexes["product"])
     if not has_qualifier(header := table.header.cells[index]):
         return
@@ -140,7 +140,10 @@ def _check_qualifier(table: Table, indexes: dict[str, int], numbers: Sequence[in
         )
 
     rivals = list(filter(could_hold_units, numbers))
-    if rivals or re.search(_NON_SALES_QUALIFIER_PATTERN, header):
+    shows_sales = re.search(SALE_PATTERN, normalize_header(header)) or find_amount_column(
+        rows, list(map(str, numbers))
+    )
+    if rivals or not shows_sales or re.search(_NON_SALES_QUALIFIER_PATTERN, header):
         answers = list_column_answers(table, "units", [index, *rivals])
         raise Question(f"it is unknown whether {header!r} holds the units sold.", answers)
 

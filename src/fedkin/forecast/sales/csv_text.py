@@ -10,6 +10,7 @@ from typing import IO
 import polars as pl
 import webencodings
 
+from fedkin.forecast.sales.dates import is_date
 from fedkin.protocol.errors import ConfigurationError
 
 MAX_FILE_BYTES = 2**30
@@ -85,22 +86,57 @@ def read_batches(
                 f"row {first_row + long_indexes[0]} has more cells than the header's {cell_count}: a value "
                 f"that contains {delimiter!r} must be in double quotes"
             )
+        if text.count("\n") + (not text.endswith("\n")) > frame.height:
+            min_cell_count = required_cell_count if required_cell_count > 2 else cell_count
+            _check_enclosed_rows(text, delimiter, first_row, min_cell_count)
         first_row += frame.height
         yield frame
 
 
+def _check_enclosed_rows(text: str, delimiter: str, first_row: int, min_cell_count: int) -> None:
+    """Refuse a quoted cell whose lines have the delimiters of rows, and a date or several numbers."""
+    cells = pl.Series([text]).str.extract_all(_QUOTED_CELL)[0]
+    break_counts = cells.str.count_matches(r"\n+").cast(pl.Int64)
+    has_rows = cells.str.count_matches(delimiter, literal=True) >= break_counts * (min_cell_count - 1)
+    for cell in cells.filter(has_rows & (break_counts > 0) & (min_cell_count > 2)):
+        values = re.split(f"[{re.escape(delimiter)}\n]", cell[1:-1])[1:]
+        if sum(map(str.isdigit, values)) > 2 or any(
+            not value.strip().isdigit() and is_date(value.strip(), allows_time=True) for value in values[:100]
+        ):
+            row = first_row + re.sub(_QUOTED_CELL, "", text[: text.index(cell)]).count("\n")
+            raise ConfigurationError(
+                f"row {row} has a double quote that encloses the following rows in the cell {cell[:60]!r}: "
+                "remove that quote, or the line breaks within the cell"
+            )
+
+
 def _find_shifted_rows(text: str, delimiter: str, cell_count: int) -> pl.Series:
-    """Return the indexes of rows with an empty extra cell, unless the exporter ends nearly all rows so."""
+    """Return the indexes of rows with an empty extra cell that an unquoted delimiter would explain.
+
+    Without it, such a row would have its last value in a column in which regular rows have theirs.
+    """
     if f"{delimiter}\n" not in text and not text.endswith(delimiter):
         return pl.Series(dtype=pl.UInt32)
     lines = pl.Series([text]).str.replace_all(_QUOTED_CELL, "x").str.split("\n")[0]
-    counts = (lines.str.count_matches(delimiter, literal=True) + 1) * (
-        lines.str.strip_chars(f"{delimiter} ") != ""
+    filled_parts = lines.str.strip_chars_end(f"{delimiter} ")
+    rows = pl.DataFrame(
+        {
+            "extra_count": lines.str.count_matches(delimiter, literal=True).cast(pl.Int64) + 1 - cell_count,
+            "last_index": filled_parts.str.count_matches(delimiter, literal=True).cast(pl.Int64),
+        }
     )
-    indexes: pl.Series = (counts > cell_count).arg_true()
-    # The header, or a footer, may lack the delimiter.
-    regular_count = (counts == cell_count).sum() - 2
-    return indexes if regular_count > len(indexes) / 10 else indexes.clear()
+    rows = rows.with_row_index().filter(filled_parts != "")
+    extra_count, last_index = pl.col("extra_count"), pl.col("last_index")
+    regular_indexes = rows.filter(extra_count == 0)["last_index"]
+    # The exporter may end nearly all rows so. The header, or a footer, may lack the delimiter.
+    if len(regular_indexes) - 2 <= (rows["extra_count"] > 0).sum() / 10:
+        return pl.Series(dtype=pl.UInt32)
+    could_be_shifted = pl.any_horizontal(
+        (last_index > index) & (last_index - extra_count <= index) for index in regular_indexes.unique()
+    )
+    # One row that is not shifted shows that the rows around it end with a delimiter too.
+    rows = rows.with_columns(run=extra_count.rle_id(), could_be_shifted=could_be_shifted)
+    return rows.filter(pl.col("could_be_shifted").all().over("run"))["index"]
 
 
 def _check_last_line(tail: str, delimiter: str, required_cell_count: int) -> None:

@@ -5,7 +5,7 @@ import re
 import polars as pl
 
 from fedkin.forecast.sales.dates import is_date
-from fedkin.forecast.sales.headers import find_cells
+from fedkin.forecast.sales.headers import find_cells, normalize_header
 from fedkin.forecast.sales.kind_words import find_kind, list_word_kinds
 from fedkin.forecast.sales.numbers import list_unknown_flags, parse_flags
 from fedkin.forecast.sales.options import SalesOptions
@@ -55,6 +55,8 @@ def check_unused_flags(cells: pl.Series, header: str, options: SalesOptions) -> 
     """Ask about yes and no under a header such as 'Is Returned', which marks the return or the sale."""
     kinds, texts = list_word_kinds(header), list_distinct(cells)
     if kinds.isdisjoint(("void", "return", "refunded")) or not texts.str.contains(FLAG_PATTERN).all():
+        return
+    if re.fullmatch(r"(is)?return(customer|guest)", normalize_header(header)):
         return
     is_settled = _is_filtered(header, options) or bool(find_cells(options.accepted_headers, header))
     is_settled |= "" in (options.headers.get("voided"), options.headers.get("returned"))

@@ -28,6 +28,7 @@ _PREPOSITIONS = ("by", "at", "in", "to", "via", "due", "after")
 _NEUTRAL_WORDS = (
     "order", "payment", "sale", "sales", "invoice", "transaction", "receipt", "ticket", "item", "line",
     "customer", "retail", "pos", "cash", "card", "full", "fully", "post", "auto", "onaccount",
+    "online", "web", "store", "instore", "successfully",
 )  # fmt: skip
 """In a phrase, these name only what has the status."""
 ROW_WORD_PATTERN = (

@@ -28,8 +28,8 @@ from fedkin.forecast.sales.text_columns import list_distinct, match_pattern
 LABEL_PURPOSES = ("status", "transaction_type")
 MAX_LABEL_COUNT = 30
 """A column with more values is free text."""
-MIN_QUESTION_FRACTION = 0.01
-"""Doubtful rows with a smaller part of the units give a warning, so that a rare value stops no store."""
+_MIN_AGREEING_ROW_COUNT = 30
+"""Fewer rows can have the value of their day's first row by chance."""
 
 
 @dataclass(frozen=True)
@@ -61,9 +61,13 @@ def list_label_columns(rows: pl.DataFrame, columns: Columns, headers: Sequence[s
 
 
 def check_label_columns(
-    rows: pl.DataFrame, label_columns: Sequence[LabelColumn], options: SalesOptions, warnings: list[str]
+    rows: pl.DataFrame,
+    label_columns: Sequence[LabelColumn],
+    has_kind_column: bool,
+    options: SalesOptions,
+    warnings: list[str],
 ) -> list[str]:
-    """Raise a question about the first column with many doubtful rows, and warn of the others.
+    """Raise a question about the first column with doubtful rows. Warn if an option has settled that column.
 
     Returns the units by value of each column that separates a product's rows.
     """
@@ -82,16 +86,18 @@ def check_label_columns(
         return []
     evidence = LabelEvidence(rows, [each.name for each in label_columns], options.negates_units)
     accepts_all = "" in map(options.headers.get, LABEL_PURPOSES)
+    has_kind_column = has_kind_column or _has_sign_column(evidence, label_columns)
     breakdowns = []
     for column in label_columns:
         values = list_distinct(rows[column.name])
         is_description = not column.purpose and len(values) > max(8, evidence.product_count / 2)
         is_free_text = is_description or len(values) > MAX_LABEL_COUNT
-        labels, doubtful = _find_labels(evidence, column, values if is_free_text else None)
-        is_material = sum(abs(each.units) for each in doubtful) > MIN_QUESTION_FRACTION * evidence.unit_count
+        labels, doubtful = _find_labels(evidence, column, values if is_free_text else None, has_kind_column)
         if _is_listed(column.header, settled_headers):
             doubtful = [label for label in doubtful if not _is_answered(label, column.header, options)]
-        elif is_material and not (accepts_all or is_description):
+        elif doubtful and not (
+            accepts_all or (is_description and _are_misnamed_sales(evidence, column, doubtful))
+        ):
             raise create_label_question(
                 column.header, column.purpose, labels, doubtful, options, is_free_text
             )
@@ -109,14 +115,16 @@ def check_label_columns(
 
 
 def _find_labels(
-    evidence: LabelEvidence, column: LabelColumn, free_texts: pl.Series | None
+    evidence: LabelEvidence, column: LabelColumn, free_texts: pl.Series | None, has_kind_column: bool
 ) -> tuple[list[Label], list[Label]]:
     """Return the values of `column` that were examined, and the doubtful ones."""
     if free_texts is None:
         labels = evidence.summarize_labels(column.name, allows_other_words=bool(column.purpose))
         doubtful = find_doubtful_labels(labels, column.purpose, column.is_numeric)
         if labels and not (doubtful or column.purpose or column.is_numeric or is_store_header(column.header)):
-            doubtful = find_minority_labels(column.header, labels)
+            doubtful = find_minority_labels(column.header, labels, has_kind_column)
+            if doubtful and _describes_day(evidence.rows, column.name):
+                doubtful = []
     else:
         words = free_texts.filter(free_texts.str.contains(ROW_WORD_PATTERN)).to_list()
         labels = evidence.summarize_labels(column.name, False, words) if words else []
@@ -150,6 +158,33 @@ def _describes_product(rows: pl.DataFrame | pl.LazyFrame, name: str) -> bool:
         .collect(engine="streaming")
     )
     return counts.height == counts.n_unique(["store", "product"])
+
+
+def _has_sign_column(evidence: LabelEvidence, label_columns: Sequence[LabelColumn]) -> bool:
+    """Return whether a column tells the negative rows from the others, and so says what a row is."""
+    is_negative = pl.col("units") < 0
+    if evidence.sample.select(is_negative.n_unique()).item() < 2:
+        return False
+    return any(
+        evidence.sample.select(
+            (is_negative.n_unique().over(each.name) == 1).all()
+            & (pl.col(each.name).n_unique() <= MAX_LABEL_COUNT)
+        ).item()
+        for each in label_columns
+    )
+
+
+def _are_misnamed_sales(evidence: LabelEvidence, column: LabelColumn, labels: Sequence[Label]) -> bool:
+    """Return whether `labels` replace the name of a product in rows that were paid as usual."""
+    others = evidence.sample.filter(~pl.col(column.name).is_in([label.text for label in labels]))
+    has_names = others.n_unique(["product", column.name]) < 1.5 * others["product"].n_unique()
+    return has_names and all(label.is_paid for label in labels)
+
+
+def _describes_day(rows: pl.LazyFrame, name: str) -> bool:
+    """A season or a holiday has one value for all rows of a day, and a status does not."""
+    days = rows.group_by("date").agg(pl.len(), pl.col(name).n_unique()).collect(engine="streaming")
+    return bool((days[name] == 1).all()) and int((days["len"] - 1).sum()) >= _MIN_AGREEING_ROW_COUNT
 
 
 def _check_locations(rows: pl.DataFrame, column: LabelColumn) -> None:

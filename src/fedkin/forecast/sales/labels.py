@@ -28,7 +28,8 @@ _MIN_STATUS_FRACTION, _MAX_STATUS_COUNT = 0.6, 6
 _ATTRIBUTE_PATTERN = re.compile(
     r"cashier|clerk|employee|staff|server|seller|user|operator|regist|till|terminal|device|lane|kass|caiss|caj[ae]"
     r"|pay|tender|zahl|paiement|pago|channel|source|dining|customer|member|loyalty|kunde|client|name|categor"
-    r"|depart|brand|vendor|supplier|size|colou?r|variant|modifier|discount|tax|vat|currency|countr|city|day|weather",
+    r"|depart|brand|vendor|supplier|size|colou?r|variant|modifier|discount|tax|vat|currency|countr|city|day|weather"
+    r"|(order|service).?(type|mode)|fulfil+ment(.?(type|method))?$|shift|meal|origin|price",
     re.IGNORECASE,
 )
 """Headers of who sold, bought or paid how and what. Their rows are all sales."""
@@ -74,7 +75,14 @@ class LabelEvidence:
         is_cancelled |= pair_rows(rows, reversals & ~is_cancelled, sales & ~is_cancelled, [])
         labels = (unify_letter_case(rows[column]) for column in label_columns)
         rows = rows.select(
-            "store", "product", "units", "price_ratio", *labels, is_usable=usable, is_cancelled=is_cancelled
+            "store",
+            "date",
+            "product",
+            "units",
+            "price_ratio",
+            *labels,
+            is_usable=usable,
+            is_cancelled=is_cancelled,
         )
         self.rows = rows.lazy().filter("is_usable").with_columns(pl.col("units") * (-1 if is_negated else 1))
         self.sample = (
@@ -121,17 +129,19 @@ def _rank_label(label: Label) -> tuple[int, float, float, str]:
     return -label.row_count, size, -label.units, label.text
 
 
-def find_minority_labels(header: str, labels: Sequence[Label]) -> list[Label]:
-    """Return the rarer values of a column that is distributed as a status is: a few words, mostly one.
+def find_minority_labels(header: str, labels: Sequence[Label], has_kind_column: bool) -> list[Label]:
+    """Return the rarer values of a column that could be a status, since it has only a few words.
 
-    No number tells a cancelled sale from a paid one, so only a question can.
+    No number tells a cancelled sale from a paid one, so only a question can. If another column says what a
+    row is, one word must also fill most rows, as a status does.
     """
     main, *others = labels
-    is_dominated = main.row_count >= _MIN_STATUS_FRACTION * sum(label.row_count for label in labels)
+    if has_kind_column and not _is_dominant(main, labels):
+        return []
     has_words = all(
         not re.search(r"\d", label.text) and not _TENDER_PATTERN.search(label.text) for label in labels
     )
-    if not (main.text and is_dominated and has_words) or len(labels) > _MAX_STATUS_COUNT:
+    if not (main.text and has_words) or len(labels) > _MAX_STATUS_COUNT:
         return []
     if _ATTRIBUTE_PATTERN.search(header) or parse_flags(pl.Series([main.text]), None).count():
         return []
@@ -210,6 +220,15 @@ def create_label_question(
             answers.append(create_answer(label))
     if len(dropped) > 2 and purpose == "status":
         answers[1:1] = [SalesOptions(filters=(f"{header}!={label.text}",)) for label in dropped[-3:]]
+    elif not (purpose or is_ledger or has_other_values) and len(labels) <= _MAX_STATUS_COUNT:
+        # Any one of several unknown words may be the one for a cancelled sale.
+        candidates = [
+            *(dropped if len(dropped) > 1 else ()),
+            *(() if _is_dominant(main, labels) or main.kind else [main]),
+        ]
+        answers[1:1] = [
+            SalesOptions(filters=(f"{header}!={each.text}",)) for each in candidates if not each.kind
+        ]
     is_majority = (
         purpose == "status" and main.kind and sum(each.row_count for each in dropped) > main.row_count
     )
@@ -224,6 +243,10 @@ def create_label_question(
 
 def describe_labels(header: str, labels: Sequence[Label]) -> str:
     return f"by {header!r}: " + ", ".join(f"{label.text!r} {format_number(label.units)}" for label in labels)
+
+
+def _is_dominant(label: Label, labels: Sequence[Label]) -> bool:
+    return label.row_count >= _MIN_STATUS_FRACTION * sum(each.row_count for each in labels)
 
 
 def _choose_main_label(labels: Sequence[Label]) -> Label:

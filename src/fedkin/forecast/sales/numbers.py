@@ -14,11 +14,24 @@ _MARKS: dict[DecimalMark, tuple[str, str]] = {"point": (".", ","), "comma": (","
 _SPACING_PATTERN = r"[\s'\u2019]"
 _CURRENCY = r"[\p{L}\p{Sc}\ufffd]{1,4}\.?"
 COUNT_UNITS = r"pcs?|pce|pieces?|ea|each|units?|st|stk|st\u00fcck|un|uds?|x"
+COUNT_UNIT = "pcs"
 _MONEY_DECORATION = rf"^([-(]?){_CURRENCY}|(?:{_CURRENCY})?(?:/\p{{L}}+)?(\)?)$|[.,]-$"
 """Text beside the number. The groups are kept."""
 _QUANTITY_DECORATION = rf"(?i)\p{{Sc}}|^x|(?:{COUNT_UNITS}|k?g|[mc]?l|lbs?|oz)\.?$"
 _UNIT_DIVISORS = {"g": 1000, "ml": 1000, "cl": 100, "oz": 16}
 """Converts to kilograms, liters and pounds."""
+_CONVERTED_UNITS = {
+    "g": "kg",
+    "kg": "kg",
+    "ml": "l",
+    "cl": "l",
+    "l": "l",
+    "oz": "lb",
+    "lb": "lb",
+    "lbs": "lb",
+}
+_CELL_UNIT_PATTERN = r"\d\s*(\p{L}+)\.?$"
+_CENTS_PATTERN = r"^[-(]?\d+([.,]\d)?\s*(\u00a2|p|ct?)\.?(/\p{L}+)?\)?$"
 MONEY_PATTERN = r"\p{Sc}|\b(EUR|USD|GBP|CHF|CAD|AUD|PLN|SEK|NOK|DKK|CZK|kr|z\u0142)\b"
 _MISSING_FLAGS = (
     "null",
@@ -91,6 +104,14 @@ def parse_other_numbers(cells: pl.Series) -> pl.Series:
     return _convert_cells(cells, marks, is_money=True)
 
 
+def parse_cell_units(texts: pl.Series) -> pl.Series:
+    """Return the unit to which `parse_numbers` converts each quantity, or null if it names none."""
+    units = texts.str.extract(_CELL_UNIT_PATTERN).str.to_lowercase()
+    converted = units.replace_strict(_CONVERTED_UNITS, default=None, return_dtype=pl.String)
+    is_count = units.str.contains(f"^({COUNT_UNITS})$") & (units != "x")
+    return pl.select(pl.when(is_count).then(pl.lit(COUNT_UNIT)).otherwise(converted)).to_series()
+
+
 def is_numeric(cells: pl.Series) -> bool:
     """Return whether most of the first distinct values are numbers, and not codes such as 'A100'."""
     texts = list_distinct(cells).head(200)
@@ -110,7 +131,10 @@ def parse_flags(cells: pl.Series, other_value: float | None = 1) -> pl.Series:
     A placeholder such as 'n/a' gives null, and other text ('BOGO') gives `other_value`.
     """
     text = pl.col("text").str.to_lowercase()
-    number = text.str.replace(",", ".").str.strip_chars("%$\u20ac\u00a3 ").cast(pl.Float64, strict=False)
+    number = (
+        text.str.to_uppercase().str.replace(MONEY_PATTERN, "").str.replace(",", ".").str.strip_chars("% ")
+    )
+    number = number.cast(pl.Float64, strict=False)
     flag = (
         pl.when(text.str.contains(_FALSE_FLAG_PATTERN))
         .then(0.0)
@@ -147,8 +171,8 @@ def _convert_cells(cells: pl.Series, marks: set[DecimalMark], is_money: bool) ->
     def convert_texts(texts: pl.Series) -> pl.Series:
         values = _read_numbers(texts, is_money).select(pl.coalesce(*sorted(marks), *_MARKS)).to_series()
         if is_money:
-            return values
-        unit = texts.str.extract(r"\d\s*([A-Za-z]+)\.?$").str.to_lowercase()
+            return values / (1 + 99 * texts.str.contains(_CENTS_PATTERN).cast(pl.Float64))
+        unit = texts.str.extract(_CELL_UNIT_PATTERN).str.to_lowercase()
         return values / unit.replace_strict(_UNIT_DIVISORS, default=1, return_dtype=pl.Float64)
 
     return map_distinct(cells, convert_texts)

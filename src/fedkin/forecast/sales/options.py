@@ -21,6 +21,8 @@ OPTIONAL_COLUMNS = (
     "price", "promotion", "store", "in_stock", "out_of_stock", "year", "month", "time", "time_zone",
     "unit_of_measure", "weight", "returned_units", "receipt", *KIND_COLUMNS,
 )  # fmt: skip
+SECTION_HEADER, REPEATED_ROW_HEADER = "section title", "repeated row"
+"""Columns that the reader derives from a report's layout, so that a row filter can name them."""
 FORMAT_VERSION = 1
 OPTIONS_FILE_NAME = "sales-options.toml"
 

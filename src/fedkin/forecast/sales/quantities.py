@@ -9,13 +9,21 @@ import polars as pl
 from fedkin.forecast.sales.amounts import is_proportional
 from fedkin.forecast.sales.headers import normalize_header
 from fedkin.forecast.sales.kind_words import list_word_kinds
-from fedkin.forecast.sales.numbers import COUNT_UNITS, get_unit_divisor, parse_other_numbers
+from fedkin.forecast.sales.numbers import (
+    COUNT_UNIT,
+    COUNT_UNITS,
+    get_unit_divisor,
+    parse_cell_units,
+    parse_other_numbers,
+)
 from fedkin.forecast.sales.options import SalesOptions
 from fedkin.forecast.sales.questions import Question
 from fedkin.forecast.sales.result import format_number
-from fedkin.forecast.sales.text_columns import edit_texts, list_distinct, map_distinct
+from fedkin.forecast.sales.text_columns import edit_texts, encode_texts, list_distinct, map_distinct
 from fedkin.protocol.errors import ConfigurationError
 
+_WEIGHT_TOLERANCE, _MIN_CHANGE_FRACTION = 0.02, 0.25
+_KILOGRAMS_PER_POUND = 0.45359237
 _SAME_PRICE_TOLERANCE = 0.2
 _MAX_SAME_UNIT_RATIO = 2.5
 """Units of measure that seem to be one are not if their prices differ by more than this factor."""
@@ -28,10 +36,18 @@ def apply_weights(
     """Count a weighed product by weight. Its units are then the number of weighings, always 1."""
     if "weight" not in headers:
         return rows
-    weight, units = pl.col("weight").abs() / get_unit_divisor(headers["weight"]), pl.col("units")
+    weight, units = pl.col("weight").abs(), pl.col("units")
     has_weight = (weight > 0) & (units != 0)
-    weights = (weight / units.abs()).round(2).filter(has_weight)
-    is_varying = (weights.n_unique() > 1).over("product")
+
+    def is_changing(values: pl.Expr) -> pl.Expr:
+        """The weight of a package is rounded, and changes once in a while."""
+        values = values.filter(has_weight)
+        return ((values.diff().abs() > _WEIGHT_TOLERANCE * values).mean() >= _MIN_CHANGE_FRACTION).over(
+            "product"
+        )
+
+    # A fixed weight is stated for the row or for one unit.
+    is_varying = (is_changing(weight) & is_changing(weight / units.abs())).fill_null(False)
     is_weighed = is_varying & (units.abs().filter(has_weight) == 1).all().over("product")
     if "weight" in options.headers:
         is_weighed = pl.lit(True)
@@ -39,9 +55,10 @@ def apply_weights(
         weighed=(has_weight & is_weighed).sum(), unused=(has_weight & is_varying & ~is_weighed).sum()
     ).row(0)
     if unused_count:
-        answer = SalesOptions(headers={"weight": headers["weight"]}).format_arguments()
-        warnings.append(
-            f"{unused_count} rows have a varying weight. To count it in place of their units, pass {answer}"
+        raise Question(
+            f"{unused_count} rows have a varying weight under {headers['weight']!r}. Are the products "
+            "ordered by that weight, or by their units?",
+            [SalesOptions(headers={"weight": name}) for name in (headers["weight"], "")],
         )
     if not weighed_count:
         del headers["weight"]
@@ -104,20 +121,38 @@ def subtract_returned_units(
     ).drop("returned_units")
 
 
-def describe_unused_returns(
-    rows: pl.DataFrame, number_headers: Mapping[str, str], headers: Mapping[str, str]
-) -> list[str]:
-    """Point out whole numbers under a header such as 'Returns', which can be units or money."""
-    if "returned_units" in headers or normalize_header(headers["units"]).startswith("net"):
-        return []
-    return [
-        f"{header!r} is not subtracted from the units. If it holds units, pass "
-        + SalesOptions(headers={"returned_units": header}).format_arguments()
-        for name, header in number_headers.items()
-        if not {"return", "refunded"}.isdisjoint(list_word_kinds(header))
-        and (texts := list_distinct(rows[name])).str.contains(r"^-?\d+$").all()
-        and (texts != "0").any()
-    ]
+def check_unused_returns(
+    rows: pl.DataFrame, number_headers: Mapping[str, str], headers: Mapping[str, str], options: SalesOptions
+) -> None:
+    """Ask about whole numbers under a header such as 'Returns', which can be units or money."""
+    if "returned_units" in (*headers, *options.headers) or normalize_header(headers["units"]).startswith(
+        "net"
+    ):
+        return
+    for name, header in number_headers.items():
+        if (
+            not {"return", "refunded"}.isdisjoint(list_word_kinds(header))
+            and list_distinct(rows[name]).str.contains(r"^-?\d+$").all()
+            and 0 < float(parse_other_numbers(rows[name]).abs().sum()) <= float(rows["units"].abs().sum())
+        ):
+            raise Question(
+                f"it is unknown whether {header!r} holds returned units that {headers['units']!r} includes.",
+                [SalesOptions(headers={"returned_units": header}), SalesOptions(ignored_headers=(header,))],
+            )
+
+
+def apply_cell_units(rows: pl.DataFrame, headers: dict[str, str]) -> pl.DataFrame:
+    """Take `unit_of_measure` from cells such as '20 pcs' and '0.5 kg', if they name several."""
+    measures = edit_texts(rows["units_text"], parse_cell_units)
+    if "unit_of_measure" in headers and measures.count():
+        # '2 pcs' may be two cases, but '500 g' is converted already.
+        stated, in_cell = pl.col("unit_of_measure").cast(pl.String), pl.lit(measures).cast(pl.String)
+        merged = pl.when((in_cell != COUNT_UNIT) | stated.is_null()).then(in_cell).otherwise(stated)
+        return rows.with_columns(unit_of_measure=encode_texts(rows.select(merged).to_series()))
+    if len(list_distinct(measures)) < 2:
+        return rows
+    headers["unit_of_measure"] = headers["units"]
+    return rows.with_columns(unit_of_measure=measures)
 
 
 def convert_line_totals(rows: pl.DataFrame, headers: Mapping[str, str], warnings: list[str]) -> pl.DataFrame:
@@ -176,10 +211,13 @@ def check_units_of_measure(rows: pl.DataFrame, headers: Mapping[str, str]) -> No
                 continue
             divisors = get_unit_divisor(name), get_unit_divisor(other_name)
             factor = divisors[0] / divisors[1] if divisors != (1, 1) else price_factor
+            is_pound = {name, other_name} == {"kg", "lb"}
+            if is_pound:
+                name, other_name, factor = "kg", "lb", _KILOGRAMS_PER_POUND
             if factor and abs(factor - 1) < _SAME_PRICE_TOLERANCE:
                 continue
             # Cases are converted to pieces, and grams to kilograms.
-            if factor and (factor < 1) == (divisors == (1, 1)):
+            if factor and not is_pound and (factor < 1) == (divisors == (1, 1)):
                 name, other_name, factor = other_name, name, 1 / factor
             factors = [factor if factor < 1 else round(factor), 1] if factor else [1]
             if other_name in ("", _CONVERTED) or (name == _CONVERTED and _are_synonyms(other_name, "each")):
@@ -187,13 +225,13 @@ def check_units_of_measure(rows: pl.DataFrame, headers: Mapping[str, str]) -> No
                     f"the prices of product {product!r} in {[name, other_name]} under {header!r} show "
                     "different sizes, and --unit-factor holds for all products: export one unit"
                 )
+            answers = [SalesOptions(unit_factors={other_name: each}) for each in dict.fromkeys(factors)]
+            if header != headers["units"]:
+                answers.append(SalesOptions(filters=(f"{header}!={other_name}",)))
             raise Question(
                 f"product {product!r} is counted in {[name, other_name]} under {header!r}. "
                 f"If one {other_name!r} holds N {name!r}, pass --unit-factor with that N.",
-                [
-                    *(SalesOptions(unit_factors={other_name: each}) for each in dict.fromkeys(factors)),
-                    SalesOptions(filters=(f"{header}!={other_name}",)),
-                ],
+                answers,
             )
 
 

@@ -7,7 +7,7 @@ from typing import Any
 
 import polars as pl
 
-from fedkin.forecast.sales.cells import arrange_cells
+from fedkin.forecast.sales.cells import add_repeated_row_column, arrange_cells
 from fedkin.forecast.sales.column_choice import choose_columns
 from fedkin.forecast.sales.column_inference import create_encoding_question
 from fedkin.forecast.sales.daily_rows import sort_rows
@@ -30,16 +30,17 @@ from fedkin.forecast.sales.reversals import redate_reversals, remove_void_rows
 from fedkin.forecast.sales.row_kinds import classify_rows
 from fedkin.forecast.sales.row_selection import (
     check_any_rows,
+    check_dropped_reversals,
     check_signs,
     check_single_store,
-    describe_dropped_reversals,
     remove_unselected_rows,
 )
+from fedkin.forecast.sales.sections import add_section_column, check_sections, find_section_titles
 from fedkin.forecast.sales.tables import Table, find_undecoded_code, read_table
 from fedkin.forecast.sales.text_columns import list_distinct
 from fedkin.forecast.sales.timestamps import check_time_zone, get_time_zone
 from fedkin.forecast.sales.typed_rows import add_stock, complete_units, parse_cells
-from fedkin.forecast.sales.valid_rows import remove_invalid_rows
+from fedkin.forecast.sales.valid_rows import check_last_number, remove_invalid_rows
 from fedkin.protocol.errors import ConfigurationError
 
 _RESULT_COLUMNS = ("store", "date", "product", "units", "price", "promotion", "in_stock")
@@ -86,20 +87,26 @@ class _SalesFile:
         warnings: list[str] = []
         table = self._load_table(options)
         columns = choose_columns(table, options, self._accepts_money)
+        titles = find_section_titles(table)
+        table = add_section_column(table, titles, options)
         table = table.drop_empty_rows([*columns.indexes.values(), *table.header.pivot_indexes])
+        table = add_repeated_row_column(table, columns.indexes, options)
         rows, headers = arrange_cells(table, columns, options, warnings)
-        warnings += describe_dropped_reversals(rows, table, columns, options)
+        warnings += check_dropped_reversals(rows, table, columns, options)
         rows, excluded = remove_unselected_rows(rows, columns)
         if options.encoding is None and (cause := find_undecoded_code(rows["product"], rows["row"])):
             raise create_encoding_question(cause)
         if self._is_for_forecast:
             check_single_store(rows, headers)
-        # Without the cells, the table no longer keeps the columns of `rows` in memory.
-        table = dataclasses.replace(table, cells=table.cells.clear())
+        # With only its last row, the table no longer keeps the columns of `rows` in memory.
+        table = dataclasses.replace(table, cells=table.cells[[-1]])
         rows = parse_cells(rows, table, columns, headers, options, warnings)
+        check_sections(rows, titles, options)
+        check_last_number(rows, table, columns, options)
         rows = complete_units(rows, table, columns, headers, options, warnings)
         label_columns = list_label_columns(rows, columns, table.header.cells)
-        breakdowns = check_label_columns(rows, label_columns, options, warnings)
+        has_kind_column = "voided" in headers or any(each.purpose for each in label_columns)
+        breakdowns = check_label_columns(rows, label_columns, has_kind_column, options, warnings)
         rows = classify_rows(rows, columns, label_columns, table.header.cells, options)
         rows = rows.drop(pl.selectors.digit())
         rows = subtract_returned_units(rows, headers, options, warnings)

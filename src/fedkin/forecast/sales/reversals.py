@@ -112,7 +112,7 @@ def redate_reversals(rows: pl.DataFrame) -> pl.DataFrame:
     """Move a return to the day of its sale if it exceeds its own day's sales, which would hide it."""
     units, day_keys = rows["units"], ["product", "date"]
     is_negative, is_positive = (units < 0).fill_null(False), (units > 0).fill_null(False)
-    is_hidden = (units < -1) & (
+    is_hidden = is_negative & (
         _sum_related_units(rows, is_negative, is_positive, day_keys) < -units.cast(pl.Float32)
     )
     if not is_hidden.any():

@@ -5,14 +5,19 @@ import polars as pl
 from fedkin.forecast.sales.column_choice import Columns
 from fedkin.forecast.sales.kind_words import find_kind, list_word_kinds
 from fedkin.forecast.sales.options import (
+    RowFilter,
     SalesOptions,
 )
 from fedkin.forecast.sales.questions import Question
 from fedkin.forecast.sales.result import RowIssue, format_number, remove_rows
+from fedkin.forecast.sales.reversals import pair_rows
 from fedkin.forecast.sales.subtotals import TOTAL_PATTERN
 from fedkin.forecast.sales.tables import Table
 from fedkin.forecast.sales.text_columns import clean_codes, list_distinct, match_pattern
 from fedkin.protocol.errors import ConfigurationError
+
+_MAX_UNEXPLAINED_RETURN_COUNT = 2
+"""Negative rows without a word for a return or an equal sale. So few are no stock movements."""
 
 
 def remove_unselected_rows(rows: pl.DataFrame, columns: Columns) -> tuple[pl.DataFrame, list[RowIssue]]:
@@ -29,10 +34,10 @@ def remove_unselected_rows(rows: pl.DataFrame, columns: Columns) -> tuple[pl.Dat
     return rows.with_columns(clean_codes(rows["store"]), clean_codes(rows["product"])), excluded
 
 
-def describe_dropped_reversals(
+def check_dropped_reversals(
     rows: pl.DataFrame, table: Table, columns: Columns, options: SalesOptions
 ) -> list[str]:
-    """Warn if a filter on the type of row keeps the sales and drops their voids or returns."""
+    """Ask if a filter on the type of row keeps the sales and drops their voids. Returns get a warning."""
     warnings = []
     for index in columns.kinds.keys() & set(map(table.find_index, options.list_filtered_headers())):
         is_negative = match_pattern(rows["units"], r"^[-(]|-$") & (not options.negates_units)
@@ -43,10 +48,36 @@ def describe_dropped_reversals(
             for value in values
             if not {"void", "return"}.isdisjoint((find_kind(value, False), *list_word_kinds(value)))
         }:
-            warnings.append(
+            text = (
                 f"--where drops the negative rows of {sorted(values)}, so the sales that they reverse count"
             )
+            _check_dropped_voids(text, table, index, values, options)
+            warnings.append(text)
     return warnings
+
+
+def _check_dropped_voids(
+    text: str, table: Table, index: int, values: set[str], options: SalesOptions
+) -> None:
+    """A filter that names a void value is an answer."""
+    filters = [
+        each for each in map(RowFilter.from_text, options.filters) if table.find_index(each.header) == index
+    ]
+    named_values = {each.value.strip().lower() for each in filters}
+    voids = sorted(
+        value
+        for value in values
+        if value.lower() not in named_values and "void" in (find_kind(value, False), *list_word_kinds(value))
+    )
+    if voids and not all(each.is_negated for each in filters):
+        header = table.header.cells[index]
+        raise Question(
+            f"{text}. Were those sales cancelled?",
+            [
+                SalesOptions(filters=tuple(f"{header}{operator}{value}" for value in voids))
+                for operator in ("=", "!=")
+            ],
+        )
 
 
 def check_any_rows(rows: pl.DataFrame, excluded: list[RowIssue]) -> None:
@@ -81,6 +112,12 @@ def check_signs(
             f"{text}, although {len(returns)} of {len(units)} rows are negative. {advice}"
         )
     if -float(returns.sum()) > total:
-        warnings.append(
-            f"{format_number(-returns.sum())} units count as returns, over half of the sales. {advice}"
-        )
+        text = f"{format_number(-returns.sum())} units count as returns, over half of the sales. {advice}"
+        is_negative, is_positive = (rows["units"] < 0).fill_null(False), (rows["units"] > 0).fill_null(False)
+        is_unexplained = is_negative & ~rows["is_return"] & ~pair_rows(rows, is_negative, is_positive, [])
+        if (
+            is_unexplained.sum() > _MAX_UNEXPLAINED_RETURN_COUNT
+            and headers["units"] not in options.accepted_headers
+        ):
+            raise Question(f"{text}.", [SalesOptions(accepted_headers=(headers["units"],))])
+        warnings.append(text)

@@ -16,7 +16,7 @@ _TOTAL_WORDS = (
 TOTAL_PATTERN = rf"(?i)^[*= ]*(?:{_TOTAL_WORDS}|\*)[*=: ]*$"
 """A cell that is only the label of a total."""
 _NAMED_TOTAL_PATTERN = rf"(?i)^(?:{_TOTAL_WORDS})[ :]+|[ :-]+(?:{_TOTAL_WORDS}):?$"
-_MIN_DISTINCT_SUM_COUNT = 3
+MIN_DISTINCT_SUM_COUNT = 3
 """A product can equal the sum of its neighbors by chance, but hardly for this many different sums."""
 _TOLERANCE = 1e-6
 _SAMPLE_ROW_COUNT = 100_000
@@ -62,9 +62,9 @@ def _find_named_subtotals(rows: pl.DataFrame, is_label: pl.Series, product_heade
     totals = named.filter(pl.col("summand_count") > 1)["units"]
     codes, names = set(list_distinct(rows["product"])), list_distinct(named["product"]).to_list()
     is_covering = named["units"].sum() > float(rows["summand"].sum()) - _TOLERANCE
-    if not (len(totals) and is_covering) and totals.n_unique() < _MIN_DISTINCT_SUM_COUNT:
+    if not (len(totals) and is_covering) and totals.n_unique() < MIN_DISTINCT_SUM_COUNT:
         names = [name for name in names if is_covering and re.sub(_NAMED_TOTAL_PATTERN, "", name) in codes]
-    elif len(names) == 1 and not is_label.any() and totals.n_unique() < _MIN_DISTINCT_SUM_COUNT:
+    elif len(names) == 1 and not is_label.any() and totals.n_unique() < MIN_DISTINCT_SUM_COUNT:
         raise Question(
             f"{names[0]!r} equals the sum of the adjacent rows. Is it a subtotal or a product?",
             [
@@ -99,7 +99,7 @@ def _find_group_totals(rows: pl.DataFrame) -> list[str]:
         .filter(pl.col("is_sum").all().over("product"))
     )
     is_covering = float(totals["units"].sum()) > 0.4 * float(rows["units"].sum())
-    has_sums = totals.filter(pl.col("count") > 1)["units"].n_unique() >= _MIN_DISTINCT_SUM_COUNT
+    has_sums = totals.filter(pl.col("count") > 1)["units"].n_unique() >= MIN_DISTINCT_SUM_COUNT
     names = list_distinct(totals["product"]).to_list()
     # A single one is the total of a day, which needs more evidence.
     return names if is_covering and has_sums and len(names) > 1 else []
@@ -112,7 +112,7 @@ def _find_day_totals(rows: pl.DataFrame) -> list[str]:
         total=units.sum(), largest=units.max(), count=units.count(), smallest=units.min()
     )
     days = days.filter((2 * pl.col("largest") - pl.col("total")).abs() < _TOLERANCE)
-    if days.height < _MIN_DISTINCT_SUM_COUNT:
+    if days.height < MIN_DISTINCT_SUM_COUNT:
         return []
     products = (
         rows.join(days, ["store", "date"], "left", nulls_equal=True)
@@ -125,7 +125,7 @@ def _find_day_totals(rows: pl.DataFrame) -> list[str]:
         )
     )
     return list(
-        products.filter("is_sum", "has_varying_parts", pl.col("sum_count") >= _MIN_DISTINCT_SUM_COUNT)[
+        products.filter("is_sum", "has_varying_parts", pl.col("sum_count") >= MIN_DISTINCT_SUM_COUNT)[
             "product"
         ]
     )

@@ -26,7 +26,7 @@ from fedkin.forecast.sales.csv_text import (
 )
 from fedkin.forecast.sales.dates import is_date
 from fedkin.forecast.sales.headers import Header, TableLayout, find_cells
-from fedkin.forecast.sales.options import RowFilter, SalesOptions
+from fedkin.forecast.sales.options import REPEATED_ROW_HEADER, SECTION_HEADER, RowFilter, SalesOptions
 from fedkin.forecast.sales.questions import Question
 from fedkin.forecast.sales.text_columns import (
     MAX_DISTINCT_COUNT,
@@ -62,6 +62,16 @@ class Table:
 
     def find_index(self, header: str) -> int:
         return _find_index(self.header, header)
+
+    def add_column(self, header: str, texts: pl.Series) -> "Table":
+        """Return the table with a derived column, unless the file has a column under `header`."""
+        if header in self.header.cells:
+            return self
+        return dataclasses.replace(
+            self,
+            cells=self.cells.with_columns(texts.alias(str(len(self.header.cells)))),
+            header=dataclasses.replace(self.header, cells=[*self.header.cells, header]),
+        )
 
     def find_candidates(self, column: str, text_pattern: str = "") -> list[int]:
         """Return the indexes that compete for `column`: the best rank with a match of `text_pattern`.
@@ -133,7 +143,7 @@ class Table:
             is_word = (
                 match_values(candidates[name], names)
                 if self.header.pivot_column
-                else match_pattern(candidates[name], r"^\D+$")
+                else match_pattern(candidates[name], r"^\D+$|^\p{L}[^\d(\[]*[(\[].*[)\]]$")
             )
             candidates = candidates.filter(is_word)
         for row, *row_cells in candidates.head(1000).iter_rows():
@@ -221,7 +231,8 @@ def _list_used_indexes(header: Header, options: SalesOptions) -> tuple[set[int],
     candidates = header.candidates
     receipt_indexes = candidates.pop("receipt", [])
     indexes = {*itertools.chain(*candidates.values()), *header.pivot_indexes, *header.date_indexes}
-    indexes.update(_find_index(header, name) for name in options.list_filtered_headers())
+    names = set(options.list_filtered_headers()) - ({SECTION_HEADER, REPEATED_ROW_HEADER} - {*header.cells})
+    indexes.update(_find_index(header, name) for name in names)
     return indexes, next((index for index in receipt_indexes[:1] if index not in indexes), None)
 
 

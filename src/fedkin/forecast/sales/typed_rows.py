@@ -15,7 +15,9 @@ from fedkin.forecast.sales.column_choice import Columns
 from fedkin.forecast.sales.column_inference import create_encoding_question
 from fedkin.forecast.sales.headers import normalize_header
 from fedkin.forecast.sales.numbers import (
+    get_unit_divisor,
     list_unknown_flags,
+    parse_cell_units,
     parse_flags,
     parse_numbers,
     parse_other_numbers,
@@ -27,14 +29,15 @@ from fedkin.forecast.sales.options import (
 )
 from fedkin.forecast.sales.promotion_kinds import parse_promotion_kinds
 from fedkin.forecast.sales.quantities import (
+    apply_cell_units,
     apply_unit_factors,
     apply_weights,
+    check_unused_returns,
     convert_line_totals,
-    describe_unused_returns,
     drop_net_returns,
 )
 from fedkin.forecast.sales.tables import Table
-from fedkin.forecast.sales.text_columns import match_pattern
+from fedkin.forecast.sales.text_columns import map_distinct, match_pattern
 from fedkin.forecast.sales.timestamps import is_utc_zone, parse_dates
 from fedkin.protocol.errors import ConfigurationError
 
@@ -59,6 +62,9 @@ def parse_cells(
         index = is_damaged.arg_true()[0]
         raise create_encoding_question(f"{rows['units'][index]!r} in row {rows['row'][index]} is not UTF-8")
     numbers = parse_numbers(rows, names, options.decimal_mark, default_mark, others)
+    if "weight" in headers:  # A cell that names its unit is converted already.
+        has_no_unit = map_distinct(rows["weight"], parse_cell_units).is_null()
+        numbers[2] /= 1 + (get_unit_divisor(headers["weight"]) - 1) * has_no_unit.cast(pl.Float64)
     is_utc = is_utc_zone(rows["time_zone"]) or any(
         re.search(_UTC_HEADER_PATTERN, headers.get(name, "")) for name in ("date", "time")
     )
@@ -107,17 +113,13 @@ def complete_units(
 ) -> pl.DataFrame:
     """Apply the columns that qualify the units and prices, and add `price_ratio`."""
     others = list(map(str, columns.number_indexes))
-    warnings += describe_unused_returns(
-        rows, {name: table.header.cells[int(name)] for name in others}, headers
-    )
+    check_unused_returns(rows, {name: table.header.cells[int(name)] for name in others}, headers, options)
     rows = drop_net_returns(rows, headers, others)
     if "weight" not in (*headers, *options.headers) and (name := find_weight_column(rows, others)):
-        rows, headers["weight"] = (
-            rows.with_columns(weight=parse_other_numbers(rows[name])),
-            table.header.cells[int(name)],
-        )
+        headers["weight"] = table.header.cells[int(name)]
+        rows = rows.with_columns(weight=parse_other_numbers(rows[name]) / get_unit_divisor(headers["weight"]))
     rows = convert_line_totals(apply_weights(rows, headers, options, warnings), headers, warnings)
-    rows = apply_unit_factors(rows, options.unit_factors)
+    rows = apply_unit_factors(apply_cell_units(rows, headers), options.unit_factors)
     # A negative margin is no refund.
     amounts = [name for name in others if not re.search(_MARGIN_PATTERN, table.header.cells[int(name)])]
     price_ratios = compute_price_ratios(rows, name := find_amount_column(rows, amounts))

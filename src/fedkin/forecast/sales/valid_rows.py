@@ -4,9 +4,12 @@ import datetime
 
 import polars as pl
 
+from fedkin.forecast.sales.column_choice import Columns
 from fedkin.forecast.sales.options import SalesOptions
-from fedkin.forecast.sales.result import RowIssue, remove_rows
+from fedkin.forecast.sales.questions import Question
+from fedkin.forecast.sales.result import RowIssue, format_number, remove_rows
 from fedkin.forecast.sales.subtotals import find_subtotals
+from fedkin.forecast.sales.tables import Table
 from fedkin.forecast.sales.text_columns import match_pattern
 from fedkin.protocol.errors import ConfigurationError
 
@@ -18,6 +21,7 @@ MIN_OUTLIER_RATIO = 1000
 MAX_LEFT_OUT_FRACTION = 0.5
 MAX_UNREADABLE_FRACTION, MAX_UNREADABLE_ROW_COUNT = 0.02, 2
 """A file in which more sales than both are unreadable would give too small an order. A footer has fewer."""
+_COMPARED_ROW_COUNT, _MIN_CUT_RATIO = 28, 4
 
 
 def remove_invalid_rows(
@@ -63,6 +67,40 @@ def remove_invalid_rows(
             f"only {rows['units'].count()} of {all_count} rows are usable sales: {causes}"
         )
     return rows, left_out
+
+
+def check_last_number(rows: pl.DataFrame, table: Table, columns: Columns, options: SalesOptions) -> None:
+    """Ask about a file that ends, without a line break, in a number that seems to lack digits."""
+    last_cells, last_row = table.cells.row(-1, named=True), rows.row(-1, named=True)
+    if table.ends_with_line_break is not False or last_row["row"] != last_cells["row"]:
+        return
+    last_index = max(int(name) for name, cell in last_cells.items() if name != "row" and cell is not None)
+    for column in ("units", "price"):
+        value, header = last_row[column], table.header.cells[last_index]
+        if columns.indexes.get(column) != last_index or not value or header in options.accepted_headers:
+            continue
+        earlier = (
+            rows.head(-1)
+            .select("store", "product", "date", value=column)
+            .filter(
+                pl.col("value") > 0, *(pl.col(key).eq_missing(last_row[key]) for key in ("store", "product"))
+            )
+            .tail(_COMPARED_ROW_COUNT)
+        )
+        if earlier.height < 2 or last_row["date"] is None:
+            continue
+        # The units of a running day or week are small anyway.
+        age = datetime.date.today() - last_row["date"]
+        is_weekly = earlier.select((pl.col("date").diff().abs().dt.total_days() % 7 == 0).all()).item()
+        is_running = column == "units" and age.days < (7 if is_weekly else 1)
+        smallest, largest = earlier.select(pl.min("value"), largest=pl.max("value")).row(0)
+        if 0 < value <= min(smallest / _MIN_CUT_RATIO, largest / 8) and smallest >= 10 and not is_running:
+            raise Question(
+                f"the file ends without a line break in {last_row[f'{column}_text']!r} under {header!r}, "
+                f"where product {last_row['product']!r} had at least {format_number(smallest)}. If the "
+                "export is cut, repeat it.",
+                [SalesOptions(accepted_headers=(header,))],
+            )
 
 
 def _find_outliers(rows: pl.DataFrame) -> pl.Expr:

@@ -13,8 +13,8 @@ PART_BYTES = 2**24
 """Of a sheet's XML."""
 END_MARKER = "fedkin: end of a part"
 """In column A below a part's rows. It aligns the parts, since the library trims empty columns."""
-_ROW_START = b'<row r="'
-_DATA_START, _DATA_END = b"<sheetData>", b"</sheetData>"
+_DATA_START_PATTERN = rb"<((?:[\w.-]+:)?)sheetData\s*>"
+"""The group is the namespace prefix that some writers use."""
 
 
 def split_workbook(content: bytes) -> Iterator[bytes]:
@@ -44,24 +44,28 @@ def split_workbook(content: bytes) -> Iterator[bytes]:
 
 
 def _split_sheet(file: IO[bytes]) -> Iterator[bytes]:
-    opening, _, rows = file.read(PART_BYTES).partition(_DATA_START)
-    if not rows.lstrip().startswith(_ROW_START):  # Some writers use a namespace prefix, or no row numbers.
-        yield opening + _DATA_START * bool(rows) + rows + file.read()
+    rows = file.read(PART_BYTES)
+    if (match := re.search(_DATA_START_PATTERN, rows)) is None:
+        yield rows + file.read()
         return
+    prefix = match[1]
+    data_end = b"</%bsheetData>" % prefix
     # The library would reserve memory for the dimension of the whole sheet.
-    opening = re.sub(rb"<dimension [^>]*/>", b"", opening) + _DATA_START
+    opening, rows = re.sub(rb"<[\w.:-]*dimension [^>]*/>", b"", rows[: match.end()]), rows[match.end() :]
     while rows:
         block = file.read(PART_BYTES)
-        end = rows.rfind(_ROW_START) if block and _DATA_END not in rows else rows.rindex(_DATA_END)
-        start = rows.rfind(_ROW_START, 0, end)
-        if start >= 0:
-            number = int(rows[start + len(_ROW_START) : end].partition(b'"')[0]) + 1
-            cell = f'<c r="A{number}" t="inlineStr"><is><t>{END_MARKER}</t></is></c>'
-            yield (
-                opening
-                + rows[:end]
-                + f'<row r="{number}">{cell}</row>'.encode()
-                + _DATA_END
-                + b"</worksheet>"
-            )
-        rows = b"" if rows.startswith(_DATA_END, end) else rows[end:] + block
+        is_last = not block or data_end in rows
+        end = rows.rindex(data_end) if is_last else max(0, rows.rfind(b"<%brow" % prefix))
+        if b"<%brow" % prefix in (part := rows[:end]):
+            yield opening + part + _create_marker_row(part, prefix) + data_end + b"</%bworksheet>" % prefix
+        rows = b"" if is_last else rows[end:] + block
+
+
+def _create_marker_row(part: bytes, prefix: bytes) -> bytes:
+    """A row or a cell without a reference follows the one before it."""
+    row_reference = cell_reference = b""
+    if match := re.match(rb"""(?s).*<[\w.:-]+\s(?:[^<>]*\s)?r=["'][A-Z]*(\d+)["']""", part):
+        number = int(match[1]) + part.count(b"<%brow" % prefix, match.end()) + 1
+        row_reference, cell_reference = b' r="%d"' % number, b' r="A%d"' % number
+    cell = b'<c%b t="inlineStr"><is><t>%b</t></is></c>' % (cell_reference, END_MARKER.encode())
+    return re.sub(rb"</?", rb"\g<0>" + prefix, b"<row%b>%b</row>" % (row_reference, cell))

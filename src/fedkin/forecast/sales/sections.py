@@ -1,0 +1,105 @@
+"""Asks about the titled sections of a report, such as 'Voids' or 'Store: South', before they are summed."""
+
+import polars as pl
+
+from fedkin.forecast.sales.dates import is_date
+from fedkin.forecast.sales.kind_words import find_kind
+from fedkin.forecast.sales.options import SECTION_HEADER, SalesOptions
+from fedkin.forecast.sales.questions import Question
+from fedkin.forecast.sales.subtotals import TOTAL_PATTERN
+from fedkin.forecast.sales.tables import Table
+from fedkin.forecast.sales.text_columns import encode_texts, list_distinct, match_pattern
+
+_MAX_LISTED_TITLE_COUNT = 4
+
+
+def find_section_titles(table: Table) -> pl.DataFrame:
+    """Return the `row` and `title` of each row with only one text, or with a label and its value."""
+    cells = table.cells.select("row", pl.selectors.enum())
+    filled_count = pl.sum_horizontal(pl.exclude("row").is_not_null().cast(pl.UInt16))
+    texts = pl.exclude("row").cast(pl.String)
+    is_title = (filled_count == 1) | pl.coalesce(texts).str.ends_with(":")
+    titles = (
+        cells.filter(filled_count.is_between(1, 2))
+        .filter(is_title)
+        .select("row", title=pl.concat_str(texts, separator=" ", ignore_nulls=True))
+        .filter(pl.col("title").str.contains(r"\p{L}"), ~pl.col("title").str.contains(TOTAL_PATTERN))
+    )
+    dates = [title for title in list_distinct(titles["title"]) if is_date(title, allows_time=True)]
+    return titles.filter(~pl.col("title").is_in(pl.Series(dates, dtype=pl.String).implode()))
+
+
+def add_section_column(table: Table, titles: pl.DataFrame, options: SalesOptions) -> Table:
+    """Give each row the title above it, if a row filter needs that. The first section has none."""
+    if SECTION_HEADER not in options.list_filtered_headers():
+        return table
+    return table.add_column(SECTION_HEADER, _list_titles(titles).gather(_find_sections(table.cells, titles)))
+
+
+def check_sections(rows: pl.DataFrame, titles: pl.DataFrame, options: SalesOptions) -> None:
+    """Ask if a title names voids or the like, or if a product's dates overlap in two sections.
+
+    Sections for pages, months or categories have other dates or other products.
+    """
+    if titles.is_empty() or SECTION_HEADER in (*options.list_filtered_headers(), *options.accepted_headers):
+        return
+    sales = rows.select("row", "store", "product", "date", "units").filter(pl.col("units") != 0)
+    sales = sales.filter(~match_pattern(sales["product"], TOTAL_PATTERN)).drop_nulls(["product", "date"])
+    sections = _find_sections(sales, titles)
+    sales = sales.with_columns(section=sections, title=_list_titles(titles).gather(sections))
+    kinds = {title: find_kind(title.removesuffix("s"), True) for title in list_distinct(sales["title"])}
+    doubtful = [title for title, kind in kinds.items() if kind in ("void", "other")]
+    # Returns with a sign count rightly in any section.
+    positive_titles = set(list_distinct(sales.filter(pl.col("units") > 0)["title"]))
+    doubtful += [
+        title for title in kinds if kinds[title] in ("return", "refunded") and title in positive_titles
+    ]
+    overlapping = _find_overlapping_titles(sales)
+    doubtful += [title for title in overlapping if title not in doubtful and title in positive_titles]
+    if not doubtful:
+        return
+    listed = doubtful[:_MAX_LISTED_TITLE_COUNT]
+    answers = [SalesOptions(filters=tuple(f"{SECTION_HEADER}!={title}" for title in listed))]
+    answers += [SalesOptions(accepted_headers=(SECTION_HEADER,))]
+    answers += [SalesOptions(return_filters=tuple(f"{SECTION_HEADER}={title}" for title in listed))]
+    kept_titles = [
+        *([""] if len(doubtful) > len(listed) else ()),
+        *(each for each in listed if not kinds[each]),
+    ]
+    answers += [SalesOptions(filters=(f"{SECTION_HEADER}={title}",)) for title in kept_titles]
+    row = titles.filter(title=listed[0])["row"][0]
+    raise Question(
+        f"row {row} begins a section. It is unknown whether the rows under {listed} are this store's sales.",
+        answers,
+    )
+
+
+def _list_titles(titles: pl.DataFrame) -> pl.Series:
+    return encode_texts(pl.concat([pl.Series([None], dtype=pl.String), titles["title"]]))
+
+
+def _find_sections(rows: pl.DataFrame, titles: pl.DataFrame) -> pl.Series:
+    return titles["row"].search_sorted(rows["row"], side="right")
+
+
+def _find_overlapping_titles(sales: pl.DataFrame) -> list[str]:
+    date, title = pl.col("date"), pl.col("title")
+    sections = (
+        sales.group_by("section").agg(title.first(), last_date=date.sort_by("row").last()).sort("section")
+    )
+    # A new page or receipt continues the day above it. Titles that alternate divide each day.
+    can_continue = title.is_unique() | (title.drop_nulls().n_unique() == 1)
+    sections = sections.select(
+        "section", continued_date=pl.when(can_continue).then(pl.col("last_date").shift())
+    )
+    ranges = (
+        sales.join(sections, "section")
+        .filter(date.ne_missing(pl.col("continued_date")))
+        .group_by("store", "product", "section")
+        .agg(title.first(), first=date.min(), last=date.max())
+        .sort("first", "section")
+    )
+    overlaps = (pl.col("first") <= pl.col("last").cum_max().shift()) | (
+        pl.col("last") >= pl.col("first").shift(-1)
+    )
+    return list_distinct(ranges.filter(overlaps.over("store", "product")).sort("section")["title"]).to_list()

@@ -1,0 +1,179 @@
+"""What an export does not establish is a question or a refusal, and a similar export that does is read.
+
+The notation is that of test_row_meaning.
+"""
+
+import datetime
+import io
+import os
+import re
+import zipfile
+
+import pytest
+
+from fedkin.forecast.completeness import describe_cut_period
+from fedkin.forecast.order_plan import OrderPlan
+from fedkin.forecast.sales import read_sales, tables, workbooks
+from tests.forecast.answers import check_answers, inspect_file, read_total
+from tests.forecast.test_periods import PRODUCTS, TODAY, add_days, create_rows, load_store
+from tests.forecast.test_row_meaning import write_export
+from tests.forecast.test_sales import write_workbook
+from tests.forecast.test_wrong_totals import repeat_days
+
+__all__ = ["load_store", "write_export"]
+
+SALES = "Date,SKU,Qty|18,A,5|19,A,5|20,A,5"
+MARGINS = "|14,A,2,2.20|15,A,3,3.30|16,A,1,1.10|17,A,2,2.20|18,A,2,-0.60"
+# The text, the options, and totals that the answers must include.
+QUESTIONED_EXPORTS = {
+    "rare status": ("Date,SKU,Status,Qty|18,A,Paid,200|18,A,Parked,1", "", {200, 201}),
+    "description without a price": (
+        "Date,SKU,Description,Qty|18,P0,Adjustment,1" + "".join(f"|18,P{i},Tea {i},2" for i in range(12)),
+        "", {24, 25},
+    ),
+    "cancellation in a note": (
+        "Date,SKU,Note,Qty,Price|18,A,Cancelled,9,3" + "".join(f"|18,A,Table {i},2,3" for i in range(12)),
+        "", {24, 33},
+    ),
+    "varying weight": ("Date,SKU,Qty,Weight|18,A,3,1.4|19,A,3,2.2", "", {3.6, 6}),
+    "column of returns": ("Date,SKU,Qty,Returns|18,A,7,2", "", {5, 7}),
+    "filter that drops voids": (
+        "Date,Type,SKU,Qty|18,Sale,A,9|18,Sale,B,1|18,Void,A,-9", "--where Type=Sale", {1, 10}
+    ),
+    "daily deliveries": ("Date,SKU,Qty|18,A,9|18,A,-7|19,A,9|19,A,-8|20,A,9|20,A,-6", "", {6}),
+    "unknown status of half of the rows": ("Date,SKU,Qty,Tila|18,A,5,Valmis|18,A,4,Peruttu", "", {4, 5, 9}),
+    "one of three unknown words": (
+        "Date,SKU,Qty,Tila|18,A,1,Valmis|18,A,2,Peruttu|18,A,4,Noudettu", "", {3, 5, 6, 7}
+    ),
+    "section of voids": (f"{SALES}|Voids|Date,SKU,Qty|18,A,4", "", {15, 11, 19}),
+    "section of returns on the last day": (f"{SALES}|Returns|20,A,4", "", {11}),
+    "section in an unknown word": (f"{SALES}|Peruutukset|Date,SKU,Qty|19,A,4", "", {15, 19}),
+    "section of another store": (f"Store:,North|{SALES}|Store:,South|18,A,1|19,A,1", "", {15, 2, 17}),
+    "pieces and kilograms": ("Date,SKU,Qty|18,A,20 pcs|19,A,0.5 kg", "", {20.5}),
+    "pounds and grams": ("Date,SKU,Qty|18,A,2 lb|19,A,500 g", "", {1.4072}),
+    "cut number": ("Date,SKU,Qty|17,A,120|18,A,130|19,A,1", "", {251}),
+    "cut price": ("Date,SKU,Qty,Price|17,A,1,12.99|18,A,2,12.99|19,A,1,1", "", {4}),
+    "margin": (f"Date,SKU,Qty,Total Markup{MARGINS}", "", {10, 6}),
+    "stock": ("Date,SKU,Menge (Lager)|14,A,90|15,A,87", "", {177}),
+    "two equal rows": ("Date,SKU,Qty|14,A,6|,A,6|,B,4|,B,4|,C,3|,C,3|,D,9|,D,9", "", {22, 44}),
+    "one sum by chance among equal rows": (
+        "Date,SKU,Qty|14,A,6|,A,6|,B,6|,C,6|15,A,6|,B,6|,B,6|,C,6|16,A,6|,B,6|,B,12|,C,6", "", {78}
+    ),
+}  # fmt: skip
+READABLE_EXPORTS = {
+    "order type": ("Date,SKU,Qty,Order Type|18,A,1,Dine In|18,A,2,Dine In|18,A,4,Takeout", 7),
+    "shift": ("Date,SKU,Qty,Shift|18,A,1,Early|18,A,2,Early|18,A,4,Late", 7),
+    "season": (repeat_days("Date,SKU,Qty,Kausi", lambda day: [f"A,1,{'Kevat' if day else 'Talvi'}"] * 7), 42),
+    "status phrases": (
+        "Date,SKU,Qty,Status|18,A,1,Paid|18,A,2,Paid online|18,A,4,Online Sale|19,A,8,Completed successfully",
+        15,
+    ),
+    "return customer": ("Date,SKU,Qty,Return Customer|18,A,1,Yes|18,A,2,No", 3),
+    "return period": ("Date,SKU,Qty,Return Days|18,A,1,30|19,A,2,30", 3),
+    "weight of one unit": ("Date,SKU,Qty,Weight|18,A,1,0.4|19,A,3,0.4", 4),
+    "smaller package": (
+        repeat_days("Date,SKU,Qty,Weight", lambda day: [f"A,1,{0.5 if day < 3 else 0.45}"]), 6
+    ),
+    "grams in the cells and the header": ("Date,SKU,Qty,Weight (g)|18,A,1,500 g|19,A,1,1500", 2),
+    "units of two products": ("Date,SKU,Qty|18,A,20 pcs|19,B,0.5 kg|20,B,500 g", 21),
+    "pages": (f"{SALES}|Page 2|Date,SKU,Qty|20,A,1|21,A,2|Page 3|Date,SKU,Qty|21,A,4", 22),
+    "categories": ("Date,SKU,Qty|Bakery|18,A,1|19,A,2|Dairy|18,B,4|19,B,8|Printed by Ann", 15),
+    "returns with a sign": (f"{SALES}|Returns|19,A,-4", 11),
+    "note of several lines": ('Date,SKU,Note,Qty|18,A,"Ann, 5 Main St,|Rye, NY|2024-03-19",1|19,A,,2', 3),
+    "low last number with a line break": ("Date,SKU,Qty|17,A,120|18,A,130|19,A,1|", 251),
+    "partial refund": (f"Date,SKU,Qty,Net Sales{MARGINS}", 6),
+    "some trailing delimiters": (repeat_days("Date,SKU,Qty", lambda day: ["A,2" + "," * (day % 2)]), 12),
+    "later rows with trailing delimiters": (
+        repeat_days("Date,SKU,Qty,Promo", lambda day: [row + "," * (day > 2) for row in ("A,2,", "B,1,x")]),
+        18,
+    ),
+}  # fmt: skip
+REFUSED_EXPORTS = {
+    "stray quotes": ('Date,SKU,Note,Qty|17,A,,1|18,A,"big,1|19,A,x,2|20,A,12",4', "row 3 has a double quote"),
+    "ditto marks": ('Date,SKU,Note,Qty|18,A,",1|19,A,",2|', "row 2 has a double quote"),
+    "second header with a digit": (
+        "Date (UTC+1),SKU,Qty,Stock|14,A,5,90|15,A,5,85|Date (UTC+1),SKU,Stock,Qty|16,A,80,5",
+        "row 4 is a header",
+    ),
+}
+
+
+@pytest.mark.parametrize("name", QUESTIONED_EXPORTS)
+def test_question_offers_each_possible_total(write_export, name):
+    text, options, expected_totals = QUESTIONED_EXPORTS[name]
+    assert expected_totals <= set(check_answers(write_export(text), options))
+
+
+@pytest.mark.parametrize("name", READABLE_EXPORTS)
+def test_export_is_read_without_a_question(write_export, name):
+    text, expected_total = READABLE_EXPORTS[name]
+    assert read_total(write_export(text)) == expected_total
+
+
+@pytest.mark.parametrize("name", REFUSED_EXPORTS)
+def test_export_is_refused_with_the_row(write_export, name):
+    text, expected_error = REFUSED_EXPORTS[name]
+    result = inspect_file(write_export(text))
+    assert result.exit_code == 1 and expected_error in result.output
+
+
+def test_unit_factor_converts_the_unit_in_a_cell(write_export):
+    assert read_total(write_export("Date,SKU,Qty|18,A,20 pcs|19,A,500 g"), "--unit-factor kg=8") == 24
+
+
+def test_cents_and_amounts_of_zero_keep_their_values(write_export):
+    text = "Date,SKU,Qty,Price,Promo|18,A,1,99\u00a2,0.00 EUR|18,B,1,89p,0.50 EUR|18,C,1,$1.20,"
+    rows = read_sales(write_export(text)).rows
+    assert rows["price"].to_list() == [0.99, 0.89, 1.2] and rows["promotion"].to_list() == [0, 0.5, None]
+
+
+def test_return_of_one_unit_moves_to_its_sale(write_export):
+    rows = read_sales(write_export("Date,SKU,Qty|18,A,1|18,B,5|20,A,-1"), is_for_forecast=True).rows
+    assert rows.select("product", "units").rows() == [("A", 0), ("B", 5)]
+
+
+@pytest.mark.parametrize(("last_units", "expected_total"), [(9, 180), (85, 265)])
+def test_day_that_was_exported_in_its_morning_is_not_complete(tmp_path, last_units, expected_total):
+    path, time = tmp_path / "sales.csv", datetime.datetime.combine(add_days(-1), datetime.time(10))
+    rows = f"{add_days(-3)},a,90\n{add_days(-2)},a,90\n{add_days(-1)},a,{last_units}\n"
+    path.write_text(f"date,product,units\n{rows}")
+    os.utime(path, (time.timestamp(),) * 2)
+    assert OrderPlan(today=TODAY).prepare_sales(read_sales(path)).rows["units"].sum() == expected_total
+
+
+@pytest.mark.parametrize("age_days", [2, 3, 4])
+def test_weeks_dated_by_their_last_day_under_a_plain_header_keep_their_days(load_store, age_days):
+    store = load_store(create_rows(map(add_days, range(-70 - age_days, 0, 7)), 140))
+    assert store.history.start_date == add_days(-76 - age_days)
+
+
+@pytest.mark.parametrize(("last_day", "row_count", "is_cut"), [(-1, 2, True), (-1, 7, False), (0, 2, False)])
+def test_last_complete_day_without_its_usual_rows_is_cut(tmp_path, last_day, row_count, is_cut):
+    rows = create_rows(map(add_days, range(-30, last_day)), 20)
+    rows += create_rows([add_days(last_day)], 20, products=PRODUCTS[:row_count])
+    path = tmp_path / "sales.csv"
+    path.write_text("date,product,units\n" + "".join(",".join(map(str, row)) + "\n" for row in rows))
+    assert bool(describe_cut_period(OrderPlan(today=TODAY).prepare_sales(read_sales(path)))) == is_cut
+
+
+@pytest.mark.parametrize(
+    ("pattern", "replacement"),
+    [
+        (rb'<row r="\d+"', b"<row"),
+        (rb' r="[A-Z]*\d+"', b""),
+        (rb'(</?)(?=\w)|(xmlns)(?==")', lambda match: match[1] + b"x:" if match[1] else b"xmlns:x"),
+    ],
+    ids=["no row numbers", "no references", "namespace prefix"],
+)
+def test_sheet_of_another_writer_is_read_in_parts(tmp_path, monkeypatch, pattern, replacement):
+    monkeypatch.setattr(workbooks, "PART_BYTES", 2**12)
+    monkeypatch.setattr(tables, "run_parser", lambda parse, *arguments: parse(*arguments))
+    rows = [["date", "product", "units"], *(["2024-03-01", "A", units] for units in range(1, 301))]
+    path, content = write_workbook(tmp_path / "export", {"a": rows}), io.BytesIO()
+    with zipfile.ZipFile(path) as source, zipfile.ZipFile(content, "w") as copy:
+        for name in source.namelist():
+            member = source.read(name)
+            copy.writestr(name, re.sub(pattern, replacement, member) if "worksheets/" in name else member)
+    path.write_bytes(content.getvalue())
+    assert len(list(workbooks.split_workbook(content.getvalue()))) > 5
+    assert read_sales(path).rows["units"].to_list() == list(range(1, 301))
