@@ -1,5 +1,8 @@
 """All profiles of a federation in memory, with the arrays that the search reads."""
 
+import ctypes
+import mmap
+import sys
 import threading
 from collections import deque
 from collections.abc import Iterator, Sequence
@@ -64,6 +67,7 @@ class ProfileTable:
         self.uploads: dict[int, Any] = {}
         """The caller's handle for the upload that each row describes."""
         self._lock = threading.Lock()
+        self._growth_lock = threading.Lock()
         self._queued_writes: deque[_Write] = deque()
         self._reserve_row(0)
 
@@ -106,7 +110,8 @@ class ProfileTable:
     def get_sketches(self, client_indexes: Sequence[int]) -> Float32Array:
         """Return the latest sketch of each client without waiting for a reader."""
         writes = self._queued_writes.copy()
-        sketches = _copy_sketches(self.arrays.rows, np.array(client_indexes, np.int64))
+        with self._growth_lock:
+            sketches = _copy_sketches(self.arrays.rows, np.array(client_indexes, np.int64))
         for write in writes:
             for client_index, profile in zip(write.client_indexes, write.profiles, strict=False):
                 sketch = np.frombuffer(profile, PROFILE_DTYPE, 1)["sketch"]
@@ -142,14 +147,36 @@ class ProfileTable:
     def _reserve_row(self, client_index: int) -> None:
         if client_index < len(self.arrays.rows):
             return
-        # resize() calls realloc, which remaps the pages of a large array instead of copying them, so growth
-        # does not pause the event loop. No view of these arrays is used without the lock or the GIL.
+        # No view of these arrays is used without the lock or the GIL.
         capacity = (client_index // _GROWTH_ROW_COUNT + 1) * _GROWTH_ROW_COUNT
         rows, ordinals, is_eligible, codes, *_ = self.arrays
-        arrays: list[NDArray[Any]] = [rows, ordinals, is_eligible]
-        for array in arrays:
-            array.resize(capacity, refcheck=False)
-        codes.resize((capacity // CODE_BLOCK_SIZE, *codes.shape[1:]), refcheck=False)
+        _grow_array(codes, capacity // CODE_BLOCK_SIZE)
+        _grow_array(ordinals, capacity)
+        _grow_array(is_eligible, capacity)
+        with self._growth_lock:  # `get_sketches` must not see the new rows before they are zeros.
+            _grow_array(rows, capacity)
+
+
+def _grow_array(array: NDArray[Any], length: int) -> None:
+    """Append zeros in place. On Linux they take neither time nor memory until they are written.
+
+    `resize` calls realloc, which remaps the pages of a large array instead of copying them. It fills the new
+    part only if the array is writeable, and private pages read as zeros after `MADV_DONTNEED`.
+    """
+    old_bytes = array.nbytes
+    array.flags.writeable = False
+    try:
+        array.resize((length, *array.shape[1:]), refcheck=False)
+    finally:
+        array.flags.writeable = True
+    added = array.reshape(-1).view(np.uint8)[old_bytes:]
+    start = -added.ctypes.data % mmap.PAGESIZE
+    size = max(0, len(added) - start) // mmap.PAGESIZE * mmap.PAGESIZE
+    if sys.platform != "linux" or ctypes.CDLL(None).madvise(
+        ctypes.c_void_p(added.ctypes.data + start), ctypes.c_size_t(size), mmap.MADV_DONTNEED
+    ):
+        size = 0
+    added[:start] = added[start + size :] = 0
 
 
 @compile_kernel
