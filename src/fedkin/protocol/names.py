@@ -7,6 +7,8 @@ import secrets
 from fedkin.protocol.errors import InvalidRequestError
 
 MAX_SEQUENCE = 2**63 - 1
+DECLINABLE_PROTOCOL = "fedkin-backoff"
+"""An ALPN name that is never selected. A client that offers it backs off after a declined handshake."""
 _NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
 
 

@@ -65,7 +65,12 @@ class AdminApi:
         self._on_outage = on_outage
         self._schemas: dict[str, Schema] = {}
         self._transport = Transport(
-            endpoints, admin_token, ca_certificate, timeout_s=timeout_s, on_outage=on_outage
+            endpoints,
+            admin_token,
+            ca_certificate,
+            timeout_s=timeout_s,
+            is_declinable=False,
+            on_outage=on_outage,
         )
 
     def create_federation(

@@ -14,6 +14,7 @@ from typing import NamedTuple
 from urllib.parse import quote, unquote_to_bytes, urlsplit
 
 from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.names import DECLINABLE_PROTOCOL
 
 AVOID_DURATION_S = 30.0
 # The credentials end at the last '@', since users do not escape the '/', '#' or '@' in their passwords.
@@ -83,17 +84,18 @@ def uses_tls(url: str) -> bool:
     return parse_url(normalize_url(url)).scheme == "https"
 
 
-def create_endpoint(url: str, ca_certificate: str | None) -> Endpoint:
+def create_endpoint(url: str, ca_certificate: str | None, *, is_declinable: bool = True) -> Endpoint:
     url = normalize_url(url)
     address = parse_url(url)
     if address.scheme == "http":
         return Endpoint(url)
     proxy = urllib.request.getproxies().get("https")
-    endpoint = Endpoint(url, create_tls_context(ca_certificate))
+    endpoint = Endpoint(url, create_tls_context(ca_certificate, None, is_declinable))
     if ca_certificate:
         # A node takes the client's first group, and P-384 would triple its cost of a handshake. P-256 is as
         # strong as the cluster's certificates. `ssl` cannot order the groups, only select one.
-        endpoint.tls, endpoint.fallback_tls = create_tls_context(ca_certificate, "prime256v1"), endpoint.tls
+        endpoint.fallback_tls = endpoint.tls
+        endpoint.tls = create_tls_context(ca_certificate, "prime256v1", is_declinable)
     if proxy is not None and not _is_exempt_from_proxy(address):
         endpoint.proxy, endpoint.proxy_authorization = _split_proxy_url(proxy)
     return endpoint
@@ -109,13 +111,17 @@ def parse_url(url: str) -> Address:
 
 
 @functools.lru_cache(maxsize=16)
-def create_tls_context(ca_certificate: str | None, group: str | None = None) -> ssl.SSLContext:
+def create_tls_context(
+    ca_certificate: str | None, group: str | None = None, is_declinable: bool = False
+) -> ssl.SSLContext:
     try:
         context = ssl.create_default_context(cadata=ca_certificate)
     except (ssl.SSLError, ValueError, TypeError) as error:
         raise ConfigurationError(f"ca_certificate is not a PEM certificate: {error}") from error
     if group:
         context.set_ecdh_curve(group)
+    if is_declinable:
+        context.set_alpn_protocols(["http/1.1", DECLINABLE_PROTOCOL])
     return context
 
 

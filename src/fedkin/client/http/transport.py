@@ -1,6 +1,7 @@
 """Authenticated requests to any node of a cluster."""
 
 import asyncio
+import functools
 import math
 import random
 from collections.abc import Callable, Sequence
@@ -38,6 +39,8 @@ class Transport:
 
     With `keep_alive`, all transports of an event loop share one connection pool. Without it each request
     opens its own connections, as separate machines that call once in 15 minutes do.
+
+    With `is_declinable`, an overloaded node declines the transport's TLS handshakes before those of others.
     """
 
     def __init__(
@@ -49,6 +52,7 @@ class Transport:
         seed: str | None = None,
         timeout_s: float = DEFAULT_TIMEOUT_S,
         keep_alive: bool = True,
+        is_declinable: bool = True,
         on_outage: Callable[[str], None] | None = None,
     ) -> None:
         if not endpoints:
@@ -58,6 +62,7 @@ class Transport:
         if not 0 < timeout_s <= math.inf:
             raise ConfigurationError(f"timeout_s is {timeout_s}, expected a positive number")
         self._seed = seed
+        self._create_endpoint = functools.partial(create_endpoint, is_declinable=is_declinable)
         self.set_endpoints(endpoints, ca_certificate)
         self._token = token
         self._keep_alive = keep_alive
@@ -76,9 +81,9 @@ class Transport:
         self, urls: Sequence[str], ca_certificate: str | None, reserve_urls: Sequence[str] = ()
     ) -> None:
         """Use these endpoints for later requests, and `reserve_urls` after them."""
-        endpoints = [create_endpoint(url, ca_certificate) for url in dict.fromkeys(urls)]
+        endpoints = [self._create_endpoint(url, ca_certificate) for url in dict.fromkeys(urls)]
         random.Random(self._seed).shuffle(endpoints)
-        self._endpoints = endpoints + [create_endpoint(url, ca_certificate) for url in reserve_urls]
+        self._endpoints = endpoints + [self._create_endpoint(url, ca_certificate) for url in reserve_urls]
 
     async def send(
         self, request: Request, parse: Callable[[Response], T], *, timeout_s: float | None = None

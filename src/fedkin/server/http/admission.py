@@ -159,6 +159,14 @@ class Admission:
             return 2 * (time.monotonic() - start_time)
         return 0.0
 
+    def is_queue_full(self, kind: RequestKind) -> bool:
+        return len(self._processing[kind]) >= self._get_processing_limit(kind)
+
+    def check_queue(self, kind: RequestKind) -> None:
+        if self.is_queue_full(kind):
+            limit = self._get_processing_limit(kind)
+            raise QueueFullError(f"node is processing its limit of {limit} {kind} requests", kind)
+
     def admit(
         self,
         client_key: Hashable | None,
@@ -167,14 +175,18 @@ class Admission:
         abort_receiving: Callable[[], None] | None = None,
         *,
         is_repeated: bool = False,
+        exceeds_queue: bool = False,
     ) -> Reservation:
         """Reserve `size_bytes` until `release`. A `client_key` of None has no limits of its own.
 
         With `abort_receiving` the request waits for its body until `start_processing`, and may be evicted.
+        With `exceeds_queue` it is admitted whatever the number of requests in processing is.
         """
         size_bytes = min(size_bytes, self._max_admitted_bytes)
         if client_key is not None and not is_repeated:
             self._check_client_limits(client_key)
+        if not exceeds_queue:
+            self.check_queue(kind)
         if cause := self._free_capacity(kind, size_bytes):
             raise QueueFullError(cause, kind)
         reservation = Reservation(client_key, kind, size_bytes)
@@ -241,8 +253,6 @@ class Admission:
 
     def _free_capacity(self, kind: RequestKind, size_bytes: int) -> str | None:
         """Abort slow transfers as necessary. Return the reason if the request cannot be admitted."""
-        if len(self._processing[kind]) >= (limit := self._get_processing_limit(kind)):
-            return f"node is processing its limit of {limit} {kind} requests"
         now = time.monotonic()
         while kind != "upload" and self._read_count:
             if 2 * self._read_count >= self._max_request_count:

@@ -1,5 +1,6 @@
 """One HTTP/1.1 request and its response."""
 
+import asyncio
 import contextlib
 import email.utils
 import functools
@@ -24,12 +25,12 @@ from fedkin.protocol.errors import (
 from fedkin.protocol.names import MAX_SEQUENCE, validate_name
 from fedkin.protocol.schema import Buffer
 from fedkin.server.http.admission import Admission, Reservation
-from fedkin.server.http.io_kernel import BUFFER_BYTES
+from fedkin.server.http.io_kernel import BUFFER_BYTES, MIN_UPLOAD_BYTES_PER_S
 from fedkin.server.http.io_thread import Connection, IoThread
 from fedkin.server.state.authentication import Caller
+from fedkin.server.timeouts import FAILURE_TIMEOUT_S
 
 MAX_HEAD_LINES = 200
-MIN_UPLOAD_BYTES_PER_S = 16_000
 JSON_TYPE = "application/json"
 SAFETENSORS_TYPE = "application/octet-stream"
 
@@ -168,25 +169,35 @@ class Request:
         return bytes(await self.receive_buffer(client_key, max_body_bytes))
 
     async def receive_buffer(self, client_key: Hashable | None, max_body_bytes: int) -> memoryview:
-        """Check the declared size, admit the request, and only then read the body."""
+        """Check the declared size, admit the request, and only then read the body.
+
+        A client that has disconnected cannot read a refusal and retry, so its upload exceeds a full queue.
+        Without `Expect` the body is on its way in any case, and the disconnect arrives only behind it.
+        """
         if self._unread_bytes > max_body_bytes:
             raise UploadTooLargeError(f"body has {self._unread_bytes} bytes; the limit is {max_body_bytes}")
         if self.headers.get("content-encoding", "identity") != "identity":
             raise InvalidRequestError("Content-Encoding is not supported: send the body uncompressed")
         connection, is_chunked = self._connection, "transfer-encoding" in self.headers
         size_bytes = max_body_bytes if is_chunked else self._unread_bytes
+        expects_continue = "100-continue" in self.headers.get("expect", "").lower()
+        is_queue_full = size_bytes > 0 and self._admission.is_queue_full("upload")
+        exceeds_queue = is_queue_full and (not expects_continue or self.is_abandoned())
         self._reservation = self._admission.admit(
-            client_key, "upload", size_bytes, connection.abort_receiving
+            client_key, "upload", size_bytes, connection.abort_receiving, exceeds_queue=exceeds_queue
         )
         start_time = time.monotonic()
         connection.deadline = start_time + self._client_timeout_s + size_bytes / MIN_UPLOAD_BYTES_PER_S
-        expects_continue = "100-continue" in self.headers.get("expect", "").lower()
         interim = b"HTTP/1.1 100 Continue\r\n\r\n" if expects_continue else b""
         if is_chunked:
             body = await _receive_chunks(connection, max_body_bytes, interim)
         else:
             body = np.empty(size_bytes, np.uint8).data
             self._unread_bytes -= await connection.receive_into(body, size_bytes, interim)
+        if exceeds_queue and body is not None and not self._unread_bytes and not self.is_abandoned():
+            await asyncio.sleep(FAILURE_TIMEOUT_S)
+            if not self.is_abandoned():
+                self._admission.check_queue("upload")
         if body is None or self._unread_bytes or not self._admission.start_processing(self._reservation):
             raise UploadRefusedError(
                 f"body of up to {size_bytes} bytes was incomplete after {time.monotonic() - start_time:.1f} s"

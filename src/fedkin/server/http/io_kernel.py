@@ -25,10 +25,17 @@ from fedkin.cluster.network.libssl import (
 )
 from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S
 from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
+from fedkin.protocol.names import DECLINABLE_PROTOCOL
+from fedkin.protocol.schema import MAX_PAYLOAD_BYTES
 from fedkin.server.timeouts import FAILURE_TIMEOUT_S, MAX_QUEUE_DELAY_S
 
 BUFFER_BYTES = 2**16
 """Limits a request's head, and the bytes of one system call under TLS."""
+MIN_UPLOAD_BYTES_PER_S = 16_000
+_MAX_DISCARDED_BYTES = 2 * MAX_PAYLOAD_BYTES
+"""Further bytes of an unread body do not extend its connection's timeouts."""
+EXEMPT_HANDSHAKES_PER_S = 50
+"""An overloaded thread still does this many handshakes without `DECLINABLE_PROTOCOL`, also in one burst."""
 
 # The states of a connection. In HANDLING it waits for a command, which names the next state.
 CLOSED, READING_HEAD, HANDLING, READING_BODY, RESPONDING, RESPONDING_LAST, DISCARDING = range(7)
@@ -48,10 +55,11 @@ CONNECTION_DTYPE = np.dtype(
         (name, "i8")
         for name in ("descriptor", "bio", "socket_bio", "received_bytes", "sent_bytes", "has_long_head")
     ]
+    + [("commanded_at", "f8")]
 )
 THREAD_DTYPE = np.dtype(
     [(name, "i8") for name in ("epoll", "listener", "channel", "context", "is_declining", "declined_count")]
-    + [(name, "f8") for name in ("timeout_s", "resumed_at", "overloaded_until")]
+    + [(name, "f8") for name in ("timeout_s", "resumed_at", "overloaded_until", "exempted_until")]
 )
 
 # Linux's and OpenSSL's constants, as plain integers.
@@ -59,6 +67,8 @@ _EPOLL_CTL_ADD, _EPOLL_CTL_DEL, _LISTENER_KEY, _CHANNEL_KEY = 1, 2, -1, -2
 _ACCEPT_FLAGS = int(socket.SOCK_NONBLOCK | socket.SOCK_CLOEXEC)
 _MSG_TRUNC, _MSG_WAITALL, _SHUT_WR = int(socket.MSG_TRUNC), int(socket.MSG_WAITALL), int(socket.SHUT_WR)
 _USER_CANCELED_ALERT = np.array([21, 3, 3, 0, 2, 2, 90], np.uint8)  # RFC 8446: a record with a fatal alert.
+_DECLINABLE_MARKER = np.frombuffer(bytes([len(DECLINABLE_PROTOCOL)]) + DECLINABLE_PROTOCOL.encode(), np.uint8)
+_MSG_PEEK, _SHUT_RDWR = int(socket.MSG_PEEK), int(socket.SHUT_RDWR)
 _PAGE_BYTES, _MADV_DONTNEED = mmap.PAGESIZE, mmap.MADV_DONTNEED
 _TLS_HANDSHAKE_TYPE, _CR, _LF, _TCP_ESTABLISHED, _MSG_MORE = 22, 13, 10, 1, int(socket.MSG_MORE)
 
@@ -73,8 +83,10 @@ _epoll_wait = import_function("epoll_wait", _int(_int, _word, _int, _int))
 _get_errno_address = import_function("__errno_location", _pointer(_int)())
 _getsockopt = import_function("getsockopt", _int(_int, _int, _int, _word, _word))
 _madvise = import_function("madvise", _int(_word, _word, _int))
+_memmem = import_function("memmem", _word(_word, _word, _word, _word))
 _recv = import_function("recv", _word(_int, _word, _word, _int))
 _send = import_function("send", _word(_int, _word, _word, _int))
+_setsockopt = import_function("setsockopt", _int(_int, _int, _int, _word, _int))
 _shutdown = import_function("shutdown", _int(_int, _int))
 _bio_clear_flags = import_function("BIO_clear_flags", types.void(_word, _int))
 _bio_ctrl = import_function("BIO_ctrl", _word(_word, _int, _word, _word))
@@ -108,6 +120,15 @@ def _watch_descriptor(thread: Any, descriptor: int, events: int, key: int) -> No
 
 
 @numba.njit()
+def _get_tcp_info(descriptor: int) -> Any:
+    """Return `tcp_info` up to `tcpi_last_data_sent`, `tcpi_last_ack_sent` and `tcpi_last_data_recv`."""
+    info, size = np.zeros(14, np.uint32), np.full(1, 56, np.uint32)
+    _getsockopt(descriptor, socket.IPPROTO_TCP, socket.TCP_INFO, info.ctypes.data, size.ctypes.data)
+    size[0] = 0  # As in `_watch_descriptor`.
+    return info
+
+
+@numba.njit()
 def _report_size(thread: Any, command: Any, size_bytes: int) -> None:
     message = np.empty(2, np.int32)
     message[0], message[1] = command.index, size_bytes
@@ -118,7 +139,8 @@ def _report_size(thread: Any, command: Any, size_bytes: int) -> None:
 @numba.njit()
 def _start_waiting(thread: Any, connection: Any, command: Any, state: int) -> None:
     command.state, command.deadline, command.is_protected = state, _get_time() + thread.timeout_s, False
-    connection.received_bytes = 0
+    if state == READING_HEAD:
+        connection.received_bytes = 0
 
 
 @numba.njit()
@@ -159,15 +181,32 @@ def _should_decline(thread: Any, waited_s: float) -> bool:
 
 
 @numba.njit()
+def _try_exempt(thread: Any, descriptor: int) -> bool:
+    """Whether a handshake may belong to a health check, a scrape or an administrator, and is within the rate.
+
+    The path is still unknown, but the ALPN list in the ClientHello identifies the client library.
+    """
+    now = _get_time()
+    if thread.exempted_until >= now + 1:
+        return False
+    hello = np.empty(_PAGE_BYTES, np.uint8)
+    size = max(0, _recv(descriptor, hello.ctypes.data, len(hello), _MSG_PEEK))
+    marker_address = _memmem(hello.ctypes.data, size, _DECLINABLE_MARKER.ctypes.data, len(_DECLINABLE_MARKER))
+    if not size or hello[0] != _TLS_HANDSHAKE_TYPE or marker_address:
+        return False
+    thread.exempted_until = max(thread.exempted_until, now) + 1 / EXEMPT_HANDSHAKES_PER_S
+    return True
+
+
+@numba.njit()
 def _accept_connection(thread: Any, connections: Any, commands: Any, descriptor: int) -> bool:
     """Return False if it is closed at once."""
-    info, size = np.zeros(14, np.uint32), np.full(1, 56, np.uint32)  # `tcp_info` up to `tcpi_last_data_recv`.
-    _getsockopt(descriptor, socket.IPPROTO_TCP, socket.TCP_INFO, info.ctypes.data, size.ctypes.data)
-    size[0] = 0  # As in `_watch_descriptor`.
+    info = _get_tcp_info(descriptor)
     if thread.context and info.view(np.uint8)[0] != _TCP_ESTABLISHED:  # The client has left.
         _close(descriptor)
         return False
-    index = -1 if thread.context and _should_decline(thread, info[-1] / 1000) else _select_index(commands)
+    is_overloaded = thread.context != 0 and _should_decline(thread, info[-1] / 1000)
+    index = -1 if is_overloaded and not _try_exempt(thread, descriptor) else _select_index(commands)
     if index < 0:
         _recv(descriptor, 0, BUFFER_BYTES, _MSG_TRUNC)  # Closing with unread data would reset the connection.
         _send(
@@ -236,6 +275,28 @@ def _send_buffers(connection: Any, command: Any) -> bool:
 
 
 @numba.njit()
+def _discard_input(thread: Any, connection: Any, command: Any) -> None:
+    """Drop an unread body. Its client may read the response only after it has written all of the body.
+
+    So the time in which the body arrives, at `MIN_UPLOAD_BYTES_PER_S` or more, counts toward no timeout.
+    """
+    count = _recv(connection.descriptor, 0, 2**30, _MSG_TRUNC)
+    if count <= 0:
+        return
+    connection.received_bytes = min(connection.received_bytes + count, _MAX_DISCARDED_BYTES)
+    timeout_s = thread.timeout_s + min(
+        _get_time() - connection.commanded_at, connection.received_bytes / MIN_UPLOAD_BYTES_PER_S
+    )
+    command.deadline = max(command.deadline, connection.commanded_at + timeout_s)
+    timeout_ms = np.full(1, int(1000 * timeout_s), np.int32)
+    _setsockopt(connection.descriptor, socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_ms.ctypes.data, 4)
+    # Each arriving segment postpones the kernel's check of that timeout.
+    is_stalled = _get_tcp_info(connection.descriptor)[-3] > timeout_ms[0]
+    if is_stalled and _get_time() > connection.commanded_at + timeout_s:
+        _shutdown(connection.descriptor, _SHUT_RDWR)
+
+
+@numba.njit()
 def _advance_connection(thread: Any, connection: Any, command: Any, head: Any, events: int) -> None:
     """Move bytes until the socket would block. A deadline counts only then, in case the node was paused."""
     is_in_time = _get_time() < command.deadline
@@ -248,6 +309,8 @@ def _advance_connection(thread: Any, connection: Any, command: Any, head: Any, e
             command.state = HANDLING
             _report_size(thread, command, connection.received_bytes)
     elif command.state in (RESPONDING, RESPONDING_LAST):
+        if command.state == RESPONDING_LAST:
+            _discard_input(thread, connection, command)
         _bio_clear_flags(connection.socket_bio, BIO_FLAGS_WRITE)  # A failed TLS session never resets it.
         if not _send_buffers(connection, command) and _bio_test_flags(connection.socket_bio, BIO_FLAGS_WRITE):
             return  # TCP_USER_TIMEOUT ends this wait.
@@ -267,8 +330,8 @@ def _advance_connection(thread: Any, connection: Any, command: Any, head: Any, e
             _close_connection(thread, connection, command)
     elif command.state == DISCARDING:
         # Closing with unread data would reset the connection, and the client could lose the response.
-        _recv(connection.descriptor, 0, 2**30, _MSG_TRUNC)
-        if events & select.EPOLLHUP or not is_in_time:
+        _discard_input(thread, connection, command)
+        if events & select.EPOLLHUP or _get_time() >= command.deadline:
             _close_connection(thread, connection, command)
     if command.state == CLOSED and connection.has_long_head:
         _madvise(head.ctypes.data, len(head), _MADV_DONTNEED)
@@ -333,6 +396,7 @@ def serve_connections(threads: Any, connections: Any, heads: Any) -> None:
                 index = command.index
                 if command.state != HANDLING:
                     commands[index], connections[index].received_bytes = command, 0
+                    connections[index].commanded_at = now
                 elif commands[index].state == READING_BODY:  # HANDLING ends the wait for a body, if any.
                     commands[index].deadline = 0
                 elif commands[index].state in (RESPONDING, RESPONDING_LAST):  # Or that for a reader.

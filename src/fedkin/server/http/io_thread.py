@@ -50,7 +50,7 @@ class IoThread(asyncio.Protocol):
         with channel, select.epoll() as epoll, executor:
             self._transport, _ = await loop.create_connection(lambda: self, sock=own_channel)
             descriptors = epoll.fileno(), listener.fileno(), channel.fileno()
-            self.status[0] = (*descriptors, context.pointer if context else 0, False, 0, timeout_s, 0, 0)
+            self.status[0] = (*descriptors, context.pointer if context else 0, False, 0, timeout_s, 0, 0, 0)
             try:
                 await loop.run_in_executor(
                     executor, kernel.serve_connections, self.status, self.connections, self._heads

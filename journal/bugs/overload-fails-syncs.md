@@ -1,0 +1,30 @@
+# An overloaded node declined health checks
+
+**Found by** an independent tester (a model) who tested the HTTP interface.
+
+**Symptom.** With three TLS nodes on one core at twice their capacity, 22 of 51 and 40 of 61 health checks got the alert `user_canceled`. A supervisor
+would restart those nodes, and a load balancer would drop them. Scrapes and admin commands were declined too.
+
+**Cause.** A node declines before the handshake, which is the cost that it wants to save. The path is then unknown.
+
+**Fix.** The ClientHello tells the callers apart. The client library offers the ALPN name `fedkin-backoff`, and `AdminClient` does not. Before an I/O thread
+declines, it peeks at the ClientHello, and exempts up to 50 a second that lack the name. So a crowd of other clients is still shed, but it shares the exemption with the health checks.
+That includes clients of 0.3.0.
+
+| Alternative | Why not |
+|---|---|
+| A port for health checks | Every probe, scrape and firewall rule would have to change, and the default port would stay broken |
+| Exempt by source address | Behind a load balancer, and on one machine, all callers have the same one |
+| Never decline an unmarked client | A fleet of them would bring back the collapse in [admission.md](../admission.md#the-queue-before-admission), and its accept queue would delay the checks beyond their timeouts |
+
+**Result.** One run at twice the capacity of 267 syncs/s: 0 of 52 checks and 0 of 27,006 syncs failed.
+
+**Cost.** One more system call for each declined handshake, and up to 50 handshakes a second on each I/O thread. Not measured.
+
+**Tests.** `test_health_check_succeeds_while_a_node_sheds_uploads` failed before. `tests/http/test_overload.py` also covers the administrator and the bound.
+
+## Syncs that time out at four times the capacity
+
+This part has no fix in the node. Four times the capacity for 50 s is 200 s of work, and a client gives up after 150 s. All would succeed only if the last sync, which
+arrives at 50 s, ended at 200 s: in strict order of arrival, with no CPU time for any refusal. For a longer or higher overload no schedule exists, whatever the finite timeout.
+Such a sync ends in an error, and its client keeps its last model. The README lists this under its limits.
