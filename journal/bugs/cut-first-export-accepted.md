@@ -12,5 +12,7 @@ five, of the products that had a row on each of the 14 days before. What remains
 of a product or a day, or from 12 units to 1 for a product that also sells 1, is byte for byte a complete export of another store. Missing days are
 refused by their age, and missing products get no row in the order.
 
+A last price that is the beginning of the one before, and below all earlier ones, is a question too.
+
 **Test.** `test_question_offers_each_possible_total`, `test_last_complete_day_without_its_usual_rows_is_cut`, and, beside
 `test_first_export_that_is_cut_in_its_last_day_is_refused` of `test_agent.py`, their controls in `tests/forecast/test_doubtful_exports.py`.

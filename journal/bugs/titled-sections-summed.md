@@ -10,4 +10,7 @@
 section. Pages, months and categories do not overlap, apart from the day that a page continues. The answers are row filters on a derived column,
 `section title`, so the options file keeps its format. The cost is a question for an unsorted report with page titles.
 
+My first version took any row with a single text for a title, and so asked about notes such as `no salt` in rows of their own. It also missed a title
+in the column of receipts, which holds hashes. A title must now be in the first column, and among receipts a repeated header shows it.
+
 **Test.** `test_question_offers_each_possible_total` and `test_export_is_read_without_a_question` in `tests/forecast/test_doubtful_exports.py`.

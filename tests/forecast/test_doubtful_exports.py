@@ -11,6 +11,9 @@ import zipfile
 
 import pytest
 
+from fedkin import ConfigurationError
+from fedkin.cli.catalog import create_forecaster_parameters, register_appended_products
+from fedkin.forecast.catalog import Catalog
 from fedkin.forecast.completeness import describe_cut_period
 from fedkin.forecast.order_plan import OrderPlan
 from fedkin.forecast.sales import read_sales, tables, workbooks
@@ -49,12 +52,20 @@ QUESTIONED_EXPORTS = {
     "section of returns on the last day": (f"{SALES}|Returns|20,A,4", "", {11}),
     "section in an unknown word": (f"{SALES}|Peruutukset|Date,SKU,Qty|19,A,4", "", {15, 19}),
     "section of another store": (f"Store:,North|{SALES}|Store:,South|18,A,1|19,A,1", "", {15, 2, 17}),
+    "section title among the receipts": (
+        "Receipt,Date,SKU,Qty|1,2024-03-18,A,5|2,2024-03-19,A,5|Voids|Receipt,Date,SKU,Qty|3,2024-03-18,A,4",
+        "", {10, 14},
+    ),
+    "cut cents": ("Date,SKU,Qty,Price|17,A,1,2.99|18,A,2,2.99|19,A,1,2", "", {4}),
     "pieces and kilograms": ("Date,SKU,Qty|18,A,20 pcs|19,A,0.5 kg", "", {20.5}),
     "pounds and grams": ("Date,SKU,Qty|18,A,2 lb|19,A,500 g", "", {1.4072}),
     "cut number": ("Date,SKU,Qty|17,A,120|18,A,130|19,A,1", "", {251}),
     "cut price": ("Date,SKU,Qty,Price|17,A,1,12.99|18,A,2,12.99|19,A,1,1", "", {4}),
     "margin": (f"Date,SKU,Qty,Total Markup{MARGINS}", "", {10, 6}),
     "stock": ("Date,SKU,Menge (Lager)|14,A,90|15,A,87", "", {177}),
+    "stock with deliveries": (
+        repeat_days("Date,SKU,Menge (Lager)", lambda day: [f"A,{30 - 9 * (day % 3)}"], 7), "", {156}
+    ),
     "two equal rows": ("Date,SKU,Qty|14,A,6|,A,6|,B,4|,B,4|,C,3|,C,3|,D,9|,D,9", "", {22, 44}),
     "one sum by chance among equal rows": (
         "Date,SKU,Qty|14,A,6|,A,6|,B,6|,C,6|15,A,6|,B,6|,B,6|,C,6|16,A,6|,B,6|,B,12|,C,6", "", {78}
@@ -78,6 +89,13 @@ READABLE_EXPORTS = {
     "units of two products": ("Date,SKU,Qty|18,A,20 pcs|19,B,0.5 kg|20,B,500 g", 21),
     "pages": (f"{SALES}|Page 2|Date,SKU,Qty|20,A,1|21,A,2|Page 3|Date,SKU,Qty|21,A,4", 22),
     "categories": ("Date,SKU,Qty|Bakery|18,A,1|19,A,2|Dairy|18,B,4|19,B,8|Printed by Ann", 15),
+    "notes in rows of their own": (
+        "Date,SKU,Note,Qty|18,A,,1|,,no salt,|18,A,,2|,,to go,|18,A,,4|,,no salt,|18,A,,8", 15
+    ),
+    "subtotal under several rows of a product": (
+        "Date,SKU,Qty|14,A,6|,A,4|,A,10|,B,2|,B,3|,B,5|,C,7|15,A,1|,A,3|,A,4|,B,9|,C,8", 43
+    ),
+    "unknown unit in the header": ("Date,SKU,Aantal (stuks)|14,A,4|15,A,7|16,A,2|17,A,5|18,A,3", 21),
     "returns with a sign": (f"{SALES}|Returns|19,A,-4", 11),
     "note of several lines": ('Date,SKU,Note,Qty|18,A,"Ann, 5 Main St,|Rye, NY|2024-03-19",1|19,A,,2', 3),
     "low last number with a line break": ("Date,SKU,Qty|17,A,120|18,A,130|19,A,1|", 251),
@@ -127,6 +145,19 @@ def test_cents_and_amounts_of_zero_keep_their_values(write_export):
     assert rows["price"].to_list() == [0.99, 0.89, 1.2] and rows["promotion"].to_list() == [0, 0.5, None]
 
 
+def test_no_break_space_names_the_same_product():
+    assert Catalog(["Tea", "Rye bread"]).find_index("Rye\u00a0bread") == 1
+    assert Catalog(["Rye\u00a0bread", "Rye bread"]).find_index("rye bread") == 1
+
+
+def test_catalog_that_is_cut_in_its_last_code_is_not_registered(write_export):
+    path = write_export("SKU|P101|P102|P103|P104|P105|P1")
+    with pytest.raises(ConfigurationError, match="its last code 'P1' is shorter"):
+        create_forecaster_parameters(path, {}, None, "small")
+    with pytest.raises(ConfigurationError, match="its last code 'P1' is shorter"):
+        register_appended_products(None, "chain", path, {})
+
+
 def test_return_of_one_unit_moves_to_its_sale(write_export):
     rows = read_sales(write_export("Date,SKU,Qty|18,A,1|18,B,5|20,A,-1"), is_for_forecast=True).rows
     assert rows.select("product", "units").rows() == [("A", 0), ("B", 5)]
@@ -145,6 +176,11 @@ def test_day_that_was_exported_in_its_morning_is_not_complete(tmp_path, last_uni
 def test_weeks_dated_by_their_last_day_under_a_plain_header_keep_their_days(load_store, age_days):
     store = load_store(create_rows(map(add_days, range(-70 - age_days, 0, 7)), 140))
     assert store.history.start_date == add_days(-76 - age_days)
+
+
+def test_five_of_six_open_days_under_a_plain_header_are_a_running_week(load_store):
+    rows = create_rows(map(add_days, range(-74, -4, 7)), 6000) + create_rows([add_days(-4)], 5400)
+    assert load_store(rows).history.start_date == add_days(-74)
 
 
 @pytest.mark.parametrize(("last_day", "row_count", "is_cut"), [(-1, 2, True), (-1, 7, False), (0, 2, False)])

@@ -65,6 +65,6 @@ def _require_forecaster() -> Iterator[None]:
 def _read_catalog(path: Path, options: dict[str, Any]) -> "Catalog":
     from fedkin.forecast.catalog import read_catalog
 
-    catalog = read_catalog(path, **options)
+    catalog = read_catalog(path, is_for_registration=True, **options)
     click.echo(f"Read {len(catalog):,} products from {path}, under the header {catalog.header!r}")
     return catalog

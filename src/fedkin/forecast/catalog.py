@@ -28,6 +28,7 @@ FINGERPRINT_NAME = "catalog_fingerprint"
 A store's model holds the fingerprint of the longest registered catalog that the store's own begins with.
 """
 _COUNT_BYTES = 8
+_MIN_COMPARED_CODE_COUNT = 5
 _CODE_FENCE_PATTERN = r"^(```|~~~)\w*$"
 """Surrounds a table that was copied from Markdown."""
 
@@ -45,8 +46,10 @@ class Catalog:
             duplicate = collections.Counter(self.products).most_common(1)[0][0]
             raise ConfigurationError(f"product {duplicate!r} is listed more than once")
         self._indexes_by_key = collections.defaultdict(list)
+        self._indexes_by_words = collections.defaultdict(list)
         for index, product in enumerate(self.products):
             self._indexes_by_key[normalize_code(product)].append(index)
+            self._indexes_by_words[tuple(normalize_code(product).split())].append(index)
 
     @classmethod
     def from_sales(cls, table: SalesTable) -> Self:
@@ -81,10 +84,11 @@ class Catalog:
         return count
 
     def find_index(self, product: str) -> int | None:
-        """Match exactly, or else without letter case and leading zeros if that fits only one product."""
+        """Match exactly, or else without letter case, leading zeros and spacing if that fits one product."""
         if product in self._indexes:
             return self._indexes[product]
-        candidates = self._indexes_by_key.get(normalize_code(product), [])
+        key = normalize_code(product)
+        candidates = self._indexes_by_key.get(key) or self._indexes_by_words.get(tuple(key.split()), [])
         return candidates[0] if len(candidates) == 1 else None
 
     def find_unlisted_products(self, table: SalesTable) -> list[str]:
@@ -137,10 +141,12 @@ def read_catalog(
     sheet: str | None = None,
     encoding: str | None = None,
     filters: Sequence[str] = (),
+    is_for_registration: bool = False,
 ) -> Catalog:
     """Read the `product` column of a CSV, Excel or Parquet file.
 
     If several headers compete and only one has codes that occur in `sales`, that one is read.
+    `is_for_registration` refuses a last code that seems cut, since a registered code cannot be corrected.
     """
     layout = TableLayout(["product"], [], {"product": header} if header else {}, "--catalog-")
     options = SalesOptions(sheet=sheet, encoding=encoding, filters=tuple(filters))
@@ -159,9 +165,20 @@ def read_catalog(
         is_total &= (codes.is_duplicated() | is_total.reverse().cum_min().reverse()) & (len(codes) > 1)
         if is_total.all():
             raise ConfigurationError("there are no products below the header")
+        if is_for_registration and table.ends_with_line_break is False and not is_total[-1]:
+            _check_last_code(codes)
         return Catalog(codes.filter(~is_total), codes.filter(is_total), table.header.cells[index])
     except ConfigurationError as error:
         raise ConfigurationError(f"catalog {path}: {error}") from error
+
+
+def _check_last_code(codes: pl.Series) -> None:
+    lengths = codes.str.len_chars()
+    if len(codes) > _MIN_COMPARED_CODE_COUNT and (lengths.head(-1) > lengths[-1]).all():
+        raise ConfigurationError(
+            f"the file ends without a line break, and its last code {codes[-1]!r} is shorter than all "
+            "others: export it again, or add a line break if it is complete"
+        )
 
 
 def _choose_product_index(table: Table, sales: SalesTable | None) -> int:

@@ -28,8 +28,8 @@ _ANCHOR_DATE_COUNT = 13
 _MIN_WEEKLY_PREFIX_COUNT = 4
 # A period with less than this share of the usual units may be running.
 _MIN_COMPLETE_SHARE = 0.8
-# The first days of a week hold at most their share of seven days, and this much more.
-_MAX_EXCESS_SHARE = 0.15
+# The first days of a week hold at most their share of this many open days, and this much more.
+_MIN_OPEN_DAY_COUNT, _MAX_EXCESS_SHARE = 6, 0.1
 # With this share of the mean units, and this many, a running price is no single markdown. The shares are by
 # `period_days`, for a lower and for a higher price.
 _MIN_PRICED_SHARES, _MIN_PRICED_UNITS = {1: (1.0, 0.5), 7: (0.2, 0.2)}, 5
@@ -168,7 +168,7 @@ def _is_dated_by_end(sales: SalesTable, dates: Dates, today: datetime.date | Non
     if not known_dates or len(dates) < 2:
         return False
     day_count = (min(known_dates) - dates[-1].item()).days + 1
-    min_share = max(_MIN_COMPLETE_SHARE, day_count / 7 + _MAX_EXCESS_SHARE)
+    min_share = max(_MIN_COMPLETE_SHARE, day_count / _MIN_OPEN_DAY_COUNT + _MAX_EXCESS_SHARE)
     return min_share < 1 and _compute_last_share(sales) >= min_share
 
 

@@ -199,7 +199,7 @@ def _fill_stores(cells: pl.DataFrame, indexes: dict[str, int]) -> pl.DataFrame:
 
 
 def add_repeated_row_column(table: Table, indexes: dict[str, int], options: SalesOptions) -> Table:
-    """For a row filter, mark the rows that have no date and repeat the product above, or the reverse."""
+    """For a row filter, mark the rows that may be subtotals in a grouped report."""
     if REPEATED_ROW_HEADER not in options.list_filtered_headers():
         return table
     is_repeated = pl.repeat(False, table.cells.height, eager=True)
@@ -207,9 +207,15 @@ def add_repeated_row_column(table: Table, indexes: dict[str, int], options: Sale
         for group, member in itertools.permutations(
             table.get_column(indexes[key]) for key in ("date", "product")
         ):
-            is_repeated |= group.is_null() & (member == member.shift()).fill_null(False)
+            is_repeated |= pl.select(_is_last_repetition(pl.lit(group), pl.lit(member))).to_series()
     texts = encode_texts(pl.Series(["no", "yes"])).gather(is_repeated.cast(pl.UInt8))
     return table.add_column(REPEATED_ROW_HEADER, texts)
+
+
+def _is_last_repetition(group: pl.Expr, member: pl.Expr) -> pl.Expr:
+    """Return whether a row has no group, and is the last of several rows of its member."""
+    is_repeated = group.is_null() & (member == member.shift()).fill_null(False)
+    return is_repeated & ~is_repeated.shift(-1, fill_value=False)
 
 
 def _fill_groups(
@@ -233,7 +239,7 @@ def _fill_groups(
     cells = cells.with_columns(
         value=parse_other_numbers(cells["units"]),
         group_index=group.is_not_null().cum_sum(),
-        is_repeated=group.is_null() & member.is_not_null() & ~is_member,
+        is_repeated=_is_last_repetition(group, member),
     )
     value = pl.col("value")
     is_sum = is_copy = pl.lit(False)
@@ -259,8 +265,9 @@ def _fill_groups(
     elif has_subtotals:
         _check_subtotal_evidence(cells, is_sum & is_candidate, is_copy & ~is_sum & is_candidate)
     cells = cells.drop("value", "group_index", "is_repeated")
-    if not has_subtotals:
-        is_member = group.is_null() & member.is_not_null()
+    is_member = group.is_null() & member.is_not_null()
+    if has_subtotals:
+        is_member &= ~_is_last_repetition(group, member)
     is_heading = member.is_null() & pl.col("units").is_null()
     filled = pl.when(is_member).then(group.forward_fill()).otherwise(group)
     return cells.with_columns(filled.alias(group_column)).filter(~is_heading)

@@ -25,6 +25,7 @@ from fedkin.forecast.sales.text_columns import list_distinct, match_pattern
 from fedkin.protocol.errors import ConfigurationError
 
 MAX_MISSING_CODE_FRACTION = 0.1
+_MAX_DIRECTION_FRACTION = 0.6
 _FIRST_MATCH_COLUMNS = ("receipt", "time", "weight", "returned_units")
 _NON_SALES_QUALIFIER_PATTERN = (
     r"(?i)[(\[](on.?hand|(in )?stock|on order|received|return(s|ed)|last year)[)\]]"
@@ -125,7 +126,7 @@ def _check_not_money(table: Table, index: int, numbers: Sequence[int]) -> None:
 
 
 def _check_qualifier(table: Table, indexes: dict[str, int], numbers: Sequence[int]) -> None:
-    """Ask about 'Qty (on hand)', and about an unknown qualifier unless a word or an amount shows sales."""
+    """Ask about 'Qty (on hand)', and about an unknown qualifier with a rival or the values of a stock."""
     index, product = indexes["units"], str(indexes["product"])
     if not has_qualifier(header := table.header.cells[index]):
         return
@@ -143,9 +144,18 @@ def _check_qualifier(table: Table, indexes: dict[str, int], numbers: Sequence[in
     shows_sales = re.search(SALE_PATTERN, normalize_header(header)) or find_amount_column(
         rows, list(map(str, numbers))
     )
-    if rivals or not shows_sales or re.search(_NON_SALES_QUALIFIER_PATTERN, header):
+    keys = [str(indexes[column]) for column in ("store", "product") if column in indexes]
+    is_stock = not shows_sales and _has_one_direction(rows, keys)
+    if rivals or is_stock or re.search(_NON_SALES_QUALIFIER_PATTERN, header):
         answers = list_column_answers(table, "units", [index, *rivals])
         raise Question(f"it is unknown whether {header!r} holds the units sold.", answers)
+
+
+def _has_one_direction(rows: pl.DataFrame, keys: list[str]) -> bool:
+    """Sales rise as often as they fall. A stock mostly falls, or rises if the latest row is first."""
+    changes = rows.select(pl.col("units").diff().over(keys))["units"]
+    rise_count, fall_count = int((changes > 0).sum()), int((changes < 0).sum())
+    return max(rise_count, fall_count) > _MAX_DIRECTION_FRACTION * (rise_count + fall_count)
 
 
 def _check_missing_codes(table: Table, indexes: dict[str, int]) -> None:

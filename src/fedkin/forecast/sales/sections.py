@@ -8,21 +8,29 @@ from fedkin.forecast.sales.options import SECTION_HEADER, SalesOptions
 from fedkin.forecast.sales.questions import Question
 from fedkin.forecast.sales.subtotals import TOTAL_PATTERN
 from fedkin.forecast.sales.tables import Table
-from fedkin.forecast.sales.text_columns import encode_texts, list_distinct, match_pattern
+from fedkin.forecast.sales.text_columns import encode_texts, list_distinct, match_pattern, match_values
 
 _MAX_LISTED_TITLE_COUNT = 4
 
 
 def find_section_titles(table: Table) -> pl.DataFrame:
-    """Return the `row` and `title` of each row with only one text, or with a label and its value."""
+    """Return the `row` and `title` of each row with only its first cell, or a label and its value."""
     cells = table.cells.select("row", pl.selectors.enum())
     filled_count = pl.sum_horizontal(pl.exclude("row").is_not_null().cast(pl.UInt16))
-    texts = pl.exclude("row").cast(pl.String)
-    is_title = (filled_count == 1) | pl.coalesce(texts).str.ends_with(":")
+    first_column = next((each for each in table.cells.drop("row") if each.count()), table.cells["row"])
+    if not isinstance(first_column.dtype, pl.Enum):
+        # The column of receipts holds hashes, so only a repeated header shows a title in it.
+        matches = (match_values(each, [table.header.cells[int(each.name)]]) for each in cells.drop("row"))
+        is_header = pl.sum_horizontal(0, *matches) > 1
+        is_title = (filled_count == 0) & first_column.is_not_null() & is_header.shift(-1)
+        return cells.filter(is_title).select("row", title=pl.format("section {}", pl.int_range(pl.len()) + 2))
+    first_text = pl.col(first_column.name).cast(pl.String)
     titles = (
-        cells.filter(filled_count.is_between(1, 2))
-        .filter(is_title)
-        .select("row", title=pl.concat_str(texts, separator=" ", ignore_nulls=True))
+        cells.filter(first_column.is_not_null(), filled_count <= 2)
+        .filter((filled_count == 1) | first_text.str.ends_with(":"))
+        .select(
+            "row", title=pl.concat_str(pl.exclude("row").cast(pl.String), separator=" ", ignore_nulls=True)
+        )
         .filter(pl.col("title").str.contains(r"\p{L}"), ~pl.col("title").str.contains(TOTAL_PATTERN))
     )
     dates = [title for title in list_distinct(titles["title"]) if is_date(title, allows_time=True)]

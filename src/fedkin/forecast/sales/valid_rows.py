@@ -81,7 +81,7 @@ def check_last_number(rows: pl.DataFrame, table: Table, columns: Columns, option
             continue
         earlier = (
             rows.head(-1)
-            .select("store", "product", "date", value=column)
+            .select("store", "product", "date", value=column, text=f"{column}_text")
             .filter(
                 pl.col("value") > 0, *(pl.col(key).eq_missing(last_row[key]) for key in ("store", "product"))
             )
@@ -94,9 +94,13 @@ def check_last_number(rows: pl.DataFrame, table: Table, columns: Columns, option
         is_weekly = earlier.select((pl.col("date").diff().abs().dt.total_days() % 7 == 0).all()).item()
         is_running = column == "units" and age.days < (7 if is_weekly else 1)
         smallest, largest = earlier.select(pl.min("value"), largest=pl.max("value")).row(0)
-        if 0 < value <= min(smallest / _MIN_CUT_RATIO, largest / 8) and smallest >= 10 and not is_running:
+        text, previous_text = last_row[f"{column}_text"], earlier["text"][-1]
+        lacks_digits = 0 < value <= min(smallest / _MIN_CUT_RATIO, largest / 8) and smallest >= 10
+        if column == "price":
+            lacks_digits |= previous_text.startswith(text) and value < smallest
+        if lacks_digits and not is_running:
             raise Question(
-                f"the file ends without a line break in {last_row[f'{column}_text']!r} under {header!r}, "
+                f"the file ends without a line break in {text!r} under {header!r}, "
                 f"where product {last_row['product']!r} had at least {format_number(smallest)}. If the "
                 "export is cut, repeat it.",
                 [SalesOptions(accepted_headers=(header,))],
