@@ -45,10 +45,10 @@ and two healthy nodes of three refused 270 requests. The same seed with disks in
   clients to wait for a restore, so the check of healthy nodes leaves out those that were created in the lost cluster.
 - The runner waited forever for its minimum of syncs once a client's task had raised. It now stops.
 
-## Open
+## A find of the new checks
 
-In one run on nine nodes (seed 109), `block_outbound_connections` on four made healthy nodes refuse or time out 13 requests within 2.7 s, and seven syncs
-of the library took up to 3.8 s. No call failed. Four healthy nodes selected etcd members of the blocked nodes, two of them only after 2 s. The cause is not traced: the machine was loaded, and nine more such episodes, eight of them with the leader, had no error.
+It was [traced later](blocked-node-is-asked-to-lead.md). In one run on nine nodes (seed 109), `block_outbound_connections` on four made healthy nodes refuse or time out 13 requests within 2.7 s, and seven syncs
+of the library took up to 3.8 s. No call failed. Four healthy nodes selected etcd members of the blocked nodes, two of them only after 2 s. The machine was loaded, and nine more such episodes, eight of them with the leader, had no error.
 
 ## Not checked
 

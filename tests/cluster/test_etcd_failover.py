@@ -129,3 +129,40 @@ def test_every_node_serves_reads_and_retries_while_each_disk_sync_takes_250_ms()
                     lambda: all(client.send(*request).status == 200 for request in requests),
                     "four requests in a row succeed",
                 )
+
+
+async def test_successor_that_opens_no_connections_is_not_asked_before_its_heartbeats_show_it():
+    statuses = [
+        create_status(1, raft_index=101),
+        create_status(2),
+        EtcdError("leader", "", "", was_sent=True),
+    ]
+    connections = [
+        Mock(call=AsyncMock(side_effect=[each] * 2), timeouts=EtcdTimeouts(60)) for each in statuses
+    ]
+    election = EarlyElection(SimpleNamespace(node_count=3, node_index=1, certificate_files=None), connections)
+    election.request_election, election.can_lead = AsyncMock(), AsyncMock(side_effect=[False, True])
+    await election.replace_silent_leader(0)
+    election.request_election.assert_not_called()
+    await election.replace_silent_leader(0)
+    election.request_election.assert_called_once_with(0, statuses[0])
+
+
+@pytest.mark.parametrize("is_blocked", [False, True])
+async def test_node_can_lead_only_if_it_reaches_a_quorum_of_members(is_blocked):
+    async def call_member(*arguments, **options):
+        await (asyncio.Future() if is_blocked else asyncio.sleep(0))
+
+    timeouts = EtcdTimeouts(0.1 if is_blocked else 60)
+    connections = [Mock(call=call, timeouts=timeouts) for call in (AsyncMock(), call_member, call_member)]
+    election = EarlyElection(SimpleNamespace(node_count=3, node_index=0, certificate_files=None), connections)
+    assert await election.reaches_quorum() is not is_blocked
+
+
+async def test_member_of_a_partitioned_node_is_not_selected_although_it_commits_first():
+    """Such a member works until its streams stall, which the other members notice only after seconds."""
+    members = [AsyncMock(timeouts=EtcdTimeouts()) for _ in range(3)]
+    members[0].get_committed_revision.side_effect = EtcdError("member", "", "no leader", was_sent=False)
+    selector = MemberSelector(members, 0, lambda: None, AsyncMock(), lambda index: index == 1)
+    assert await selector.get_connection(30) is members[2]
+    await selector.close()

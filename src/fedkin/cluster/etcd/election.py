@@ -11,11 +11,12 @@ import time
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
+import msgspec
 import structlog
 
 from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.etcd.raft_transport import RaftTransport
-from fedkin.cluster.network.peers import PeerStatus
+from fedkin.cluster.network.peers import PeerError, Peers, PeerStatus
 from fedkin.ledger.etcd.connection import EtcdConnection, EtcdError
 from fedkin.ledger.etcd.messages import RaftMessage
 from fedkin.ledger.placement.durability import get_quorum_size
@@ -24,6 +25,10 @@ _TIMEOUT_NOW = 14
 """The type of the message with which a leader hands over. Its receiver stands for election at once."""
 
 _logger = structlog.get_logger()
+
+
+class ProbeMembers(msgspec.Struct, frozen=True):
+    """Asks a node whether a quorum of members answers on the connections that it has opened."""
 
 
 def choose_successor(statuses: Mapping[int, Any], node_count: int) -> int | None:
@@ -54,17 +59,53 @@ class EarlyElection:
         self._connections = connections
         self._timeout_s = connections[0].timeouts.election_s
         self._transport = RaftTransport(config)
+        self._peers: Peers | None = None
+
+    def register_peers(self, peers: Peers) -> None:
+        async def handle_request(
+            request: ProbeMembers, buffers: Sequence[object]
+        ) -> tuple[bool, Sequence[bytes]]:
+            return await self.reaches_quorum(), ()
+
+        self._peers = peers
+        peers.register(ProbeMembers, handle_request)
+
+    def is_partitioned(self, node_index: int) -> bool:
+        return bool((status := self._get_peer_status(node_index)) and status.is_partitioned)
+
+    async def reaches_quorum(self) -> bool:
+        calls = [
+            asyncio.create_task(each.call("Maintenance/Status", self._timeout_s))
+            for each in self._connections
+        ]
+        missing_count = get_quorum_size(self._config.node_count)
+        try:
+            for call in asyncio.as_completed(calls, timeout=self._timeout_s / 2):
+                with contextlib.suppress(EtcdError, TimeoutError):
+                    await call
+                    if not (missing_count := missing_count - 1):
+                        return True
+            return False
+        finally:
+            for call in calls:
+                call.cancel()
+            await asyncio.gather(*calls, return_exceptions=True)
+
+    async def can_lead(self, node_index: int) -> bool:
+        """Heartbeats show a node that opens no connections too late. A member whose node is down may lead."""
+        peers = self._peers
+        if not peers or node_index == peers.node_index or not peers.is_alive(node_index):
+            return True
+        with contextlib.suppress(PeerError):
+            return (await peers.call(node_index, ProbeMembers(), bool, timeout_s=self._timeout_s))[0]
+        return False
 
     async def replace_silent_leader(self, min_silence_s: float) -> None:
         """The caller cancels this when any member commits, since the leader then works for the others."""
         statuses: dict[int, Any] = {}
         has_quorum, started_at = asyncio.Event(), time.monotonic()
         # A node that accepts connections but opens none answers, and can win an election, but not lead.
-        nodes = [
-            index
-            for index in range(self._config.node_count)
-            if not ((peer_status := self._get_peer_status(index)) and peer_status.is_partitioned)
-        ]
+        nodes = [index for index in range(self._config.node_count) if not self.is_partitioned(index)]
 
         async def read_status(index: int) -> None:
             with contextlib.suppress(EtcdError):
@@ -86,7 +127,7 @@ class EarlyElection:
                 index = choose_successor(statuses, self._config.node_count)
                 # More nodes may be partitioned than have noticed it. Only this one has just reached a quorum.
                 is_trusted = len(nodes) == self._config.node_count or index == self._config.node_index
-                if index is not None and is_trusted:
+                if index is not None and is_trusted and await self.can_lead(index):
                     _logger.info("etcd_election_requested", successor_index=index)
                     await self.request_election(index, statuses[index])
 

@@ -73,7 +73,9 @@ class Membership:
             self._resources.push_async_callback(self._supervisor.close)
             await self._supervisor.wait_until_joined()
             connections, election = self._supervisor.connections, self._supervisor.election
-            log = EtcdLog(connections, self._config.node_index, election.replace_silent_leader)
+            log = EtcdLog(
+                connections, self._config.node_index, election.replace_silent_leader, election.is_partitioned
+            )
         self._resources.push_async_callback(self._renew_marker)
         self._resources.push_async_callback(log.close)
         return log

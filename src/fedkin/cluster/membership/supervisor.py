@@ -58,6 +58,7 @@ class EtcdSupervisor:
         self._start_order = StartOrder(config, peers)
         self._snapshot_relay = SnapshotRelay(config, peers)
         self.election = EarlyElection(config, self.connections, peers.get_status)
+        self.election.register_peers(peers)
         self._leadership = Leadership(self.connections, peers, witness.commit_delays)
         self._maintenance = EtcdMaintenance(config, self.connections[config.node_index], self._leadership)
         self.reachability = EtcdReachability(config, self.connections[config.node_index])

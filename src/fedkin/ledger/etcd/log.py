@@ -34,11 +34,14 @@ class EtcdLog:
         connections: Sequence[EtcdConnection],
         local_index: int,
         replace_leader: Callable[[float], Awaitable[None]],
+        is_partitioned: Callable[[int], bool] = lambda node_index: False,
     ) -> None:
         self._timeouts = connections[local_index].timeouts
         self._watches: set[EtcdWatch] = set()
         self._delivered_position = 0
-        self._selector = MemberSelector(connections, local_index, self._cancel_watches, replace_leader)
+        self._selector = MemberSelector(
+            connections, local_index, self._cancel_watches, replace_leader, is_partitioned
+        )
 
     async def append(self, entry: bytes, timeout_s: float) -> None:
         try:

@@ -38,6 +38,7 @@ class MemberSelector:
         local_index: int,
         on_change: Callable[[], None],
         replace_leader: Callable[[float], Awaitable[None]],
+        is_partitioned: Callable[[int], bool] = lambda node_index: False,
     ) -> None:
         self._connections = connections
         self._current = self._local = connections[local_index]
@@ -45,6 +46,7 @@ class MemberSelector:
         self._timeouts = self._local.timeouts
         self._on_change = on_change
         self._replace_leader = replace_leader
+        self._is_partitioned = is_partitioned
         self._is_selected = asyncio.Event()
         self._needs_check = asyncio.Event()
         self._has_activity = False
@@ -207,6 +209,9 @@ class MemberSelector:
         return self._timeouts.late_s + 2 * (time.monotonic() - probed_at)
 
     async def _probe_member(self, connection: EtcdConnection, timeout_s: float) -> bool:
+        # The member of a node that opens no connections commits until its streams stall.
+        if connection is not self._local and self._is_partitioned(self._connections.index(connection)):
+            return False
         if time.monotonic() >= self._exclusion_end_times.get(connection, 0.0):
             with contextlib.suppress(EtcdError):
                 await connection.get_committed_revision(timeout_s)
