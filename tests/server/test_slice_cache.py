@@ -1,8 +1,11 @@
 import random
+import resource
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from types import SimpleNamespace
 
 import numpy as np
+import psutil
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -13,6 +16,8 @@ from fedkin.server.holder.cache import SliceCache, get_target_count
 from fedkin.server.holder.caches import SliceCaches
 from fedkin.server.holder.frames import UPLOAD_DTYPE
 from fedkin.server.state.federations import FederationRegistry
+from fedkin.testing import LocalCluster
+from tests.http.raw_client import RawClient, create_body, create_parameters
 from tests.ledger.records import LedgerDriver
 from tests.storage.stores import create_keys
 
@@ -188,3 +193,40 @@ def test_pinned_slices_keep_their_bytes_while_threads_replace_and_shrink_the_cac
     cache.set_limit(64 * SLICE_SIZE)
     put_slices(cache, range(200, 264))
     assert list_cached(cache, range(264)) == list(range(200, 264)), "a slot has leaked"
+
+
+@contextmanager
+def limit_address_space(free_bytes):
+    limits = resource.getrlimit(resource.RLIMIT_AS)
+    resource.setrlimit(resource.RLIMIT_AS, (psutil.Process().memory_info().vms + free_bytes, limits[1]))
+    try:
+        yield
+    finally:
+        resource.setrlimit(resource.RLIMIT_AS, limits)
+
+
+def test_cache_that_cannot_map_more_memory_reuses_its_slots():
+    slice_size = 2**26
+    cache = SliceCache(slice_size, 100 * slice_size, lambda uploads: np.ones(len(uploads), bool))
+    uploads, addresses = (
+        np.zeros(8, UPLOAD_DTYPE),
+        get_row_addresses(data := np.zeros((1, slice_size), np.uint8)),
+    )
+    uploads["key"] = create_keys(range(1, 9))
+    assert cache.put_slices(uploads[:1], addresses)
+    with limit_address_space(slice_size * 3 // 2):
+        for index in range(1, 8):
+            assert cache.put_slices(uploads[index : index + 1], addresses)
+        cache.add_spare_slots(50)
+    assert cache.contains_keys(uploads["key"])[-1] and cache.size_bytes < 8 * data.size
+
+
+def test_node_with_an_address_space_limit_serves_many_federations():
+    with LocalCluster(1, node_settings={"cache_bytes": 2**32}) as cluster:
+        process = psutil.Process(cluster.get_node_pid(0))
+        for index in range(8):
+            cluster.create_federation(f"f{index}", create_parameters())
+            client = RawClient.enroll(cluster, f"f{index}")
+            assert client.send("PUT", "/uploads/1?return=model", create_body(1.0)).status == 200
+            if index == 0:
+                process.rlimit(resource.RLIMIT_AS, (process.memory_info().vms + 2**32,) * 2)

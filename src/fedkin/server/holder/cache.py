@@ -16,11 +16,12 @@ from numba import types
 from numpy.typing import NDArray
 
 from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
-from fedkin.compiled.memory import INTEGERS, Integers, copy_ranges, get_address
+from fedkin.compiled.memory import INTEGERS, Integers, copy_ranges, get_address, round_up
 from fedkin.server.holder.frames import MAX_ROUND_ROWS, UPLOAD_DTYPE, Uploads
 from fedkin.storage.key_table import ABSENT, Keys, KeyTable
 
 _MAX_SLOT_COUNT = 2**21
+_HUGE_PAGE_BYTES = 2**21
 _SPARE_FRACTION = 0.25
 """Slots beyond the latest uploads, for rounds in progress and for retries of recent syncs."""
 
@@ -31,21 +32,20 @@ def get_target_count(latest_count: int) -> int:
 
 
 class SliceCache:
-    """Thread-safe. The address space of all slots is reserved, and memory is used as they fill."""
+    """Thread-safe. Slots are mapped in growing extents, and never move. Memory is used as they fill."""
 
     def __init__(
         self, slice_size: int, max_bytes: int, find_live: Callable[[Uploads], NDArray[np.bool_]]
     ) -> None:
         self.slice_size = slice_size
         self._find_live = find_live
-        self._max_count = capacity = min(max_bytes // slice_size, _MAX_SLOT_COUNT)
-        self._memory = mmap.mmap(-1, max(1, capacity * slice_size), mmap.MAP_PRIVATE)
-        with suppress(OSError):  # The kernel may lack transparent huge pages.
-            self._memory.madvise(mmap.MADV_HUGEPAGE)
-        self._address = get_address(np.frombuffer(self._memory, np.uint8))
-        self._uploads = _map_array(capacity, UPLOAD_DTYPE)
-        # By slot, the tick of its last use, or 0 without a slice. The last element takes that of `ABSENT`.
-        self._use_ticks = _map_array(capacity + 1, np.dtype(np.int64))
+        self._max_count = self._capacity = min(max_bytes // slice_size, _MAX_SLOT_COUNT)
+        self._extents: dict[int, mmap.mmap] = {}
+        """By the first slot of each."""
+        self._uploads: Uploads = np.zeros(0, UPLOAD_DTYPE)
+        # By mapped slot, its address, and the tick of its last use or 0. The last elements are for `ABSENT`.
+        self._addresses: Integers = np.zeros(1, np.int64)
+        self._use_ticks: Integers = np.zeros(1, np.int64)
         self._ticks = itertools.count(1)
         self._slot_count = 0
         self._free_slots: list[int] = []
@@ -102,18 +102,19 @@ class SliceCache:
         """Touch the memory of the spare slots, which would otherwise delay the rounds of the first burst."""
         with self._lock:
             first, tick = self._slot_count, next(self._ticks)
-            self._slot_count = max(first, min(int((1 + _SPARE_FRACTION) * latest_count), self._max_count))
-            slots = self._pinned_slots[tick] = np.arange(first, self._slot_count)
-        np.frombuffer(self._memory, np.uint8)[first * self.slice_size :][
-            : len(slots) * self.slice_size : mmap.PAGESIZE
-        ] = 0
+            self._add_slots(min(int((1 + _SPARE_FRACTION) * latest_count), self._max_count))
+            end, extents = self._slot_count, self._extents.copy()
+            self._pinned_slots[tick] = np.arange(first, end)
+        for base, memory in extents.items():
+            start, stop = (max(0, slot - base) * self.slice_size for slot in (first, end))
+            np.frombuffer(memory, np.uint8)[start : stop : mmap.PAGESIZE] = 0
         with self._lock:
             self._free_slots += self._pinned_slots.pop(tick).tolist()
 
     def set_limit(self, max_bytes: int) -> None:
         """Change the share of the node's memory. While a slot above it is in use, nothing changes."""
         with self._lock:
-            count = min(max_bytes // self.slice_size, len(self._uploads))
+            count = min(max_bytes // self.slice_size, self._capacity)
             if count < self._slot_count:
                 if any(slots.max(initial=0) >= count for slots in list(self._pinned_slots.values())):
                     return
@@ -122,12 +123,45 @@ class SliceCache:
                     count,
                     [slot for slot in self._free_slots if slot < count],
                 )
-                if (start := -(-self.size_bytes // mmap.PAGESIZE) * mmap.PAGESIZE) < len(self._memory):
-                    self._memory.madvise(mmap.MADV_DONTNEED, start)
+                self._free_unused_memory()
             self._max_count = count
 
+    def _add_slots(self, slot_count: int) -> None:
+        """Raise the number of slots to `slot_count`, as far as the process can map them."""
+        if slot_count > (mapped_count := len(self._uploads)):
+            growth_count = max(int(_SPARE_FRACTION * mapped_count), _HUGE_PAGE_BYTES // self.slice_size)
+            with suppress(OSError, MemoryError):  # Then slots are reused, and inputs come from the disk.
+                self._map_extent(max(slot_count, min(mapped_count + growth_count, self._max_count)))
+        self._slot_count = max(self._slot_count, min(slot_count, len(self._uploads)))
+
+    def _map_extent(self, mapped_count: int) -> None:
+        base = len(self._uploads)
+        count = mapped_count - base
+        memory = mmap.mmap(-1, round_up(count * self.slice_size, _HUGE_PAGE_BYTES), mmap.MAP_PRIVATE)
+        with suppress(OSError):  # The kernel may lack transparent huge pages.
+            memory.madvise(mmap.MADV_HUGEPAGE)
+        addresses = get_address(np.frombuffer(memory, np.uint8)) + np.arange(count) * self.slice_size
+        self._uploads, self._addresses, self._use_ticks = (
+            np.concatenate([self._uploads, np.zeros(count, UPLOAD_DTYPE)]),
+            np.concatenate([self._addresses[:base], addresses, [0]]),
+            np.concatenate([self._use_ticks[:base], np.zeros(count + 1, np.int64)]),
+        )
+        self._extents[base] = memory
+
+    def _free_unused_memory(self) -> None:
+        for base, memory in reversed(list(self._extents.items())):
+            if base < self._slot_count:
+                if (start := round_up((self._slot_count - base) * self.slice_size, mmap.PAGESIZE)) < len(
+                    memory
+                ):
+                    memory.madvise(mmap.MADV_DONTNEED, start)
+                return
+            del self._extents[base]
+            self._uploads, self._addresses = self._uploads[:base], np.append(self._addresses[:base], 0)
+            self._use_ticks = self._use_ticks[: base + 1]
+
     def _use_slots(self, slots: Integers, tick: int) -> Integers:
-        addresses: Integers = _mark_slots(self._use_ticks, slots, tick, self._address, self.slice_size)
+        addresses: Integers = _mark_slots(self._use_ticks, slots, tick, self._addresses)
         return addresses
 
     def _take_slots(self, count: int, target_count: int) -> Integers:
@@ -136,9 +170,9 @@ class SliceCache:
         for max_count, may_evict_live in ((target_count, False), (self._max_count, True)):
             if len(free_slots) >= count:
                 break
-            added_count = max(0, min(count - len(free_slots), max_count - self._slot_count))
-            free_slots += range(self._slot_count, self._slot_count + added_count)
-            self._slot_count += added_count
+            first = self._slot_count
+            self._add_slots(min(first + count - len(free_slots), max_count))
+            free_slots += range(first, self._slot_count)
             if len(free_slots) < count:
                 self._evict_slots(self._choose_victims(count, may_evict_live))
         return np.array([free_slots.pop() for _ in range(min(count, len(free_slots)))], np.int64)
@@ -164,14 +198,9 @@ class SliceCache:
         self._free_slots += slots.tolist()
 
 
-@numba.njit((types.int64[::1], INTEGERS, types.int64, types.int64, types.int64), cache=IS_CACHE_WRITABLE)
-def _mark_slots(use_ticks: Integers, slots: Integers, tick: int, address: int, slot_size: int) -> Integers:
+@numba.njit((types.int64[::1], INTEGERS, types.int64, INTEGERS), cache=IS_CACHE_WRITABLE)
+def _mark_slots(use_ticks: Integers, slots: Integers, tick: int, slot_addresses: Integers) -> Integers:
     """Record the use of `slots` and return their addresses. NumPy would release the GIL at each step."""
     use_ticks[slots] = tick
-    addresses: Integers = (address + slots * slot_size) * (slots != ABSENT)
+    addresses: Integers = slot_addresses[slots]
     return addresses
-
-
-def _map_array(count: int, dtype: np.dtype) -> NDArray:  # type: ignore[type-arg]
-    """Return zeros that use no memory until they are written."""
-    return np.frombuffer(mmap.mmap(-1, 1 + count * dtype.itemsize, mmap.MAP_PRIVATE), dtype, count)

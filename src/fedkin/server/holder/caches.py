@@ -1,6 +1,7 @@
 """The node's slice caches: their shares of `cache_bytes`, and their loads from the node's own disk."""
 
 import asyncio
+import resource
 import threading
 
 import numpy as np
@@ -27,6 +28,10 @@ class SliceCaches:
     def __init__(self, context: NodeContext) -> None:
         memory_bytes = psutil.virtual_memory().total
         self.max_bytes = min(context.config.cache_bytes or memory_bytes // 2, memory_bytes)
+        if (address_limit := resource.getrlimit(resource.RLIMIT_AS)[0]) != resource.RLIM_INFINITY:
+            # Threads and requests need address space too.
+            free_bytes = max(0, address_limit - psutil.Process().memory_info().vms)
+            self.max_bytes = min(self.max_bytes, free_bytes // 2)
         self.needs_warming = True
         """Whether latest uploads may have reached the disk without passing through the caches."""
         self._context = context
