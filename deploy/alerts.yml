@@ -24,9 +24,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} stores no new fragments."
 
+      # A client that has just started reads its status before its upload, so its sync can fail there.
       - alert: FedkinUploadsFailing
         expr: |
-          sum(rate(fedkin_request_errors_total{operation="put_upload", code=~"upload_refused|unavailable|outcome_unknown"}[10m]))
+          sum(rate(fedkin_request_errors_total{operation=~"put_upload|get_client_status", code=~"upload_refused|unavailable|outcome_unknown"}[10m]))
             > 0.1 * sum(rate(fedkin_upload_duration_seconds_count[10m]) + rate(fedkin_sync_duration_seconds_count[10m]))
         for: 15m
         labels: {severity: page}
