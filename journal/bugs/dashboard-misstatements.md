@@ -15,5 +15,4 @@ The tests are in `tests/dashboard/test_truthful_pages.py`.
 | A suspension was called a restore | The wording | "is suspended" |
 | A rejoining node said that the federation did not exist | The cached views read an empty replica | They refuse until the node serves |
 
-**Still open.** A version without a newer input, such as the one that `resume` numbers anew, still has the date of its uploads, and so counts in their period.
-Its record has a log position but no time, and adding one changes a stored format. `test_resumed_version_is_not_counted_in_the_period_of_its_upload` is expected to fail.
+A version that `resume` numbers anew has [its own file](resumed-version-counts-in-old-period.md).

@@ -1,11 +1,12 @@
 """One client's retained versions, by number or by time, from this node's replica.
 
 The time of a version is that of its newest input: the client's own upload, unless it was built later.
-Version numbers have gaps after a restore.
+A restore or `resume` numbers a version anew with the Unix time in milliseconds, which then is its time.
 """
 
 import asyncio
 import collections
+import time
 from collections.abc import Mapping
 
 from msgspec import Struct
@@ -13,7 +14,7 @@ from msgspec import Struct
 from fedkin.attention.signals import Signals, compute_signals
 from fedkin.ledger import lookups
 from fedkin.ledger.replica import Replica
-from fedkin.ledger.state import Client, Model
+from fedkin.ledger.state import Client, Model, Upload
 from fedkin.protocol.messages import LineageEntry, ModelInfo
 from fedkin.server.dashboard.client_table import STEP_PAUSE_S, FleetClient, describe_client, get_age_s
 from fedkin.server.operations.models import describe_model
@@ -66,10 +67,11 @@ class NeighborSummary(Struct, frozen=True):
 class HistoryReader:
     """Each method yields to the event loop between its lookups, and raises `HistoryIncompleteError`."""
 
-    def __init__(self, replica: Replica, federation: str, client: Client) -> None:
+    def __init__(self, replica: Replica, federation: str, client: Client, round_offset: int = 0) -> None:
         self._replica = replica
         self._federation = federation
         self._client = client
+        self._round_offset = round_offset
 
     async def read_page(self, max_version: int, limit: int) -> ClientHistory:
         summaries = await self.summarize_models(max_version, limit + 1)
@@ -99,7 +101,7 @@ class HistoryReader:
             uploads = await lookups.find_uploads(
                 self._replica, [max(model.get_upload_ids()) for model in models]
             )
-            if uploads and uploads[0].received_at_s >= before_s:
+            if uploads and self._get_time_s(models[0], uploads[0]) >= before_s:
                 high = models[0].version - 1
             else:
                 low = middle
@@ -154,7 +156,15 @@ class HistoryReader:
         inputs = await lookups.find_uploads(self._replica, upload_ids)
         if len(inputs) < len(upload_ids):
             return None
-        return describe_model(model, inputs), inputs[upload_ids.index(max(upload_ids))].received_at_s
+        return describe_model(model, inputs), self._get_time_s(
+            model, inputs[upload_ids.index(max(upload_ids))]
+        )
+
+    def _get_time_s(self, model: Model, newest_input: Upload) -> float:
+        """A number from a clock that was ahead must not date the versions of later uploads."""
+        if model.round_id + self._round_offset == newest_input.round_id:
+            return newest_input.received_at_s
+        return max(newest_input.received_at_s, min(model.version / 1000, time.time()))
 
     async def _list_models(self, max_version: int, limit: int) -> list[Model]:
         return await lookups.list_models(self._replica, self._federation, self._client, max_version, limit)

@@ -127,13 +127,14 @@ class DashboardRoutes:
         context.check_serving()
         if not context.can_read_stale:  # This node may have missed an erasure.
             await context.ledger.wait_until_current()
-        if not (client := context.registry.get_runtime(name).federation.clients.get(client_id)):
+        federation = context.registry.get_runtime(name).federation
+        if not (client := federation.clients.get(client_id)):
             raise NotFoundError(f"client {client_id!r} is not enrolled in federation {name!r}")
         if client.has_erased_input:  # Show the model that the client would get.
             with contextlib.suppress(FedkinError):
                 caller = await authenticate(context, name, client_id, request.token, allow_admin=True)
                 await self._node.service.get_model(caller, None)
-        return HistoryReader(context.replica, name, client)
+        return HistoryReader(context.replica, name, client, federation.lifecycle.round_offset)
 
     def _create_file_response(self, name: str) -> Response:
         if name not in self._files:

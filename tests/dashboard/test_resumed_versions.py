@@ -1,8 +1,6 @@
-"""Open bugs of the dashboard."""
+"""The time of a version that `federation resume` has numbered anew."""
 
 import time
-
-import pytest
 
 from fedkin.testing import LocalCluster
 from tests.http.raw_client import RawClient, create_body, create_parameters
@@ -14,9 +12,6 @@ def require_success(response):
     return response
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a version without a newer input has no time of its own"
-)
 def test_resumed_version_is_not_counted_in_the_period_of_its_upload():
     with LocalCluster(1) as cluster:
         cluster.create_federation("chain", create_parameters(size=4))
@@ -29,3 +24,4 @@ def test_resumed_version_is_not_counted_in_the_period_of_its_upload():
         require_success(client.send("GET", "/model"))
         admin = RawClient(cluster, cluster.admin_token, client.prefix)
         assert require_success(admin.send("GET", f"/neighbors?end_s={end_s}")).json["version_count"] == 1
+        assert require_success(admin.send("GET", f"/neighbors?start_s={end_s}")).json["version_count"] >= 1
