@@ -19,8 +19,8 @@ the history too, so a node that is paused after the check is covered. A retry th
 | Refuse changes for a while after a pause | No. A slow disk or a full accept queue delays a request as well |
 | Check that the connection is still open, after reading the state | Chosen. A caller that has moved on has closed it, and the kernel knows that even while the process is stopped. If it is open, the state that the record names existed while the caller waited |
 
-The last one fails open behind a proxy that keeps its upstream connection, and in a partition that delays the FIN behind the request. Only the
-parameters help there. It also refuses a caller that half-closes after its request.
+The last one fails open behind a proxy that keeps its upstream connection, and in a partition that delays the FIN behind the request. [Further checks](bugs/plain-http-change-runs-late.md)
+cover most of that. It also refuses a caller that half-closes after its request.
 
 Three things showed only when I wrote out the retries:
 
@@ -72,7 +72,7 @@ cluster than the backup's, and 0.2.0's readmissions or changes through a second 
 
 ### A change that no log has seen
 
-This stays open. Take two runs: a backup, an optional revocation by HTTP, and the loss of the cluster. The backup and the logs are equal in both,
+This stays open in part. Take two runs: a backup, an optional revocation by HTTP, and the loss of the cluster. The backup and the logs are equal in both,
 byte for byte. So `resume` must either refuse both or admit both.
 
 | Way out | Why not |
@@ -82,7 +82,7 @@ byte for byte. So `resume` must either refuse both or admit both.
 | Nodes write a log of their own | It is lost with them. A copy elsewhere is a new feature |
 | Rotate every token at a restore | Safe, but every store would need a new file by hand |
 
-I built none of these. `tests/known_issues/test_restore.py` has the case.
+[A later fix](bugs/restore-undoes-unlogged-revocation.md) lets the nodes write to the administrators' logs, or record that they could not.
 
 ## Backups and versions
 

@@ -12,6 +12,12 @@
 
 **Cost.** While a node has been down for less than `max_stale_read_s`, these commands wait for the rest of it. The change itself is committed first.
 
-**Still open.** A caller of plain HTTP gets its response at the commit, and must poll the route itself (`test_plain_http_revocation_has_ended_stale_reads_when_it_returns`).
+**Plain HTTP.** Such a caller got its response at the commit. Now the handler first asks every node with an open lease, for up to 2 s. A node that cannot apply the change gives up its lease.
+So does one that finds that it has not run for 1.5 s while it saw a quorum: any shorter pause ends before the handler stops asking. The cost is those 2 s while a node has just failed,
+and no stale reads on a node that was paused.
 
-**Test.** `test_node_that_missed_a_change_serves_nothing_to_the_old_token_once_the_command_returns`, `test_command_does_not_wait_for_the_stale_reads_of_nodes_that_have_applied_the_change`.
+**Still open.** A node behind a partition hears nothing (`test_plain_http_revocation_has_ended_stale_reads_behind_a_partition`). The others cannot tell it from a dead node, and it cannot
+tell them from dead nodes. So either no node serves stale reads, or every plain revocation beside a dead node blocks for the rest of `max_stale_read_s`, beyond its caller's timeout. No third choice exists.
+
+**Test.** `test_node_that_missed_a_change_serves_nothing_to_the_old_token_once_the_command_returns`, `test_command_does_not_wait_for_the_stale_reads_of_nodes_that_have_applied_the_change`,
+`test_plain_http_revocation_has_ended_stale_reads_when_it_returns`, `test_node_without_etcd_serves_no_stale_model_once_a_plain_http_revocation_returns`.

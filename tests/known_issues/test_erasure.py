@@ -2,33 +2,18 @@
 
 import asyncio
 import contextlib
-import os
-import signal
 
 import pytest
 
 from fedkin.ledger.etcd.connection import EtcdConnection, EtcdError
-from fedkin.testing import LocalCluster
 from tests.compatibility.conftest import cluster  # noqa: F401
 from tests.compatibility.test_upgrade import start_nodes
-from tests.http.raw_client import RawClient, create_parameters
-from tests.server.test_invalidation import BODY, wait_for_response
+from tests.server.test_invalidation import revoke_behind_broken_links
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only AdminClient waits for stale reads to end")
-def test_plain_http_revocation_has_ended_stale_reads_when_it_returns():
-    with LocalCluster(3, node_settings={"max_stale_read_s": 3600}) as nodes:
-        nodes.create_federation("f", create_parameters(size=4))
-        client = RawClient.enroll(nodes, "f").select_node(2)
-        wait_for_response(client, "PUT", "/uploads/1?return=model", BODY)
-        etcd_pid = nodes.get_etcd_pid(2)
-        nodes.pause_node(2)
-        wait_for_response(RawClient(nodes, nodes.admin_token, client.prefix), "DELETE", "/credential")
-        nodes.kill_node(0)
-        nodes.kill_node(1)
-        os.kill(etcd_pid, signal.SIGKILL)
-        nodes.resume_node(2)
-        assert 200 not in [client.send("GET", "/model?min_version=1").status for _ in range(3)]
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only AdminClient waits for a partitioned node")
+def test_plain_http_revocation_has_ended_stale_reads_behind_a_partition():
+    assert revoke_behind_broken_links(["etcd_client_port", "peer_port"]) != 200
 
 
 async def read_revision(member):

@@ -25,7 +25,8 @@ def send_checked_request(client, method, path, body=b""):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing that survives has seen the revocation")
-def test_restore_keeps_a_revocation_that_no_change_log_has_seen(cluster, tmp_path):
+def test_restore_keeps_a_revocation_that_no_change_log_has_seen(cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr("socket.gethostname", lambda: "workstation")  # No node reaches its log.
     client, admin = (
         RawClient.enroll(cluster, "chain", "a"),
         RawClient(cluster, cluster.admin_token, "/v1/federations/chain"),
@@ -51,3 +52,12 @@ def test_status_stays_above_the_lost_sequences_after_an_old_retry(cluster, tmp_p
     cluster.admin.resume_federation("chain", confirm="chain")
     send_checked_request(client, "PUT", "/uploads/1", body)
     assert client.get_highest_sequence() >= 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy equals a new request")
+def test_delayed_copy_of_a_plain_http_change_of_settings_is_refused(cluster):
+    admin = RawClient(cluster, cluster.admin_token, "/v1/federations/chain")
+    for retention_s in (60, 86_400):
+        send_checked_request(admin, "PATCH", "/settings", b'{"upload_retention_s": %d}' % retention_s)
+    admin.send("PATCH", "/settings", b'{"upload_retention_s": 60}')  # The first attempt, which a proxy held.
+    assert cluster.admin.get_federation("chain").settings.upload_retention_s == 86_400

@@ -1,14 +1,20 @@
 """Once a revocation, rotation, erasure or deletion has returned, no node acts as if it had not happened."""
 
 import contextlib
+import itertools
 import os
 import signal
+import tomllib
+from urllib.parse import urlsplit
 
 import pytest
+import tomli_w
 
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
+from tests.client.tcp_proxy import TcpProxy
 from tests.http.raw_client import RawClient, create_body, create_parameters, read_response
+from tests.transfer.commands import restart_nodes
 
 BODY = create_body(1.0, size=4)
 CHANGES = {
@@ -83,3 +89,50 @@ def test_sync_on_a_resumed_node_gets_no_neighbor_that_was_revoked_during_the_pau
                 connection.sendall(BODY)
                 cluster.resume_node(2)
                 assert revoked.client_id.encode() not in read_response(connection).body
+
+
+def test_plain_http_revocation_has_ended_stale_reads_when_it_returns():
+    with LocalCluster(3, node_settings={"max_stale_read_s": 3600}) as nodes:
+        nodes.create_federation("f", create_parameters(size=4))
+        client = RawClient.enroll(nodes, "f").select_node(2)
+        wait_for_response(client, "PUT", "/uploads/1?return=model", BODY)
+        etcd_pid = nodes.get_etcd_pid(2)
+        nodes.pause_node(2)
+        wait_for_response(RawClient(nodes, nodes.admin_token, client.prefix), "DELETE", "/credential")
+        nodes.kill_node(0)
+        nodes.kill_node(1)
+        os.kill(etcd_pid, signal.SIGKILL)
+        nodes.resume_node(2)
+        assert 200 not in [client.send("GET", "/model?min_version=1").status for _ in range(3)]
+
+
+def revoke_behind_broken_links(port_names):
+    """Return the status of a stale read at node 0, which has lost its etcd and its links to these ports."""
+    with (
+        LocalCluster(3, node_settings={"max_stale_read_s": 3600}) as nodes,
+        contextlib.ExitStack() as resources,
+    ):
+        nodes.create_federation("f", create_parameters(size=4))
+        proxies = []
+        for index, peer_indexes in enumerate([(1, 2), (0,), (0,)]):
+            path = nodes.get_log_path(index).with_name("node.toml")
+            config = tomllib.loads(path.read_text())
+            for peer_index, name in itertools.product(peer_indexes, port_names):
+                member = config["members"][peer_index]
+                proxies.append(resources.enter_context(TcpProxy(f"http://127.0.0.1:{member[name]}")))
+                member[name] = urlsplit(proxies[-1].endpoint).port
+            path.write_text(tomli_w.dumps(config))
+        restart_nodes(nodes)
+        client = RawClient.enroll(nodes, "f")
+        wait_for_response(client, "PUT", "/uploads/1?return=model", BODY)
+        os.kill(nodes.get_etcd_pid(0), signal.SIGSTOP)
+        for proxy in proxies:
+            proxy.is_refusing = True
+        wait_until(lambda: client.send("GET", "/model").status == 503, "node 0 has no quorum")
+        wait_for_response(client, "GET", "/model?min_version=1")
+        wait_for_response(RawClient(nodes, nodes.admin_token, client.prefix, 1), "DELETE", "/credential")
+        return client.send("GET", "/model?min_version=1").status
+
+
+def test_node_without_etcd_serves_no_stale_model_once_a_plain_http_revocation_returns():
+    assert revoke_behind_broken_links(["etcd_client_port"]) == 503

@@ -133,18 +133,18 @@ def test_erasure_in_an_undeleted_rehearsal_with_replaces_is_not_repeated(first, 
     assert replacement.admin.find_missing_changes(name).erased_ids == []
 
 
-def test_rehearsal_on_the_source_of_a_move_is_not_repeated(first, second, name, path):
+def test_rehearsal_on_the_source_of_a_move_is_not_repeated(first, second, replacement, name, path):
     run_command(first, "federation", "move", name, "--to", second.admin_path)
     expected = get_client_states(second, name)
     first.admin.delete_federation(name, confirm=name)
     run_command(first, "federation", "restore", path)
     resume_federation(first, name, "--trust-credentials")
     first.admin.erase_client(name, "a", confirm="a")
-    run_command(second, "federation", "restore", path, "--replace")
-    options = "--change-log", first.admin.change_log_path
-    assert "has changes of a" in resume_federation(second, name, *options, exit_code=1)
-    resume_federation(second, name, *options, "--trust-credentials")
-    assert get_client_states(second, name) == expected
+    run_command(replacement, "federation", "restore", path)
+    options = "--change-log", second.admin.change_log_path
+    assert "has changes of a" in resume_federation(replacement, name, *options, exit_code=1)
+    resume_federation(replacement, name, *options, "--trust-credentials")
+    assert get_client_states(replacement, name) == expected
 
 
 def test_restore_in_the_destination_of_a_move_replaces_the_federation(first, second, name, path):
@@ -447,7 +447,9 @@ def test_logged_changes_are_repeated_on_a_cluster_that_names_no_branches(first, 
     assert find_missing_changes(log, status, first.admin.list_clients(name), 0.0).revoked_ids == ["a"]
 
 
-def test_repeated_enrollment_logs_what_the_interrupted_one_committed(first, name, path, tmp_path):
+def test_repeated_enrollment_logs_what_the_interrupted_one_committed(first, name, tmp_path, monkeypatch):
+    monkeypatch.setattr("socket.gethostname", lambda: "workstation")  # No node reaches its log.
+    create_history(first, name)
     with AdminClient(first.endpoints, first.admin_token) as unlogged:
         save_credentials(unlogged.enroll_clients(name, ["late"])[0], tmp_path / "late.toml")
     run_command(first, "client", "enroll", name, "late", "--output-directory", tmp_path)

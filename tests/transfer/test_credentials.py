@@ -96,9 +96,30 @@ def test_later_backup_supplies_the_changes_of_a_lost_log(second, name, tmp_path)
         run_command(lost, "federation", "backup", name, tmp_path / "new")
         expected = get_token_hashes(lost, name)
     run_command(second, "federation", "restore", tmp_path / "old")
-    resume(second, name, "--change-log", tmp_path / "new", exit_code=1)
-    assert "erased: a" in resume(second, name, "--change-log", tmp_path / "new", "--trust-credentials")
+    assert "no copy of the change log" in resume(second, name, "--change-log", tmp_path / "old", exit_code=1)
+    output = resume(second, name, "--change-log", tmp_path / "new")
+    assert "erased: a" in output and "even by commands are unknown" in output
     assert get_token_hashes(second, name) == expected
+
+
+def test_later_backup_does_not_replace_a_log_that_was_used_after_it(second, name, tmp_path, monkeypatch):
+    with LocalCluster(1) as lost:
+        create_history(lost, name)
+        for file_name in ("old", "new"):
+            run_command(lost, "federation", "backup", name, tmp_path / file_name)
+        with monkeypatch.context() as patches, open_admin(lost, tmp_path / "laptop") as other:
+            patches.setattr("socket.gethostname", lambda: "laptop")
+            other.revoke_client(name, "a")
+        other.change_log_path.unlink()
+        lost.admin.revoke_client(name, "b")
+        with monkeypatch.context() as patches, open_admin(lost, tmp_path / "office") as other:
+            patches.setattr("socket.gethostname", lambda: "office")
+            other.revoke_client(name, "c")
+    run_command(second, "federation", "restore", tmp_path / "old")
+    output = resume(
+        second, name, "--change-log", tmp_path / "new", "--change-log", other.change_log_path, exit_code=1
+    )
+    assert "on host laptop" in output and "only an outdated copy" in output
 
 
 @pytest.mark.parametrize("is_before_backup", [True, False])
@@ -177,7 +198,8 @@ def test_any_history_of_two_administrators_is_restored_from_any_backup(first, tm
                 run_command(first, "federation", "backup", name, paths[-1])
             elif action == "restore":
                 # By HTTP, as if the cluster were lost: the logs get no final state.
-                RawClient(first, first.admin_token).send("DELETE", f"/v1/federations/{name}?confirm={name}")
+                query = f"confirm={name}&history_id={admin.get_phase(name).history_id}"
+                RawClient(first, first.admin_token).send("DELETE", f"/v1/federations/{name}?{query}")
                 run_command(first, "federation", "restore", paths["abc".index(client_id) % len(paths)])
                 admin.resume_federation(name, confirm=name)
                 assert get_token_hashes(first, name) == expected

@@ -11,6 +11,9 @@ from fedkin.protocol.messages import ClientStatus, FederationSettings, Location,
 from fedkin.protocol.schema import TensorSpec
 from fedkin.protocol.transfer import Branch, ChangeLogInfo, ExportCursor, ExportSummary, HandOver
 
+_TOKEN_PREFIX_LENGTH = 12
+_MAX_RETIRED_TOKEN_COUNT = 8
+
 
 class Upload(msgspec.Struct, frozen=True, array_like=True, gc=False):
     upload_id: int
@@ -84,6 +87,8 @@ class Client(msgspec.Struct, array_like=True, gc=False):
     credential_time_ms: int = 0
     """`Lifecycle.credential_time_ms` at the last change of the credential. It is 0 before release 0.3.0."""
     erased_time_ms: int = 0
+    retired_token_prefixes: tuple[str, ...] = ()
+    """The beginnings of its last token hashes before the present one."""
 
     @property
     def version(self) -> int:
@@ -103,6 +108,14 @@ class Client(msgspec.Struct, array_like=True, gc=False):
 
     def is_version_erased(self, version: int) -> bool:
         return self.erased_sequence > 0 and version < self.base_version
+
+    def has_retired_token(self, token_hash: str) -> bool:
+        return token_hash[:_TOKEN_PREFIX_LENGTH] in self.retired_token_prefixes
+
+    def retire_token(self) -> None:
+        if self.token_hash:
+            prefixes = *self.retired_token_prefixes, self.token_hash[:_TOKEN_PREFIX_LENGTH]
+            self.retired_token_prefixes = prefixes[-_MAX_RETIRED_TOKEN_COUNT:]
 
     def get_credential(self) -> CredentialState:
         return CredentialState(
@@ -205,6 +218,8 @@ class Lifecycle(msgspec.Struct, array_like=True):
     """The highest floor of any restore."""
     overriding_client_ids: list[str] = []
     """The clients that were rotated, revoked or erased during the present suspension."""
+    is_name_reused: bool = False
+    """Whether it was imported under the name of a deleted federation."""
 
     @property
     def history_key(self) -> HistoryKey:

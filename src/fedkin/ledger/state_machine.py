@@ -66,11 +66,11 @@ class StateMachine:
             case ProgressRecord():
                 return Outcome(nodes.apply_progress(state, changes, record))
             case CredentialRecord():
-                return Outcome(federations.apply_credentials(state, changes, record))
+                return Outcome(federations.apply_credentials(state, changes, record, format_version))
             case InitialChunkRecord():
                 return Outcome(federations.apply_initial_chunk(state, record, format_version))
             case FederationRecord():
-                return Outcome(federations.apply_creation(state, changes, record))
+                return Outcome(federations.apply_creation(state, changes, record, format_version))
             case DeletionRecord():
                 return Outcome(federations.apply_deletion(state, record))
             case SettingsRecord():

@@ -20,6 +20,8 @@ PAUSE_TIMEOUT_S = 45.0
 """Ledger time after which a paused federation resumes, so that an interrupted move cannot block it."""
 
 MAX_COUNTER = 2**62
+UNLOGGED_PATH = "(none)"
+"""The `path` of a `ChangeLogInfo` that stands for callers who invalidate tokens without a log."""
 
 Counter: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_COUNTER)]
 UnixTime: TypeAlias = Annotated[float, Meta(ge=0, le=1e11)]
@@ -176,6 +178,8 @@ class PhaseStatus(Struct, frozen=True):
     """Set from a hand-over until the federation serves here again."""
     counter_floor: int = 0
     """Of the last restore."""
+    accepts_is_logged: bool = False
+    """Whether changes of credentials take the query parameter `is_logged`."""
 
     @property
     def has_preconditions(self) -> bool:

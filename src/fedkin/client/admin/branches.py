@@ -46,7 +46,7 @@ def select_entries(log: LogContent, status: PhaseStatus, backup_time_s: float) -
         for entry in entries
         if not (entry.branch_id in successor_ids or is_own(entry))
         and not any(
-            each == entry.branch_id and entry.credential_time_ms <= time_ms for each, time_ms in dismissed
+            each == entry.branch_id and entry.latest_change_time_ms <= time_ms for each, time_ms in dismissed
         )
     ]
     return Selection(proven, unproven)

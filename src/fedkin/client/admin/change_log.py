@@ -6,7 +6,8 @@ cluster's own times order the credentials of a branch, so logs can be merged in 
 
 import hashlib
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Literal, TypeAlias
@@ -22,7 +23,8 @@ from fedkin.protocol.transfer import Branch, ChangeLogInfo, get_cluster_id
 
 SUFFIX = ".changes.jsonl"
 Event: TypeAlias = Literal["state", "restore", "move", "replace", "delete"]
-"""`state` was seen while the federation served, and `restore` in a backup. The others end a history."""
+"""`state` was seen while the federation served, and the last three end a history. `restore` only adds
+credentials: those of a backup, of a suspended federation, or of a change that a node has logged."""
 
 
 class Entry(msgspec.Struct, frozen=True, tag_field="format_version", tag=3, omit_defaults=True):
@@ -44,6 +46,8 @@ class Entry(msgspec.Struct, frozen=True, tag_field="format_version", tag=3, omit
     counter_floor: int = 0
     dismissed_times_ms: dict[str, int] = {}
     """By the id of another branch, the credential time up to which its changes are not this branch's."""
+    is_backup: bool = False
+    """Whether it was read from a backup, and so has every change up to its time."""
 
     @property
     def cluster_id(self) -> str:
@@ -52,6 +56,10 @@ class Entry(msgspec.Struct, frozen=True, tag_field="format_version", tag=3, omit
     @property
     def branch_id(self) -> str:
         return self.list_branches()[-1].branch_id
+
+    @property
+    def latest_change_time_ms(self) -> int:
+        return max([self.credential_time_ms, *(state.time_ms for state in self.credentials.values())])
 
     def list_branches(self) -> list[Branch]:
         """Release 0.3.0 recorded only the cluster."""
@@ -123,6 +131,13 @@ def merge_credentials(entries: Iterable[Entry]) -> dict[str, CredentialState]:
 
 def get_change_log_path(admin_path: str | os.PathLike[str]) -> Path:
     return Path(admin_path).absolute().with_suffix(SUFFIX)
+
+
+def list_local_paths(logs: list[ChangeLogInfo]) -> Iterator[Path]:
+    for log in logs:
+        with suppress(OSError, ValueError):
+            if log.path.endswith(SUFFIX) and Path(log.path).is_file():
+                yield Path(log.path)
 
 
 def append_entries(path: Path, entries: Iterable[AnyEntry]) -> None:

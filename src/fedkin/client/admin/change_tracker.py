@@ -13,13 +13,13 @@ from msgspec.structs import replace
 from fedkin.client.admin.api import AdminApi
 from fedkin.client.admin.branches import Selection, select_entries
 from fedkin.client.admin.change_log import (
-    SUFFIX,
     AnyEntry,
     Entry,
     Event,
     LogContent,
     append_entries,
     find_last_event,
+    list_local_paths,
     merge_credentials,
     read_change_log,
 )
@@ -191,7 +191,7 @@ class ChangeTracker:
         while True:
             log = self.read_log(name, status)
             logs = [*status.change_logs, *list_required_logs(log, status, *backup)]
-            if not (paths := set(_list_local_paths(logs)) - read_paths):
+            if not (paths := set(list_local_paths(logs)) - read_paths):
                 _check_accepted_branches(log)
                 return find_missing_changes(log, status, self._admin.list_clients(name), *backup)
             for path in sorted(paths):
@@ -231,7 +231,7 @@ class ChangeTracker:
         """
         self._append_to_log([entry])
         logs = [each for each in status.change_logs if each.cluster_id == status.cluster_id]
-        for path in set(_list_local_paths([each for each in logs if each.host == socket.gethostname()])):
+        for path in set(list_local_paths([each for each in logs if each.host == socket.gethostname()])):
             if self.path and path != self.path:
                 with suppress(OSError, ConfigurationError):
                     own, other = (
@@ -258,13 +258,6 @@ class ChangeTracker:
 def _check_accepted_branches(log: LogContent) -> None:
     if unknown_ids := log.accepted_branch_ids - {entry.branch_id for entry in log.list_current_entries()}:
         raise ConfigurationError(f"no change log of this federation has the branch {min(unknown_ids)!r}")
-
-
-def _list_local_paths(logs: list[ChangeLogInfo]) -> Iterator[Path]:
-    for log in logs:
-        with suppress(OSError, ValueError):
-            if log.path.endswith(SUFFIX) and Path(log.path).is_file():
-                yield Path(log.path)
 
 
 def _create_entry(

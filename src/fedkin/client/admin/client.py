@@ -257,7 +257,9 @@ class AdminClient(AdminApi):
 
     def _set_token_hashes(self, federation: str, token_hashes: dict[str, str], replace: bool) -> None:
         status, items = self.get_phase(federation), list(token_hashes.items())
-        path = _add_precondition(f"{get_path(federation)}/credentials", status)
+        path = _add_precondition(
+            f"{get_path(federation)}/credentials", status, **self._get_log_parameters(status)
+        )
         generations = (
             self._read_generations(federation, list(token_hashes))
             if replace and status.has_preconditions
@@ -276,7 +278,10 @@ class AdminClient(AdminApi):
         generation = (
             self._read_generations(federation, [client_id])[client_id] if status.has_preconditions else None
         )
-        return _add_precondition(path, status, generation, **parameters)
+        return _add_precondition(path, status, generation, **parameters, **self._get_log_parameters(status))
+
+    def _get_log_parameters(self, status: PhaseStatus) -> dict[str, Any]:
+        return {"is_logged": 1} if self.changes.path and status.accepts_is_logged else {}
 
     def _read_generations(self, federation: str, client_ids: list[str]) -> dict[str, int]:
         clients = (

@@ -21,7 +21,7 @@ from fedkin.client.admin.change_log import (
 )
 from fedkin.client.admin.old_changes import CLOCK_TOLERANCE_S, convert_old_entries
 from fedkin.protocol.admin import ClientSummary, CredentialState, RestoreReport
-from fedkin.protocol.transfer import ChangeLogInfo, PhaseStatus
+from fedkin.protocol.transfer import UNLOGGED_PATH, ChangeLogInfo, PhaseStatus
 
 _COUNTER_MARGIN = 10**6
 """The versions that a client is assumed to have received since a restore that no clock has reached yet."""
@@ -45,6 +45,8 @@ class MissingChanges(msgspec.Struct):
     """Why the logs may lack changes themselves, or have changes that are not this federation's."""
     known_time_s: float = 0.0
     """Unix time at which the federation was last seen."""
+    ends_with_backup: bool = False
+    """Whether a later backup, and no log, gives that time."""
     dismissed_times_ms: dict[str, int] = {}
     """See `Entry`."""
 
@@ -84,6 +86,8 @@ def find_missing_changes(
     }
     missing = _compare_credentials(states, clients)
     missing.known_time_s = max(backup_time_s, last.time_s if last else 0.0)
+    for entry in _list_later_backups(selection.proven, missing.known_time_s):
+        missing.known_time_s, missing.ends_with_backup = max(missing.known_time_s, entry.time_s), True
 
     # Release 0.3.0 recorded no predecessors, so only the origin relates its entries to the federation.
     related = find_last_event(
@@ -138,8 +142,8 @@ def describe_disputes(
 def get_credential_times(entries: Iterable[Entry]) -> dict[str, int]:
     """Return the latest credential time of each branch."""
     return {
-        each.branch_id: each.credential_time_ms
-        for each in sorted(entries, key=attrgetter("credential_time_ms"))
+        each.branch_id: each.latest_change_time_ms
+        for each in sorted(entries, key=attrgetter("latest_change_time_ms"))
     }
 
 
@@ -177,19 +181,32 @@ def compute_min_counter_floor(log: LogContent, report: RestoreReport, time_s: fl
     return time_ms if time_ms > counter else counter + _COUNTER_MARGIN
 
 
+def _list_later_backups(entries: list[Entry], backup_time_s: float) -> list[Entry]:
+    return [entry for entry in entries if entry.is_backup and entry.time_s > backup_time_s]
+
+
 def _list_unknown_causes(
     log: LogContent, status: PhaseStatus, backup_time_s: float, backup_round_id: int
 ) -> list[str]:
-    causes = [f"{line} is damaged" for line, time_s in log.damaged_lines.items() if time_s > backup_time_s]
+    proven = select_entries(log, status, backup_time_s).proven
+    later_backups = _list_later_backups(proven, backup_time_s)
+    known_time_s = max([backup_time_s, *(entry.time_s for entry in later_backups)])
+    causes = [f"{line} is damaged" for line, time_s in log.damaged_lines.items() if time_s > known_time_s]
     writers = [entry.writer for entry in log.list_current_entries() if entry.writer]
-    for required in list_required_logs(log, status, backup_time_s, backup_round_id):
-        times_ms = [each.time_ms for each in writers if each.get_key() == required.get_key()]
+    # A backup has all that a copy of each of its logs would have had at its time.
+    backup_logs = [each for entry in later_backups for each in entry.change_logs]
+    required_logs = list_required_logs(log, status, backup_time_s, backup_round_id)
+    if any(each.path == UNLOGGED_PATH for each in [*required_logs, *backup_logs]):
+        causes.append(
+            "tokens were revoked or rotated by a caller without a change log, which may have gone on"
+        )
+    for required in required_logs:
+        times_ms = [each.time_ms for each in writers + backup_logs if each.get_key() == required.get_key()]
         if not required.path:
             causes.append("more change logs were in use than the cluster can list")
-        elif max(times_ms, default=-1) < required.time_ms:
+        elif required.path != UNLOGGED_PATH and max(times_ms, default=-1) < required.time_ms:
             state = "only an outdated copy" if times_ms else "no copy"
             causes.append(f"there is {state} of the change log {required.path} on host {required.host}")
-    proven = select_entries(log, status, backup_time_s).proven
     last, hand_over = find_last_event(proven), status.hand_over
     if (last and last.event == "move") or (
         hand_over
@@ -201,7 +218,9 @@ def _list_unknown_causes(
             "the federation has moved since, and there is no change log of its destination, which must not "
             "serve it any more"
         )
-    if not (causes or last or any(isinstance(entry, Version1Entry) for entry in log.entries)):
+    if not (
+        causes or last or later_backups or any(isinstance(entry, Version1Entry) for entry in log.entries)
+    ):
         causes.append("no change log has an entry of this federation")
     return causes
 

@@ -136,8 +136,10 @@ class BackupChecker:
             definition.source_id.rpartition("-")[0],
             summary.round_id,
             max((state.time_ms for state in states.values()), default=0),
+            change_logs=summary.change_logs,
             branches=definition.branches,
             counter_floor=summary.counter_floor,
+            is_backup=True,
         )
 
     def _add_batch(self, batch: UploadBatch) -> None:

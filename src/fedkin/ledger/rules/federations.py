@@ -46,7 +46,9 @@ def apply_initial_chunk(state: LedgerState, record: InitialChunkRecord, format_v
     return Verdict.APPLIED
 
 
-def apply_creation(state: LedgerState, changes: Changes, record: FederationRecord) -> Verdict:
+def apply_creation(
+    state: LedgerState, changes: Changes, record: FederationRecord, format_version: int
+) -> Verdict:
     chunks = state.cluster.initial_chunks.pop(record.attempt_id, InitialChunks(0)).by_offset
     is_reserved = record.name in state.cluster.deleted_federations and not record.source_id
     if record.name in state.federations or is_reserved:
@@ -62,7 +64,9 @@ def apply_creation(state: LedgerState, changes: Changes, record: FederationRecor
     definition = FederationDefinition(record.name, tensors, record.initial_digest, payload)
     federation = state.federations[record.name] = Federation(definition, record.settings)
     if record.source_id:
+        is_name_reused = format_version >= 5 and record.name in state.cluster.deleted_federations
         imports.start_import(state, changes, federation, record.source_id)
+        federation.lifecycle.is_name_reused = is_name_reused
     federation.lifecycle.origin_id, federation.lifecycle.history_start_ms = record.origin_id, record.time_ms
     federation.lifecycle.branches = record.branches
     changes.federation_names.add(record.name)
@@ -84,7 +88,9 @@ def apply_settings(state: LedgerState, changes: Changes, record: SettingsRecord)
     return Verdict.APPLIED
 
 
-def apply_credentials(state: LedgerState, changes: Changes, record: CredentialRecord) -> Verdict:
+def apply_credentials(
+    state: LedgerState, changes: Changes, record: CredentialRecord, format_version: int
+) -> Verdict:
     if not (federation := state.federations.get(record.federation)):
         return Verdict.UNKNOWN_TARGET
     for change in record.changes:
@@ -102,6 +108,8 @@ def apply_credentials(state: LedgerState, changes: Changes, record: CredentialRe
             federation.add_client(client := Client(change.client_id, len(federation.clients), None, 0))
             if record.counter_floor:
                 lifecycle.raise_counters(state, changes, federation, client, record.counter_floor)
+        if format_version >= 5 and client.token_hash != change.token_hash:
+            client.retire_token()
         client.token_hash, client.credential_time_ms = change.token_hash, time_ms
         if change.logged_time_ms is not None:
             client.credential_time_ms = change.logged_time_ms

@@ -1,5 +1,7 @@
 """The routes behind the admin token: federations, credentials and the cluster."""
 
+import math
+import time
 from typing import Any
 
 import msgspec
@@ -24,6 +26,7 @@ from fedkin.server.http.exchange import SAFETENSORS_TYPE, Request, Response, cre
 from fedkin.server.http.routing import route
 from fedkin.server.node import Node
 from fedkin.server.operations.preconditions import Precondition
+from fedkin.server.transfer.unlogged_changes import UnloggedChanges
 
 FEDERATION_PATH = "/v1/federations/{federation}"
 MAX_FEDERATION_BODY_BYTES = MAX_PAYLOAD_BYTES + MAX_INITIAL_HEADER_BYTES
@@ -38,6 +41,7 @@ _logger = structlog.get_logger()
 class AdminRoutes:
     def __init__(self, node: Node) -> None:
         self._node = node
+        self._unlogged_changes = UnloggedChanges(node.context)
 
     @route("GET", "/v1/federations", "admin", list[FederationInfo])
     async def list_federations(self, request: Request) -> Response:
@@ -72,8 +76,9 @@ class AdminRoutes:
         name = request.get_name("federation")
         if request.parameters.get("confirm") != name:
             raise InvalidRequestError(f"confirm must be the federation's name, {name!r}")
-        await self._node.admin.delete_federation(name, get_precondition(request))
+        await self._node.admin.delete_federation(name, _get_change_precondition(request))
         _logger.info("federation_deleted", federation=name)
+        await self._node.stale_reads.notify_nodes()
         return Response(b"", status=204)
 
     @route(
@@ -95,11 +100,20 @@ class AdminRoutes:
                 current["rule_parameters"] = {}
             return decode_json("body", msgspec.json.encode(current | changes), FederationSettings)
 
-        federation = await self._node.admin.update_settings(name, apply_changes, get_precondition(request))
+        federation = await self._node.admin.update_settings(
+            name, apply_changes, _get_change_precondition(request)
+        )
         _logger.info("settings_updated", federation=name, settings=msgspec.to_builtins(federation.settings))
         return create_json_response(federation)
 
-    @route("POST", FEDERATION_PATH + "/credentials", "admin", None, CredentialsUpdate, query=("history_id",))
+    @route(
+        "POST",
+        FEDERATION_PATH + "/credentials",
+        "admin",
+        None,
+        CredentialsUpdate,
+        query=("history_id", "is_logged"),
+    )
     async def set_credentials(self, request: Request) -> Response:
         """Enroll clients, or with `replace` rotate their tokens. Repeating the request changes nothing."""
         name = request.get_name("federation")
@@ -108,8 +122,10 @@ class AdminRoutes:
         )
         for client_id in update.token_hashes:
             validate_name("client_id", client_id)
-        await self._node.credentials.set_credentials(name, update, get_precondition(request))
-        client_ids = list(update.token_hashes)
+        client_ids, is_logged = list(update.token_hashes), _is_logged(request)
+        is_named = not update.replace or update.token_hashes.keys() <= update.expected_generations.keys()
+        precondition = get_precondition(request) if is_named else _get_change_precondition(request)
+        await self._node.credentials.set_credentials(name, update, precondition)
         _logger.info(
             "credentials_set",
             federation=name,
@@ -117,6 +133,7 @@ class AdminRoutes:
             client_count=len(client_ids),
             first_client_id=client_ids[0],
         )
+        await self._finish_change(name, client_ids, is_logged, invalidates_tokens=update.replace)
         return Response(b"", status=204)
 
     @route(
@@ -164,15 +181,25 @@ class AdminRoutes:
         _logger.info("changes_repeated", federation=name, client_count=len(changes.states))
         return create_json_response(dependent_ids)
 
-    @route("DELETE", CLIENT_PATH + "/credential", "admin", None, query=("history_id", "generation"))
+    @route(
+        "DELETE", CLIENT_PATH + "/credential", "admin", None, query=("history_id", "generation", "is_logged")
+    )
     async def revoke_client(self, request: Request) -> Response:
         """Revoke a client's token and stop blending its upload into new models."""
         federation, client_id = request.get_name("federation"), request.get_name("client_id")
-        await self._node.credentials.revoke_client(federation, client_id, get_precondition(request))
+        is_logged = _is_logged(request)
+        await self._node.credentials.revoke_client(federation, client_id, _get_change_precondition(request))
         _logger.info("client_revoked", federation=federation, client_id=client_id)
+        await self._finish_change(federation, [client_id], is_logged)
         return Response(b"", status=204)
 
-    @route("DELETE", CLIENT_PATH + "/data", "admin", list[str], query=("confirm", "history_id", "generation"))
+    @route(
+        "DELETE",
+        CLIENT_PATH + "/data",
+        "admin",
+        list[str],
+        query=("confirm", "history_id", "generation", "is_logged"),
+    )
     async def erase_client(self, request: Request) -> Response:
         """Revoke a client, and erase its uploads, profile and models.
 
@@ -181,11 +208,21 @@ class AdminRoutes:
         federation, client_id = request.get_name("federation"), request.get_name("client_id")
         if request.parameters.get("confirm") != client_id:
             raise InvalidRequestError(f"confirm must be the client_id, {client_id!r}")
+        is_logged = _is_logged(request)
         dependent_ids = await self._node.credentials.erase_client(
-            federation, client_id, get_precondition(request)
+            federation, client_id, _get_change_precondition(request)
         )
         _logger.info("client_erased", federation=federation, client_id=client_id)
+        await self._finish_change(federation, [client_id], is_logged)
         return create_json_response(dependent_ids)
+
+    async def _finish_change(
+        self, name: str, client_ids: list[str], is_logged: bool, invalidates_tokens: bool = True
+    ) -> None:
+        if not is_logged:
+            await self._unlogged_changes.log_credentials(name, client_ids, invalidates_tokens)
+        if invalidates_tokens:
+            await self._node.stale_reads.notify_nodes()
 
     @route("GET", "/v1/cluster", "admin", ClusterStatus)
     async def get_cluster_status(self, request: Request) -> Response:
@@ -214,9 +251,21 @@ class AdminRoutes:
         return create_json_response(await self._node.verify_uploads(after_upload_id, limit, shard))
 
 
-def get_precondition(request: Request) -> Precondition:
+def get_precondition(request: Request, arrived_at: float = math.inf) -> Precondition:
     generation = request.get_integer("generation") if "generation" in request.parameters else None
-    return Precondition(request.is_abandoned, request.parameters.get("history_id", ""), generation)
+    return Precondition(
+        request.is_abandoned, request.parameters.get("history_id", ""), generation, arrived_at
+    )
+
+
+def _get_change_precondition(request: Request) -> Precondition:
+    """Call it after the body is received. A request that names no state expects that of its arrival."""
+    is_named = {"history_id", "generation"} <= request.parameters.keys()
+    return get_precondition(request, math.inf if is_named else time.monotonic() - request.get_age_s())
+
+
+def _is_logged(request: Request) -> bool:
+    return bool(request.get_integer("is_logged", maximum=1))
 
 
 def _summarize_client(federation: Federation, client: Client, is_overriding: bool) -> ClientSummary:

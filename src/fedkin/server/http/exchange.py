@@ -128,6 +128,10 @@ class Request:
     def is_abandoned(self) -> bool:
         return self._connection.is_closed_by_peer()
 
+    def get_age_s(self) -> float:
+        """Return the time since the request's last byte reached this machine."""
+        return self._connection.get_receive_age_s()
+
     def has_preference(self, name: str) -> bool:
         return name in re.split(r"[\s,;]+", self.headers.get("prefer", "").lower())
 

@@ -21,6 +21,8 @@ from fedkin.server.http import io_kernel as kernel
 
 _LAST_DATA_SENT = struct.Struct("=44xI")
 """`tcpi_last_data_sent` of `struct tcp_info`, in milliseconds."""
+_LAST_DATA_RECEIVED = struct.Struct("=52xI")
+"""`tcpi_last_data_recv`, likewise."""
 
 
 class IoThread(asyncio.Protocol):
@@ -100,15 +102,22 @@ class Connection:
 
     def get_stall_duration_s(self) -> float:
         """Return the time since TCP last sent data. The thread may just have closed the connection."""
+        return self._read_duration_s(_LAST_DATA_SENT)
+
+    def get_receive_age_s(self) -> float:
+        """Return the time since the kernel last received data, which it also does for a stopped process."""
+        return self._read_duration_s(_LAST_DATA_RECEIVED)
+
+    def _read_duration_s(self, field: struct.Struct) -> float:
         try:
             connection = socket.socket(fileno=int(self.thread.connections["descriptor"][self.index]))
             try:
-                info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_SENT.size)
+                info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, field.size)
             finally:
                 connection.detach()
         except OSError:
             return math.inf
-        return float(_LAST_DATA_SENT.unpack(info)[0]) / 1000
+        return float(field.unpack(info)[0]) / 1000
 
     def abort_receiving(self) -> None:
         self.deadline = 0.0

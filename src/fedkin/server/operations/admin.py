@@ -30,7 +30,7 @@ from fedkin.protocol.schema import (
     load_parameters,
 )
 from fedkin.protocol.transfer import Branch
-from fedkin.server.operations.preconditions import Precondition, check_generation
+from fedkin.server.operations.preconditions import Precondition, check_generation, create_repetition_error
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.phases import check_not_moved, get_time_ms
 
@@ -109,6 +109,10 @@ class AdminService:
         if name not in self._context.state.cluster.deleted_federations:
             federation = self._context.registry.get_runtime(name).federation
             precondition.check_history(self._context, federation)
+            if federation.lifecycle.is_name_reused and not precondition.history_id:
+                raise create_repetition_error(
+                    f"federation {name!r} was deleted and then restored or imported", "history_id"
+                )
             check_generation(
                 f"the phase of federation {name!r}", federation.lifecycle.generation, precondition.generation
             )

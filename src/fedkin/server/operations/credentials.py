@@ -19,7 +19,12 @@ from fedkin.protocol.admin import CredentialState, CredentialsUpdate
 from fedkin.protocol.errors import ConflictError, InvalidRequestError, NotFoundError
 from fedkin.protocol.names import validate_name
 from fedkin.server.operations.admin import AdminService
-from fedkin.server.operations.preconditions import Precondition, check_generation, report_partial_change
+from fedkin.server.operations.preconditions import (
+    Precondition,
+    check_generation,
+    create_repetition_error,
+    report_partial_change,
+)
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.phases import compute_counter_floor, get_time_ms, was_restored
 
@@ -51,6 +56,10 @@ class CredentialService:
                     f"client {client_id!r} is already enrolled; rotate its credential to replace it"
                 )
             check_generation(f"the credential of client {client_id!r}", generation, expected)
+            if client and expected is None and client.has_retired_token(token_hash):
+                raise create_repetition_error(
+                    f"client {client_id!r} has had this token before", "expected_generations"
+                )
             time_ms = _EARLIEST_TIME_MS if is_suspended and not update.replace else None
             changes.append(CredentialChange(client_id, generation, token_hash, time_ms))
         if len(federation.clients.keys() | update.token_hashes.keys()) > MAX_CLIENTS_PER_FEDERATION:
@@ -67,6 +76,15 @@ class CredentialService:
         """Revoke the client and erase its data. Return the clients whose models have an erased input."""
         federation, client = await self._read_client(name, client_id, precondition)
         history, generation = federation.lifecycle.history_key, client.credential_generation
+        is_readmitted = client.token_hash or client.highest_sequence > client.erased_sequence
+        if (
+            precondition.generation is None
+            and is_readmitted
+            and (client.erased_time_ms or client.erased_sequence)
+        ):
+            raise create_repetition_error(
+                f"client {client_id!r} was erased and readmitted", "history_id and generation"
+            )
         change_count = 0 if precondition.generation is None else generation - precondition.generation
         is_erased = 0 < client.erased_time_ms == client.credential_time_ms
         # An earlier attempt of the same request may have committed the revocation, or both steps.

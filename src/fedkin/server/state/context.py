@@ -1,5 +1,6 @@
 """The parts of a node that its services share."""
 
+import math
 import time
 from dataclasses import dataclass, field
 
@@ -14,6 +15,9 @@ from fedkin.protocol.errors import OverloadedError, UploadRefusedError
 from fedkin.server.state.federations import FederationRegistry
 from fedkin.storage.fragments import FragmentStore
 
+MAX_LEASE_PAUSE_S = 1.5
+"""A node that has not run for this long serves no stale read until its next report is committed."""
+
 
 @dataclass
 class NodeContext:
@@ -25,6 +29,10 @@ class NodeContext:
     incarnation: int = 0
     """Identifies this node's disk. It is 0 until the node has joined and caught up."""
     has_failed_checkpoint: bool = False
+    lease_revoked_at: float = -math.inf
+    """A report that began before this monotonic time permits no stale read."""
+    listening_at: float = math.inf
+    """The monotonic time of the last check for a pause, or infinity if the node saw no quorum then."""
     ledger: Ledger = field(init=False)
     """Set when the node has joined."""
 
@@ -51,7 +59,16 @@ class NodeContext:
     @property
     def can_read_stale(self) -> bool:
         """See `fedkin.server.state.stale_reads`."""
-        return time.monotonic() - self.ledger.confirmed_at < self.config.max_stale_read_s
+        confirmed_at = self.ledger.confirmed_at
+        return (
+            time.monotonic() - confirmed_at < self.config.max_stale_read_s
+            and confirmed_at > self.lease_revoked_at
+            and not self.has_missed_heartbeats
+        )
+
+    @property
+    def has_missed_heartbeats(self) -> bool:
+        return time.monotonic() - self.listening_at > MAX_LEASE_PAUSE_S
 
     def check_serving(self) -> None:
         if not self.is_serving:

@@ -1,5 +1,6 @@
 """What a node derives from each federation in the ledger: its schema and its attention index."""
 
+import time
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
@@ -16,6 +17,7 @@ from fedkin.ledger.records import (
     FederationRecord,
     ImportRowsRecord,
     ModelRecord,
+    PhaseRecord,
     Record,
     SettingsRecord,
     UploadRecord,
@@ -29,10 +31,14 @@ from fedkin.protocol.schema import Schema, compute_digest, view_bytes
 from fedkin.server.holder.codec import FragmentCodec
 from fedkin.server.holder.frames import UPLOAD_DTYPE, Uploads
 
+_ADMIN_RECORD_TYPES = (CredentialRecord, ErasureRecord, SettingsRecord, PhaseRecord)
+
 
 class FederationRuntime:
     def __init__(self, federation: Federation, node_count: int) -> None:
         self.federation = federation
+        self.changed_at = time.monotonic()
+        """The monotonic time at which this node last loaded it, or applied an administrator's change."""
         self.initial_payload = view_bytes(federation.definition.initial_payload)
         """In the layout of `schema.declared`, under every encoding."""
         declared = Schema(federation.definition.tensors)
@@ -119,6 +125,8 @@ class FederationRegistry:
         self.runtimes = {name: self._create_runtime(name) for name in self._replica.state.federations}
 
     def handle_applied(self, record: Record) -> None:
+        if isinstance(record, _ADMIN_RECORD_TYPES) and (changed := self.runtimes.get(record.federation)):
+            changed.changed_at = time.monotonic()
         match record:
             case UploadRecord() | ModelRecord() | ErasureRecord():
                 runtime = self.runtimes[record.federation]

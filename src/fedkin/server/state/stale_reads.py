@@ -2,21 +2,27 @@
 
 A node without a quorum answers for `max_stale_read_s` after the start of its last committed progress report.
 If it lacks a change, that report precedes the change in the log, so every current node has applied it.
+
+A node gives up the rest of that lease when it hears of a change that it cannot apply, and after a pause in
+which it may have missed such a message. So only a node behind a partition makes a change wait.
 """
 
 import asyncio
+import math
 import time
 from collections.abc import Sequence
+from contextlib import suppress
 
 import msgspec
 
-from fedkin.cluster.network.peers import PeerError
+from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S, PeerError
 from fedkin.protocol.admin import StaleReads
-from fedkin.server.state.context import NodeContext
+from fedkin.server.state.context import MAX_LEASE_PAUSE_S, NodeContext
 from fedkin.server.timeouts import FAILURE_TIMEOUT_S
 
 _MAX_CLOCK_RATE_RATIO = 1.01
 """Of two nodes' monotonic clocks. NTP slews each by at most 0.05%."""
+_NOTIFICATION_TIMEOUT_S = MAX_LEASE_PAUSE_S + FAILURE_TIMEOUT_S
 
 
 class WaitForPosition(msgspec.Struct, frozen=True):
@@ -25,6 +31,7 @@ class WaitForPosition(msgspec.Struct, frozen=True):
 
 class PositionReply(msgspec.Struct, frozen=True):
     is_applied: bool
+    """Also true if the node has given up its lease instead."""
 
 
 class StaleReadTracker:
@@ -33,6 +40,15 @@ class StaleReadTracker:
         self._report_times_s: list[float] = []
         """By node, a monotonic time that is not before the start of its last applied report."""
         context.peers.register(WaitForPosition, self._handle_request)
+        self._detect_pause()
+
+    def _detect_pause(self) -> None:
+        """Repeats for as long as the event loop runs."""
+        context = self._context
+        if context.has_missed_heartbeats:
+            context.lease_revoked_at = time.monotonic()
+        context.listening_at = time.monotonic() if context.has_peer_quorum else math.inf
+        asyncio.get_running_loop().call_later(HEARTBEAT_INTERVAL_S, self._detect_pause)
 
     def handle_report(self, node_index: int) -> None:
         self._report_times_s[node_index] = time.monotonic()
@@ -40,6 +56,13 @@ class StaleReadTracker:
     def handle_reset(self) -> None:
         """A loaded state does not tell when its reports were made."""
         self._report_times_s = [time.monotonic()] * self._context.config.node_count
+
+    async def notify_nodes(self) -> None:
+        """Return once only a node behind a partition can serve without the changes that this one has."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_NOTIFICATION_TIMEOUT_S):
+                while (await self.find_stale_reads()).node_indexes:
+                    await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
     async def find_stale_reads(self) -> StaleReads:
         """The caller has passed a read barrier. Return the bound for all changes before that barrier."""
@@ -66,12 +89,11 @@ class StaleReadTracker:
     async def _handle_request(
         self, request: WaitForPosition, buffers: Sequence[object]
     ) -> tuple[PositionReply, Sequence[bytes]]:
-        if not self._context.is_serving:
-            return PositionReply(False), ()
-        try:
-            await asyncio.wait_for(
-                self._context.ledger.wait_for_position(request.position), FAILURE_TIMEOUT_S
-            )
-        except TimeoutError:
-            return PositionReply(False), ()
+        context = self._context
+        if context.is_serving:
+            with suppress(TimeoutError):
+                await asyncio.wait_for(context.ledger.wait_for_position(request.position), FAILURE_TIMEOUT_S)
+                return PositionReply(True), ()
+        # The next lease begins with a report that follows the position in the log.
+        context.lease_revoked_at = time.monotonic()
         return PositionReply(True), ()

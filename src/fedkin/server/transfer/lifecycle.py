@@ -45,6 +45,7 @@ class LifecycleService:
             list_branches(self._context.config, federation),
             lifecycle.hand_over,
             lifecycle.counter_floor,
+            accepts_is_logged=True,
         )
 
     async def change_phase(self, name: str, change: PhaseChange, precondition: Precondition) -> PhaseStatus:
