@@ -48,7 +48,7 @@ rewritten file is the commit point: before it the next run repeats everything, a
 real nodes and not bare etcd, which would let a rolled-back disk vote. A learner must now start with all URLs of each member, and a node whose URL differs only
 in the scheme keeps its member. The 3-node fixture of 0.1.0 and the 5-node one of 0.2.0 were each killed five times (between updates, after the last, among the certificates,
 between two `node.toml` files, and while dropping a URL) on etcd 3.4.23: all uploads and models were read back, and no member was replaced. An uninterrupted conversion took 8 s instead of 4 with
-3 nodes, and 14 s instead of 6 with 9 (one run each, on a loaded machine).
+3 nodes, and 14 s instead of 6 with 9 (one run each, on a loaded machine). The nodes [now convert themselves](bugs/etcd-open-after-upgrade.md).
 
 ## Nodes of another release
 

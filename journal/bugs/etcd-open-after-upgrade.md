@@ -6,6 +6,13 @@
 
 **Cause.** Only `fedkin cluster up` converts it. The conversion needs the cluster's directory for a CA, all members running, and then a restart of all.
 
-**Still open.** Two designs were examined, and neither was built. A refusal to start would stop every such cluster that follows the documented upgrade steps, and the conversion itself needs the nodes to run without TLS once. A conversion by the nodes could derive a CA from `peer_secret`, but etcd's peer URLs are replicated state: all members must change their scheme together, and a node on an empty disk must learn which one is in force. That is a new membership transition, whose failure would cost the quorum. Protecting only the client port is useless while the peer port accepts Raft messages from anyone.
+**Rejected.** A refusal to start would stop every such cluster that follows the documented upgrade steps. Protecting only the client port is useless while the peer port accepts Raft messages from anyone.
+A conversion by the nodes first looked like a new membership transition, since the peer URLs are replicated state.
 
-**Test.** `test_etcd_of_an_upgraded_loopback_cluster_requires_a_certificate`, which is expected to fail.
+**Fix.** That transition exists: a member with an `http://` URL is as unreachable as one that has moved, and the nodes already relay Raft messages between moved members until each has updated its URL. So a change of the
+scheme now counts as a move. A node without certificates derives the CA's key from `peer_secret` and issues its own at each start, into memory files, so it needs neither a writable configuration nor disk space. No etcd
+runs without TLS at any time. `cluster up` only writes its files, and its start without TLS, the second peer URL and the check for old copies are gone.
+
+**Cost.** The first start has the limits of a move of all nodes.
+
+**Tests.** `test_etcd_of_an_upgraded_loopback_cluster_requires_a_certificate`, with a third node that is present, late or wiped, and the two earlier tests of `cluster up` in the same file.

@@ -1,4 +1,4 @@
-"""`cluster up` converts the etcd of a released loopback cluster to TLS."""
+"""The etcd of a released loopback cluster uses TLS, under `cluster up` and under `serve`."""
 
 import asyncio
 import shutil
@@ -6,11 +6,13 @@ import signal
 
 import pytest
 
+from fedkin.cluster.etcd.derived_certificates import add_derived_certificates
 from fedkin.cluster.etcd.process import connect_to_members
 from fedkin.cluster.provision import ClusterDirectory
 from fedkin.ledger.etcd.connection import EtcdConnection, EtcdError
 from tests.cluster.test_cluster_commands import run_cluster_up
 from tests.compatibility.test_released_histories import check_cluster
+from tests.compatibility.test_upgrade import start_nodes
 
 
 async def check_members(configs):
@@ -65,3 +67,22 @@ def test_conversion_leaves_node_toml_to_the_old_release_and_is_repeated_on_old_c
         for index in range(3):
             shutil.rmtree(cluster.get_data_directory(index))
             shutil.copytree(copies / str(index), cluster.get_data_directory(index))
+
+
+@pytest.mark.parametrize(("release", "node_count"), [("0.2.0", 3)])
+@pytest.mark.parametrize("third_node", ["present", "late", "wiped"])
+def test_etcd_of_an_upgraded_loopback_cluster_requires_a_certificate(third_node, cluster, histories):
+    if third_node == "wiped":
+        cluster.wipe_node(2)
+    start_nodes(cluster, range(2 if third_node == "late" else 3))
+    if third_node == "late":
+        cluster.admin.list_federations()
+        cluster.start_node(2)
+    cluster.wait_until_ready()
+    asyncio.run(check_members(list(map(add_derived_certificates, cluster.configs))))
+    check_cluster(cluster, histories, "g")
+    assert not any("etcd_member_abandoned" in cluster.get_log_path(index).read_text() for index in range(3))
+    for index in range(3):
+        cluster.kill_node(index)
+    with run_cluster_up(cluster.directory, signal.SIGTERM):
+        asyncio.run(check_members(ClusterDirectory(cluster.directory).load_configs()))

@@ -121,7 +121,7 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
 
     @property
     def certificate_files(self) -> TlsFiles | None:
-        """The files that etcd uses. None only with one node, or before 'cluster up' converts format 1."""
+        """The files that etcd uses. A node derives its own if a cluster of format 1 has none."""
         return self.tls or self.etcd_tls
 
     @property

@@ -103,7 +103,7 @@ class ClusterDirectory:
             self._write_config(config)
 
     def enable_etcd_tls(self) -> None:
-        """Add `etcd_tls` and its files to a stopped cluster whose members have https:// peer URLs."""
+        """Add `etcd_tls` and its files to a stopped cluster. It may be interrupted and repeated."""
         configs = self.load_configs()
         if not (self.path / "ca.pem").exists():
             self._write_authority(create_authority(configs[0].cluster_id))

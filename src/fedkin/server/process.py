@@ -13,7 +13,7 @@ import structlog
 import uvloop
 
 from fedkin.cluster.config import NodeConfig
-from fedkin.cluster.etcd.member_state import read_peer_url
+from fedkin.cluster.etcd.derived_certificates import add_derived_certificates
 from fedkin.cluster.upgrade_check import wait_for_upgraded_peers
 from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
 from fedkin.protocol.errors import FedkinError
@@ -38,7 +38,7 @@ def run_node(config: NodeConfig) -> None:
         _logger.warning("kernel_cache_unwritable", hint="set NUMBA_CACHE_DIR, or every start compiles")
     try:
         with closing(log_writer):
-            uvloop.run(_serve_node(config))
+            uvloop.run(_serve_node(add_derived_certificates(config)))
     except* FedkinError as errors:
         error: BaseException = errors
         while isinstance(error, BaseExceptionGroup):
@@ -53,11 +53,6 @@ async def _serve_node(config: NodeConfig) -> None:
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signal_number, stop_event.set)
     node = Node(config)
-    if config.etcd_tls and (read_peer_url(config) or "").startswith("http:"):
-        _logger.warning(
-            "etcd_not_converted",
-            hint="if all nodes have data from before the conversion, run 'fedkin cluster up'",
-        )
     gc.freeze()
     async with asyncio.TaskGroup() as tasks:
         coroutines = raise_unhandled_errors(), node.run(), limit_gc_pauses(), monitor_certificates(config)

@@ -123,12 +123,6 @@ def read_protocol_version(config: NodeConfig) -> int:
     return state.protocol_version if state else 0
 
 
-def read_peer_url(config: NodeConfig) -> str | None:
-    """Return `etcd_peer_url`, or None if the disk has no member."""
-    state = _read_state(_get_state_path(config))
-    return state.etcd_peer_url if state and state.phase != "replace" else None
-
-
 class StateFile:
     """The node's `MembershipState`. A missing or corrupt file gives the state of an empty disk."""
 

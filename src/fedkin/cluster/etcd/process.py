@@ -181,9 +181,5 @@ async def start_etcd(
         # etcd 3.6 renamed this flag, and 3.7 removed the old name.
         prefix = "experimental-" if program.version < (3, 6) else ""
         flags[f"{prefix}peer-skip-client-san-verification"] = "true"
-    else:
-        _logger.warning(
-            "etcd_unprotected", hint="every local user can reach etcd until 'fedkin cluster up' converts it"
-        )
     command = [program.path, *(f"--{name}={value}" for name, value in flags.items())]
     return EtcdProcess(command, get_etcd_directory(config))

@@ -140,8 +140,9 @@ class RaftTransport:
         local, sender = (members.get(get_member_name(index)) for index in (local_index, sender_index))
         if not (local and sender):
             raise ConnectionError("the local member has not loaded both members")
-        address = self._config.get_etcd_peer_url(sender_index).partition("://")[2]
-        if any(url.endswith((f"/{address}", f"@{address}")) for url in sender.peer_urls):
+        scheme, _, address = self._config.get_etcd_peer_url(sender_index).partition("://")
+        urls = [url for url in sender.peer_urls if url.lower().startswith(f"{scheme}:")]
+        if any(url.endswith((f"/{address}", f"@{address}")) for url in urls):
             return
         headers = {
             "X-Etcd-Cluster-ID": cluster_id,

@@ -1,6 +1,5 @@
 """The nodes of one cluster as child processes on loopback."""
 
-import asyncio
 import contextlib
 import http.client
 import os
@@ -8,16 +7,14 @@ import ssl
 import sys
 import tempfile
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Self
 
 import psutil
 
 from fedkin.cluster.config import Member, NodeConfig
-from fedkin.cluster.etcd.member_state import read_peer_url, write_bootstrap_marker
+from fedkin.cluster.etcd.member_state import write_bootstrap_marker
 from fedkin.cluster.etcd.version import find_etcd
-from fedkin.cluster.local.etcd_conversion import add_https_peer_urls
 from fedkin.cluster.local.node_process import (
     LOOPBACK_HOST,
     NodeProcess,
@@ -26,14 +23,12 @@ from fedkin.cluster.local.node_process import (
     wait_until,
 )
 from fedkin.cluster.provision import ClusterDirectory, create_member
-from fedkin.ledger.etcd.connection import EtcdError
 from fedkin.protocol.errors import ConfigurationError, FedkinError
 
 _READY_TIMEOUT_S = 120.0
 _COMPILE_TIMEOUT_S = 180.0
 """The first start of an installation compiles the kernels, which takes two minutes on a busy machine."""
 _STOP_TIMEOUT_S = 30.0
-_UPDATE_TIMEOUT_S = 30.0
 _LOG_TAIL_BYTES = 4000
 
 
@@ -82,12 +77,9 @@ class LocalNodes:
 
     def __enter__(self) -> Self:
         try:
-            if any(config.etcd_tls for config in self.configs) and self._has_only_plaintext_members():
-                # The data may have been put back from before the conversion.
-                self._files.update_settings({"etcd_tls": None})
-                self.configs = self._files.load_configs()
             if self.node_count > 1 and not all(config.certificate_files for config in self.configs):
-                self._convert_etcd_to_tls()
+                self._files.enable_etcd_tls()
+                self.configs = self._files.load_configs()
             self._start_nodes()
         except BaseException:
             self.close()
@@ -181,27 +173,6 @@ class LocalNodes:
                 process.wait(_STOP_TIMEOUT_S)
         for index in list(self._processes):
             self.kill_node(index)
-
-    def _has_only_plaintext_members(self) -> bool:
-        urls = [url for url in map(read_peer_url, self.configs) if url is not None]
-        return bool(urls) and all(url.startswith("http:") for url in urls)
-
-    def _convert_etcd_to_tls(self) -> None:
-        """Convert a directory of a release before 0.3.0. Every step may be interrupted and repeated."""
-        # A file with `etcd_tls` shows that an interrupted conversion has added all peer URLs.
-        if not any(config.certificate_files for config in self.configs):
-            self._start_nodes()
-            try:
-                # The calling thread may run an event loop.
-                executor = self._resources.enter_context(ThreadPoolExecutor(1))
-                executor.submit(asyncio.run, add_https_peer_urls(self.configs[0], _UPDATE_TIMEOUT_S)).result()
-            except EtcdError as error:
-                raise NodeStartError(
-                    f"cannot convert etcd to TLS, start the cluster again: {error}"
-                ) from error
-            self._stop_nodes()
-        self._files.enable_etcd_tls()
-        self.configs = self._files.load_configs()
 
     def _get_process(self, index: int) -> NodeProcess:
         if index not in self._processes:

@@ -119,7 +119,7 @@ def get_address(peer_url: str) -> str:
     return urlsplit(peer_url).netloc.rpartition("@")[2]
 
 
-def _get_plain_url(peer_url: str) -> str:
+def get_plain_url(peer_url: str) -> str:
     return urlsplit(peer_url)._replace(netloc=get_address(peer_url)).geturl()
 
 
@@ -327,7 +327,7 @@ class MemberReplacement:
         await self._get_revision()
         response = await self._remote.call("Cluster/MemberList", self._timeouts.response_s)
         return [
-            EtcdMember(item.id, item.name, _get_plain_url(item.peer_urls[0]), item.is_learner)
+            EtcdMember(item.id, item.name, get_plain_url(item.peer_urls[0]), item.is_learner)
             for item in response.members
         ]
 

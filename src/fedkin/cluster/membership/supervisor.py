@@ -29,7 +29,7 @@ from fedkin.cluster.etcd.wal import read_log_end
 from fedkin.cluster.etcd.wal_edits import create_empty_wal, derive_cluster_id, distinguish_learner_urls
 from fedkin.cluster.membership.diagnosis import find_environment_fault
 from fedkin.cluster.membership.member_check import verify_member
-from fedkin.cluster.membership.replacement import Learner, MemberReplacement, get_address
+from fedkin.cluster.membership.replacement import Learner, MemberReplacement, get_plain_url
 from fedkin.cluster.membership.start_order import StartOrder
 from fedkin.cluster.membership.witness import DiskWitness, log_rejoin
 from fedkin.cluster.network.peers import Peers
@@ -222,7 +222,6 @@ class EtcdSupervisor:
             self._state.phase = "member"
             self._state.incarnation = self._state.incarnation or status.raft_index
             await self._state_file.save()
-        # After a conversion to TLS, an http:// URL would let any process on that port pose as the member.
         if self._state.etcd_peer_url != self._peer_url and not await self._update_peer_url():
             return await self._abandon_member("the cluster has removed the member")
         await self._replacement.revert_retirement(status.header.member_id)
@@ -252,9 +251,8 @@ class EtcdSupervisor:
         return await process.wait()
 
     def _has_moved(self) -> bool:
-        return self._state.phase != "replace" and get_address(self._state.etcd_peer_url) != get_address(
-            self._peer_url
-        )
+        """A member with an http:// URL is as unreachable as one with another address."""
+        return self._state.phase != "replace" and get_plain_url(self._state.etcd_peer_url) != self._peer_url
 
     async def _relay_messages(self, program: EtcdProgram) -> None:
         """Runs until cancelled."""

@@ -36,14 +36,16 @@ class KeyPair:
     key: str
 
 
-def create_authority(cluster_id: str) -> KeyPair:
-    key = ec.generate_private_key(ec.SECP256R1())
+def create_authority(cluster_id: str, key: ec.EllipticCurvePrivateKey | None = None) -> KeyPair:
+    key = key or ec.generate_private_key(ec.SECP256R1())
     name = _create_name(f"fedkin CA {cluster_id}")
     builder = _create_builder(name, name, key, CA_VALIDITY, is_authority=True)
     return _encode_key_pair(builder.sign(key, hashes.SHA256()), key)
 
 
-def issue_certificate(authority: KeyPair, node_index: int, host_names: Sequence[str]) -> KeyPair:
+def issue_certificate(
+    authority: KeyPair, node_index: int, host_names: Sequence[str], validity: timedelta = NODE_VALIDITY
+) -> KeyPair:
     """Issue a node's certificate, which it presents both as a server and as a client of its peers."""
     issuer = x509.load_pem_x509_certificate(authority.certificate.encode())
     issuer_key = serialization.load_pem_private_key(authority.key.encode(), password=None)
@@ -55,7 +57,7 @@ def issue_certificate(authority: KeyPair, node_index: int, host_names: Sequence[
     key = ec.generate_private_key(ec.SECP256R1())
     purposes = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
     alternative_names = [_create_alternative_name(host) for host in dict.fromkeys(host_names)]
-    name, validity = _create_name(f"fedkin node {node_index}"), NODE_VALIDITY - node_index * EXPIRY_INTERVAL
+    name, validity = _create_name(f"fedkin node {node_index}"), validity - node_index * EXPIRY_INTERVAL
     builder = (
         _create_builder(name, issuer.subject, key, validity, is_authority=False)
         .add_extension(x509.ExtendedKeyUsage(purposes), critical=False)

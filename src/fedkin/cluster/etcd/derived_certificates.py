@@ -1,0 +1,34 @@
+"""Certificates for the etcd of a loopback cluster that a release before 0.3.0 created without any.
+
+Every node derives the same CA key from `peer_secret`, so they need no exchange and no writable directory.
+"""
+
+import hmac
+import os
+
+from cryptography.hazmat.primitives.asymmetric import ec
+from msgspec.structs import replace
+
+from fedkin.cluster.config import NodeConfig, TlsFiles
+from fedkin.cluster.network.tls import CA_VALIDITY, create_authority, issue_certificate
+
+
+def add_derived_certificates(config: NodeConfig) -> NodeConfig:
+    """Return `config` with `etcd_tls`, if it needs one. Its files last as long as this process."""
+    if config.node_count == 1 or config.certificate_files:
+        return config
+    secret = hmac.digest(config.peer_secret.encode(), f"etcd CA {config.cluster_id}".encode(), "sha256")
+    # 31 bytes are below the order of the curve.
+    key = ec.derive_private_key(1 + int.from_bytes(secret[:31]), ec.SECP256R1())
+    authority = create_authority(config.cluster_id, key)
+    key_pair = issue_certificate(authority, config.node_index, [config.member.host], CA_VALIDITY)
+    paths = map(_create_memory_file, (authority.certificate, key_pair.certificate, key_pair.key))
+    return replace(config, etcd_tls=TlsFiles(*paths))
+
+
+def _create_memory_file(content: str) -> str:
+    """Return a path that only processes of the same user can open."""
+    descriptor = os.memfd_create("etcd-tls")
+    os.write(descriptor, content.encode())
+    # Outside this process's PID namespace, /proc has another number for it than `os.getpid`.
+    return f"{os.path.realpath('/proc/self')}/fd/{descriptor}"
