@@ -105,4 +105,4 @@ The backup file keeps its version. Its new fields have defaults and 0.3.0 skips 
 - A node's memory stayed high after clients had reset responses of 280 MB. Pages are now far smaller. The growth was not traced.
 - `suspend` of 60,000 clients once answered 503 on a healthy node. That failure is now a 504, which the command repeats.
 - After an old retry, a client's status no longer has the sequence floor. The retry cannot be told from the client's next upload. Keeping the floor for ever would report
-  a highest sequence of 10^12 to every client that continues its own.
+  a highest sequence of 10^12 to every client that continues its own. [A separate field](bugs/status-drops-floor-after-old-retry.md) now keeps it.

@@ -210,3 +210,26 @@ async def test_scrub_without_a_rate_limit_reads_bounded_batches(tmp_path, monkey
         monkeypatch.setattr(store, "read_fragments", lambda keys, **options: counts.append(len(keys)))
         await scrub_fragments(store, bytes_per_s=2**60)
     assert sum(counts) == 48 and max(counts) <= 16
+
+
+@pytest.mark.parametrize("kept_numbers", [[], [0, 2]])
+@pytest.mark.parametrize("does_return", [True, False])
+def test_purge_waits_for_a_segment_that_is_temporarily_absent(
+    does_return, kept_numbers, tmp_path, monkeypatch
+):
+    with closing(open_store(directory := tmp_path / "segments")) as store:
+        write_fragments(store, range(4))
+        store.seal_segment()
+        path = next(directory.glob("*.segment"))
+        hidden_path = path.rename(tmp_path / "hidden")
+        store.check_files()
+        store.delete_keys(create_keys(sorted({0, 1, 2, 3} - set(kept_numbers))))
+        path.with_suffix(".index").unlink()
+        compact_segments(store)
+        assert not compact_segments(store, should_purge=True)
+        if does_return:
+            hidden_path.rename(path)
+        else:
+            monkeypatch.setattr("fedkin.storage.unreadable.READ_ERROR_TIMEOUT_S", 0)
+        assert compact_segments(store, should_purge=True)
+        assert list_stored_numbers(directory, range(4)) == kept_numbers * does_return

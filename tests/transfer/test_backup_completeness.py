@@ -173,3 +173,17 @@ def test_clients_have_not_followed_a_restore_in_place_until_they_upload(first, n
     sync_client(clients["a"], 10)
     output = run_command(first, "client", "list", name, "--not-followed", "--json")
     assert [each["client_id"] for each in json.loads(output)] == ["b"]
+
+
+def test_status_keeps_a_floor_above_the_lost_sequences_after_an_old_retry(first, name, tmp_path):
+    first.create_federation(name, create_parameters(size=4))
+    client, body = RawClient.enroll(first, name, "a"), create_body(1.0, size=4)
+    transfer.back_up_federation(first.admin, name, tmp_path / "backup")
+    for sequence in (1, 2, 3):
+        assert client.send("PUT", f"/uploads/{sequence}", body).status == 200
+    transfer.restore_federation(first.admin, tmp_path / "backup", replaces=True)
+    first.admin.resume_federation(name, confirm=name)
+    assert client.send("PUT", "/uploads/1", body).status == 200
+    assert (floor := client.send("GET").json.get("sequence_floor", 0)) >= 3
+    assert client.send("PUT", f"/uploads/{floor + 1}", body).status == 200
+    assert "sequence_floor" not in client.send("GET").json

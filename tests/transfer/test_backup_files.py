@@ -7,11 +7,14 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from msgspec.structs import replace
 
+from fedkin import save_parameters
 from fedkin.client import transfer
 from fedkin.client.admin.audit import audit_model, audit_uploads
+from fedkin.client.credentials import load_credentials
 from fedkin.client.transfer.backup_file import read_backup
 from fedkin.client.transfer.page_streams import ImportStream
 from fedkin.protocol.errors import ExpiredError, FedkinError, InvalidRequestError
+from fedkin.protocol.names import hash_token
 from fedkin.protocol.transfer import ExportDefinition, PageRows, PhaseChange, UploadBatch
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
@@ -249,3 +252,22 @@ def test_backup_replaces_only_a_backup_of_the_same_federation(first, backup_path
     for _ in range(2):
         run_command(first, "federation", "backup", name, path)
     assert read_metrics(first)[metric_name] == pytest.approx(transfer.verify_backup(path)[1].time_s, abs=1e-3)
+
+
+def test_backup_and_rotation_replace_the_target_of_a_symbolic_link(first, name, tmp_path):
+    create_history(first, name)
+    (volume := tmp_path / "volume").mkdir()
+    for file_name in ("backup", "a.toml", "initial"):
+        (tmp_path / file_name).symlink_to(volume / file_name)
+    for _ in range(2):
+        run_command(first, "client", "rotate", name, "a", "--output-directory", tmp_path)
+        summary = transfer.back_up_federation(first.admin, name, tmp_path / "backup")
+        assert transfer.verify_backup(volume / "backup")[1] == summary
+        token = load_credentials(volume / "a.toml").token
+        assert first.admin.find_client(name, "a").token_hash == hash_token(token)
+    save_parameters(WORKLOAD.initial_parameters, tmp_path / "initial")
+    assert sorted(path.name for path in volume.iterdir()) == ["a.toml", "backup", "initial"]
+    volume.rename(tmp_path / "unmounted")
+    assert "cannot write" in run_command(
+        first, "federation", "backup", name, tmp_path / "backup", exit_code=1
+    )

@@ -126,7 +126,8 @@ class Client(msgspec.Struct, array_like=True, gc=False):
         if (mark := self.restore_mark) and mark.next_sequence is None:
             highest_sequence = max(mark.sequence_floor, self.highest_sequence)
             return ClientStatus(self.client_id, highest_sequence, self.version, self.highest_sequence)
-        return ClientStatus(self.client_id, self.highest_sequence, self.version)
+        floor = mark.sequence_floor if mark and mark.sequence_floor > self.highest_sequence else 0
+        return ClientStatus(self.client_id, self.highest_sequence, self.version, sequence_floor=floor)
 
 
 class FederationDefinition(msgspec.Struct, frozen=True):

@@ -36,8 +36,9 @@ def write_atomically(path: Path, content: bytes, mode: int = 0o666) -> None:
 def open_atomically(path: Path, mode: int = 0o666) -> Iterator[BinaryIO]:
     """Replace `path` so that a crash at any point leaves the old or the new content.
 
-    `mode` is reduced by the umask.
+    `mode` is reduced by the umask. If `path` is a symbolic link, its target is replaced.
     """
+    path = follow_link(path)
     temporary_path = path.with_name(f".{path.name}.{secrets.token_hex(4)}.tmp")
     try:
         with open(temporary_path, "xb", opener=functools.partial(open_descriptor, mode=mode)) as file:
@@ -49,6 +50,10 @@ def open_atomically(path: Path, mode: int = 0o666) -> Iterator[BinaryIO]:
         temporary_path.unlink(missing_ok=True)
         raise
     sync_directory(path.parent)
+
+
+def follow_link(path: Path) -> Path:
+    return Path(os.path.realpath(path)) if path.is_symlink() else path
 
 
 def create_directory(directory: Path, mode: int = 0o777) -> None:

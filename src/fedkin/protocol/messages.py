@@ -98,6 +98,9 @@ class ClientStatus(Struct, frozen=True, omit_defaults=True):
     """During that time, the highest sequence in the backup."""
     catalog_fingerprints: CatalogFingerprints = ()
     """The federation setting of that name."""
+    sequence_floor: int = 0
+    """After that time, and until the client exceeds it, an upper bound of the sequences that the restore has
+    lost. An upload may be an old retry, so a client without state continues above this too."""
 
 
 class ErrorBody(Struct, frozen=True, omit_defaults=True):

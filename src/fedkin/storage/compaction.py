@@ -58,6 +58,7 @@ def compact_segments(store: FragmentStore, *, should_purge: bool = False) -> boo
 def _compact_segment(store: FragmentStore, number: int, live: Entries, should_purge: bool) -> None:
     """The file is deleted only once each of its records is copied, replaced or deleted."""
     segment, size = store.segments[number]
+    store.unreadable.check_presence(segment)
     if should_purge and len(live) and segment.contains_only(live):
         return
     for run in split_entries(live, _BATCH_BYTES):

@@ -8,7 +8,7 @@ import structlog
 
 from fedkin.storage.index import FragmentIndex
 from fedkin.storage.key_table import Keys
-from fedkin.storage.segments import ENTRY_DTYPE, Entries
+from fedkin.storage.segments import ENTRY_DTYPE, Entries, Segment
 
 READ_ERROR_TIMEOUT_S = 300.0
 """After this long, a fragment whose reads fail counts as missing, so that new models do without it."""
@@ -30,6 +30,8 @@ class UnreadableRecords:
         self._readable = readable
         self._error_periods: dict[int, tuple[float, float]] = {}
         """By segment, the times of the first and the last of its recent read errors."""
+        self._absence_times: dict[int, float] = {}
+        """By segment, the time at which compaction first found no file."""
         self._lock = threading.Lock()
 
     def add_entries(self, entries: Entries) -> int:
@@ -80,6 +82,14 @@ class UnreadableRecords:
         now = time.monotonic()
         start, end = self._error_periods.get(number, (now, now))
         self._error_periods[number] = (start if now - end < READ_ERROR_TIMEOUT_S else now), now
+
+    def check_presence(self, segment: Segment) -> None:
+        """Raise `OSError` while a missing file may still return, with the bytes that compaction removes."""
+        now = time.monotonic()
+        if segment.path.exists():
+            self._absence_times.pop(segment.number, None)
+        elif now - self._absence_times.setdefault(segment.number, now) < READ_ERROR_TIMEOUT_S:
+            raise OSError(f"{segment.path} is missing, and counts as lost after {READ_ERROR_TIMEOUT_S:g} s")
 
     def may_become_readable(self, keys: Keys) -> bool:
         """Whether one of `keys`, which the store's index lacks, may be behind a recent read error."""

@@ -16,7 +16,7 @@ from fedkin.client.admin.client import AdminClient
 from fedkin.client.credentials import Credentials, encode_credentials, load_credentials, save_credentials
 from fedkin.protocol.errors import ConfigurationError, FedkinError
 from fedkin.protocol.file_lock import FileLock
-from fedkin.protocol.files import sync_directory
+from fedkin.protocol.files import follow_link, sync_directory
 from fedkin.protocol.names import hash_token
 
 
@@ -81,7 +81,8 @@ def rotate_into_directory(admin: AdminClient, credentials: Credentials, output_d
     """Make `credentials` the client's only valid ones. The old file stays until they are."""
     _load_existing_file(output_directory, credentials.federation, credentials.client_id)
     path = _get_path(output_directory, credentials.client_id)
-    pending_path = path.with_name(f"{path.name}.new")
+    target_path = follow_link(path)
+    pending_path = target_path.with_name(f"{target_path.name}.new")
     save_credentials(credentials, pending_path)
     try:
         admin.register_credentials(credentials.federation, [credentials], replace=True, should_wait=False)
@@ -89,8 +90,8 @@ def rotate_into_directory(admin: AdminClient, credentials: Credentials, output_d
         if error.is_retryable or isinstance(error, ConfigurationError):
             error.args = (f"{error}. The token in {pending_path} may be the valid one: repeat the rotation",)
         raise
-    os.replace(pending_path, path)
-    sync_directory(output_directory)
+    os.replace(pending_path, target_path)
+    sync_directory(target_path.parent)
     admin.wait_for_stale_reads()
     return path
 

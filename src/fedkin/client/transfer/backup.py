@@ -23,6 +23,7 @@ from fedkin.client.transfer.page_streams import (
     describe_lost_upload,
 )
 from fedkin.protocol.errors import ConflictError, FederationMovedError, NotFoundError
+from fedkin.protocol.files import follow_link
 from fedkin.protocol.transfer import (
     ExportDefinition,
     ExportSummary,
@@ -36,6 +37,7 @@ def back_up_federation(
     admin: AdminClient, name: str, path: Path, on_progress: ProgressCallback = lambda text: None
 ) -> ExportSummary:
     """Write the federation as it was at one round, while it serves. The file passes `verify_backup`."""
+    path = follow_link(path)
     _check_not_moved(admin, name)
     export, checker = ExportStream(admin, name, on_progress), BackupChecker(path)
     check_replaceable(path, export.definition)
