@@ -6,7 +6,8 @@ The clusters assign the branches. Clocks never order changes here: they can only
 import math
 from dataclasses import dataclass
 
-from fedkin.client.admin.change_log import Entry, LogContent, Version2Entry, find_last_event
+from fedkin.client.admin.change_log import LogContent, Version2Entry, find_last_event
+from fedkin.protocol.change_log import Entry
 from fedkin.protocol.transfer import PhaseStatus, get_cluster_id
 
 

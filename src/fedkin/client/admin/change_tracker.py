@@ -14,12 +14,8 @@ from fedkin.client.admin.api import AdminApi
 from fedkin.client.admin.branches import Selection, select_entries
 from fedkin.client.admin.change_log import (
     AnyEntry,
-    Entry,
-    Event,
     LogContent,
-    append_entries,
     find_last_event,
-    list_local_paths,
     merge_credentials,
     read_change_log,
 )
@@ -33,6 +29,7 @@ from fedkin.client.admin.missing_changes import (
     list_required_logs,
 )
 from fedkin.protocol.admin import ClientSummary
+from fedkin.protocol.change_log import Entry, Event, append_entries, list_local_paths
 from fedkin.protocol.errors import ConfigurationError, ConflictError, FedkinError, NotFoundError
 from fedkin.protocol.transfer import ChangeLogInfo, PhaseStatus
 

@@ -12,7 +12,6 @@ from fedkin.client.admin.branches import (
     select_entries,
 )
 from fedkin.client.admin.change_log import (
-    Entry,
     LogContent,
     Version1Entry,
     Version2Entry,
@@ -21,6 +20,7 @@ from fedkin.client.admin.change_log import (
 )
 from fedkin.client.admin.old_changes import CLOCK_TOLERANCE_S, convert_old_entries
 from fedkin.protocol.admin import ClientSummary, CredentialState, RestoreReport
+from fedkin.protocol.change_log import Entry
 from fedkin.protocol.transfer import UNLOGGED_PATH, ChangeLogInfo, PhaseStatus
 
 _COUNTER_MARGIN = 10**6

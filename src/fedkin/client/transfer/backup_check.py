@@ -10,7 +10,6 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from fedkin.client.admin.change_log import Entry
 from fedkin.client.transfer.backup_file import Frame, read_backup
 from fedkin.ledger.rules.export_checks import (
     check_batch,
@@ -22,6 +21,7 @@ from fedkin.ledger.rules.export_checks import (
 from fedkin.ledger.rules.validation import VALIDATION_ERRORS, check_client_indexes
 from fedkin.ledger.sequences import contains_sequence
 from fedkin.ledger.state import Client
+from fedkin.protocol.change_log import Entry
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.messages import Receipt
 from fedkin.protocol.transfer import ExportDefinition, ExportedUpload, ExportSummary, PageRows, UploadBatch

@@ -5,10 +5,10 @@ import socket
 import time
 from pathlib import Path
 
-from fedkin.client.admin.change_log import Entry, append_entries, list_local_paths
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import ChangeLogRecord
 from fedkin.ledger.state import Federation
+from fedkin.protocol.change_log import Entry, append_entries, list_local_paths
 from fedkin.protocol.errors import OutcomeUnknownError
 from fedkin.protocol.transfer import UNLOGGED_PATH, ChangeLogInfo
 from fedkin.server.operations.preconditions import report_partial_change
