@@ -1,6 +1,5 @@
 """Open bugs of revocation. journal/bugs/ has the designs that were examined."""
 
-
 import pytest
 
 from tests.server.test_invalidation import revoke_behind_broken_links
