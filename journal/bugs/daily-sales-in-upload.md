@@ -45,7 +45,7 @@ changes to the weights, so not all of the difference need be the noise.
 
 Young stores keep nearly all of their gain. Mature stores lose theirs on Favorita, and on Rossmann, with one product per store, they are now 11% worse than alone.
 Two variants on Rossmann: telling the season's fit of half of the noise instead of 0.15 gave 5.03, 5.74 and 13.82. Training no dates in the network gave 4.86, 5.60 and 13.15.
-The next thing to try is that a mature store, which knows its own noise, removes its own share of it from the blend.
+That was [fixed later](noise-harms-mature-stores.md).
 
 The evaluation's local baseline first got the noise too, and became worse than no training (6.61% against 5.82% on Rossmann, at the larger ratio). That would have flattered the federation, so
 it now trains without. It also shows the cost for a mature store that is alone in its federation: nobody averages its noise away.

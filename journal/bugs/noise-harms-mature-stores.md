@@ -27,7 +27,7 @@ All rows use the same trained models. I chose the constants on these windows.
 | The blend's season as the prior mean of the own fit | 4.59 | 7.13 | 5.06, 8.18 |
 | The mean of both seasons as that prior | 4.51 | 7.10 | 4.97, 8.05 |
 | The same, and the private training | 4.47 | 7.04 | 4.59, 7.40 |
-| **0.3 of the blend's season, and the private training** | 4.55 | 6.96 | |
+| **0.3 of the blend's season, and the private training** | 4.55 | 6.96 | 4.70, 7.44 |
 
 The season is nearly all of the harm in a fleet, and the network a third or more of it for a lone store. Subtracting the own share from the blend, my first plan, needs the weight that the
 own noise has after circulating through the neighbors, which no store knows.
@@ -36,3 +36,8 @@ The mean as a prior had the best totals on Rossmann, and I had built it. It fits
 15.08 against 14.59. It also changed the local baseline. Fitting an own season where nothing is shared failed an existing test of an untrained model, and has no noise to remove.
 
 The quantiles are calibrated on past forecasts with the blend's season, since the own one is fitted to those very days.
+
+## Result and cost
+
+The whole evaluation, with the other fixes of uploads and weights, gives 4.59 against 4.62 for local training on Rossmann, and 6.97 against 7.53 on Favorita. Release 0.3.0 had 4.56 and 7.03.
+New products on Favorita have 38.1, against 37.4 before, probably from the [precisions](precisions-show-store-size.md). A cycle with 3,000 products took 26 s instead of 23, at the same peak memory (one run of three cycles each).

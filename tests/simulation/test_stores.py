@@ -1,6 +1,7 @@
 """The synthetic retail fleet and the split of a multi-store sales file."""
 
 import collections
+import datetime
 import json
 
 import numpy as np
@@ -113,3 +114,10 @@ def test_evaluation_reports_total_error_and_bias_beside_lightgbm(tmp_path):
         (run,) = results[method]["runs"]
         # The sales keep rising, so every forecast is too low.
         assert 0 < -run["bias"] <= run["total_error"] + 1e-6 <= run["error"] + 2e-6 < 0.5
+
+
+def test_unfinished_day_is_not_scored(tmp_path):
+    today = (np.datetime64(datetime.date.today()) - FIRST_DATE).astype(int)
+    days = range(today - 60, today + 1)
+    store = create_sales_task(write_sales(tmp_path / "sales.csv", {"a": days, "b": days}), 0).get_store(0)
+    assert store.backtests[-1][1][-1].tolist() == [today, today]

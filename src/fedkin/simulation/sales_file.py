@@ -1,5 +1,6 @@
 """Turns a sales file with a store column into a task, split by time at one date for all stores."""
 
+import datetime
 import functools
 import logging
 from pathlib import Path
@@ -10,7 +11,7 @@ import numpy as np
 from fedkin.forecast.catalog import Catalog
 from fedkin.forecast.history import SalesHistory
 from fedkin.forecast.model import ModelSize, create_initial_parameters
-from fedkin.forecast.periods import align_periods, list_sale_dates
+from fedkin.forecast.periods import align_periods, exclude_running_periods, list_sale_dates
 from fedkin.forecast.sales import SalesTable, read_sales
 from fedkin.forecast.sales.options import DateOrder, find_options_file, load_options
 from fedkin.protocol.errors import ConfigurationError
@@ -107,7 +108,11 @@ def read_chain(path: Path, store_count: int | None, date_order: DateOrder | None
     table = read_sales(path, date_order, options=options, accepts_money=True, keeps_promotion_kinds=True)
     for issue in table.left_out:
         _logger.warning("%s: rows left out: %s", path, issue)
-    store_tables = {code: align_periods(each) for code, each in table.split_by_store().items()}
+    today = table.get_business_date(datetime.datetime.now())
+    store_tables = {
+        code: exclude_running_periods(align_periods(each), today, today)
+        for code, each in table.split_by_store().items()
+    }
     if len(store_tables) < 2:
         raise ConfigurationError(f"sales file {path} needs a 'store' column with at least 2 distinct values")
     catalog, split = Catalog.from_sales(table), _choose_split(list(store_tables.values()))
