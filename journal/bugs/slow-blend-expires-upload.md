@@ -26,7 +26,9 @@ Two further waits came up in the code. A holder that had declined was never aske
 although the input had arrived; it is now asked every 0.5 s. And complete models waited that long for a declined row of their round; now 2 s.
 
 **Cost.** A second commit for a sync whose blend takes over 1 s. A blend of 4 to 8 s used to answer its sync, and now gives `model_pending`. Up to
-128 MiB for late results.
+128 MiB for late results. Three saturated nodes on four cores (`fedkin bench burst --nodes 3 --clients 1000 --parameters 20000 --syncs 4000
+--concurrency 200 --keep-alive --processes 1`, two alternating runs, with other fixes of the same day) did 653 and 594 syncs/s before and 654 and 595
+after, at 3.0 and 3.4 against 3.5 ms of CPU, and a p99 of 0.45 and 0.49 against 0.53 and 0.58 s.
 
 **Test.** `tests/server/test_slow_blends.py`, above all `test_receipt_does_not_wait_for_a_slow_blend` and
 `test_retries_and_reads_share_the_late_blend_of_their_round`.

@@ -36,6 +36,14 @@ def enroll_client(cluster, name="f", size=10):
     return RawClient.enroll(cluster, name)
 
 
+def sync_until_saved(client):
+    def send_upload():
+        response = client.send("PUT", "/uploads/1?return=model", create_body(1, 10))
+        return response.status == 200 or response.json["code"] == "model_pending"
+
+    wait_until(send_upload, "the upload is saved")
+
+
 def count_blends(cluster, index=0):
     return read_metrics(cluster, index)["test_blends_total"]
 
@@ -76,11 +84,12 @@ def test_hanging_blends_block_neither_their_receipts_nor_the_models_of_another_f
         clients = [enroll_client(cluster), *(RawClient.enroll(cluster, "f") for _ in range(15))]
         with inject_fault(cluster, range(3), "delay_blends_of_f"):
             for client in clients:  # Each is a round of its own, and the last ones find no free blend slot.
-                executor.submit(client.send, "PUT", "/uploads/1?return=model", create_body(1, 10))
+                executor.submit(sync_until_saved, client)
                 wait_until(lambda client=client: client.get_highest_sequence() == 1, "it is saved", 30)
             sync_model(other, 1)
         for client in clients:
-            assert client.send("GET", "/model").headers["Fedkin-Version"] == "1"
+            wait_until(lambda each=client: each.send("GET", "/model").status == 200, "the model follows")
+            assert client.send("GET").json["version"] == 1
 
 
 def test_retries_and_reads_share_the_late_blend_of_their_round():
