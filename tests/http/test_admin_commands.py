@@ -106,12 +106,21 @@ def test_client_list_in_a_workbook(tmp_path):
         (b"Code,Store\n1,Springfield\n2,Springfield\n", "rows 2 and 3 both have"),
         (b"Store ID,Tills\n101,4\n102,6\nTotal,10\n", "row 4: 'Total' may be a total"),
         (b"101\n102\nTotal\n", "row 3: 'Total' may be a total"),
+        (b"Store ID,Tills\n101,4\nCount,1\nAverage,4\n", "row 3: 'Count' may be a total"),
+        (b"aspen,Boise,ID\nreno,Reno,NV\nvail,Vail,CO\n", "'ID' in row 1 may be"),
+        (b"Export\nclient_id\ns1\ns2\n", "--column 'client_id' if it is the header"),
     ],
 )
 def test_bad_client_list_names_the_cause(tmp_path, content, message):
     (tmp_path / "list").write_bytes(content)
     with pytest.raises(ConfigurationError, match=message):
         read_client_ids(tmp_path / "list")
+
+
+def test_rotation_says_that_it_changes_the_endpoints_of_a_file(cluster, run_command, federation):
+    run_command(f"client enroll {federation} a --endpoint {cluster.endpoints[1]}")
+    assert f"named {cluster.endpoints[1]}" in run_command(f"client rotate {federation} a")
+    assert "named" not in run_command(f"client rotate {federation} a")
 
 
 def test_enrollment_spans_batches_and_each_file_is_private_and_valid(

@@ -2,16 +2,21 @@
 
 import json
 import signal
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
 
+from fedkin import OverloadedError
 from fedkin.client.admin import AdminClient
+from fedkin.cluster.local import nodes
 from fedkin.server.http.exchange import Request
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.cluster.test_cluster_commands import run_cluster_up
-from tests.http.raw_client import create_name, create_parameters
+from tests.http.raw_client import RawClient, create_name, create_parameters
+from tests.http.test_refusals import create_application
 
 KEEPALIVE_TIMER = "02"
 
@@ -49,3 +54,42 @@ def test_cluster_up_runs_a_cluster_whose_disk_is_full(tmp_path):
     LocalCluster(1, directory=tmp_path, node_settings={"disk_reserve_bytes": 2**60}).close()
     with run_cluster_up(tmp_path, signal.SIGTERM), AdminClient.from_file(tmp_path / "admin.toml") as admin:
         assert [node.state for node in admin.get_cluster_status().nodes] == ["disk_full"]
+
+
+def test_refusals_of_a_paused_federation_do_not_lengthen_the_retry_after_of_others():
+    application = create_application({0: 2.0})
+    for _ in range(2000):
+        application._choose_retry_after_s(Request(None, None, 30), OverloadedError("it is being moved"))
+    assert application.admission.reserve_retry_delay_s("upload") == 1
+
+
+def test_node_that_ignores_sigterm_by_default_stops_during_its_compilation(tmp_path):
+    """Process 1 of a container ignores a signal for which it has no handler."""
+    statements = f"""
+import pathlib, runpy, signal, time
+from fedkin.server import kernels
+signal.signal(signal.SIGTERM, signal.SIG_IGN)
+kernels.compile_kernels = lambda: (pathlib.Path({str(tmp_path / "compiling")!r}).touch(), time.sleep(600))
+runpy.run_module("fedkin", run_name="__main__")
+"""
+    LocalCluster(1, directory=tmp_path / "cluster").close()
+    config_path = tmp_path / "cluster" / "node-0" / "node.toml"
+    with subprocess.Popen([sys.executable, "-c", statements, "serve", "--config", config_path]) as process:
+        try:
+            wait_until((tmp_path / "compiling").exists, "the node compiles", 60)
+            process.terminate()
+            assert process.wait(20) == 0
+        finally:
+            process.kill()
+
+
+def test_local_nodes_keep_running_while_a_serving_node_repairs_for_long(monkeypatch):
+    def time_out_once_serving(self, index):
+        if self._fetch_page(index, "/servingz"):
+            raise TimeoutError
+
+    monkeypatch.setattr(nodes.LocalNodes, "_is_node_started", time_out_once_serving)
+    with nodes.LocalNodes(1) as cluster:
+        assert RawClient(cluster).send("GET", "/servingz").status == 200
+    with pytest.raises(nodes.NodeStartError, match="was not ready"), LocalCluster(1):
+        pass

@@ -22,7 +22,12 @@ from fedkin.cli.options.admin import (
 )
 from fedkin.cli.options.parameter_types import DIRECTORY_PATH, EXISTING_FILE
 from fedkin.client.admin import AdminClient
-from fedkin.client.admin.enrollment import enroll_into_directory, lock_directory, rotate_into_directory
+from fedkin.client.admin.enrollment import (
+    enroll_into_directory,
+    load_existing_file,
+    lock_directory,
+    rotate_into_directory,
+)
 from fedkin.client.credentials import Credentials
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.names import generate_token
@@ -130,8 +135,16 @@ def rotate_client(
 ) -> None:
     """Replace a client's token on every node, or readmit a revoked client. Its models are kept."""
     admin.get_client_status(federation, client_id)  # A mistyped id must not enroll a new client.
-    path = rotate_into_directory(admin, generate_credentials(client_id), output_directory)
+    old, new = load_existing_file(output_directory, federation, client_id), generate_credentials(client_id)
+    path = rotate_into_directory(admin, new, output_directory)
     click.echo(f"Wrote {path}; the previous token of {client_id} is invalid")
+    if old and (old.endpoints, old.ca_certificate) != (new.endpoints, new.ca_certificate):
+        click.echo(
+            f"Warning: the previous file named {', '.join(old.endpoints)}"
+            f"{' and another CA' * (old.ca_certificate != new.ca_certificate)}. If {client_id} needs that, "
+            "rotate again with the --endpoint, --ca-file or --system-ca of its enrollment.",
+            err=True,
+        )
 
 
 @command.command("revoke")

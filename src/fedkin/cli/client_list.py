@@ -16,6 +16,7 @@ from fedkin.protocol.errors import ConfigurationError, InvalidRequestError
 from fedkin.protocol.names import validate_name
 
 _HEADER_ADVICE = "name the column of ids 'client_id', or pass --column HEADER"
+_STATISTIC_PATTERN = r"(?i)^(?:count|average|mean|median|anzahl|durchschnitt|mittelwert)$"
 _GENERIC_HEADERS = ("client", "store", "shop", "filiale", "id")
 """The aliases of `client_id` that also occur as values, or above a column of names."""
 
@@ -33,7 +34,8 @@ class _ListLayout(TableLayout):
             if not self.headers and _may_be_data(tables[key], header, index):
                 raise _UncertainHeaderError(
                     f"{header.cells[index]!r} in row {header.row_index + 1} may be a header or a value: "
-                    f"{_HEADER_ADVICE}, or pass --no-header if each line is an id"
+                    f"pass --column {header.cells[index]!r} if it is the header, or --no-header if each "
+                    "line is an id. A table without a header needs a first row with 'client_id'"
                 )
         return headers
 
@@ -43,7 +45,8 @@ def read_client_ids(path: Path, column: str | None = None, *, has_header: bool =
     try:
         rows = _read_rows(path, column) if has_header else _read_lines(path)
         rows = rows.with_columns(clean_codes(rows["client_id"]).cast(pl.String).alias("client_id"))
-        totals = rows.filter(pl.col("client_id").str.contains(TOTAL_PATTERN) & has_header)
+        is_total = pl.col("client_id").str.contains(f"{TOTAL_PATTERN}|{_STATISTIC_PATTERN}")
+        totals = rows.filter(is_total & has_header)
         for row, label in totals.select("row", "client_id").iter_rows():
             raise ConfigurationError(
                 f"row {row}: {label!r} may be a total: delete the row, and pass such an id as an argument"
@@ -85,8 +88,11 @@ def _may_be_data(rows: Sequence[Cells], header: Header, index: int) -> bool:
             return is_generic
         # In a first row of data, the cells of a column of numbers or codes have digits, as those below do.
         below = [row for row in rows[header.row_index + 1 :] if any(row)]
-        return not _have_digits(below, index) and any(
-            _have_digits([header.cells, *below], other) for other in range(len(header.cells))
+        # Without any digit, only the position speaks for a header: ids are usually in the first column.
+        has_no_digits = not any(_have_digits(below, other) for other in range(len(header.cells)))
+        return not _have_digits(below, index) and (
+            (has_no_digits and any(header.cells[:index]))
+            or any(_have_digits([header.cells, *below], other) for other in range(len(header.cells)))
         )
     if any(len(row) == 1 and re.fullmatch(r"[\w.-]+", row[0]) for row in filled[: header.row_index]):
         return True

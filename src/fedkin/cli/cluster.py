@@ -194,6 +194,7 @@ def show_status(admin: AdminClient, as_json: bool) -> None:
     Exits with 0 only if every node is ready, so that it is safe to take one down. Exits with 1 without a
     quorum, with 3 while a node is not ready, with 4 while uploads are unrecoverable, with 5 while a move
     or restore is unfinished or a federation is older than the change log, and with 6 while a purge fails.
+    A restored federation that only waits for `resume` is listed, and does not change the exit status.
     """
     status = admin.get_cluster_status()
     if as_json:

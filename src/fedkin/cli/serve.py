@@ -1,6 +1,7 @@
 """`fedkin serve`."""
 
 import os
+import signal
 import sys
 from pathlib import Path
 
@@ -37,6 +38,8 @@ def command(config_path: Path) -> None:
             sys.executable, [sys.executable, *sys.orig_argv[1:]], {**_ALLOCATOR_ENVIRONMENT, **os.environ}
         )
 
+    # Process 1 of a container ignores a signal without a handler. The node sets its own before it writes.
+    signal.signal(signal.SIGTERM, lambda *_: os._exit(0))
     config = msgspec.structs.replace(config, listen_host=choose_listen_host(config))
     # The imports take about a second, so they come after the restart.
     from fedkin.server.kernels import compile_kernels

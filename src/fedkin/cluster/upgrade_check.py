@@ -60,7 +60,8 @@ async def _wait_until_no_peer_blocks(config: NodeConfig, endpoint: Endpoint) -> 
             _logger.error(
                 "upgrade_blocked",
                 node_indexes=indexes,
-                hint="these nodes run another release, or are frozen: stop all nodes for an upgrade. This "
+                hint="these nodes run another release, are frozen, or fail the handshake because of an "
+                "expired certificate or another peer_secret: stop all nodes for an upgrade. This "
                 "node's data is unchanged and is converted as soon as they stop. To return to the earlier "
                 "release, stop this node first",
             )

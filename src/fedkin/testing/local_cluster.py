@@ -23,6 +23,8 @@ __all__ = ["LocalCluster", "NodeStartError"]
 class LocalCluster(LocalNodes):
     """A context manager that starts all nodes and waits until they are ready. See `LocalNodes`."""
 
+    _requires_readiness = True
+
     @functools.cached_property
     def admin(self) -> AdminClient:
         log_path = get_change_log_path(self.admin_path)

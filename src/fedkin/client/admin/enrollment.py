@@ -50,7 +50,7 @@ def enroll_into_directory(
     unregistered: list[Credentials] = []
     unsaved: list[Credentials] = []
     for client_id in client_ids:
-        saved = _load_existing_file(output_directory, federation, client_id)
+        saved = load_existing_file(output_directory, federation, client_id)
         if client_id not in token_hashes:
             credentials = generate_credentials(client_id)
             if saved is None:
@@ -79,7 +79,7 @@ def enroll_into_directory(
 
 def rotate_into_directory(admin: AdminClient, credentials: Credentials, output_directory: Path) -> Path:
     """Make `credentials` the client's only valid ones. The old file stays until they are."""
-    _load_existing_file(output_directory, credentials.federation, credentials.client_id)
+    load_existing_file(output_directory, credentials.federation, credentials.client_id)
     path = _get_path(output_directory, credentials.client_id)
     target_path = follow_link(path)
     pending_path = target_path.with_name(f"{target_path.name}.new")
@@ -128,7 +128,7 @@ def _get_path(output_directory: Path, client_id: str) -> Path:
     return output_directory / f"{client_id}.toml"
 
 
-def _load_existing_file(output_directory: Path, federation: str, client_id: str) -> Credentials | None:
+def load_existing_file(output_directory: Path, federation: str, client_id: str) -> Credentials | None:
     """Return the client's saved credentials. Any other file at their path is an error, so it is kept."""
     path = _get_path(output_directory, client_id)
     if not path.exists():

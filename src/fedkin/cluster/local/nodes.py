@@ -45,6 +45,9 @@ class LocalNodes:
     `first_port`.
     """
 
+    _requires_readiness = False
+    """Otherwise it suffices that a node serves at the timeout, since a repair can take much longer."""
+
     def __init__(
         self,
         node_count: int = 3,
@@ -163,7 +166,11 @@ class LocalNodes:
         for index in range(self.node_count):
             self.start_node(index, wait=False)
         for index in range(self.node_count):
-            self._wait_for_node(index, _COMPILE_TIMEOUT_S + _READY_TIMEOUT_S, self._is_node_started)
+            try:
+                self._wait_for_node(index, _COMPILE_TIMEOUT_S + _READY_TIMEOUT_S, self._is_node_started)
+            except NodeStartError:
+                if self._requires_readiness or self._fetch_page(index, "/servingz") is None:
+                    raise
 
     def _stop_nodes(self) -> None:
         if not self._is_temporary:

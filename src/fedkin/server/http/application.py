@@ -31,6 +31,7 @@ from fedkin.server.http.exchange import Request, Response, create_json_response
 from fedkin.server.http.io_thread import Connection, IoThread
 from fedkin.server.http.monitoring_routes import MonitoringRoutes
 from fedkin.server.http.quota_file import QuotaFile
+from fedkin.server.http.retry_schedule import RetrySchedule
 from fedkin.server.http.routing import Access, MethodNotAllowedError, Router
 from fedkin.server.http.steering import MIN_EXCESS_DELAY_S, RedirectedError, choose_redirect_target
 from fedkin.server.http.tokenless import TokenlessRequests
@@ -76,6 +77,7 @@ class Application:
         self._requests: set[asyncio.Task[None]] = set()
         self._is_stopping = False
         self._generator = random.Random()
+        self._pause_schedule = RetrySchedule()
         self._error_log_times_s: dict[str, int] = {}
 
     async def run(self) -> None:
@@ -212,6 +214,9 @@ class Application:
             return random.randint(1, 3)
         if not isinstance(error, OverloadedError):
             return random.randint(0, 1)
+        if not request.is_authorized and not isinstance(error, QueueFullError):
+            # Its federation is paused or importing, which says nothing about the node's backlog.
+            return self._pause_schedule.reserve_delay_s(time.monotonic())
         kind = (
             error.kind
             if isinstance(error, QueueFullError)
