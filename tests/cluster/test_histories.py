@@ -5,6 +5,8 @@ import contextlib
 import shutil
 import struct
 import time
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -12,6 +14,7 @@ from fedkin.cluster.config import load_config
 from fedkin.cluster.etcd.member_state import Founder, History, StateFile, write_bootstrap_marker
 from fedkin.cluster.etcd.wal import read_log_end
 from fedkin.cluster.membership.history import DiskReport, choose_history
+from fedkin.cluster.replica_check import ReplicaCheck
 from fedkin.ledger.etcd.connection import EtcdError
 from fedkin.ledger.log.interface import LogTimeoutError, LogUnavailableError
 from fedkin.testing.local_cluster import NodeStartError
@@ -351,3 +354,23 @@ def test_members_of_copies_reject_the_messages_of_a_surviving_member():
         cluster.pause_node(2)
         replace_majority(cluster, copies, uses_bootstrap=False)
         assert cluster.call_etcd(0, "Maintenance/Status").header.cluster_id != survivor_cluster_id
+
+
+def test_empty_disk_that_has_adopted_a_losing_proposal_joins_the_winning_one():
+    founders = {index: Founder(f"copy-{index}", (1, 9)) for index in (0, 1)}
+    losing, winning = (History(each, "parent", founders) for each in "ba")
+    own = DiskReport(2, "replace", losing, "", [(1, 9), (1, 9), (0, 0)], {})
+    peers = {index: create_report(index, 3, winning, is_restore=True) for index in (0, 1)}
+    assert choose_history(own, peers, is_waiting_over=True) == ("replace", winning)
+
+
+async def test_ledger_is_not_compared_with_those_of_another_history(tmp_path):
+    """A survivor would take the shorter logs of the copies for damage to its own ledger."""
+    peers, replica = Mock(), Mock()
+    replica.state.cluster.position = 5
+    check = ReplicaCheck(peers, replica, tmp_path / "ledger.sqlite")
+    check.get_history_id, check._ledger = lambda: "copies", AsyncMock(is_restoring=False)
+    _, handle_request = peers.register.call_args.args
+    for history_id, has_digest in [("copies", True), ("parent", False)]:
+        reply, _ = await handle_request(SimpleNamespace(position=9, history_id=history_id), ())
+        assert (reply.digest is not None) == has_digest

@@ -1,7 +1,7 @@
 """Compares this node's ledger with its peers', before it answers or exports and then every second."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Literal
@@ -28,6 +28,7 @@ _logger = structlog.get_logger()
 
 class GetDigest(msgspec.Struct, frozen=True):
     position: int
+    history_id: str
 
 
 class DigestReply(msgspec.Struct, frozen=True):
@@ -53,6 +54,7 @@ class ReplicaCheck:
     def __init__(self, peers: Peers, replica: Replica, database_path: Path) -> None:
         self.can_export = False
         """It needs no confirmation, because the only peer that could give one may need the export first."""
+        self.get_history_id: Callable[[], str] = lambda: ""
         self._peers = peers
         self._replica = replica
         self._database_path = database_path
@@ -102,7 +104,8 @@ class ReplicaCheck:
         indexes = set(filter(peers.is_alive, range(peers.node_count))) - {peers.node_index}
 
         async def get_digest(index: int) -> bytes | None:
-            reply, _ = await peers.call(index, GetDigest(position), DigestReply, timeout_s=_CALL_TIMEOUT_S)
+            request = GetDigest(position, self.get_history_id())
+            reply, _ = await peers.call(index, request, DigestReply, timeout_s=_CALL_TIMEOUT_S)
             if reply.digest == own_digest or not reply.has_ledger:
                 self._differing_indexes.discard(index)
             elif reply.digest is not None:
@@ -126,7 +129,7 @@ class ReplicaCheck:
     async def _handle_request(
         self, request: GetDigest, buffers: Sequence[object]
     ) -> tuple[DigestReply, Sequence[bytes]]:
-        if not (ledger := self._ledger):
+        if not (ledger := self._ledger) or request.history_id != self.get_history_id():
             return DigestReply(None), ()
         if ledger.is_restoring:
             return DigestReply(None, has_ledger=self._replica.state.cluster.position > 0), ()

@@ -88,6 +88,7 @@ class Node:
         )
         context = self.context = NodeContext(config, peers, replica, FederationRegistry(replica), fragments)
         self._replica_check = ReplicaCheck(peers, replica, config.data_path / "ledger.sqlite")
+        self._replica_check.get_history_id = self._membership.get_history_id
         self._snapshots = SnapshotExchange(
             peers, replica, config.data_path / SNAPSHOT_DIRECTORY_NAME, lambda: self._replica_check.can_export
         )

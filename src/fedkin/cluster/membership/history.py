@@ -165,7 +165,8 @@ def _is_contained(own: DiskReport, history: History) -> bool:
 
     Every quorum includes a founder, so a disk that ran on after the copies has seen a later version of one.
     """
-    if own.history is None or own.phase == "bootstrap":
+    is_empty = own.phase == "replace" and own.disk_version <= (1, 0)
+    if own.history is None or own.phase == "bootstrap" or is_empty:
         return True
     history_id = own.history.parent_id if get_unused_founder(own) else own.history.id
     return history.parent_id == history_id and all(

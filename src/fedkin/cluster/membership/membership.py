@@ -56,6 +56,10 @@ class Membership:
         """Whether the local member is a voter and its process answers."""
         return self._supervisor.is_voting if self._supervisor else self._config.node_count == 1
 
+    def get_history_id(self) -> str:
+        history = self._state_file.state.history
+        return history.id if history else ""
+
     def list_reachable_nodes(self) -> tuple[int, ...]:
         """Return the nodes that answer both as peers and as etcd members."""
         indexes = (
