@@ -19,6 +19,12 @@ def second():
         yield cluster
 
 
+@pytest.fixture(scope="module")
+def replacement():
+    with LocalCluster(1, node_settings={"replaces_cluster": True}) as cluster:
+        yield cluster
+
+
 @pytest.fixture
 def name():
     """A federation name that the shared clusters have not seen."""

@@ -13,9 +13,9 @@ from fedkin.client.admin.audit import audit_model, audit_uploads
 from fedkin.client.credentials import load_credentials
 from fedkin.client.transfer.backup_file import read_backup
 from fedkin.client.transfer.page_streams import ImportStream
-from fedkin.protocol.errors import ExpiredError, FedkinError, InvalidRequestError
+from fedkin.protocol.errors import ConflictError, ExpiredError, FedkinError, InvalidRequestError
 from fedkin.protocol.names import hash_token
-from fedkin.protocol.transfer import ExportDefinition, PageRows, PhaseChange, UploadBatch
+from fedkin.protocol.transfer import ExportDefinition, PageRows, PhaseChange, PhaseStatus, UploadBatch
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.http.raw_client import RawClient, read_metrics
@@ -29,6 +29,7 @@ from tests.transfer.backups import (
     sync_client,
 )
 from tests.transfer.commands import run_command
+from tests.transfer.interruptions import StallingAdmin
 
 # While the file exists, a page waits between its clients and its uploads. Each row has its own page.
 NODE_SCRIPT = """
@@ -271,3 +272,25 @@ def test_backup_and_rotation_replace_the_target_of_a_symbolic_link(first, name, 
     assert "cannot write" in run_command(
         first, "federation", "backup", name, tmp_path / "backup", exit_code=1
     )
+
+
+def test_restore_refuses_a_file_that_is_replaced_after_its_check(first, second, name, tmp_path):
+    create_history(first, name)
+    transfer.back_up_federation(first.admin, name, path := tmp_path / "backup")
+    with (
+        StallingAdmin(
+            second, b"/import", lambda: transfer.back_up_federation(first.admin, name, path)
+        ) as admin,
+        pytest.raises(ConflictError, match="was replaced"),
+    ):
+        transfer.restore_federation(admin, path)
+    transfer.restore_federation(second.admin, path, replaces=True)
+
+
+def test_restore_replaces_nothing_in_a_cluster_of_an_earlier_release(first, name, tmp_path, monkeypatch):
+    create_history(first, name)
+    transfer.back_up_federation(first.admin, name, tmp_path / "backup")
+    monkeypatch.setattr(PhaseStatus, "has_preconditions", False)
+    with pytest.raises(ConflictError, match="upgrade the cluster"):
+        transfer.restore_federation(first.admin, tmp_path / "backup", replaces=True)
+    assert first.admin.get_phase(name).phase == "active"

@@ -32,12 +32,6 @@ from tests.transfer.commands import (
 from tests.transfer.interruptions import InterruptingAdmin, Interruption, StallingAdmin, interrupt_after
 
 
-@pytest.fixture(scope="module")
-def replacement():
-    with LocalCluster(1, node_settings={"replaces_cluster": True}) as cluster:
-        yield cluster
-
-
 @pytest.fixture
 def path(first, name, tmp_path):
     """A backup of the clients a, b and c in `first`."""

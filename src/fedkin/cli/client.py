@@ -186,9 +186,12 @@ def erase_client(admin: AdminClient, federation: str, client_id: str, confirm: s
 def list_clients(admin: AdminClient, federation: str, not_followed: bool, as_json: bool) -> None:
     """List a federation's clients with their latest uploads."""
     clients = admin.list_clients(federation)
+    if admin.get_federation(federation).phase == "moved":
+        notice = f"federation {federation!r} has moved: use the destination's admin file"
+        if not_followed:
+            raise click.UsageError(notice)
+        click.echo(f"Warning: this list is outdated, because {notice}", err=True)
     if not_followed:
-        if admin.get_phase(federation).phase == "moved":
-            raise click.UsageError(f"federation {federation!r} has moved: use the destination's admin file")
         clients = [client for client in clients if client.token_hash and not client.has_followed]
     if as_json:
         print_json(clients)

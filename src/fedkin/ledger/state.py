@@ -221,6 +221,8 @@ class Lifecycle(msgspec.Struct, array_like=True):
     """The clients that were rotated, revoked or erased during the present suspension."""
     is_name_reused: bool = False
     """Whether it was imported under the name of a deleted federation."""
+    suspended_location: Location | None = None
+    """The redirect that the present suspension has interrupted. A deletion puts it back."""
 
     @property
     def history_key(self) -> HistoryKey:

@@ -71,6 +71,7 @@ def _find_successor_ids(
         branch.branch_id for each in log.accepted_branch_ids for branch in branches_by_id.get(each, ())
     }
     seen_at_s = max([backup_time_s, *(entry.time_s for entry in own_entries if entry.event == "state")])
+    related_ids = {entry.branch_id for entry in entries if is_related(entry, status)}
     backup_cluster_id = get_cluster_id(status.source_id or status.cluster_id)
     for branch_id in sorted(branches_by_id.keys() - known_ids, key=start_times_s.__getitem__):
         *predecessors, branch = branches_by_id[branch_id]
@@ -87,7 +88,12 @@ def _find_successor_ids(
         else:
             cluster_id = last.cluster_id if last and last.time_s >= backup_time_s else backup_cluster_id
             is_successor = get_cluster_id(branch_id) == cluster_id
-        if is_successor and all(each.branch_id in known_ids for each in predecessors):
+        # A copy that began since the federation was last seen may have taken over, and freed this cluster.
+        has_rival = any(
+            max(backup_time_s, last.time_s if last else 0.0) <= start_times_s[each] < start_time_s
+            for each in related_ids - known_ids
+        )
+        if is_successor and not has_rival and all(each.branch_id in known_ids for each in predecessors):
             known_ids.add(branch_id)
     return known_ids - own_ids
 

@@ -50,6 +50,9 @@ class ChangeTracker:
         self.path = path
         self._admin = admin
         self._added: dict[str, LogContent] = {}
+        self._found: dict[str, LogContent] = {}
+        """By federation, the listed logs on this machine. Unlike an added one, they imply no consent."""
+        self._added_clusters: set[tuple[str, str]] = set()
 
     @contextmanager
     def track_changes(self, name: str) -> Iterator[None]:
@@ -134,10 +137,8 @@ class ChangeTracker:
         self.check_federation(name, registers=True, dismissed_times_ms=get_credential_times(others))
 
     def has_added_log(self, name: str, cluster_id: str) -> bool:
-        return any(
-            entry.cluster_id == cluster_id
-            for entry in self._added.get(name, LogContent()).list_current_entries()
-        )
+        """A log is that of the cluster of its latest entry. Its other entries may be copies."""
+        return (name, cluster_id) in self._added_clusters
 
     def list_added_changes(self, name: str) -> list[str]:
         """Return the clients of a serving federation that lack changes of an added log or accepted branch."""
@@ -165,20 +166,25 @@ class ChangeTracker:
 
     def read_log(self, name: str, status: PhaseStatus) -> LogContent:
         log = read_change_log(self.path, name, status.origin_id) if self.path else LogContent()
-        log.add_content(self._added.get(name, LogContent()))
+        for others in (self._added, self._found):
+            log.add_content(others.get(name, LogContent()))
         return log
 
     def add_log(self, name: str, log: LogContent) -> None:
         """Take the entries of another log into account. `save_added_logs` keeps them."""
         self._added.setdefault(name, LogContent()).add_content(log)
+        if last := max(log.list_current_entries(), key=lambda entry: entry.time_s, default=None):
+            self._added_clusters.add((name, last.cluster_id))
 
     def accept_branch(self, name: str, branch_id: str) -> None:
         """Count another copy of the federation as its successor, so that `resume` repeats its changes."""
         self.add_log(name, LogContent(accepted_branch_ids={branch_id}))
 
     def save_added_logs(self, name: str, status: PhaseStatus) -> None:
-        if self.path and (added := self._added.pop(name, None)):
-            self._append_to_log(read_change_log(self.path, name, status.origin_id).add_content(added))
+        self._added_clusters = {each for each in self._added_clusters if each[0] != name}
+        for others in (self._added, self._found):
+            if self.path and (added := others.pop(name, None)):
+                self._append_to_log(read_change_log(self.path, name, status.origin_id).add_content(added))
 
     def find_missing_changes(self, name: str) -> MissingChanges:
         """Compare a suspended federation with this log, and with the registered ones on this machine."""
@@ -194,7 +200,8 @@ class ChangeTracker:
             for path in sorted(paths):
                 read_paths.add(path)
                 with suppress(ConfigurationError):  # It is then reported as missing.
-                    self.add_log(name, read_change_log(path, name, status.origin_id))
+                    found = read_change_log(path, name, status.origin_id)
+                    self._found.setdefault(name, LogContent()).add_content(found)
 
     def _register_log(self, name: str) -> ChangeLogInfo | None:
         """Return None if the federation or the route does not exist."""

@@ -225,7 +225,8 @@ class AdminClient(AdminApi):
                     f"{'; '.join(missing.unknown_causes)}. Pass each log with --change-log, or repeat the "
                     "changes yourself and pass --trust-credentials"
                 )
-            if status.hand_over and not (is_lost or missing.is_deleted or trust_credentials):
+            is_deleted = missing.is_deleted and not missing.deleted_copy_cluster_id
+            if status.hand_over and not (is_lost or is_deleted or trust_credentials):
                 raise ConflictError(
                     f"federation {name!r} stays suspended, because the destination of its move may "
                     "still serve it. Once that cluster is stopped for good, pass its log with --change-log"

@@ -97,11 +97,18 @@ def restore_federation(
         if status.phase == "suspended":
             return name
     elif status and replaces:
+        if status.history_id and definition.branches and not status.has_preconditions:
+            raise ConflictError(
+                f"a later release than the cluster's has written {path}: upgrade the cluster, which would "
+                f"otherwise delete federation {name!r} before it refuses the file"
+            )
         replaced_id = status.history_id
     with admin.changes.track_end(name, "replace", status) if replaced_id else nullcontext():
         importer = ImportStream(admin, definition, replaced_id)
 
     def mark_missing_as_lost(frame: Frame) -> Frame:
+        if isinstance(frame, ExportDefinition) and frame.source_id != definition.source_id:
+            raise ConflictError(f"{path} was replaced during its restore: repeat the command with --replace")
         if isinstance(frame, UploadBatch):
             for upload in (each for each in frame.uploads if each.upload_id in checker.missing_ids):
                 on_progress(describe_lost_upload(upload.receipt))

@@ -85,6 +85,7 @@ def move_federation(
         _copy_change_log(source, destination, name)
         destination.changes.log_move_arrival(name)
         source.change_phase(name, status.create_change("moved", location))
+    source.wait_for_stale_reads()  # No revocation in the destination reaches a node of the source.
     return MoveResult(summary, pause_s)
 
 

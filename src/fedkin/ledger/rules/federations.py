@@ -164,6 +164,8 @@ def apply_deletion(state: LedgerState, record: DeletionRecord) -> Verdict:
         return Verdict.PREDECESSOR_CHANGED
     del state.federations[record.federation]
     cluster = state.cluster
+    if location := federation.lifecycle.suspended_location:
+        cluster.locations[record.federation] = location
     progress = federation.lifecycle.imported
     if record.expected_phase == "importing" and progress and not progress.is_copied:
         cluster.abandoned_imports[record.federation] = progress.source_id

@@ -65,6 +65,9 @@ def apply_phase(state: LedgerState, changes: Changes, record: PhaseRecord, forma
         _restore_in_place(state, changes, federation, record.counter_floor)
     if format_version >= 4:
         _update_restore_state(state, changes, federation, record)
+    if format_version >= 5:
+        location = cluster.locations.get(federation.name)
+        lifecycle.suspended_location = location if record.phase == "suspended" else None
     if record.phase == "paused":
         lifecycle.paused_until_s = cluster.clock_s + PAUSE_TIMEOUT_S
     _set_location(cluster, record)

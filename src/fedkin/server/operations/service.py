@@ -30,6 +30,7 @@ from fedkin.server.operations.models import CloudModel, ModelReader, ModelReply,
 from fedkin.server.runtime.offload import run_kernel
 from fedkin.server.state.authentication import Caller, get_client
 from fedkin.server.state.context import NodeContext
+from fedkin.server.state.phases import check_not_moved
 from fedkin.server.sync.assembly import ModelBytes
 from fedkin.server.sync.coordinator import Coordinator
 from fedkin.server.sync.round import PendingUpload
@@ -80,7 +81,9 @@ class SyncService:
         return ModelReply(ModelEnvelope(model.info, receipt=receipt), model.payload)
 
     async def get_model(self, caller: Caller, min_version: int | None) -> ModelReply:
-        return await self._models.get_model(caller, min_version)
+        reply = await self._models.get_model(caller, min_version)
+        check_not_moved(self._context.state, caller.federation)
+        return reply
 
     async def get_lineage(self, caller: Caller, version: int) -> ModelInfo:
         await self._context.ledger.wait_until_current()
@@ -89,6 +92,7 @@ class SyncService:
     async def get_client_status(self, caller: Caller) -> ClientStatus:
         await self._context.ledger.wait_until_current()
         runtime, client = get_client(self._context, caller)
+        check_not_moved(self._context.state, caller.federation)
         fingerprints = runtime.federation.settings.catalog_fingerprints or ()
         return msgspec.structs.replace(client.get_status(), catalog_fingerprints=fingerprints)
 
