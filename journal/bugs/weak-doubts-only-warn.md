@@ -13,3 +13,6 @@ up to two unexplained negative rows are no stock movements. My first version als
 paid at the usual price, which stopped a format that 0.3.0 reads. That stays a warning, as does a value under a header that an option has settled.
 
 **Test.** `test_question_offers_each_possible_total` and `test_export_is_read_without_a_question` in `tests/forecast/test_doubtful_exports.py`.
+
+**Cost.** With all checks that were added alongside, 6,000,000 rows take 0 to 21% more CPU time and up to 52 MB more (`benchmarks/read_sales.py`, one run
+on a busy machine): 21.8 against 18.8 s and 817 against 794 MB for receipt lines. The four real data sets give the same rows without a question.
