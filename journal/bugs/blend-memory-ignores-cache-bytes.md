@@ -13,7 +13,7 @@ property tests of both encodings now compare the two paths.
 I rejected reading all inputs by byte range, which needs no sums: a fragment has one checksum, and the number of reads would multiply.
 
 **Cost.** The sums take up to four times a slice, so a node streams one row at a time. Loads and sums together are at most about 512 MiB. A row of
-large fragments has fewer reads in parallel.
+large fragments has fewer reads in parallel: with 16 MB fragments and 2 s for each read, three concurrent models took 20, 38 and 55 s instead of 9, 17 and 25 s.
 
 **Test.** `tests/server/test_slow_blends.py`: `test_blend_of_uncached_inputs_needs_bounded_memory`; `tests/server/test_holder.py`:
 `test_loads_are_bounded_and_an_unreadable_input_declines_only_its_rows`.

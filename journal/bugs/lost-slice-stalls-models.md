@@ -17,13 +17,14 @@ stand-in decodes and encodes a batch in one call.
 | With [shared blends and their bounded number](slow-blend-expires-upload.md) | 22.0 s |
 | And batched decoding. Its share of the stand-in's GIL fell from 24% to 9%, but the cores were full, so nothing shows | 24.6 s |
 | And open blends | 15.6 and 14.7 s |
+| The same while other tests used those cores | 22.3 and 16.5 s |
 
 I first guessed that the stand-in's releases of the GIL were the limit, which the third row refutes for this machine.
 
 The stand-in is now also asked if a slice is still open 4 s after another one was blended, as when the reads of its holders hang but their writes work.
 Before, only their stores were looked at, and such models never arrived.
 
-**Still open.** The wait grows with the fleet. Decoding on each coordinator instead would spread it, but reads 33 whole uploads for each model and keeps
+**Still open.** The script's limit is 15 s, so it passed in one run of four. The wait grows with the fleet. Decoding on each coordinator instead would spread it, but reads 33 whole uploads for each model and keeps
 nothing: 6.3 GB in this script, where the stand-in reads 1 GB. I did not build it. A blend cannot be decoded from blends of the parity, because the code is
 linear over GF(256) and the blend over floats. Removing the wait needs a fourth raw copy of each slice, or a slice's columns divided among all survivors,
 which needs checksums for parts of a fragment.
