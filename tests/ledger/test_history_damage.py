@@ -120,3 +120,20 @@ def test_row_has_expired_only_if_a_quorum_lacks_it():
 
         statuses = [wait_until(lambda each=each: read_status(each), "it answers") for each in (1, 2)]
         assert statuses == [410, 200]
+
+
+def test_input_that_one_node_lacks_does_not_expire_a_lineage():
+    with LocalCluster(3) as cluster:
+        cluster.create_federation("f", create_parameters(size=10))
+        client, path = RawClient.enroll(cluster, "f"), cluster.get_data_directory(0) / "ledger.sqlite"
+        for sequence in (1, 2):
+            sync_model(client, sequence)
+        wait_until(lambda: count_models(path) == 2, "the node has a checkpoint")
+
+        def read_lineage():
+            return (response := client.send("GET", "/models/1/lineage")).status != 503 and response.json
+
+        expected = wait_until(read_lineage, "it answers")
+        with contextlib.closing(sqlite3.connect(path, timeout=60)) as connection, connection:
+            connection.execute("DELETE FROM uploads WHERE sequence = 1")
+        assert wait_until(read_lineage, "it answers") == expected

@@ -4,7 +4,9 @@ import contextlib
 import errno
 import http.client
 import os
+import shutil
 import subprocess
+import sys
 
 import pytest
 
@@ -79,3 +81,23 @@ async def test_start_without_a_quorum_replaces_a_readable_file_with_a_damaged_pa
     assert open_replica(path, 3).synced_position == 0
     assert (tmp_path / "damaged/ledger").read_bytes() == content
     assert not get_suspicion_path(path).exists()
+
+
+OPEN_BESIDE_A_QUORUM = """
+import pathlib, sys
+from fedkin.ledger.replica import open_replica
+assert open_replica(pathlib.Path(sys.argv[1]), 3, has_quorum=lambda: True).synced_position == 0
+"""
+
+
+@pytest.mark.parametrize("suffix", ["", "-wal"])
+async def test_file_that_is_unreadable_at_the_start_is_replaced_beside_a_quorum(tmp_path, suffix):
+    """The injection ends once the file is replaced, since it covers only the first read."""
+    (tmp_path / "open").mkdir()
+    replica = await create_replica(tmp_path / "open/ledger", 3)
+    path = shutil.copytree(tmp_path / "open", tmp_path / "killed") / "ledger"
+    replica.database.close()
+    options = ["-e", "trace=read,pread64", "-e", "inject=read,pread64:error=EIO:when=1", f"-P{path}{suffix}"]
+    command = [sys.executable, "-c", OPEN_BESIDE_A_QUORUM, path]
+    subprocess.run(["strace", "-f", "-qq", "-o", os.devnull, *options, *command], check=True)
+    assert (tmp_path / "killed/damaged/ledger").exists()

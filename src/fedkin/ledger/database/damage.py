@@ -20,6 +20,7 @@ QUARANTINE_DIRECTORY_NAME = "damaged"
 _CHECKSUM_BYTES = 4
 _READ_BYTES = 2**20
 _DAMAGE_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+_READ_ERROR_CODES = (sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_CORRUPTFS)
 
 RowT = TypeVar("RowT")
 
@@ -29,7 +30,7 @@ class InvalidRowError(sqlite3.DatabaseError):
 
 
 class InvalidPageError(InvalidRowError):
-    """SQLite's integrity check has failed."""
+    """A page is unreadable, or fails SQLite's integrity check."""
 
 
 class DamagedDatabaseError(UnavailableError):
@@ -83,7 +84,8 @@ def decode_row(table: str, row: object, row_type: type[RowT]) -> RowT:
 
 def is_damage(error: sqlite3.DatabaseError) -> bool:
     """Other errors, such as a full disk or an SQLite that is too old, can occur on all nodes at once."""
-    return isinstance(error, InvalidRowError) or getattr(error, "sqlite_errorcode", 0) & 0xFF in _DAMAGE_CODES
+    code = getattr(error, "sqlite_errorcode", 0)
+    return isinstance(error, InvalidRowError) or code & 0xFF in _DAMAGE_CODES or code in _READ_ERROR_CODES
 
 
 def is_disk_full(error: sqlite3.Error) -> bool:

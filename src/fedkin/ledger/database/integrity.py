@@ -5,6 +5,7 @@ The functions named `verify_*` and `list_verified_ids` raise `InvalidRowError`.
 """
 
 import itertools
+import os
 import sqlite3
 from contextlib import closing, suppress
 from operator import attrgetter
@@ -34,7 +35,10 @@ _SCHEMA_QUERY = (
 def verify_header(path: Path) -> None:
     """SQLite takes other values for a newer format. Closing a file drops its locks, so call this first."""
     with path.open("rb") as file:
-        header = file.read(48)
+        try:
+            header = os.pread(file.fileno(), 48, 0)
+        except OSError as error:
+            raise InvalidPageError(f"its header cannot be read: {error.strerror}") from error
     if len(header) == 48 and not ({*header[18:20]} <= {1, 2} and int.from_bytes(header[44:]) <= 4):
         raise InvalidRowError("its header has an unknown file format")
 
@@ -108,15 +112,15 @@ def has_row(connection: sqlite3.Connection, table: str, key: RowKey) -> bool:
 
 
 def verify_row_is_indexed(connection: sqlite3.Connection, row: Upload | Model) -> None:
-    """If `row` is found by its id or its round, the unique index of its table must lead to it too."""
+    """`row` must be found through the unique index of its table exactly if it is by its id or its round."""
     is_upload = isinstance(row, Upload)
     table, other_index = ("uploads", "NOT INDEXED") if is_upload else ("models", "INDEXED BY models_by_round")
     query = (
         f"SELECT EXISTS ({_create_key_query(table, other_index)}) "
-        f"AND NOT EXISTS ({_create_key_query(table, f'INDEXED BY sqlite_autoindex_{table}_1')})"
+        f"!= EXISTS ({_create_key_query(table, f'INDEXED BY sqlite_autoindex_{table}_1')})"
     )
     if connection.execute(query, attrgetter(*KEY_COLUMNS[table])(row)).fetchall() != [(0,)]:
-        raise InvalidRowError(f"the unique index of table {table} lacks a row")
+        raise InvalidRowError(f"table {table} and its unique index differ in a row")
 
 
 def _create_key_query(table: str, index_clause: str = "") -> str:

@@ -18,12 +18,14 @@ from fedkin.protocol.schema import Bytes
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRuntime
 
+KeyColumn = Literal["sequence", "version", "upload_id"]
+
 
 class FindHistoryRow(msgspec.Struct, frozen=True):
     federation: str
     history_key: HistoryKey
     client_id: str
-    key_column: Literal["sequence", "version"]
+    key_column: KeyColumn
     key: int
 
 
@@ -45,8 +47,22 @@ class HistoryFinder:
     async def find_model(self, runtime: FederationRuntime, client_id: str, version: int) -> Model | None:
         return (await self._find_row(runtime, client_id, "version", version)).model
 
+    async def find_inputs(self, runtime: FederationRuntime, model: Model) -> list[Upload] | None:
+        """Return None if the receipt of one has expired."""
+        upload_ids = model.get_upload_ids()
+        found = {
+            each.upload_id: each for each in await lookups.find_uploads(self._context.replica, upload_ids)
+        }
+        for upload_id in set(upload_ids) - found.keys():
+            if not (
+                upload := (await self._find_row(runtime, model.client_id, "upload_id", upload_id)).upload
+            ):
+                return None
+            found[upload_id] = upload
+        return [found[upload_id] for upload_id in upload_ids]
+
     async def _find_row(
-        self, runtime: FederationRuntime, client_id: str, key_column: Literal["sequence", "version"], key: int
+        self, runtime: FederationRuntime, client_id: str, key_column: KeyColumn, key: int
     ) -> HistoryRow:
         federation = runtime.federation
         request = FindHistoryRow(
@@ -64,6 +80,8 @@ class HistoryFinder:
         client = federation.clients.get(request.client_id) if federation else None
         if not (federation and client) or federation.lifecycle.history_key != request.history_key:
             raise UnavailableError(f"federation {name!r} was replaced or deleted during the request")
+        if request.key_column == "upload_id":
+            return HistoryRow(upload=next(iter(await lookups.find_uploads(replica, [request.key])), None))
         if request.key_column == "sequence":
             return HistoryRow(upload=await lookups.find_upload(replica, name, client, request.key))
         models = await lookups.list_models(replica, name, client, request.key, limit=1)
@@ -89,8 +107,7 @@ class HistoryFinder:
                 task.cancel()
         if remaining_count:
             raise UnavailableError(
-                f"no quorum has confirmed that {request.key_column} {request.key} "
-                f"of client {request.client_id!r} has expired"
+                f"no quorum has confirmed that the record with {request.key_column} {request.key} has expired"
             )
         return HistoryRow()
 

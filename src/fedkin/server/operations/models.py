@@ -8,7 +8,6 @@ from typing import NamedTuple
 import structlog
 
 from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S
-from fedkin.ledger import lookups
 from fedkin.ledger.records import ModelRecord
 from fedkin.ledger.state import Client, Model, Upload
 from fedkin.protocol.errors import (
@@ -121,13 +120,13 @@ class ModelReader:
             raise ExpiredError(f"the lineage of version {version} was erased")
         if not (model := await self._history.find_model(runtime, client.client_id, version)):
             raise ExpiredError(f"the lineage of version {version} is older than history_retention_s")
-        return describe_model(model, await self._find_inputs(model))
+        return describe_model(model, await self._find_inputs(runtime, model))
 
     async def _recompute_model(self, runtime: FederationRuntime, client: Client) -> CloudModel:
         if not (model := client.model):
             info = _describe_initial_model(runtime, client, client.version)
             return CloudModel(info, runtime.initial_payload)
-        inputs = await self._find_inputs(model)
+        inputs = await self._find_inputs(runtime, model)
         plan = plan_repeat(runtime.federation, inputs, model.get_weights())
         payload, digest = await self._coordinator.blend_model(runtime, plan)
         if digest != model.blend.digest:
@@ -179,10 +178,8 @@ class ModelReader:
         plan = plan_blend(runtime.federation, (upload.attempt_id, upload.upload_id, client.index), selection)
         return plan and ModelDraft(plan, selection.profile, settings_generation, start_position)
 
-    async def _find_inputs(self, model: Model) -> list[Upload]:
-        upload_ids = model.get_upload_ids()
-        inputs = await lookups.find_uploads(self._context.replica, upload_ids)
-        if len(inputs) != len(upload_ids):
+    async def _find_inputs(self, runtime: FederationRuntime, model: Model) -> list[Upload]:
+        if (inputs := await self._history.find_inputs(runtime, model)) is None:
             raise ExpiredError(f"the lineage of version {model.version} is older than history_retention_s")
         return inputs
 
