@@ -353,3 +353,22 @@ def test_replacement_does_not_wait_for_a_frozen_node():
         finally:
             server.shutdown(socket.SHUT_RDWR)
         assert cluster.read_entries(4) == cluster.acknowledged
+
+
+def test_node_on_a_full_disk_holds_no_learner_between_its_attempts(monkeypatch):
+    program = (
+        "import errno, os, runpy, sys; from unittest.mock import Mock; "
+        "os.posix_fallocate = Mock(side_effect=OSError(errno.ENOSPC, 'disk is full')); "
+        "runpy.run_path(sys.argv[1], run_name='__main__')"
+    )
+    with LogCluster() as cluster:
+        cluster.wipe_node(1)
+        cluster.commit_entries(0)
+        monkeypatch.setattr(
+            cluster, "_node_command", [sys.executable, "-c", program, cluster._node_command[1]]
+        )
+        cluster.start_node(1, wait=False)
+        cluster.wait_for_log_event(1, "disk is full")
+        log = cluster.get_log_path(1).read_text()
+        assert "MemberRemove" in log[log.index("MemberAdd") : log.index("disk is full")]
+        assert "etcd_cannot_run" in log

@@ -6,6 +6,7 @@ import shutil
 import sqlite3
 import time
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
 
@@ -17,6 +18,7 @@ from fedkin.cluster.network.peers import PeerError, Peers, PeerStatus
 from fedkin.ledger.database.history import HistoryGap
 from fedkin.ledger.replica import Replica
 from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.files import sync_directory
 from fedkin.protocol.schema import Bytes
 
 CHUNK_BYTES = 2 * 2**20
@@ -24,6 +26,7 @@ EXPORT_TIMEOUT_S = 1800.0
 EXPORT_IDLE_TIMEOUT_S = 120.0
 _CHUNK_TIMEOUT_S = 30.0
 _RETRY_DELAY_S = 0.2
+_DISK_CHECK_INTERVAL_S = 5.0
 # The copy of the history leaves the disk to live syncs for the rest of the time.
 _HISTORY_TIME_FRACTION = 0.5
 
@@ -204,11 +207,11 @@ class SnapshotExchange:
             raise PeerError("this node's ledger has not been compared with its peers', or differs")
         previous_path = self._exports.get(node_index)
         path = self._exports[node_index] = self._directory / secrets.token_hex(8)
-        await asyncio.to_thread(self._directory.mkdir, exist_ok=True)
+        await self._run_on_disk(lambda: self._directory.mkdir(exist_ok=True))
         if previous_path:
-            await _delete_file(previous_path)
+            await self._run_on_disk(lambda: previous_path.unlink(missing_ok=True))
         try:
-            await asyncio.to_thread(write_file, path)
+            await self._run_on_disk(lambda: write_file(path))
         except sqlite3.Error as error:
             await _delete_file(path)
             raise PeerError(f"cannot export a snapshot: {error}") from error
@@ -216,6 +219,20 @@ class SnapshotExchange:
         info = SnapshotInfo(path.name, size_bytes, await asyncio.to_thread(_hash_file, path))
         self._schedule_deletion(node_index, path)
         return info
+
+    async def _run_on_disk(self, function: Callable[[], None]) -> None:
+        """The requester waits long enough for the largest export, so only this node can notice a hang."""
+        call = asyncio.ensure_future(asyncio.to_thread(function))
+        try:
+            while not (await asyncio.wait([call], timeout=_DISK_CHECK_INTERVAL_S))[0]:
+                check = asyncio.to_thread(_write_to_disk, self._directory.parent)
+                await asyncio.wait_for(check, _CHUNK_TIMEOUT_S)
+        except TimeoutError:
+            if not call.done():
+                raise PeerError(f"the disk has not answered for {_CHUNK_TIMEOUT_S:g} s") from None
+        finally:
+            call.cancel()
+        call.result()
 
     async def _read_snapshot(self, request: ReadSnapshot, buffers: list[Bytes]) -> tuple[bool, list[bytes]]:
         path = self._exports.get(request.node_index)
@@ -236,6 +253,12 @@ class SnapshotExchange:
 
 async def _delete_file(path: Path) -> None:
     await asyncio.to_thread(path.unlink, missing_ok=True)
+
+
+def _write_to_disk(directory: Path) -> None:
+    with suppress(OSError):  # The export reports its own errors.
+        directory.touch()
+        sync_directory(directory)
 
 
 def _hash_file(path: Path) -> bytes:

@@ -155,7 +155,7 @@ class EtcdSupervisor:
         await self._state_file.save()
 
     async def _run_member(self, program: EtcdProgram) -> int | None:
-        """Run etcd until it exits, and return its exit code. Return None if the member is abandoned."""
+        """Run etcd until it exits, and return its exit code. Return None if the node has no member then."""
         config, generation = self._config, 0
         if self._state.phase == "replace":
             log_rejoin()
@@ -168,7 +168,12 @@ class EtcdSupervisor:
                 self._state.etcd_peer_url, self._witness.record_start
             )
             peer_url, generation = learner.peer_url, learner.generation
-            await asyncio.to_thread(self._create_member_directory, learner)
+            try:
+                await asyncio.to_thread(self._create_member_directory, learner)
+            except OSError as error:
+                await self._replacement.remove_learner()
+                _logger.error("etcd_cannot_run", cause=str(error))
+                return None
         elif self._state.phase == "member":
             await asyncio.to_thread(self._edit_wal, self._state.history, program)
             if self._has_moved():
