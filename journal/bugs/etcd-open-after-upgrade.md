@@ -13,6 +13,7 @@ A conversion by the nodes first looked like a new membership transition, since t
 scheme now counts as a move. A node without certificates derives the CA's key from `peer_secret` and issues its own at each start, into memory files, so it needs neither a writable configuration nor disk space. No etcd
 runs without TLS at any time. `cluster up` only writes its files, and its start without TLS, the second peer URL and the check for old copies are gone.
 
-**Cost.** The first start has the limits of a move of all nodes.
+**Cost.** The first start is that of a move of all nodes. With nine nodes on one core, all voted 34 s after the first one listened, against 17 s before (one run each). With four test clusters on three cores,
+nine nodes once had no stable quorum for 50 s, and that upgrade test ran into its timeout. It passed alone.
 
 **Tests.** `test_etcd_of_an_upgraded_loopback_cluster_requires_a_certificate`, with a third node that is present, late or wiped, and the two earlier tests of `cluster up` in the same file.

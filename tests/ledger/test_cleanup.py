@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from fedkin.ledger.records import DeletionRecord, SettingsRecord
 from tests.ledger.records import LedgerDriver
 from tests.ledger.test_history_gap import install_snapshot
+from tests.ledger.test_lifecycle import create_federation_record
 from tests.ledger.test_replica import add_syncs, copy_history_page, open_replica
 
 SYNC_COUNT = 6000
@@ -17,7 +18,7 @@ def count_history_rows(replica):
     return replica.database._writer.execute(query).fetchone()[0]
 
 
-@pytest.mark.parametrize("change", ["settings", "deletion"])
+@pytest.mark.parametrize("change", ["settings", "deletion", "import"])
 async def test_write_ahead_log_stays_small_while_a_large_history_is_removed(tmp_path, change):
     replica = open_replica(tmp_path / "ledger")
     driver = LedgerDriver(3, replica.machine, upload_retention_s=2)
@@ -30,11 +31,33 @@ async def test_write_ahead_log_stays_small_while_a_large_history_is_removed(tmp_
 
     settings = replace(driver.federation.settings, history_retention_s=2)
     driver.apply(SettingsRecord("f", 1, settings) if change == "settings" else DeletionRecord("f"))
+    if change == "import":
+        driver.apply(create_federation_record(driver, "f", source_id="backup"))
+        assert driver.federation.lifecycle.phase == "importing"
     for _ in range(60):
         driver.advance_time(2)
         assert await replica.write_checkpoint()
         assert (tmp_path / "ledger-wal").stat().st_size < MAX_LOG_BYTES
     assert count_history_rows(replica) == (2 if change == "settings" else 0)
+
+
+async def test_import_under_a_deleted_name_is_replayed_after_a_crash_before_its_checkpoint(tmp_path):
+    replica = open_replica(tmp_path / "ledger")
+    driver = LedgerDriver(3, replica.machine)
+    add_syncs(driver, range(1, 5))
+    await replica.write_checkpoint()
+    position = driver.cluster.position
+    driver.apply(DeletionRecord("f"))
+    driver.apply(create_federation_record(driver, "f", source_id="backup"))
+    replica.database._cleanup.delete_history(["f"])
+    replica.database.close()
+
+    replica = open_replica(tmp_path / "ledger")
+    assert replica.state.cluster.position == position
+    for index, record in enumerate(driver.log[position:], position + 1):
+        replica.machine.apply(index, record)
+    assert await replica.write_checkpoint()
+    assert (replica.state.federations["f"].lifecycle.phase, count_history_rows(replica)) == ("importing", 0)
 
 
 async def test_history_is_complete_if_its_sender_has_marked_fewer_uploads_than_the_snapshot(tmp_path):

@@ -55,8 +55,9 @@ def test_node_that_missed_a_change_serves_nothing_to_the_old_token_once_the_comm
         admin.send("GET", "/history").assert_error(503, "unavailable")
 
 
-def test_command_does_not_wait_for_the_stale_reads_of_nodes_that_have_applied_the_change():
-    with LocalCluster(3, node_settings={"max_stale_read_s": 86_400}) as cluster:
+@pytest.mark.parametrize("max_stale_read_s", [86_400, float("inf")])
+def test_command_does_not_wait_for_the_stale_reads_of_nodes_that_have_applied_the_change(max_stale_read_s):
+    with LocalCluster(3, node_settings={"max_stale_read_s": max_stale_read_s}) as cluster:
         cluster.create_federation("f", create_parameters(size=4))
         RawClient.enroll(cluster, "f", "store")
         cluster.admin.revoke_client("f", "store")

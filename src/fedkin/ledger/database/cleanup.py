@@ -59,6 +59,17 @@ class HistoryCleanup:
             raise
         self._row_limit = min(2 * self._row_limit, _ROWS_PER_TRANSACTION)
 
+    def delete_history(self, names: Iterable[str]) -> None:
+        """Delete all history of the predecessors of imports, before the checkpoint that reuses their names.
+
+        Their deletion is in the log, so a restart before that checkpoint deletes them again.
+        """
+        for name in names:
+            row_count = _ROWS_PER_TRANSACTION
+            while row_count == _ROWS_PER_TRANSACTION:
+                with self._open_transaction() as writer:
+                    row_count = deletion.delete_federation_history(writer, name, _ROWS_PER_TRANSACTION)
+
     def _purge_federations(self, names: set[str]) -> None:
         remaining_count = _DELETED_ROWS_PER_CHECKPOINT
         for name in names:

@@ -113,6 +113,7 @@ class Database:
 
     def write_checkpoint(self, checkpoint: Checkpoint) -> None:
         with self._detect_damage(), self._write_lock:
+            self._cleanup.delete_history(checkpoint.imported_names)
             with self._write_transaction() as writer:
                 self._cleanup.purged_names.difference_update(checkpoint.imported_names)
                 checkpoints.write_checkpoint(writer, checkpoint)

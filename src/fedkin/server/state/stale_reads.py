@@ -22,6 +22,8 @@ from fedkin.server.timeouts import FAILURE_TIMEOUT_S
 
 _MAX_CLOCK_RATE_RATIO = 1.01
 """Of two nodes' monotonic clocks. NTP slews each by at most 0.05%."""
+_MAX_REMAINING_S = 1e9
+"""`max_stale_read_s` may be infinite, which JSON cannot hold."""
 _NOTIFICATION_TIMEOUT_S = MAX_LEASE_PAUSE_S + FAILURE_TIMEOUT_S
 
 
@@ -75,6 +77,7 @@ class StaleReadTracker:
         results = await asyncio.gather(*(self._has_applied(index, cluster.position) for index in end_times_s))
         indexes = [index for index, is_applied in zip(end_times_s, results, strict=True) if not is_applied]
         remaining_s = max((end_times_s[index] for index in indexes), default=0.0) - time.monotonic()
+        remaining_s = min(remaining_s, _MAX_REMAINING_S)
         return StaleReads(indexes, remaining_s) if indexes and remaining_s > 0 else StaleReads([], 0.0)
 
     async def _has_applied(self, node_index: int, position: int) -> bool:
