@@ -11,6 +11,7 @@
 Take clients with the coefficients b + d_i and exact labels. Now take alike clients with the coefficients b, the same features X_i, and the label noise X_i d_i.
 Both have the same rows, so they send the same uploads. The first fleet should stay apart and the second should pool. "Each update undoes the last blend" is true of both.
 A server can only go by how much the clients share, so there is a threshold, and a range of fleets on its wrong side.
+[The proof, and a search for other evidence](what-uploads-cannot-show.md), cover each open case.
 
 ## Fix
 
@@ -60,7 +61,8 @@ The steps of a converged model are only the rounding of its residual. A rate fro
 
 - Distinct clients that share about half of their model or more stay averaged, as the synthetic stores with one chain-wide pattern do. See the argument above.
 - Networks with unrelated labels learn the same features, and are often on the wrong side too.
-- A pair that an earlier release has already averaged, and that trains slowly, may show no rate and stay averaged. One such run went either way with small changes of the rule.
+- A pair that an earlier release had averaged stayed so at a rate of 0.03, because the horizon's rate was at least 0.04. That bound is now 0.02, and the pair's squared error falls from 0.48 to 0.045
+  (`test_slow_pair_that_an_earlier_release_has_averaged_separates`). Twelve clients at 0.03 stay at 0.92. They have no first upload, and the cause is probably that their unblended ones still hold the average.
 - The other side proved far larger than the cost above. [Its fix](alike-clients-with-little-data-isolated.md) restricts the isolation, and has the later figures.
 
 **Tests.** `tests/attention/test_kinship.py`. The first two open cases are in `tests/known_issues/test_weights.py`.

@@ -11,9 +11,6 @@ That alone still isolated a fleet that started from 0.5 times its model, whose p
 
 **Cost.** Each further test of significance can keep distinct clients averaged by chance. Of 30 distinct fleets with small random initial parameters, the same one stayed averaged before and after.
 
-**Still open,** and worse than 0.3.0:
+Optimal and opposite initial parameters [were fixed later](noisy-pretrained-clients-isolated.md).
 
-- From optimal initial parameters, changes are only noise, and enough of it exceeds `min_change_ratio`. The squared error is 2.4 instead of 0.37 with label noise 3, and 53 instead of 1.9 with label noise 5.
-- Initial parameters that point against the true model look like random ones that are cancelled, so such a fleet of noisy clients trains alone: 20.4 instead of 5.9.
-
-**Tests.** `test_alike_clients_with_partly_trained_initial_parameters_pool` in `tests/attention/test_consensus.py`. The open cases are in `tests/known_issues/test_weights.py`.
+**Tests.** `test_alike_clients_with_partly_trained_initial_parameters_pool` in `tests/attention/test_consensus.py`.

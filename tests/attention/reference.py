@@ -3,6 +3,50 @@
 import numpy as np
 
 
+def quantize_update(update):
+    """Return the update with the values 0 and plus or minus the mean magnitude of its large elements."""
+    is_large = np.abs(update) > 0.75 * np.abs(update[update != 0]).mean()
+    return np.sign(update) * is_large * np.abs(update[is_large]).mean()
+
+
+def compute_cosines(rows, vector):
+    return rows @ vector / (np.linalg.norm(rows, axis=-1) * np.linalg.norm(vector) + 1e-60)
+
+
+def select_reference_peers(upload, updates, rate, others, limits, constants):
+    """Return whether each row of `others` stays a candidate.
+
+    `updates` lists all of the client's updates, and `others.updates` has such a list for each row.
+    """
+
+    def is_persistent(history):
+        return len(history) > 1 and compute_cosines(quantize_update(history[-2]), history[-1]) > min_cosine
+
+    update, offsets, min_cosine = updates[-1], others.uploads - upload, constants.min_peer_cosine
+    distances, everyone = np.square(offsets).sum(axis=1), np.ones(len(offsets), bool)
+    nearest = [
+        row for row in np.argsort(distances)[: limits.shortlist_count] if is_persistent(others.updates[row])
+    ]
+    if not is_persistent(updates) or not nearest:
+        return everyone
+    quantized, own = (
+        np.array([quantize_update(history[-1]) for history in others.updates]),
+        quantize_update(update),
+    )
+    positions = quantized + constants.peer_upload_gain * rate * offsets
+    center_weights = np.minimum(1, (np.abs(own).max() / np.abs(quantized[nearest]).max(axis=1)) ** 2)
+    center = np.average([own, *positions[nearest]], axis=0, weights=[1, *center_weights])
+    cosines = compute_cosines(positions - center, own - center)
+    is_original = np.minimum(others.noises, distances) > constants.min_peer_noise_ratio * update @ update
+    is_far = distances > constants.lag_ratio * update @ update
+    best = (cosines * is_original * ~is_far)[nearest].max()
+    chance = np.sqrt(2 * np.log(len(nearest) + 1) / np.count_nonzero(update))
+    if best <= max(min_cosine, constants.peer_chance_gain * chance):
+        return everyone
+    is_ahead = is_far & (compute_cosines(offsets + update, update) > min_cosine)
+    return (cosines > constants.peer_cosine_ratio * best) | is_ahead
+
+
 def compute_reference_weights(
     upload, model, residual, rate, probe_rate, foreign, others, neighbor_count, limits, constants
 ):
@@ -17,6 +61,7 @@ def compute_reference_weights(
     update, offsets, residuals = upload - model, others.uploads - upload, others.uploads - others.models
     distances, ages = np.square(offsets).sum(axis=1), np.log1p(others.ages)
     noises, nearest = np.minimum(others.noises, distances), distances.min()
+    noises[others.noises > constants.max_noise_ratio * distances] /= 2
 
     # The shortlist and the noise level.
     fleet_noise, max_noise = compute_median(noises), min(nearest, 4 * upload @ upload)

@@ -144,3 +144,55 @@ def test_untrained_first_uploads_isolate_only_distinct_clients(initial_deviation
     alike_task, distinct_task = create_alike_task(40, 100, 100, 3, 0), create_task(range(12), "full batch", 0)
     assert count_isolated_after_untrained_uploads(alike_task, initial, dtype, is_staggered) == 0
     assert count_isolated_after_untrained_uploads(distinct_task, initial, dtype, is_staggered) == 12
+
+
+def test_very_noisy_alike_clients_with_optimal_initial_parameters_pool():
+    task = create_alike_task(40, 100, 100, 5, 0)
+    coefficients = draw_coefficients(np.random.default_rng(0), [0], 100)[0]
+    task.initial_parameters = {"weights": np.float32(coefficients)}
+    assert compute_error_ratios(task, 0).mean() < 0.8
+
+
+def test_noisy_alike_clients_with_opposite_initial_parameters_pool():
+    task = create_alike_task(40, 100, 100, 3, 0)
+    coefficients = draw_coefficients(np.random.default_rng(0), [0], 100)[0]
+    task.initial_parameters = {"weights": np.float32(-0.3 * coefficients)}
+    assert compute_error_ratios(task, 0).mean() < 0.8
+
+
+def test_distinct_clients_that_cancel_large_random_initial_parameters_do_as_well_as_alone():
+    task = create_task(range(40), "full batch", 0)
+    task.initial_parameters = {"weights": np.float32(np.random.default_rng(1).normal(0, 0.03, 100))}
+    assert compute_error_ratios(task, 0).mean() < 1.1
+
+
+@pytest.mark.parametrize("fraction", [-0.5, 0.5, 1.0])
+def test_retained_length_estimates_the_true_model_along_the_initial_parameters(fraction):
+    task = create_alike_task(40, 400, 100, 3, 0)
+    truth = draw_coefficients(np.random.default_rng(0), [0], 100)[0]
+    task.initial_parameters = {"weights": np.float32(fraction * truth)}
+    aggregator = ServerAggregator(Fleet(task))
+    for round_index in range(30):
+        aggregator.run_round(round_index)
+    lengths = aggregator.attention.table.arrays.rows["training"]["retained_length"][:40]
+    assert lengths.mean() == pytest.approx(np.sign(fraction) * np.linalg.norm(truth), rel=0.25)
+
+
+class ChangingTask:
+    """Trains on `first` before `change_round`, and then on `second`, which also gives the errors."""
+
+    def __init__(self, first, second, change_round):
+        self._tasks, self._change_round = (first, second), change_round
+        self.client_count, self.initial_parameters = second.client_count, second.initial_parameters
+        self.compute_errors = second.compute_errors
+
+    def train(self, client_indexes, stacked, round_index):
+        return self._tasks[round_index >= self._change_round].train(client_indexes, stacked, round_index)
+
+
+@pytest.mark.parametrize(("row_count", "group_count"), [(5, 1), (200, 30)])
+def test_alike_clients_pool_although_their_first_data_was_small_or_distinct(row_count, group_count):
+    for seed in range(3):
+        first = create_alike_task(30, row_count, 100, 3, seed, group_count)
+        task = ChangingTask(first, create_alike_task(30, 100, 100, 3, seed), 5)
+        assert compute_error_ratios(task, seed).mean() < 0.65

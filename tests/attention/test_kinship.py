@@ -78,6 +78,10 @@ def test_fleet_that_an_earlier_release_has_averaged_separates(client_count, rate
     assert compute_error_after_upgrade(client_count, rate) < 0.01
 
 
+def test_slow_pair_that_an_earlier_release_has_averaged_separates():
+    assert compute_error_after_upgrade(2, 0.03) < 0.1
+
+
 def test_isolated_client_pools_with_an_alike_one_that_joins_later():
     task = create_task([0, 1, 2, 3, 0], "full batch", 0, row_count=200, noise_deviation=0.3)
     ratios = compute_error_ratios(task, 0, 120, offline_rounds={4: range(60)})

@@ -6,16 +6,36 @@ import numpy as np
 import pytest
 
 from tests.attention.fleet import AttentionDriver
-from tests.attention.reference import compute_reference_weights
+from tests.attention.reference import compute_reference_weights, select_reference_peers
 
 
-def compute_expected_weights(driver, client, upload):
-    """Return the reference's weights by client, from the stored profiles and the next one's measurements."""
+def compute_expected_weights(driver, client, upload, updates):
+    """Return the reference's weights by client, from the stored profiles and the next one's measurements.
+
+    `updates` has the list of each client's updates, to which this one's is appended.
+    """
     attention = driver.attention
     rows = attention.table.arrays.rows.copy()
     uploads = rows["sketch"].astype(np.float64)
     models = uploads - rows["residual"] * rows["residual_scale"][:, None]
     clients = [other for other in driver.uploads if other != client]
+    sketch = driver.compute_sketch(upload).astype(np.float64)
+    updates[client].append(sketch - models[client])
+    if not clients:
+        return np.eye(len(rows))[client], False
+    profile = np.frombuffer(driver.select_neighbors(client, upload).profile, rows.dtype)[0]
+    candidates = SimpleNamespace(
+        uploads=uploads[clients], noises=rows["noise"][clients], updates=[updates[other] for other in clients]
+    )
+    is_peer = select_reference_peers(
+        sketch,
+        updates[client],
+        profile["training_rate"],
+        candidates,
+        attention.search_limits,
+        attention.constants,
+    )
+    clients = np.array(clients)[is_peer]
     is_negative = np.unpackbits(rows["step_signs"][clients].view(np.uint8), axis=1, bitorder="little")
     others = SimpleNamespace(
         uploads=uploads[clients],
@@ -25,14 +45,12 @@ def compute_expected_weights(driver, client, upload):
         noises=rows["noise"][clients],
         ages=(driver.upload_count - rows["base_ordinal"][clients]) / len(driver.uploads),
     )
-    sketch = driver.compute_sketch(upload)
-    profile = np.frombuffer(driver.select_neighbors(client, upload).profile, rows.dtype)[0]
     history, weights = profile["history"], np.zeros(len(rows))
     probe_rate = (
         history["change_sum"] / history["step_sum"] if history["step_sum"] > 0 else profile["training_rate"]
     )
     weights[clients] = compute_reference_weights(
-        sketch.astype(np.float64),
+        sketch,
         models[client],
         uploads[client] - models[client],
         float(profile["training_rate"]),
@@ -45,7 +63,7 @@ def compute_expected_weights(driver, client, upload):
     )
     weights *= not history["isolation_count"]
     weights[client] = 1 - weights.sum()
-    return weights
+    return weights, not is_peer.all()
 
 
 @pytest.mark.parametrize(
@@ -64,19 +82,17 @@ def test_weights_equal_the_reference(client_count, dimension, neighbor_count, ra
     if starts_separately:
         optima = models = generator.standard_normal(models.shape)
     models, driver = models.copy(), AttentionDriver(initial, neighbor_count=neighbor_count)
-    blended_count = 0
+    blended_count, separated_count, updates = 0, 0, [[] for _ in range(client_count)]
     for pass_index in range(5):
         for client in generator.permutation(client_count).tolist():
             step = optima[client] - models[client] + 0.3 * generator.standard_normal(dimension)
             upload = models[client] + rate * step
-            expected = (
-                compute_expected_weights(driver, client, upload) if driver.uploads.keys() - {client} else None
-            )
+            expected, is_separated = compute_expected_weights(driver, client, upload, updates)
             neighbors, weights, *_ = driver.sync(client, upload)
             models[client] = weights @ np.array([driver.uploads[index] for index in [client, *neighbors]])
-            if expected is not None:
-                actual = np.zeros(len(expected))
-                actual[[client, *neighbors]] = weights
-                np.testing.assert_allclose(actual, expected, atol=2e-3, err_msg=f"pass {pass_index}")
-                blended_count += bool(neighbors)
+            actual = np.zeros(len(expected))
+            actual[[client, *neighbors]] = weights
+            np.testing.assert_allclose(actual, expected, atol=2e-3, err_msg=f"pass {pass_index}")
+            blended_count, separated_count = blended_count + bool(neighbors), separated_count + is_separated
+    assert separated_count > client_count or client_count < 20
     assert blended_count > 3 * client_count

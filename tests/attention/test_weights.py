@@ -28,6 +28,13 @@ def test_untrained_groups_blend_within_their_group_from_the_first_sync(
         assert (weights * (groups[:, None] != groups)).sum(axis=1)[has_mate].max() < 0.05
 
 
+@pytest.mark.parametrize(("seed", "group_count", "size"), [(11, 3, 7), (616, 4, 3), (9716, 3, 11)])
+def test_untrained_groups_blend_within_their_group_for_every_seed(seed, group_count, size):
+    """In these cases a client's only peer was first blended with unlike clients."""
+    test = test_untrained_groups_blend_within_their_group_from_the_first_sync
+    test.hypothesis.inner_test(seed=seed, group_count=group_count, size=size, dimension=50, noise=0.05)
+
+
 @property_settings
 @given(seeds, st.integers(3, 8))
 def test_nearer_neighbors_weigh_more_and_the_client_weighs_most(seed, count):

@@ -8,36 +8,17 @@ from fedkin.forecast.model import forecast_demand
 from fedkin.forecast.pooling.tables import STORE_SEASON_NAME
 from tests.attention import test_weights
 from tests.attention.classification import (
-    CLASS_COUNT,
-    ClassificationTask,
     Optimizer,
     create_permuted_labels_task,
 )
 from tests.attention.regression import RegressionTask, draw_coefficients
-from tests.attention.test_consensus import create_alike_task
-from tests.attention.test_kinship import compute_error_ratios, create_task
+from tests.attention.test_consensus import ChangingTask, create_alike_task
+from tests.attention.test_kinship import compute_error_after_upgrade, compute_error_ratios, create_task
 from tests.forecast.test_pooling import blend_tables, create_history, write_tables
 
 
 def expect_failure(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-def create_conflicting_pairs_task(seed):
-    """Twelve classifiers in six pairs, of which five each rotate four of the ten labels."""
-    generator = np.random.default_rng(seed)
-    centers = generator.standard_normal((CLASS_COUNT, 32))
-    label_maps = np.tile(np.arange(CLASS_COUNT), (6, 1))
-    for label_map in label_maps[1:]:
-        rotated = generator.permutation(CLASS_COUNT)[:4]
-        label_map[rotated] = np.roll(rotated, 1)
-
-    def draw_rows(*shape):
-        classes = generator.integers(CLASS_COUNT, size=shape)
-        features = np.float32(0.3 * (centers[classes] + 1.2 * generator.standard_normal((*shape, 32))))
-        return features, label_maps[np.arange(12)[:, None] % 6, classes]
-
-    return ClassificationTask(draw_rows(12, 120), draw_rows(1000), Optimizer(0.1, 5), seed, hidden_size=16)
 
 
 @expect_failure("the differences look like the noise of few rows")
@@ -60,22 +41,6 @@ def test_distinct_clients_with_correlated_features_do_as_well_as_alone():
     covariance = 0.7 ** np.abs(np.subtract.outer(np.arange(100), np.arange(100)))
     task = RegressionTask(coefficients, 500, 0.2, Optimizer(0.1, 5), 0, covariance)
     assert compute_error_ratios(task, 0).mean() < 1.1
-
-
-@expect_failure("the changes are only noise, and exceed min_change_ratio")
-def test_very_noisy_alike_clients_with_optimal_initial_parameters_pool():
-    task = create_alike_task(40, 100, 100, 5, 0)
-    coefficients = draw_coefficients(np.random.default_rng(0), [0], 100)[0]
-    task.initial_parameters = {"weights": np.float32(coefficients)}
-    assert compute_error_ratios(task, 0).mean() < 0.8
-
-
-@expect_failure("their common change looks like the cancellation of random initial parameters")
-def test_noisy_alike_clients_with_opposite_initial_parameters_pool():
-    task = create_alike_task(40, 100, 100, 3, 0)
-    coefficients = draw_coefficients(np.random.default_rng(0), [0], 100)[0]
-    task.initial_parameters = {"weights": np.float32(-0.3 * coefficients)}
-    assert compute_error_ratios(task, 0).mean() < 0.8
 
 
 @expect_failure("the agreement of so few noisy clients is within that of chance")
@@ -102,21 +67,27 @@ def test_classifiers_with_unrelated_labels_do_as_well_as_alone():
         )
 
 
-@expect_failure("groups that descend together are pooled, and their difference then counts as noise")
-def test_pairs_with_conflicting_labels_do_as_well_as_alone():
-    for seed in range(8):
-        assert (
-            compute_error_ratios(create_conflicting_pairs_task(seed), seed, online_probability=1.0).mean()
-            < 1.1
-        )
-
-
-@expect_failure(
-    "in 50 dimensions a client's only peer can get 0.29 at the first sync, below the expected 0.3"
-)
-def test_untrained_groups_blend_within_their_group_for_every_seed():
+@expect_failure("in 50 dimensions a client's only peer can get 0.25 at the second sync, instead of 0.3")
+def test_untrained_pairs_blend_within_their_pair_for_every_seed():
     test = test_weights.test_untrained_groups_blend_within_their_group_from_the_first_sync
-    test.hypothesis.inner_test(seed=11, group_count=3, size=7, dimension=50, noise=0.05)
+    test.hypothesis.inner_test(seed=1617, group_count=2, size=2, dimension=50, noise=0.05)
+
+
+@expect_failure("blended clients keep the consensus of their first uploads")
+def test_clients_that_become_distinct_do_as_well_as_alone():
+    task = ChangingTask(create_task([0] * 12, "full batch", 0), create_task(range(12), "full batch", 0), 6)
+    assert compute_error_ratios(task, 0).mean() < 1.1
+
+
+@expect_failure("their unchanged label noise keeps their uploads near the first ones")
+def test_noisy_clients_that_become_alike_pool():
+    task = ChangingTask(create_alike_task(30, 100, 100, 3, 0, 30), create_alike_task(30, 100, 100, 3, 0), 5)
+    assert compute_error_ratios(task, 0).mean() < 0.65
+
+
+@expect_failure("without first uploads, the average of slowly training clients looks like a consensus")
+def test_slow_fleet_that_an_earlier_release_has_averaged_separates():
+    assert compute_error_after_upgrade(12, 0.03) < 0.1
 
 
 @expect_failure("a doubled week looks like a real season")

@@ -21,6 +21,7 @@ from fedkin.attention.kernels import (
     minimize_nonnegative,
 )
 from fedkin.attention.kinship import get_probe_rate, update_isolation
+from fedkin.attention.peers import select_peers
 from fedkin.attention.profiles import (
     ClientIndexes,
     Profile,
@@ -30,7 +31,7 @@ from fedkin.attention.profiles import (
     measure_rate,
 )
 from fedkin.attention.query import Query, Weights, compute_mean_offset, create_empty_weights
-from fedkin.attention.search import SearchLimits
+from fedkin.attention.search import Candidates, SearchLimits
 from fedkin.attention.sketch import SKETCH_SIZE, Sketch
 from fedkin.attention.table import TableArrays
 
@@ -84,12 +85,13 @@ def compute_adaptive_weights(
     profile: Profile,
 ) -> Weights:
     """Return the weights for a query with at least one candidate, and store the noise in `profile`."""
-    shortlist = _choose_shortlist(table, query, neighbor_count, limits)
+    peers = select_peers(table.rows, query, limits, constants, profile)
+    shortlist = _choose_shortlist(table, query, peers, neighbor_count, limits, constants)
     rate = max(profile["training_rate"], constants.min_rate)
     distance_ratio = shortlist.nearest_distance / (compute_dot(query.update, query.update) + _TINY)
     is_lagging, distance_ratio = distance_ratio > constants.lag_ratio, min(1.0, distance_ratio)
     extrapolation = 1 + (constants.extrapolation / math.sqrt(rate) - 1) * distance_ratio
-    lag_rate = min(rate, get_probe_rate(profile, constants))
+    lag_rate = min(rate, get_probe_rate(profile, constants.min_rate))
     lag_extrapolation = constants.extrapolation / math.sqrt(lag_rate) if is_lagging else 0.0
     training = _Training(
         rate, distance_ratio, extrapolation, (1 / rate - 1) * distance_ratio, lag_extrapolation
@@ -143,10 +145,15 @@ def _drop_small_weights(rows: Profiles, query: Query, weights: Weights) -> Weigh
 
 @compile_kernel
 def _choose_shortlist(
-    table: TableArrays, query: Query, neighbor_count: int, limits: SearchLimits
+    table: TableArrays,
+    query: Query,
+    peers: Candidates,
+    neighbor_count: int,
+    limits: SearchLimits,
+    constants: AdaptiveConstants,
 ) -> _Shortlist:
     """Return the nearest and freshest candidates of typical noise, and those that the update points to."""
-    clients, distances, alignments = query.candidates
+    clients, distances, alignments = peers
     count, totals = len(clients), table.totals[0]
     ages, noises, nearest_distance = np.empty(count), np.empty(count), math.inf
     for index in range(count):
@@ -154,7 +161,9 @@ def _choose_shortlist(
         upload_count = max(totals["latest_ordinal"] - row["base_ordinal"], 0)
         ages[index] = math.log1p(upload_count / totals["eligible_count"])
         # A client that synced before any similar client did has overestimated its noise.
-        noises[index] = min(row["noise"], distances[index])
+        # If that is evident, it has half of the distance, like the client.
+        is_overestimated = row["noise"] > constants.max_noise_ratio * distances[index]
+        noises[index] = distances[index] / 2 if is_overestimated else min(row["noise"], distances[index])
         nearest_distance = min(nearest_distance, distances[index])
     # The client's distance from the initial parameters bounds the noise level, and so the harm by outliers.
     max_noise = min(nearest_distance, 4 * compute_dot(query.sketch, query.sketch))

@@ -10,6 +10,7 @@ from fedkin.attention.adaptive import MIN_WEIGHT, compute_adaptive_weights, upda
 from fedkin.attention.constants import AdaptiveConstants
 from fedkin.attention.kernels import Float32Array, Float64Array, Indexes, compile_kernel
 from fedkin.attention.kinship import update_history
+from fedkin.attention.peers import store_update
 from fedkin.attention.profiles import (
     LINK_COUNT,
     PROFILE_DTYPE,
@@ -212,6 +213,7 @@ def _apply_adaptive_rule(
             profile["training_rate"] = update_rate(previous, query.update, constants)
         if is_new_upload:
             update_history(previous, query, constants, profile)
+            store_update(query.update, constants, profile)
         if len(query.candidates.clients):
             weights = compute_adaptive_weights(table, query, neighbor_count, limits, constants, profile)
         else:

@@ -9,14 +9,13 @@ import math
 
 import numpy as np
 
+from fedkin.attention.constants import AdaptiveConstants
+from fedkin.attention.directions import WORD_COUNT
 from fedkin.attention.kernels import compile_kernel, count_nonzero
-from fedkin.attention.profiles import ClientIndexes, Profile, Profiles
-from fedkin.attention.sketch import SKETCH_SIZE, Sketch
+from fedkin.attention.profiles import ClientIndexes, Profiles
+from fedkin.attention.sketch import SKETCH_SIZE
 from fedkin.compiled.vectors import count_bits
 
-_WORD_COUNT = SKETCH_SIZE // 32
-_MIN_MAGNITUDE_RATIO = 0.75
-"""Elements below this fraction of the mean magnitude count as 0, which best preserves Gaussian cosines."""
 _COSINE_ATTENUATION = 0.8
 """The factor by which that quantization lowers a small cosine."""
 _MAX_CHANCE_SQUARE = 1.1
@@ -24,20 +23,23 @@ _MAX_CHANCE_SQUARE = 1.1
 
 
 @compile_kernel
-def store_direction(profile: Profile, sketch: Sketch, update: Sketch) -> None:
-    """Store the unblended upload with one of the values -1, 0 and 1 for each element."""
-    history, total = profile["history"], 0.0
-    horizon, masks = history["horizon"], history["direction"]
-    for index in range(SKETCH_SIZE):
-        total += abs(sketch[index] + horizon * update[index])
-    threshold = _MIN_MAGNITUDE_RATIO * total / max(count_nonzero(sketch), 1)
-    for word in range(_WORD_COUNT):
-        negative = nonzero = 0
-        for bit in range(32):
-            value = sketch[32 * word + bit] + horizon * update[32 * word + bit]
-            negative |= (value < 0) << bit
-            nonzero |= (abs(value) > threshold) << bit
-        masks[word], masks[_WORD_COUNT + word] = negative, nonzero
+def measure_retention(rows: Profiles, clients: ClientIndexes, constants: AdaptiveConstants) -> float:
+    """Return the squared length of the clients' mean along the initial parameters, or 0 if it is cancelled.
+
+    Training cancels random initial parameters and retains pretrained ones. Those can hold all that alike
+    clients share, and then their changes are only noise.
+    """
+    retained = initial = count = 0.0
+    for client_index in clients:
+        row = rows[client_index]
+        if row["training"]["change_energy"] > 0:
+            retained += row["training"]["retained_length"]
+            initial += math.sqrt(row["traits"]["initial_energy"])
+            count += 1
+    if -initial <= retained <= constants.max_cancelled_share * initial:
+        return 0.0
+    # Networks amplify their initial parameters, whether or not their clients are alike.
+    return (min(retained, initial) / count) ** 2
 
 
 @compile_kernel
@@ -49,7 +51,7 @@ def measure_consensus(rows: Profiles, clients: ClientIndexes) -> float:
     Two other sums are returned if they are more significant: that of the squared products, in which opposed
     groups do not cancel, and that of the cosines with the initial parameters, which may be partly trained.
     """
-    masks, projections = np.empty((len(clients), 2 * _WORD_COUNT), np.uint32), np.empty(len(clients))
+    masks, projections = np.empty((len(clients), 2 * WORD_COUNT), np.uint32), np.empty(len(clients))
     total = square_sum = independent_variance = excess_sum = excess_square_sum = 0.0
     cosine_sum = cosine_variance = 0.0
     for client_index in clients:
@@ -57,16 +59,16 @@ def measure_consensus(rows: Profiles, clients: ClientIndexes) -> float:
         cosine_variance += 1 / max(count_nonzero(rows[client_index]["sketch"]), 1)
     for first, client_index in enumerate(clients):
         history, energy = rows[client_index]["history"], 0
-        for word in range(2 * _WORD_COUNT):
+        for word in range(2 * WORD_COUNT):
             masks[first, word] = history["direction"][word]
-        for word in range(_WORD_COUNT):
-            energy += count_bits(masks[first, _WORD_COUNT + word])
+        for word in range(WORD_COUNT):
+            energy += count_bits(masks[first, WORD_COUNT + word])
         cosine = history["direction_cosine"] if cosine_sum < 0 else 0.0
         projections[first] = cosine * math.sqrt(_COSINE_ATTENUATION * energy)
         for second in range(first):
             overlap_count = opposite_count = 0
-            for word in range(_WORD_COUNT):
-                nonzero = masks[first, _WORD_COUNT + word] & masks[second, _WORD_COUNT + word]
+            for word in range(WORD_COUNT):
+                nonzero = masks[first, WORD_COUNT + word] & masks[second, WORD_COUNT + word]
                 opposite = (masks[first, word] ^ masks[second, word]) & nonzero
                 overlap_count += count_bits(nonzero)
                 opposite_count += count_bits(opposite)

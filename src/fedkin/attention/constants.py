@@ -25,6 +25,8 @@ class AdaptiveConstants(NamedTuple):
     """Makes the weight of a distant upload exactly 0, since repeated syncs would amplify a small one."""
     age_penalty: float = 0.4
     """Prefers uploads that were trained from recent models, which contain more of the fleet's training."""
+    max_noise_ratio: float = 50.0
+    """A candidate's noise above this multiple of its distance was measured against unlike clients."""
     drift_gain: float = 20.0
     """Times the drift, the logarithm of the pooling factor: clients that move together differ in progress."""
 
@@ -42,8 +44,21 @@ class AdaptiveConstants(NamedTuple):
     probe_memory: float = 0.9
     """The decay of the probe rate's sums. Large steps dominate them, since they measure it best."""
 
+    peer_upload_gain: float = 0.3
+    """Times the rate, the weight of the upload beside the update when deviations are compared."""
+    min_peer_cosine: float = 0.3
+    """Above this cosine between two deviations, the pair's mean is about as precise as the fleet's."""
+    peer_chance_gain: float = 1.6
+    """The cosine must also exceed this multiple of the largest that independent elements give by chance."""
+    peer_cosine_ratio: float = 0.5
+    """Candidates with less than this fraction of the largest cosine are then removed."""
+    min_peer_noise_ratio: float = 0.05
+    """An upload with less noise than this fraction of the squared update may be a copy."""
+
     horizon_gain: float = 1.5
     """The horizon grows by at most this with each sync, since the first probe rates are unreliable."""
+    min_horizon_rate: float = 0.02
+    """Bounds the horizon. It is below `min_rate`, since too short a horizon hides differences."""
     kinship_smoothing: float = 0.3
     """The weight of the latest measurement of the kinship and the persistence."""
     min_persistence: float = 0.2
@@ -64,8 +79,14 @@ class AdaptiveConstants(NamedTuple):
     """From this many standard deviations of agreement between first uploads, no client is isolated."""
     rejoining_consensus: float = 3.0
     """Above this an isolation ends, as when the rest of a fleet joins its first clients."""
+    large_fleet_size: float = 16.0
+    """Each client beyond this count weighs threefold in the retention test: wrong isolation costs more."""
+    max_cancelled_share: float = 0.5
+    """Initial parameters of which training retains between -1 and this fraction count as random ones."""
     min_change_ratio: float = 16.0
-    """Isolation needs a squared change of this many initial energies, or of one per candidate if less."""
+    """Only a change of this many initial energies replaces a direction, which leaves out most networks."""
+    min_direction_cosine: float = 0.4
+    """Below this cosine with its stored direction, an isolated client's data has changed."""
 
     self_margin: float = 1.02
     """The self weight is at least this multiple of any other, so that the own upload weighs most."""

@@ -11,8 +11,9 @@ import math
 
 import numpy as np
 
-from fedkin.attention.consensus import measure_consensus, store_direction
+from fedkin.attention.consensus import measure_consensus, measure_retention
 from fedkin.attention.constants import AdaptiveConstants
+from fedkin.attention.directions import compute_direction_cosine, encode_direction
 from fedkin.attention.kernels import compile_kernel, compute_dot, count_nonzero
 from fedkin.attention.profiles import ClientIndexes, Profile, Profiles, sum_with_signs
 from fedkin.attention.query import Query, Weights
@@ -20,6 +21,7 @@ from fedkin.attention.sketch import SKETCH_SIZE
 from fedkin.attention.table import TableArrays
 
 _TINY = 1e-60
+_MAX_ENERGY = 1e38
 _MAX_COUNT = 1000
 _MAX_SAMPLE_SIZE = 128
 _MIN_STEP_RATIO = 0.005
@@ -39,29 +41,37 @@ def update_history(previous: Profile, query: Query, constants: AdaptiveConstants
         history["step_sum"] = memory * history["step_sum"] + scale * previous["probe_step_product"]
     # Gradient noise makes the rate uncertain, and too high a rate hides differences.
     uncertainty = math.sqrt(max(1 - history["persistence"], 0) / (count_nonzero(update) + 1))
-    rate = max(
-        get_probe_rate(profile, constants) - constants.uncertainty_gain * uncertainty, constants.min_rate
-    )
+    rate = get_probe_rate(profile, constants.min_horizon_rate) - constants.uncertainty_gain * uncertainty
+    rate = max(rate, constants.min_horizon_rate)
     horizon = min(1 / rate - 1, constants.horizon_gain * (history["comparison_count"] + 1))
     history["horizon"] = 0.0 if history["isolation_count"] or not previous["version"] else horizon
     history["isolation_count"] -= history["isolation_count"] > 1
-    if not history["has_first_direction"] and history["isolation_count"] <= 1:
-        store_direction(profile, query.sketch, update)
+    initial_energy, energy = profile["traits"]["initial_energy"], compute_dot(query.sketch, query.sketch)
+    # Once training has undone the blends, the upload can replace a direction from data that has changed.
+    if (
+        history["isolation_count"] == 1
+        and energy > constants.min_change_ratio * initial_energy
+        and compute_direction_cosine(history["direction"], query.sketch) < constants.min_direction_cosine
+    ):
+        encode_direction(query.sketch, history["direction"])
+        history["has_first_direction"], history["direction_cosine"] = 1, profile["traits"]["initial_cosine"]
+    elif not history["has_first_direction"] and history["isolation_count"] <= 1:
+        encode_direction(query.sketch + np.float32(history["horizon"]) * update, history["direction"])
         # An untrained upload has no direction. The next replaces it, and is final if it contains no blend.
-        rounding = _MAX_ROUNDING_RATIO * profile["traits"]["initial_energy"]
+        rounding = _MAX_ROUNDING_RATIO * initial_energy
         previous_energy = compute_dot(previous["sketch"], previous["sketch"]) + previous["residual_energy"]
         is_first = not previous["version"] or previous_energy <= rounding
-        history["has_first_direction"] = is_first and compute_dot(query.sketch, query.sketch) > rounding
+        history["has_first_direction"] = is_first and energy > rounding
         history["direction_cosine"] = profile["traits"]["initial_cosine"] if is_first else 0.0
 
 
 @compile_kernel
-def get_probe_rate(profile: Profile, constants: AdaptiveConstants) -> float:
+def get_probe_rate(profile: Profile, min_rate: float) -> float:
     """Return the training rate along the probes. Unlike `training_rate`, gradient noise does not raise it."""
     history = profile["history"]
     if not history["step_sum"] > 0:
-        return float(max(profile["training_rate"], constants.min_rate))
-    return float(min(max(history["change_sum"] / history["step_sum"], constants.min_rate), 1.0))
+        return float(max(profile["training_rate"], min_rate))
+    return float(min(max(history["change_sum"] / history["step_sum"], min_rate), 1.0))
 
 
 @compile_kernel
@@ -76,6 +86,8 @@ def update_isolation(
     """Compare a new upload with the neighbors that `weights` proposes, and begin or end an isolation."""
     rows, history, candidate_count = table.rows, profile["history"], len(query.candidates.clients)
     energy = _measure_kinship(rows, query, weights, constants, profile)
+    if not history["isolation_count"] or not profile["training"]["change_energy"]:
+        _store_retention(query, energy, profile)
     deviation = 1 / math.sqrt(count_nonzero(query.sketch) + 1)
     # The best of many candidates agree by chance, and more so in few dimensions.
     chance = deviation * math.sqrt(math.log(candidate_count))
@@ -83,28 +95,38 @@ def update_isolation(
     if history["isolation_count"]:
         is_related = _get_kinship(profile) > min(constants.rejoining_kinship + chance, 0.85)
         has_peer = history["isolation_count"] == 1 and (is_related or not is_persistent)
-        if has_peer or _measure_fleet_consensus(table, constants) > constants.rejoining_consensus:
+        if has_peer or _has_fleet_consensus(table, constants.rejoining_consensus, constants, profile):
             history["isolation_count"] = 0
         return
     if not is_persistent or history["comparison_count"] < constants.min_kinship_count:
-        return
-    # Pretrained parameters can hold all that alike clients share, and then their changes are only noise.
-    # The mean of n changes has 1 / n of that noise.
-    if energy < min(candidate_count, constants.min_change_ratio) * profile["traits"]["initial_energy"]:
         return
     # Among two or three clients, each one's own part of the average looks shared, and there is less to gain.
     margin = constants.small_fleet_margin * max(1 / candidate_count - 0.2, 0)
     min_kinship = constants.min_kinship + margin + constants.chance_gain * chance
     if _get_kinship(profile) >= min_kinship or _is_noise_level_valid(rows, shortlist, min_kinship):
         return
-    if _measure_fleet_consensus(table, constants) < constants.min_consensus:
+    if not _has_fleet_consensus(table, constants.min_consensus, constants, profile):
         # Until its training has undone the blends, a client still resembles its former neighbors.
         history["isolation_count"] = int(2 * history["horizon"]) + 4
 
 
 @compile_kernel
-def _measure_fleet_consensus(table: TableArrays, constants: AdaptiveConstants) -> float:
-    """Return the consensus of a sample of the clients. Those with clearly related neighbors do not count.
+def _store_retention(query: Query, energy: float, profile: Profile) -> None:
+    """`energy` is that of the unblended upload, whose cosine is taken to be that of its stored direction."""
+    history, traits = profile["history"], profile["traits"]
+    if history["has_first_direction"]:
+        change = history["direction_cosine"] * math.sqrt(energy)
+    else:
+        change = traits["initial_cosine"] * math.sqrt(compute_dot(query.sketch, query.sketch))
+    profile["training"]["change_energy"] = min(max(energy, 1e-37), _MAX_ENERGY)
+    profile["training"]["retained_length"] = math.sqrt(traits["initial_energy"]) + change
+
+
+@compile_kernel
+def _has_fleet_consensus(
+    table: TableArrays, min_consensus: float, constants: AdaptiveConstants, profile: Profile
+) -> bool:
+    """Return whether a sample of the clients agrees. Those with clearly related neighbors do not count.
 
     The candidates of a query are no such sample, since the search selects them for their agreement.
     """
@@ -121,7 +143,16 @@ def _measure_fleet_consensus(table: TableArrays, constants: AdaptiveConstants) -
         if table.is_eligible[client_index] and not is_related and count < _MAX_SAMPLE_SIZE:
             clients[count] = client_index
             count += 1
-    return measure_consensus(table.rows, clients[:count])
+    # The mean of n changes has 1 / n of their noise, which the common part exceeds from a product of 1.
+    # The bound rises with `min_consensus`, so that ending an isolation takes more than preventing it.
+    pooling_gain = count - 1 + 2 * max(count - constants.large_fleet_size, 0)
+    retention = (
+        measure_retention(table.rows, clients[:count], constants) / profile["training"]["change_energy"]
+    )
+    return bool(
+        retention * pooling_gain >= min_consensus / constants.min_consensus
+        or measure_consensus(table.rows, clients[:count]) >= min_consensus
+    )
 
 
 @compile_kernel

@@ -12,7 +12,7 @@ from fedkin.attention.sketch import MAX_SKETCH_MAGNITUDE, SKETCH_SIZE, Sketch
 from fedkin.attention.traits import TRAITS_DTYPE
 from fedkin.compiled.vectors import count_bits
 
-PROFILE_VERSION = 3
+PROFILE_VERSION = 4
 LINK_COUNT = 16
 
 _HISTORY_DTYPE = np.dtype(
@@ -30,15 +30,31 @@ _HISTORY_DTYPE = np.dtype(
         ("isolation_count", "<u2"),
         # One bit for each negative element of the first upload's sketch, then one for each large element.
         # Untrained uploads do not count. A profile from version 1 or 2, or whose first trained upload
-        # contained a blend, has its latest unblended one instead.
+        # contained a blend, has its latest unblended one instead. An isolated client whose data has changed
+        # has a later upload.
         ("direction", "<u4", 2 * SKETCH_SIZE // 32),
         ("has_first_direction", "u1"),
-        # The trait `initial_cosine` of the first upload.
+        # The trait `initial_cosine` of that upload.
         ("direction_cosine", "<f4"),
     ],
     align=True,
 )
 """The running statistics of kinship.py and consensus.py."""
+
+_TRAINING_DTYPE = np.dtype(
+    [
+        # The latest update, as `encode_direction` stores it.
+        ("update_direction", "<u4", 2 * SKETCH_SIZE // 32),
+        ("update_scale", "<f4"),
+        # Whether it resembles the update before it.
+        ("is_update_persistent", "u1"),
+        # The squared norm of the unblended change, and the length of the unblended parameters along the
+        # initial ones. An isolation keeps the values from its start.
+        ("change_energy", "<f4"),
+        ("retained_length", "<f4"),
+    ],
+    align=True,
+)
 
 PROFILE_DTYPE = np.dtype(
     [
@@ -72,11 +88,14 @@ PROFILE_DTYPE = np.dtype(
         ("probe_scale", "<f4"),
         ("history", _HISTORY_DTYPE),
         ("traits", TRAITS_DTYPE),
+        # Version 3 ends here.
+        ("training", _TRAINING_DTYPE),
     ],
     align=True,
 )
 PROFILE_SIZE = PROFILE_DTYPE.itemsize
-_VERSION_2_SIZE = 2744
+_PREFIX_SIZES = {2: 2744, 3: 3136}
+"""The sizes of the earlier versions that are a prefix of the current one."""
 
 # The fields of version 1 that later versions have too. Its other fields were specific to its rule.
 _VERSION_1_DTYPE = np.dtype(
@@ -122,9 +141,9 @@ def upgrade_profile(client_index: int, data: bytes) -> bytes:
             profile[name] = stored[name]
         profile["version"], profile["link_count"] = PROFILE_VERSION, min(data[2], LINK_COUNT)
         data = profile.tobytes() + data[_VERSION_1_DTYPE.itemsize :]
-    elif version == 2 and len(data) >= _VERSION_2_SIZE:
-        row = PROFILE_VERSION.to_bytes(2, "little") + data[2:_VERSION_2_SIZE]
-        data = row.ljust(PROFILE_SIZE, b"\0") + data[_VERSION_2_SIZE:]
+    elif version in _PREFIX_SIZES and len(data) >= _PREFIX_SIZES[version]:
+        row = PROFILE_VERSION.to_bytes(2, "little") + data[2 : _PREFIX_SIZES[version]]
+        data = row.ljust(PROFILE_SIZE, b"\0") + data[len(row) :]
     elif version != PROFILE_VERSION or len(data) < PROFILE_SIZE:
         raise ValueError(
             f"profile of client {client_index} has version {version} and {len(data)} bytes; expected version "
@@ -133,7 +152,7 @@ def upgrade_profile(client_index: int, data: bytes) -> bytes:
     if data[2] > LINK_COUNT:  # The kernels check no bounds.
         raise ValueError(f"profile of client {client_index} has {data[2]} links; the limit is {LINK_COUNT}")
     if data[_SKETCH_HIGH_BYTES].translate(None, _VALID_HIGH_BYTES):
-        if version == PROFILE_VERSION:
+        if version >= 3:
             raise ValueError(
                 f"profile of client {client_index} has NaN or a magnitude above 2**51 in its sketch"
             )

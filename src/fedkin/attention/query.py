@@ -51,7 +51,7 @@ def create_query(
     update = compute_update(previous, sketch)
     profile["version"], profile["training_rate"] = PROFILE_VERSION, previous["training_rate"]
     profile["base_ordinal"] = table.ordinals[client_index] if is_new_upload else previous["base_ordinal"]
-    profile["history"] = previous["history"]
+    profile["history"], profile["training"] = previous["history"], previous["training"]
     if not is_new_upload:
         profile["traits"] = previous["traits"]
     profile["noise"] = compute_dot(update, update)

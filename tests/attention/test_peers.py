@@ -1,0 +1,74 @@
+"""Groups whose training pulls them apart are separated, and no other clients are."""
+
+import numpy as np
+import pytest
+
+from fedkin.attention.profiles import PROFILE_DTYPE, upgrade_profile
+from fedkin.simulation.evaluation.aggregator import ServerAggregator
+from fedkin.simulation.evaluation.runner import run_rounds
+from fedkin.simulation.evaluation.task import Fleet
+from tests.attention.classification import CLASS_COUNT, ClassificationTask, Optimizer
+from tests.attention.regression import RegressionTask, draw_coefficients
+from tests.attention.test_kinship import compute_error_ratios
+
+
+def create_conflicting_pairs_task(seed):
+    """Twelve classifiers in six pairs, of which five each rotate four of the ten labels."""
+    generator = np.random.default_rng(seed)
+    centers = generator.standard_normal((CLASS_COUNT, 32))
+    label_maps = np.tile(np.arange(CLASS_COUNT), (6, 1))
+    for label_map in label_maps[1:]:
+        rotated = generator.permutation(CLASS_COUNT)[:4]
+        label_map[rotated] = np.roll(rotated, 1)
+
+    def draw_rows(*shape):
+        classes = generator.integers(CLASS_COUNT, size=shape)
+        features = np.float32(0.3 * (centers[classes] + 1.2 * generator.standard_normal((*shape, 32))))
+        return features, label_maps[np.arange(12)[:, None] % 6, classes]
+
+    return ClassificationTask(draw_rows(12, 120), draw_rows(1000), Optimizer(0.1, 5), seed, hidden_size=16)
+
+
+def test_pairs_with_conflicting_labels_do_as_well_as_alone():
+    for seed in range(8):
+        assert (
+            compute_error_ratios(create_conflicting_pairs_task(seed), seed, online_probability=1.0).mean()
+            < 1.1
+        )
+
+
+def test_merged_pairs_of_profile_version_3_separate():
+    aggregator = ServerAggregator(Fleet(create_conflicting_pairs_task(1), 1, online_probability=1.0))
+    attention, constants = aggregator.attention, aggregator.attention.constants
+    attention.constants = constants._replace(min_peer_cosine=2.0)
+
+    def run_and_weigh_conflicts(round_indexes):
+        for round_index in round_indexes:
+            aggregator.run_round(round_index)
+        records = aggregator.history[-60:]
+        return np.mean([weights @ (inputs % 6 != inputs[0] % 6) for _, inputs, weights in records])
+
+    assert run_and_weigh_conflicts(range(20)) > 0.3
+    attention.constants, table = constants, attention.table.arrays
+    for client in range(12):
+        stored = b"\3\0" + table.rows[client : client + 1].view(np.uint8).tobytes()[2:3136]
+        upgraded = np.frombuffer(upgrade_profile(client, stored), PROFILE_DTYPE)[0]
+        assert all(upgraded[name] == table.rows[client][name] for name in ("history", "traits"))
+        attention.set_profile(client, stored, int(table.ordinals[client]))
+    assert run_and_weigh_conflicts(range(20, 50)) < 0.05
+
+
+@pytest.mark.parametrize("learning_rate", [0.03, 0.005])
+@pytest.mark.parametrize("late_count", [2, 6])
+def test_clients_that_join_together_catch_up_with_the_fleet(late_count, learning_rate):
+    """Their updates agree with each other and differ from those of the trained clients."""
+    coefficients = draw_coefficients(np.random.default_rng(0), [0] * 16, 300)
+    task, join_round = (
+        RegressionTask(coefficients, 600, 0.3, Optimizer(learning_rate, 4), 0),
+        int(1 / learning_rate),
+    )
+    fleet = Fleet(
+        task, 0, join_round + 20, offline_rounds=dict.fromkeys(range(late_count), range(join_round))
+    )
+    errors = run_rounds(ServerAggregator(fleet)).client_errors
+    assert errors[:late_count].mean() < 1.1 * errors[late_count:].mean()
