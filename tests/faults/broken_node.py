@@ -40,9 +40,9 @@ def refuse_after_commit() -> None:
     sync = service.SyncService.sync
 
     async def sync_and_refuse(
-        self: service.SyncService, caller: object, sequence: int, body: bytes
+        self: service.SyncService, caller: object, sequence: int, body: bytes, min_version: int
     ) -> object:
-        reply = await sync(self, caller, sequence, body)
+        reply = await sync(self, caller, sequence, body, min_version)
         if caller.client_id == "store-3":
             raise UploadRefusedError("refused after the commit")
         return reply
