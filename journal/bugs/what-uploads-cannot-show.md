@@ -74,3 +74,8 @@ I developed the rule on the numbers below 1,000. A first version was worse than 
 | All | 1.228 (23.4) | 1.131 (16.6) | 1.128 (16.4) |
 
 Of the 520 fleets, 17 were over 10% worse than with 0.3.0 before, and 16 after. Against training alone the counts are 98 and 97, and 157 for 0.3.0.
+
+On 260 untouched fleets, from the number 2,000, the regret is 1.250 for 0.3.0, 1.147 before and 1.146 after. So the overall gain is within noise. `conflicting_labels` (1.031 to 0.999) gains in every set,
+and `unique_labels` (2.03 to 2.09) loses about 3% in both of these.
+
+With `float32` and three seeds, `histories-sgd` has 0.4% more error, and no other fleet of `fedkin evaluate --fleet held-out` changes by 0.1%. Among 12,000 clients a selection took 85 to 127 µs instead of 80 to 89, in two runs each on a busy machine.
