@@ -9,7 +9,7 @@ would restart those nodes, and a load balancer would drop them. Scrapes and admi
 
 **Fix.** The ClientHello tells the callers apart. The client library offers the ALPN name `fedkin-backoff`, and `AdminClient` does not. Before an I/O thread
 declines, it peeks at the ClientHello, and exempts up to 50 a second that lack the name. So a crowd of other clients is still shed, but it shares the exemption with the health checks.
-That includes clients of 0.3.0.
+That includes clients of 0.3.0. This case is open: `test_health_check_is_not_declined_in_a_crowd_of_other_http_clients` is expected to fail.
 
 | Alternative | Why not |
 |---|---|
@@ -28,3 +28,11 @@ That includes clients of 0.3.0.
 This part has no fix in the node. Four times the capacity for 50 s is 200 s of work, and a client gives up after 150 s. All would succeed only if the last sync, which
 arrives at 50 s, ended at 200 s: in strict order of arrival, with no CPU time for any refusal. For a longer or higher overload no schedule exists, whatever the finite timeout.
 Such a sync ends in an error, and its client keeps its last model. The README lists this under its limits.
+
+With only two cores for the three load generators, many syncs at four times the capacity failed within 100 s, before and after this change. In the earlier release's run the generators used
+nearly all of those cores. The tester, with more cores, saw no such early failure. I suspect starved clients, and have not shown it. One run each, on a busy machine:
+
+| | Health checks that failed | Syncs that failed | Within 100 s |
+|---|---|---|---|
+| Before (9cf71ff) | 41 of 72 | 13,131 of 38,491 | 13,066 |
+| After | 0 of 58 | 17,745 of 37,774 | 17,738 |
