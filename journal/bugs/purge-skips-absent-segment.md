@@ -6,7 +6,7 @@
 
 **Cause.** Both the removal and the overwriting of a segment took a missing file for success.
 
-**Fix.** Compaction fails for a missing file during 5 minutes, the time after which an unreadable fragment counts as lost too. The purge shows as failing meanwhile. Waiting for ever would let one deleted file block every purge.
+**Fix.** Compaction remembers a missing file, and a purge fails for it, during 5 minutes, the time after which an unreadable fragment counts as lost too. The purge shows as failing meanwhile. Waiting for ever would let one deleted file block every purge. My first version failed ordinary compaction too, which `test_compaction_drops_only_damaged_fragments` caught.
 
 **Limit.** A file that returns later than that, or that was absent at the node's start, is a copy of the data like any other that the node does not have.
 

@@ -8,6 +8,7 @@ from fedkin.storage.errors import DiskFullError, StoreClosedError
 from fedkin.storage.fragments import FragmentStore
 from fedkin.storage.records import RecordBatch
 from fedkin.storage.segments import HEADER_BYTES, Entries, split_entries
+from fedkin.storage.unreadable import READ_ERROR_TIMEOUT_S
 
 GARBAGE_FRACTION = 0.5
 """A segment with this fraction of deleted bytes is compacted, which copies at most 1 byte per byte freed."""
@@ -58,7 +59,9 @@ def compact_segments(store: FragmentStore, *, should_purge: bool = False) -> boo
 def _compact_segment(store: FragmentStore, number: int, live: Entries, should_purge: bool) -> None:
     """The file is deleted only once each of its records is copied, replaced or deleted."""
     segment, size = store.segments[number]
-    store.unreadable.check_presence(segment)
+    may_return = store.unreadable.is_recently_missing(segment)
+    if may_return and should_purge:
+        raise OSError(f"{segment.path} is missing, and counts as lost after {READ_ERROR_TIMEOUT_S:g} s")
     if should_purge and len(live) and segment.contains_only(live):
         return
     for run in split_entries(live, _BATCH_BYTES):
@@ -69,7 +72,7 @@ def _compact_segment(store: FragmentStore, number: int, live: Entries, should_pu
             store.write_batch(batch, run[is_intact])
     with store.recovery_lock:
         unreadable = store.unreadable.list_entries()
-        if not store.unreadable.is_segment_needed(number):
+        if not (may_return or store.unreadable.is_segment_needed(number)):
             segment.remove()
             del store.segments[number], store.index.live_bytes[number]
             store.space.removed_bytes += size

@@ -83,13 +83,13 @@ class UnreadableRecords:
         start, end = self._error_periods.get(number, (now, now))
         self._error_periods[number] = (start if now - end < READ_ERROR_TIMEOUT_S else now), now
 
-    def check_presence(self, segment: Segment) -> None:
-        """Raise `OSError` while a missing file may still return, with the bytes that compaction removes."""
-        now = time.monotonic()
+    def is_recently_missing(self, segment: Segment) -> bool:
+        """Whether its file is missing and may still return, with the bytes that compaction removes."""
         if segment.path.exists():
             self._absence_times.pop(segment.number, None)
-        elif now - self._absence_times.setdefault(segment.number, now) < READ_ERROR_TIMEOUT_S:
-            raise OSError(f"{segment.path} is missing, and counts as lost after {READ_ERROR_TIMEOUT_S:g} s")
+            return False
+        now = time.monotonic()
+        return now - self._absence_times.setdefault(segment.number, now) < READ_ERROR_TIMEOUT_S
 
     def may_become_readable(self, keys: Keys) -> bool:
         """Whether one of `keys`, which the store's index lacks, may be behind a recent read error."""
