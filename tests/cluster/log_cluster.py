@@ -1,6 +1,7 @@
 """A `LocalCluster` of log_node processes."""
 
 import asyncio
+import contextlib
 import itertools
 import json
 import shutil
@@ -11,6 +12,7 @@ import urllib.request
 from pathlib import Path
 
 from fedkin.cluster.etcd.process import connect_to_members
+from fedkin.ledger.etcd.connection import EtcdError
 from fedkin.ledger.log.interface import LogTimeoutError, LogTrimmedError, LogUnavailableError
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
@@ -99,6 +101,14 @@ class LogCluster(LocalCluster):
         assert [entry for entry in entries if entry in acknowledged] == self.acknowledged
         for index in range(1, self.node_count):
             assert self.read_entries(index) == entries
+
+        def try_commit() -> bool:
+            with contextlib.suppress(EtcdError):
+                return bool(self.call_etcd(0, "KV/DeleteRange", key=b"absent"))
+            return False
+
+        # In etcd 3.4 the list is a local read, and node 0 may have read its entries from another member.
+        wait_until(try_commit, "member 0 is current")
         members = self.call_etcd(0, "Cluster/MemberList").members
         assert not any(member.is_learner for member in members)
         expected_urls = [self.configs[0].get_etcd_peer_url(index) for index in range(self.node_count)]

@@ -15,7 +15,26 @@ from aiohttp import web
 from fedkin.cluster.config import load_config
 from fedkin.cluster.membership.membership import Membership
 from fedkin.cluster.network.peers import Peers
-from fedkin.ledger.log.interface import Log, LogTimeoutError, LogTrimmedError, LogUnavailableError
+from fedkin.ledger.log.interface import (
+    RETRY_DELAY_S,
+    Log,
+    LogTimeoutError,
+    LogTrimmedError,
+    LogUnavailableError,
+)
+
+
+async def read_committed_position(log: Log, timeout_s: float) -> int:
+    """Repeat a request that Raft has dropped, as a node's read barrier does, within the same `timeout_s`."""
+    deadline = time.monotonic() + timeout_s
+    while True:
+        try:
+            return await log.get_committed_position(deadline - time.monotonic())
+        except LogUnavailableError as error:
+            print(f"read failed: {error}", flush=True)
+            if deadline - time.monotonic() < 2 * RETRY_DELAY_S:
+                raise
+            await asyncio.sleep(RETRY_DELAY_S)
 
 
 def create_application(log: Log, membership: Membership) -> web.Application:
@@ -29,7 +48,7 @@ def create_application(log: Log, membership: Membership) -> web.Application:
 
     async def read_entries(request: web.Request) -> web.Response:
         position, entries = int(request.query["after_position"]), []
-        last_position = int(request.query.get("last_position") or await log.get_committed_position(5))
+        last_position = int(request.query.get("last_position") or await read_committed_position(log, 5))
         async with contextlib.aclosing(log.subscribe(position)) as subscription:
             while position < last_position:
                 position, entry = await anext(subscription)
