@@ -11,7 +11,6 @@
 rows are kept first. Without a lift the old rule is unchanged.
 
 Units alone mistake "3 for 2" for a twelvefold frequency. So the lifts are lowered until they also explain how often the day after a promoted sale has a sale.
-That evidence exists only if promotions last. A one-day promotion that only enlarges purchases cannot be told from one that makes them more frequent, and is
-overestimated, as in 0.3.0. I rejected fractional promotions on paper: a day with a sale would be fully promoted and a zero partly, which is a bias of its own.
+That evidence exists only if promotions last. [Bundles on single days](one-day-bundles-overestimated.md) need other evidence. I rejected fractional promotions on paper: a day with a sale would be fully promoted and a zero partly, which is a bias of its own.
 
 **Test.** `test_one_day_promotion_of_a_slow_product_keeps_its_lift`, and `test_lift_in_an_export_without_zeros_is_that_of_the_sales` for five other kinds.

@@ -15,10 +15,11 @@ from fedkin import ConfigurationError
 from fedkin.cli.catalog import create_forecaster_parameters, register_appended_products
 from fedkin.forecast.catalog import Catalog
 from fedkin.forecast.completeness import describe_cut_period
+from fedkin.forecast.local_data import LocalData
 from fedkin.forecast.order_plan import OrderPlan
 from fedkin.forecast.sales import read_sales, tables, workbooks
 from tests.forecast.answers import check_answers, inspect_file, read_total
-from tests.forecast.test_periods import PRODUCTS, TODAY, add_days, create_rows, load_store
+from tests.forecast.test_periods import PRODUCTS, TODAY, add_days, create_rows, get_orders, load_store
 from tests.forecast.test_row_meaning import write_export
 from tests.forecast.test_sales import write_workbook
 from tests.forecast.test_wrong_totals import repeat_days
@@ -213,3 +214,39 @@ def test_sheet_of_another_writer_is_read_in_parts(tmp_path, monkeypatch, pattern
     path.write_bytes(content.getvalue())
     assert len(list(workbooks.split_workbook(content.getvalue()))) > 5
     assert read_sales(path).rows["units"].to_list() == list(range(1, 301))
+
+
+@pytest.mark.parametrize(("hour", "last_day"), [(23, -1), (19, -2)])
+def test_weak_day_that_was_exported_in_its_evening_keeps_its_launch(tmp_path, hour, last_day):
+    rows = create_rows(map(add_days, range(-60, -1)), 20) + create_rows([add_days(-1)], 12)
+    path, plan = tmp_path / "sales.csv", OrderPlan(today=TODAY)
+    lines = (f"{date},{code},{units}\n" for date, code, units in [*rows, (add_days(-1), "new", 15)])
+    path.write_text("date,product,units\n" + "".join(lines))
+    os.utime(path, (datetime.datetime.combine(add_days(-1), datetime.time(hour, 30)).timestamp(),) * 2)
+    sales = plan.prepare_sales(read_sales(path))
+    assert sales.rows.drop_nulls("units")["date"].max() == add_days(last_day)
+    assert get_orders(LocalData(sales, Catalog(PRODUCTS), None, plan))["new"]["mean_units"] > 50
+
+
+@pytest.mark.parametrize(("new_group", "day_count"), [("Dairy", 1), ("Dairy", 20), ("Seasonal", 1)])
+def test_product_that_changes_its_group_needs_no_question(tmp_path, new_group, day_count):
+    lines = (
+        f"{add_days(day)},P{index},{new_group if index == 0 and day >= -day_count else group},2\n"
+        for day in range(-40, 0)
+        for index, group in enumerate(["Bakery", "Dairy", "Frozen"] * 4)
+    )
+    (path := tmp_path / "sales.csv").write_text("Date,SKU,Product Group,Qty\n" + "".join(lines))
+    assert read_sales(path).rows["units"].sum() == 2 * 40 * 12
+
+
+@pytest.mark.parametrize(
+    ("other_rows", "expected_total"),
+    [(range(5, 200, 20), 43), (range(101, 140, 4), 200), (range(150, 200), 200)],
+)
+def test_rare_other_portions_are_weighed_and_a_new_package_is_not(tmp_path, other_rows, expected_total):
+    lines = (
+        f"{add_days(row // 10 - 20)},A,{row + 1000},1,{0.5 if row in other_rows else 0.2}\n"
+        for row in range(200)
+    )
+    (path := tmp_path / "sales.csv").write_text("date,product,receipt,qty,weight\n" + "".join(lines))
+    assert read_sales(path).rows["units"].sum() == pytest.approx(expected_total)

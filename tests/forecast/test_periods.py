@@ -426,3 +426,42 @@ def test_price_of_a_bulk_sale_does_not_last_until_the_next_sale(load_store):
         for each in (rows, [*rows, (add_days(-3), "a", 500, 1.4)])
     )
     assert actual == pytest.approx(expected, rel=0.15)
+
+
+def test_one_day_multibuy_of_a_slow_product_keeps_its_lift():
+    generator = np.random.default_rng(0)
+    promotions = generator.random((252, 300)) < 0.05
+    units = generator.poisson(0.2, promotions.shape) * 3**promotions
+    days, columns = np.nonzero(units)
+    dates = np.datetime64("2025-01-06") + days
+    history = SalesHistory.from_rows(dates, columns, units[days, columns], None, promotions[days, columns])
+    assert np.nanmean(history.units[history.promotions > 0]) == pytest.approx(0.6, rel=0.25)
+
+
+def compute_bundle_lift_ratios(bundle_size, bundle_product_count, price_cut_lift):
+    """Return the estimated by the true promoted units, of the products with bundles and of the others."""
+    generator, has_bundles = np.random.default_rng(0), np.arange(300) < bundle_product_count
+    promotions = generator.random((252, 300)) < 0.05
+    purchases = generator.poisson(0.2 * price_cut_lift ** (promotions & ~has_bundles))
+    units = purchases + (bundle_size - 1) * generator.binomial(purchases, 0.7 * (promotions & has_bundles))
+    days, columns = np.nonzero(units)
+    dates = np.datetime64("2025-01-06") + days
+    history = SalesHistory.from_rows(dates, columns, units[days, columns], None, promotions[days, columns])
+    return [
+        np.nanmean(history.units[(history.promotions > 0) & mask]) / units[promotions & mask].mean()
+        for mask in (has_bundles, ~has_bundles)
+        if mask.any()
+    ]
+
+
+@pytest.mark.parametrize("arguments", [(2, 300, 1), (3, 300, 1), (3, 150, 3), (6, 150, 3), (6, 150, 12)])
+def test_bundles_beside_single_units_and_price_cuts_keep_their_lift(arguments):
+    np.testing.assert_allclose(compute_bundle_lift_ratios(*arguments), 1, atol=0.25)
+
+
+@pytest.mark.parametrize(("running_units", "expected"), [(38, 280), (2, 0)])
+def test_running_sales_relist_a_product_after_a_few_units_yesterday(load_store, running_units, expected):
+    rows = create_rows(map(add_days, range(-200, 0)), 20, products=PRODUCTS[1:])
+    rows += create_rows(map(add_days, range(-200, -60)), 40, products="a")
+    rows += [(add_days(-1), "a", 3), (TODAY, "a", running_units)]
+    assert get_orders(load_store(rows))["a"]["mean_units"] == pytest.approx(expected, rel=0.2)

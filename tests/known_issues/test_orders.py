@@ -4,9 +4,8 @@ import numpy as np
 import pytest
 
 from fedkin.forecast.features import FeatureTable
-from fedkin.forecast.history import SalesHistory
 from fedkin.forecast.model import forecast_demand
-from tests.forecast.test_periods import add_days, create_rows, load_store
+from tests.forecast.test_periods import add_days, compute_bundle_lift_ratios, create_rows, load_store
 from tests.forecast.test_pooling import blend_tables, create_history
 
 __all__ = ["load_store"]
@@ -14,17 +13,6 @@ __all__ = ["load_store"]
 
 def mark_open(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@mark_open("Larger purchases on single days look like more frequent ones")
-def test_one_day_multibuy_of_a_slow_product_keeps_its_lift():
-    generator = np.random.default_rng(0)
-    promotions = generator.random((252, 300)) < 0.05
-    units = generator.poisson(0.2, promotions.shape) * 3**promotions
-    days, columns = np.nonzero(units)
-    dates = np.datetime64("2025-01-06") + days
-    history = SalesHistory.from_rows(dates, columns, units[days, columns], None, promotions[days, columns])
-    assert np.nanmean(history.units[history.promotions > 0]) == pytest.approx(0.6, rel=0.25)
 
 
 @mark_open("The second peak looks like a lasting rise")
@@ -40,3 +28,8 @@ def test_young_store_learns_all_of_a_sixfold_peak():
     histories = [create_history(means, seed) for seed in range(4)]
     young = FeatureTable(histories[3].slice_periods(1074, 1164))
     assert forecast_demand(blend_tables(histories[:3]), young, 7).mean() > 80
+
+
+@mark_open("Pairs are no more frequent than the price cuts explain")
+def test_one_day_pairs_beside_strong_price_cuts_keep_their_lift():
+    np.testing.assert_allclose(compute_bundle_lift_ratios(2, 150, 12), 1, atol=0.25)

@@ -39,6 +39,10 @@ _MAX_PRICED_PEAK_RATIO = 3
 _HIGH_PRICE_QUANTILE = 0.9
 # With this share of the mean units, and this many, a discontinued product's sales are no leftover stock.
 _MIN_RELISTING_SHARE, _MIN_RELISTING_UNITS = 0.2, 2
+# Less than this share of the mean units within `MAX_OUT_OF_STOCK_DAYS` may have been leftovers.
+_MAX_LEFTOVER_SHARE = 0.5
+_LATEST_CLOSING_HOUR = 22
+"""A store that is open later sells too little after this hour for its day to be incomplete."""
 
 
 def align_periods(sales: SalesTable, today: datetime.date | None = None) -> SalesTable:
@@ -70,21 +74,22 @@ def exclude_running_periods(sales: SalesTable, first_date: datetime.date, today:
 
     `sales` comes from `align_periods`. From `today` on, a row with 0 units or a promotion is a plan that
     lists no product, and so is one with many units or one that ends a price cut. The first sale of a product
-    lists it, and so do several units after `MAX_OUT_OF_STOCK_DAYS` without a sale.
+    lists it, and so do several units after `MAX_OUT_OF_STOCK_DAYS` with at most leftovers.
     Other sales of a running period are dropped.
     """
     period = (sales.period_days or 1) * _DAY
     has_running_sales = first_date >= today  # An earlier order date hides them too.
     if sales.exported_on is not None and sales.period_days == 7:
         first_date = min(first_date, sales.exported_on + _DAY)
+    first_listing_date = today
     if sales.exported_on is not None and sales.exported_on < today and _is_exported_before_closing(sales):
-        first_date = min(first_date, sales.exported_on)
+        first_date, first_listing_date = min(first_date, sales.exported_on), sales.exported_on
     units, is_complete = pl.col("units"), pl.col("date") + period <= first_date
     is_current = pl.col("date") + period > today
     is_plan, is_launch = units.is_null() | ((units == 0) & is_current), pl.lit(False)
     if has_running_sales:
         is_launch, has_valid_price = _classify_running_sales(sales, is_complete, first_date)
-        is_launch &= is_current
+        is_launch &= pl.col("date") + period > first_listing_date
         is_plan |= is_launch | (is_current & (has_valid_price | (pl.col("promotion") > 0)))
     last_date = sales.rows.select(pl.col("date").filter(is_complete, units > 0).max()).item()
     is_after_sales = pl.col("date") > (last_date or datetime.date.min)
@@ -108,6 +113,7 @@ def _classify_running_sales(
 ) -> tuple[pl.Expr, pl.Expr]:
     """Return whether a running period's row lists its product, and whether its price is a plan."""
     units, price = pl.col("units"), pl.col("price")
+    is_recent = pl.col("date") >= first_date - MAX_OUT_OF_STOCK_DAYS * _DAY
     regular_prices = price.filter(pl.col("promotion").fill_null(0) == 0, price > 0)
     statistics = (
         sales.rows.lazy()
@@ -115,28 +121,28 @@ def _classify_running_sales(
         .group_by("product")
         .agg(
             mean_units=units.filter(units > 0).mean().fill_null(0),
-            last_sale_date=pl.col("date").filter(units > 0).max(),
+            recent_units=units.filter(units > 0, is_recent).sum(),
             last_price=regular_prices.last(),
             max_price=regular_prices.quantile(_HIGH_PRICE_QUANTILE, "higher"),
             peak_units=units.top_k(2).min(),
         )
         .collect()
     )
-    mean_units, last_sale_date, last_price, max_price, peak_units = (
+    mean_units, recent_units, last_price, max_price, peak_units = (
         pl.col("product").replace_strict(
             statistics["product"], values, default=None, return_dtype=values.dtype
         )
         for values in statistics.drop("product")
     )
-    is_returning = (last_sale_date < first_date - MAX_OUT_OF_STOCK_DAYS * _DAY) & (
-        units >= (_MIN_RELISTING_SHARE * mean_units).clip(_MIN_RELISTING_UNITS)
+    is_returning = (recent_units < _MAX_LEFTOVER_SHARE * mean_units) & (
+        units >= (_MIN_RELISTING_SHARE * mean_units).clip(_MIN_RELISTING_UNITS + recent_units)
     )
     cut_share, rise_share = _MIN_PRICED_SHARES[sales.period_days or 1]
     min_units = pl.when(price < last_price).then(cut_share).otherwise(rise_share) * mean_units
     max_units = (_MAX_PRICED_PEAK_RATIO * peak_units).clip(2 * _MIN_PRICED_UNITS)
     has_valid_price = units.is_between(min_units.clip(_MIN_PRICED_UNITS), max_units)
     has_valid_price |= (price > last_price) & (price <= max_price)
-    return (units > 0) & (last_sale_date.is_null() | is_returning), has_valid_price
+    return (units > 0) & ((mean_units.fill_null(0) == 0) | is_returning), has_valid_price
 
 
 def _choose_period_days(sales: SalesTable, dates: Dates, today: datetime.date | None) -> int:
@@ -174,6 +180,8 @@ def _is_dated_by_end(sales: SalesTable, dates: Dates, today: datetime.date | Non
 
 def _is_exported_before_closing(sales: SalesTable) -> bool:
     """The closing time is unknown, so low sales on the day of the export are taken for a part of that day."""
+    if sales.export_hour >= _LATEST_CLOSING_HOUR:
+        return False
     dates = list_sale_dates(sales)
     is_last_day = (
         len(dates) > 1 and dates[-1].item() + ((sales.period_days or 1) - 1) * _DAY == sales.exported_on

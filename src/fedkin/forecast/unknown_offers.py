@@ -16,6 +16,11 @@ _PRIOR_SQUARED_VARIATION = 0.3
 _ITERATION_COUNT = 4
 # A period between a promoted and a regular row ranks as this many periods further from a promotion.
 _EDGE_DISTANCE = 3
+_MAX_BUNDLE_SIZE = 12
+# A bundle size is this much more frequent than Poisson counts allow, and by this many standard deviations.
+_MIN_BUNDLE_EXCESS, _MIN_BUNDLE_DEVIATIONS = 1.4, 3
+# A product with bundles has regular rows below this mean, and fewer other promoted rows than this per bundle.
+_MAX_SINGLE_UNIT_MEAN, _MAX_UNBUNDLED_RATIO = 1.75, 0.3
 
 
 class _Rows(NamedTuple):
@@ -47,7 +52,12 @@ def fill_unknown_offers(
     earlier, later = _find_adjacent_rows(has_row)
     sources = _choose_nearest_rows(earlier, later)
     if is_promoted.any():
-        max_counts = _estimate_promoted_zero_counts(is_promoted, is_unknown, units)
+        sizes, max_counts = _find_bundle_sizes(is_promoted, units), np.empty(units.shape[1])
+        for size in np.unique(sizes):
+            columns = slice(None) if (sizes == size).all() else sizes == size
+            promoted, counts = is_promoted[:, columns], units[:, columns]
+            counts = counts if size == 1 else np.where(promoted, counts // size + counts % size, counts)
+            max_counts[columns] = _estimate_promoted_zero_counts(promoted, is_unknown[:, columns], counts)
         for column in np.flatnonzero(np.isfinite(max_counts)).tolist():
             promoted, source = is_promoted[:, column], sources[:, column]
             periods = np.flatnonzero(is_unknown[:, column] & promoted[source])
@@ -75,6 +85,27 @@ def _choose_nearest_rows(earlier: NDArray[np.int16], later: NDArray[np.int16]) -
     # Ties alternate, so that neither the start nor the end of an offer is favored.
     nearest = np.where(periods - earlier + periods % 2 <= later - periods, earlier, later)
     return nearest.clip(0, len(earlier) - 1)
+
+
+def _find_bundle_sizes(is_promoted: _Mask, units: _Doubles) -> NDArray[np.int64]:
+    """Return by product the units of a bundle under a promotion such as "3 for 2", or 1.
+
+    In any mixture of Poisson counts, k! times the frequency of k is log-convex. A bundle size exceeds that.
+    """
+    regular_means = _summarize_rows((units > 0) & ~is_promoted, units).means
+    periods, columns = np.nonzero(is_promoted & (units > 0) & (regular_means < _MAX_SINGLE_UNIT_MEAN))
+    promoted_units, sizes = units[periods, columns], np.ones(units.shape[1], np.int64)
+    frequencies = [(promoted_units == size).sum() for size in range(_MAX_BUNDLE_SIZE + 2)]
+    for size in range(2, _MAX_BUNDLE_SIZE + 1):
+        bound = np.sqrt((frequencies[size - 1] + 1) * (frequencies[size + 1] + 1) * (size + 1) / size)
+        if frequencies[size] > _MIN_BUNDLE_EXCESS * bound + _MIN_BUNDLE_DEVIATIONS * np.sqrt(bound):
+            # Single units are bought under any promotion, and sometimes beside a large bundle.
+            is_other = (promoted_units > 1) & (promoted_units % size > (size > 2))
+            bundle_counts, other_counts = (
+                np.bincount(columns, mask, len(sizes)) for mask in (promoted_units >= size, is_other)
+            )
+            sizes[other_counts < _MAX_UNBUNDLED_RATIO * bundle_counts] = size
+    return sizes
 
 
 def _estimate_promoted_zero_counts(is_promoted: _Mask, is_unknown: _Mask, units: _Doubles) -> _Doubles:

@@ -23,6 +23,8 @@ from fedkin.forecast.sales.text_columns import edit_texts, encode_texts, list_di
 from fedkin.protocol.errors import ConfigurationError
 
 _WEIGHT_TOLERANCE, _MIN_CHANGE_FRACTION = 0.02, 0.25
+_MIN_PORTION_COUNT, _MIN_PORTION_FRACTION = 3, 0.01
+"""So many single rows with another weight, over half of a product's rows, are portions of other sizes."""
 _KILOGRAMS_PER_POUND = 0.45359237
 _SAME_PRICE_TOLERANCE = 0.2
 _MAX_SAME_UNIT_RATIO = 2.5
@@ -42,9 +44,13 @@ def apply_weights(
     def is_changing(values: pl.Expr) -> pl.Expr:
         """The weight of a package is rounded, and changes once in a while."""
         values = values.filter(has_weight)
-        return ((values.diff().abs() > _WEIGHT_TOLERANCE * values).mean() >= _MIN_CHANGE_FRACTION).over(
-            "product"
+        is_change = values.diff().abs() > _WEIGHT_TOLERANCE * values
+        # An old and a new package alternate too, but only for a while.
+        indexes = (is_change & is_change.shift(-1)).arg_true()
+        has_portions = (indexes.len() >= (_MIN_PORTION_FRACTION * values.len()).clip(_MIN_PORTION_COUNT)) & (
+            indexes.max() - indexes.min() > values.len() / 2
         )
+        return ((is_change.mean() >= _MIN_CHANGE_FRACTION) | has_portions).over("product")
 
     # A fixed weight is stated for the row or for one unit.
     is_varying = (is_changing(weight) & is_changing(weight / units.abs())).fill_null(False)

@@ -141,7 +141,7 @@ class _SalesFile:
             has_week_cells,
             table.ends_with_line_break,
         )
-        return dataclasses.replace(sales, exported_on=sales.get_business_date(table.modified_at))
+        return sales.replace_export_time(table.modified_at)
 
     def _load_table(self, options: SalesOptions) -> Table:
         required_count = 1 if options.has_column_per_product else 2 if options.has_row_per_unit else 3

@@ -3,7 +3,7 @@
 import datetime
 import zoneinfo
 from collections.abc import Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import polars as pl
 
@@ -59,6 +59,8 @@ class SalesTable:
     ends_with_line_break: bool | None = None
     period_days: int | None = None
     """Set by `align_periods`."""
+    export_hour: int = 0
+    """The whole hours from the start of the business day `exported_on` to the export."""
 
     def split_by_store(self) -> dict[str, "SalesTable"]:
         """Return each store's rows. Rows without a store have the key ''."""
@@ -72,8 +74,16 @@ class SalesTable:
         return "columns: " + ", ".join(f"{column} = {header!r}" for column, header in self.headers.items())
 
     def get_business_date(self, time: datetime.datetime) -> datetime.date:
-        zone = zoneinfo.ZoneInfo(self.time_zone) if self.time_zone else None
-        return (time.astimezone(zone) - self.day_offset).date()
+        return self._get_business_time(time).date()
+
+    def replace_export_time(self, time: datetime.datetime) -> "SalesTable":
+        business_time = self._get_business_time(time)
+        return replace(self, exported_on=business_time.date(), export_hour=business_time.hour)
+
+    def _get_business_time(self, time: datetime.datetime) -> datetime.datetime:
+        return (
+            time.astimezone(zoneinfo.ZoneInfo(self.time_zone) if self.time_zone else None) - self.day_offset
+        )
 
     def check_single_store(self) -> None:
         if len(stores := self.rows["store"].drop_nulls().unique()) > 1:
