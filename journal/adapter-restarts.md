@@ -21,11 +21,13 @@ Their values cannot be told from those of a new module, which must be replaced w
 | Correlation with the last sync's values | Pretrained and seeded modules correlate too, and small tensors do by chance |
 | The tensors' version counters, compared with those of the first start | `.data.copy_` does not raise them, and any change of the program's initialization does. Older checkpoints, which must be replaced, would need an unbounded log |
 
-Both objections to the first have an answer. A pretrained or seeded module has the same values at each start, so the constructor records their digests. Chance has an exact
-bound: the correlation of n independently drawn values with any others has the variance 1 / (n - 1). So parameters that no start and no checkpoint has had, and whose
-correlation exceeds both 0.5 and four standard deviations, in one layer or in all, now raise `ConfigurationError`. The adapter cannot tell whether they are older or newer, so it
-asks. The digests of older checkpoints stay in a file of about 4 MB.
+Both objections to the first have an answer. Chance has an exact bound: the correlation of n independently drawn values with any others has the variance 1 / (n - 1). And a
+pretrained or seeded module is no closer to the last sync than to the program's first start, of which the adapter keeps 256 values for each tensor. So the constructor raises
+`ConfigurationError` for parameters that no checkpoint has had, if in one layer or in all their correlation exceeds both 0.5 and four standard deviations, and 70% of their values are
+closer to the last sync. It cannot tell whether they are older or newer, so it asks. The digests of older checkpoints stay in a file of about 4 MB.
 
-What it costs: a needless question for an initialization that is both random and structured, such as the identity plus noise, and for a checkpoint whose record has left that
-file. `keep_module=False` answers it for good. What it misses: a model of fewer than about 18 parameters, the first start with this release, and a module that another adapter has
-had in the same process, which is how one module serves several clients.
+My first version recorded exact digests of each start instead of a sample. I knew that an initialization which is both random and structured would get a needless question, and
+took that for rare. An independent tester (a model) showed it for pretrained word vectors with two random rows, at every restart.
+
+What it costs: a question for a checkpoint whose record has left that file. What it misses: a model of fewer than about 18 parameters, the first start with this release, the first
+rounds of a seeded model, and a module that another adapter has had in the same process, which is how one module serves several clients.

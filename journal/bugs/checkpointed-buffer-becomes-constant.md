@@ -6,7 +6,7 @@
 
 **Cause.** The values that the constructor saw were taken for those that the program creates at each start.
 
-**Fix.** As in [frozen-layer-statistics-lost-at-restart](frozen-layer-statistics-lost-at-restart.md). My first attempt failed the test: before the first sync no hook recorded local buffers, so the checkpoint
+**Fix.** A buffer from a checkpoint counts as trained if it differs from that of the program's first start. My first attempt failed the test: before the first sync no hook recorded local buffers, so the checkpoint
 was not recognized.
 
 **Test.** `tests/client/test_torch_unknown_values.py`: `test_buffer_from_a_checkpoint_is_no_constant`.

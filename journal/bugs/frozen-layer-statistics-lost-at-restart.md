@@ -7,7 +7,7 @@
 **Cause.** A frozen layer's buffer that had not changed since the constructor was neither saved nor digested, and a quantizer's buffers counted as constants of the program. The earlier
 fix had named three attributes of BatchNorm in trainable layers.
 
-**Fix.** A buffer that comes with a kept module or a checkpoint counts as trained, unless it equals a known constant. A quantizer's buffers are always restored. The other buffers of a
-frozen layer get a digest, like its parameters. Saving all running statistics of frozen layers was rejected: a program that changes its backbone would get the old one's.
+**Fix.** Running statistics and a quantizer's buffers are always saved and restored, also in a frozen layer, unless the program has changed its backbone. The other buffers of a frozen
+layer get a digest, like its parameters. The first fix [took too much for trained](constant-buffer-becomes-trained.md).
 
 **Test.** `tests/client/test_torch_unknown_values.py`: `test_statistics_of_a_kept_module_survive_a_restart`.

@@ -6,6 +6,6 @@
 
 **Cause.** The fix for NNX's running statistics took every such pair outside `params` for one.
 
-**Fix.** A pair is exported as statistics only if it consists of NNX variables, or stands beside a `scale`, `bias` or `offset`. The adapter accepts a federation with either name.
+**Fix.** A pair is exported as statistics only if it consists of NNX variables, stands beside a `scale`, `bias`, `offset` or `count`, or is outside the tree's `params`. The adapter accepts a federation with either name.
 
 **Test.** `tests/client/test_jax_leaves.py`: `test_trained_mean_and_variance_are_no_statistics`.

@@ -110,3 +110,9 @@ def test_saved_counter_with_another_shape_is_refused(single_node, create_federat
     JaxAdapter(client, tree).sync(tree)
     with pytest.raises(ConfigurationError, match=r"'class_counts' has the shape \(5,\), but \(3,\)"):
         JaxAdapter(client, tree | {"class_counts": jnp.ones(5, jnp.int32)}).get_parameters()
+
+
+def test_statistics_outside_the_parameters_or_beside_a_count_get_the_prefix():
+    statistics = {"mean": jnp.zeros(4), "var": jnp.ones(4)}
+    for tree in {"params": jnp.ones(4), "state": statistics}, {"state": statistics | {"count": 0.0}}:
+        assert "batch_stats.state.var" in export_parameters(tree)

@@ -5,7 +5,13 @@ import threading
 import pytest
 
 from fedkin import ConfigurationError
-from tests.client.test_torch_restarts import federation, load_checkpoint, restart, train_and_sync
+from tests.client.test_torch_restarts import (
+    create_module_with_constant,
+    federation,
+    load_checkpoint,
+    restart,
+    train_and_sync,
+)
 from tests.client.torch_modules import (
     Network,
     assert_state,
@@ -23,6 +29,7 @@ __all__ = ["federation"]
 
 
 def test_checkpoint_from_named_parameters_is_refused_until_keep_module_decides(federation):
+    torch.manual_seed(1)
     train_and_sync(federation.create_client(), module := Network())
     synced_state = copy_state(module)
     train_module(module)
@@ -31,6 +38,8 @@ def test_checkpoint_from_named_parameters_is_refused_until_keep_module_decides(f
         with pytest.raises(ConfigurationError, match=r"body\.0\.weight.*keep_module=True.*keep_module=False"):
             restart(federation, resumed)
     assert_state(restart(federation, resumed, keep_module=True), checkpoint)
+    with pytest.raises(ConfigurationError, match="keep_module=True"):
+        restart(federation, load_checkpoint(checkpoint))
     assert_state(restart(federation, load_checkpoint(checkpoint), keep_module=False), synced_state)
 
 
@@ -131,3 +140,48 @@ def test_head_fits_the_body_while_another_process_syncs(federation, monkeypatch)
     monkeypatch.setattr(local_tensors, "_read_file", read_after_a_sync)
     assert_state(restart(federation), expected)
     thread.join()
+
+
+def test_checkpoint_from_named_parameters_is_refused_before_the_first_sync(federation):
+    torch.manual_seed(1)
+    TorchAdapter(federation.create_client(), module := Network())
+    train_module(module)
+    with pytest.raises(ConfigurationError, match="keep_module=True"):
+        restart(federation, load_checkpoint(copy_state(module)))
+
+
+def create_partly_fixed_module(seed):
+    torch.manual_seed(0)
+    words, backbone = torch.randn(200, 16), nn.BatchNorm1d(4).requires_grad_(False)
+    torch.manual_seed(seed)
+    backbone(torch.randn(2, 4))
+    module = nn.ModuleDict({"backbone": backbone, "words": nn.Embedding(202, 16), "hidden": nn.Linear(8, 8)})
+    module.words.weight.data[:200] = words
+    module.hidden.weight.data = torch.eye(8) + 0.01 * torch.randn(8, 8)
+    return module
+
+
+def test_partly_fixed_initialization_is_replaced_without_an_error(single_node, create_federation):
+    federation = create_federation(single_node, export_parameters(create_partly_fixed_module(0)))
+    TorchAdapter(federation.create_client(), module := create_partly_fixed_module(1)).sync()
+    for seed in range(2, 30):
+        assert_state(restart(federation, create_partly_fixed_module(seed)), copy_state(module))
+
+
+@pytest.mark.parametrize("keep_module", [False, True])
+def test_constant_of_a_kept_or_checkpointed_module_stays_the_program_s(federation, keep_module):
+    if not keep_module:
+        create_checkpoint(restart(federation, create_module_with_constant("", [0.0, 1.0])))
+    module = create_module_with_constant("", [0.0, 1.0])
+    TorchAdapter(federation.create_client(), module, keep_module=keep_module).sync()
+    assert restart(federation, create_module_with_constant("", [2.0, 3.0])).product_bias[0].tolist() == [2, 3]
+
+
+def test_other_backbone_keeps_its_own_statistics(single_node, create_federation):
+    federation = create_federation(single_node, export_parameters(create_frozen_module()))
+    TorchAdapter(federation.create_client(), create_frozen_module(), keep_module=True).sync()
+    module = create_frozen_module()
+    module[0][0].weight.data += 1
+    module[0][1].running_mean += 1
+    expected = copy_state(module[0])
+    assert_state(restart(federation, module, keep_unsaved_tensors=True)[0], expected)

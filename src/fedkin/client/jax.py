@@ -204,16 +204,19 @@ def _find_trained_names(tree: Any) -> set[str]:
 def _find_statistic_names(tree: Any, requires_layer: bool = True) -> set[str]:
     """Return the pairs of `mean` and `var` outside Linen's collections and NNX's trained variables.
 
-    With `requires_layer`, they must be NNX variables, or stand beside the `scale` or `bias` of a
-    normalization layer. Other pairs may be trained, as in a Bayesian layer.
+    With `requires_layer`, they must be NNX variables, stand beside a `scale`, `bias`, `offset` or `count`, or
+    be in a tree that marks its trained leaves. Other pairs may be trained, as in a Bayesian layer.
     """
     names = _name_leaves(tree).keys()
     statistic_names = set()
-    for name in names - _find_trained_names(tree):
+    trained_names = _find_trained_names(tree)
+    for name in names - trained_names:
         match = None if "batch_stats" in _NAME_SEPARATOR.split(name) else _VARIANCE_NAME.fullmatch(name)
         if match and (mean_name := match.expand(r"\1mean\2")) in names:
-            is_in_layer = match[2] or any(match[1] + each in names for each in ("scale", "bias", "offset"))
-            if is_in_layer or not requires_layer:
+            is_in_layer = match[2] or any(
+                match[1] + each in names for each in ("scale", "bias", "offset", "count")
+            )
+            if is_in_layer or trained_names or not requires_layer:
                 statistic_names |= {name, mean_name}
     return statistic_names
 

@@ -8,7 +8,6 @@ from fedkin.client.client import Client
 from fedkin.client.model import Model
 from fedkin.client.pytorch.checkpoints import CheckpointLog, has_checkpoint_hooks, install_checkpoint_hooks
 from fedkin.client.pytorch.conversion import convert_to_parameters, convert_to_state_dict
-from fedkin.client.pytorch.correlation import find_correlated_names
 from fedkin.client.pytorch.digests import compute_tensor_digest, is_readable
 from fedkin.client.pytorch.local_tensors import (
     LocalTensors,
@@ -17,6 +16,7 @@ from fedkin.client.pytorch.local_tensors import (
     select_local_tensors,
 )
 from fedkin.client.pytorch.proximal import compute_proximal_term
+from fedkin.client.pytorch.start_values import StartValues
 from fedkin.client.pytorch.structure import ModuleStructure, is_binary, read_state_dict
 from fedkin.client.sync.own_rows import is_embedding
 from fedkin.protocol.errors import ConfigurationError
@@ -46,6 +46,7 @@ class TorchAdapter:
         self._module = module
         self._proximal_weight = proximal_weight
         self._checkpoints = CheckpointLog(client.directory.path)
+        self._start_values = StartValues(client.directory.path)
         self._sequence_before_sync: int | None = None
         """Set during a sync. A checkpoint of that time is older than the sync's result."""
         structure = ModuleStructure(module)
@@ -55,8 +56,7 @@ class TorchAdapter:
         self._set_model(model, structure)
         self._local = LocalTensors(client.directory.path, self._select_local_tensors(structure), saved)
         if keep_module:
-            self._checkpoints.add_start_values(self._select_synced_parameters(structure, saved))
-            self._local.add_loaded_buffers(structure, structure.names.values(), saved)
+            self._start_values.add_tensors(self._select_synced_parameters(structure, saved), {})
         else:
             self._restore_tensors(structure, saved, keep_module is None, keep_unsaved_tensors)
         self._install_hooks(ModuleStructure(module))
@@ -153,12 +153,12 @@ class TorchAdapter:
     ) -> None:
         """Raise for `parameters` from a checkpoint that no `state_dict()` has read, which may be newer."""
         synced = {structure.names[key]: tensor for key, tensor in self._cloud_tensors.items()} | saved.tensors
-        pairs = {
-            name: (parameters[name], synced[name])
+        unknown = {
+            name: parameters[name]
             for name in sorted(self._checkpoints.find_unknown_names(parameters) & synced.keys())
             if compute_tensor_digest([parameters[name]]) != compute_tensor_digest([synced[name]])
         }
-        if names := find_correlated_names(pairs):
+        if names := self._start_values.find_trained_names(unknown, synced):
             raise ConfigurationError(
                 f"the module's tensors {names[:10]} resemble those of the last sync, but nothing shows "
                 "whether they are older or newer. Pass keep_module=True to keep the module's values, "
@@ -202,9 +202,12 @@ class TorchAdapter:
         shared_names = [structure.names[key] for key in self._keys.values()]
         tensors = {structure.names[key]: structure.tensors[key] for key in self._keys.values()}
         tensors |= {name: local_tensors[name] for name in (*saved_names, *mismatches)}
-        tensors |= {
-            name: item for name, item in local_tensors.items() if structure.is_small_buffer(local_keys[name])
+        buffers = {
+            name: item
+            for name, item in local_tensors.items()
+            if structure.is_small_buffer(local_keys[name]) and is_readable(item)
         }
+        tensors |= buffers
         newer_names = self._checkpoints.find_recorded_names(sequence, tensors, [shared_names, saved_names])
         slots = structure.list_buffer_slots()
         unknown_names = saved.tensors.keys() - {*structure.names.values(), *slots, *saved.constant_names}
@@ -219,10 +222,17 @@ class TorchAdapter:
         parameters = self._select_synced_parameters(structure, saved)
         parameters = {name: tensor for name, tensor in parameters.items() if name not in newer_names}
         # A module that serves several clients in turn has the values of the previous one.
-        if should_check_age and sequence and not has_checkpoint_hooks(self._module):
+        if should_check_age and not has_checkpoint_hooks(self._module):
             self._check_age_is_known(structure, saved, parameters)
-        self._checkpoints.add_start_values(parameters)
-        self._local.add_loaded_buffers(structure, newer_names, saved)
+        self._start_values.add_tensors(parameters, buffers)
+        self._local.add_trained_buffers(
+            [
+                name
+                for name in newer_names & buffers.keys()
+                if self._start_values.has_buffer_changed(name, buffers[name])
+            ],
+            saved,
+        )
         blended_keys = set(self._list_loaded_keys(structure))
         restored = {
             key: tensor
@@ -230,6 +240,12 @@ class TorchAdapter:
             if key in blended_keys or not sequence or structure.is_counter(key)
         }
         kept_names = mismatches.keys() | {name for name in computed_names if is_readable(local_tensors[name])}
+        if mismatches.keys() & saved.frozen_digests.keys():  # Another backbone brings its own statistics.
+            kept_names |= {
+                name
+                for name in saved.constant_names
+                if name in buffers and structure.is_in_frozen_layer(local_keys[name])
+            }
         restored |= {local_keys[name]: saved.tensors[name] for name in saved_names if name not in kept_names}
         newer_ids = {id(tensors[name]) for name in newer_names}
         for name in saved.tensors.keys() & slots.keys() - newer_names:
@@ -238,7 +254,7 @@ class TorchAdapter:
             if buffer is not None and (torch.nn.parameter.is_lazy(buffer) or buffer.shape == tensor.shape):
                 continue
             # The program has changed a constant.
-            if name in computed_names or (buffer is None and name in saved.constant_names):
+            if name in saved.constant_names and (name in kept_names or buffer is None):
                 restored.pop(local_keys.get(name, ""), None)
             elif buffer is None or name in local_keys:  # Training has created or resized it.
                 device = (next(self._module.parameters(), tensor) if buffer is None else buffer).device

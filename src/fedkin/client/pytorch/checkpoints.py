@@ -23,9 +23,8 @@ FILE_NAME = "checkpoints-2.txt"
 """The number is the format version."""
 _FORMAT_1_FILE_NAME = "checkpoints-1.txt"
 _EARLIER_FILE_NAME = "earlier-checkpoints-1.txt"
-_START_FILE_NAME = "start-values-1.txt"
 _MAX_EARLIER_BYTES = 4 * 2**20
-"""For each of these two files. A digest takes 21 bytes."""
+"""A digest takes 21 bytes."""
 
 _queued_syncs: set[tuple[int, Path]] = set()
 
@@ -35,7 +34,7 @@ class CheckpointLog:
 
     def __init__(self, directory: Path) -> None:
         self._path, self._format_1_path = directory / FILE_NAME, directory / _FORMAT_1_FILE_NAME
-        self._earlier_path, self._start_path = directory / _EARLIER_FILE_NAME, directory / _START_FILE_NAME
+        self._earlier_path = directory / _EARLIER_FILE_NAME
         self._last_entries: dict[str, tuple[int, str]] = {}
 
     def add_tensors(self, highest_sequence: int, tensors: Mapping[str, torch.Tensor]) -> None:
@@ -68,16 +67,9 @@ class CheckpointLog:
                     names.update(group)
         return {name for name in names if is_readable(tensors[name])}
 
-    def add_start_values(self, tensors: Mapping[str, torch.Tensor]) -> None:
-        """Record the `tensors` with which the program has started, as it may again."""
-        digests = (_compute_named_digest(name, tensor) for name, tensor in tensors.items())
-        _append_lines(self._start_path, f"\n0 {' '.join(digests)}".encode())
-
     def find_unknown_names(self, tensors: Mapping[str, torch.Tensor]) -> set[str]:
-        """Return the `tensors` whose values no start and no checkpoint has had, if any start is recorded."""
-        if not (digests := _read_digests(self._start_path, 0)):
-            return set()
-        digests |= _read_digests(self._earlier_path, 0) | _read_digests(self._path, 0)
+        """Return the `tensors` whose values no recorded checkpoint has had."""
+        digests = _read_digests(self._earlier_path, 0) | _read_digests(self._path, 0)
         return {name for name, item in tensors.items() if _compute_named_digest(name, item) not in digests}
 
     def clear(self) -> None:

@@ -45,17 +45,11 @@ class LocalTensors:
         """The tensors that were saved as changed by training, whatever they start with in this process."""
         self._file = StagedFile(self.path)
 
-    def add_loaded_buffers(
-        self, structure: ModuleStructure, names: Collection[str], saved: SavedTensors
-    ) -> None:
-        """The next start may not load these tensors, so a buffer among them is no new constant."""
-        for name, key in structure.find_keys(
-            [name for name in names if name in self.initial_digests]
-        ).items():
-            digest = saved.frozen_digests.get(name)
-            if name in saved.constant_names:
-                digest = compute_tensor_digest([saved.tensors[name]])
-            if structure.is_small_buffer(key) and digest != self.initial_digests[name]:
+    def add_trained_buffers(self, names: Collection[str], saved: SavedTensors) -> None:
+        """These come from a checkpoint and differ from the first start's. A saved constant stays one."""
+        for name in self.initial_digests.keys() & names:
+            is_constant = name in saved.constant_names
+            if not is_constant or compute_tensor_digest([saved.tensors[name]]) != self.initial_digests[name]:
                 self.names.add(name)
                 self._trained_names.add(name)
 
@@ -65,11 +59,7 @@ class LocalTensors:
         """Copy the tensors of trainable layers, and those that have changed. A backbone has neither."""
         keys = structure.find_keys(list(tensors))
         # A constant buffer may be random, as the base of an orthogonal weight is.
-        buffer_names = {
-            name
-            for name, key in keys.items()
-            if structure.is_buffer(key) and not structure.is_in_frozen_layer(key)
-        }
+        buffer_names = {name for name, key in keys.items() if structure.is_small_buffer(key)}
         constant_names = [
             name
             for name in buffer_names - self._trained_names

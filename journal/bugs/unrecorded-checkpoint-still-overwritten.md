@@ -1,0 +1,11 @@
+# Two gaps in the test for checkpoints of unknown age
+
+**Found by** an independent tester (a model) of the adapters' fixes.
+
+**Symptom.** A checkpoint from `named_parameters()` was still replaced before the first sync, and at the start after one with `keep_module=True`.
+
+**Cause.** The test was skipped at sequence 0, and a kept module was recorded as a start's values.
+
+**Fix.** It runs at every start, and only the first start is recorded.
+
+**Test.** `tests/client/test_torch_unknown_values.py`: `test_checkpoint_from_named_parameters_is_refused_before_the_first_sync`.

@@ -1,0 +1,84 @@
+"""Tells the values that a program creates at each start from trained ones, by those of its first start."""
+
+import math
+from collections.abc import Mapping
+from contextlib import suppress
+from pathlib import Path
+
+import torch
+
+from fedkin.client.pytorch.digests import compute_tensor_digest, copy_tensor
+from fedkin.protocol.files import open_atomically
+
+FILE_NAME = "start-values-1.pt"
+"""The number is the format version."""
+_SAMPLE_SIZE = 256
+_MIN_CORRELATION = 0.5
+_MIN_STANDARD_DEVIATIONS = 4.0
+_MIN_CLOSER_FRACTION = 0.7
+
+
+class StartValues:
+    """A sample of each parameter and a digest of each buffer. Without them, no value counts as trained."""
+
+    def __init__(self, directory: Path) -> None:
+        self._path = directory / FILE_NAME
+        self._samples: dict[str, torch.Tensor] = {}
+        self._digests: dict[str, str] = {}
+        with suppress(Exception):  # `torch.load` raises many types for a missing or damaged file.
+            self._samples, self._digests = torch.load(self._path, weights_only=True)
+
+    def add_tensors(
+        self, parameters: Mapping[str, torch.Tensor], buffers: Mapping[str, torch.Tensor]
+    ) -> None:
+        """Record those that no earlier start has had under their names."""
+        samples = {name: _take_sample(parameters[name]) for name in parameters.keys() - self._samples.keys()}
+        digests = {
+            name: compute_tensor_digest([buffers[name]]) for name in buffers.keys() - self._digests.keys()
+        }
+        if samples or digests:
+            self._samples |= samples
+            self._digests |= digests
+            with suppress(OSError, RuntimeError), open_atomically(self._path, 0o600) as file:
+                torch.save((self._samples, self._digests), file)
+
+    def has_buffer_changed(self, name: str, buffer: torch.Tensor) -> bool:
+        return name in self._digests and self._digests[name] != compute_tensor_digest([buffer])
+
+    def find_trained_names(
+        self, parameters: Mapping[str, torch.Tensor], synced: Mapping[str, torch.Tensor]
+    ) -> list[str]:
+        """Return the first group of `parameters`, all or one layer, that shares its training with `synced`.
+
+        It must correlate with `synced` beyond chance: for n independent values, a correlation has the
+        variance 1 / (n - 1). A partly fixed initialization does too, but is as close to the first start.
+        """
+        layers: dict[str, list[tuple[str, int, float, float]]] = {}
+        for name, parameter in parameters.items():
+            if name not in self._samples or parameter.shape != synced[name].shape or parameter.numel() < 2:
+                continue
+            values, synced_values, first_values = (
+                _take_sample(parameter),
+                _take_sample(synced[name]),
+                self._samples[name],
+            )
+            correlation = float(torch.corrcoef(torch.stack([values, synced_values]))[0, 1])
+            if math.isfinite(correlation) and values.shape == first_values.shape:
+                is_closer = (values - synced_values).abs() < (values - first_values).abs()
+                row = name, len(values) - 1, correlation, float(is_closer.float().mean())
+                layers.setdefault(name.rpartition(".")[0], []).append(row)
+        for rows in filter(None, ([row for layer in layers.values() for row in layer], *layers.values())):
+            weight = sum(row[1] for row in rows)
+            correlation = sum(count * value for _, count, value, _ in rows) / weight
+            closer_fraction = sum(count * value for _, count, _, value in rows) / weight
+            min_correlation = max(_MIN_CORRELATION, _MIN_STANDARD_DEVIATIONS / math.sqrt(weight))
+            if correlation > min_correlation and closer_fraction > _MIN_CLOSER_FRACTION:
+                return [row[0] for row in rows]
+        return []
+
+
+def _take_sample(tensor: torch.Tensor) -> torch.Tensor:
+    """Return evenly spaced values, which are the same elements for each tensor of this shape."""
+    count = min(tensor.numel(), _SAMPLE_SIZE)
+    indexes = torch.arange(count) * (tensor.numel() - 1) // max(count - 1, 1)
+    return copy_tensor(tensor.detach().flatten()[indexes]).real.float()
