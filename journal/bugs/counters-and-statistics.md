@@ -8,6 +8,11 @@
 
 **Fix.** Both adapters keep counters in the state directory. To a federation that has one they upload the value that it already holds. Integer tables stay shared, since clients may get them from the initial parameters.
 
-**Still open.** With the plain `Client`, statistics under unlisted names count toward similarity. The pattern also defines the `int8` layout and the stored sketches, so extending it needs a version in each federation's definition. That was not attempted (`test_running_variance_under_another_name_does_not_count_toward_similarity`).
+**Statistics with the plain `Client`.** The pattern of names defines the `int8` layout, so the sketch now has its own, smaller set of tensors. `attention/statistics.py` leaves out a positive vector `var` with its `mean`, and
+any layer that starts as two vectors of ones and two of zeros. They are checked for outliers like listed statistics, also within `int8` blocks. Stored sketches still contain them until each client's next upload;
+in the test the weights are right in the third pass after the upgrade (`test_running_variance_under_another_name_does_not_count_toward_similarity`).
+
+**Still open.** A lone vector of ones under another name may be a trained gain, such as a multiplier per product, and leaving that out would hide real differences. Deciding by each upload's values would compare
+different tensors for different clients. A logarithmic scale still leaves a distance of 7.8 for the variances, against 4.5 for the kernels (both derived) (`test_lone_variance_under_an_unknown_name_does_not_count_toward_similarity`).
 
 **Test.** `test_counters_never_leave_and_survive_a_restart`, `test_counters_and_keys_never_leave_and_survive_a_restart`.

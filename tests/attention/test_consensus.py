@@ -196,3 +196,15 @@ def test_alike_clients_pool_although_their_first_data_was_small_or_distinct(row_
         first = create_alike_task(30, row_count, 100, 3, seed, group_count)
         task = ChangingTask(first, create_alike_task(30, 100, 100, 3, seed), 5)
         assert compute_error_ratios(task, seed).mean() < 0.65
+
+
+def test_alike_clients_with_few_rows_and_random_initial_parameters_are_not_isolated():
+    for seed in range(8):
+        task = create_alike_task(12, 20, 100, 1, seed)
+        task.initial_parameters = {
+            "weights": np.float32(np.random.default_rng(seed + 50).normal(0, 0.1, 100))
+        }
+        aggregator = ServerAggregator(Fleet(task, seed))
+        for round_index in range(50):
+            aggregator.run_round(round_index)
+        assert count_isolated_clients(aggregator) < 6

@@ -135,3 +135,78 @@ def test_new_client_with_small_statistics_and_a_constant_channel_gets_neighbors(
         driver.sync(client, upload)
     _, weights = driver.sync(5, create_normalized_model(generator, 1))
     assert set(weights) == set(range(6))
+
+
+BATCH_NORMALIZATIONS = {
+    "variance": ({"norm.var": 1}, "norm.var"),
+    "pretrained": ({"a_norm/mean": 0.5, "a_norm/variance": 3}, "a_norm/variance"),
+    "unknown names": ({"bn.gamma": 1, "bn.beta": 0, "bn.mu": 0, "bn.sigma2": 1}, "bn.sigma2"),
+}
+
+
+def sync_opposite_kernels(driver, initial, variance_name, variances):
+    """Return each client's weights after a pass in which the kernels of odd and even clients are opposite."""
+    generator, all_weights = np.random.default_rng(driver.upload_count), []
+    for client, variance in enumerate(variances):
+        upload = initial | {
+            "kernel": np.float32(0.1 * (-1) ** client + 0.05 * generator.normal(size=500)),
+            variance_name: np.float32(variance + 10 * generator.normal(size=32)),
+        }
+        all_weights.append(driver.sync(client, upload)[1])
+    return all_weights
+
+
+def create_model_with_vectors(values):
+    vectors = {name: np.full(32, value, np.float32) for name, value in values.items()}
+    return {"kernel": np.zeros(500, np.float32)} | vectors
+
+
+@pytest.mark.parametrize("encoding", ENCODINGS)
+@pytest.mark.parametrize("is_upgraded", [False, True])
+@pytest.mark.parametrize("kind", BATCH_NORMALIZATIONS)
+def test_running_variance_under_another_name_does_not_count_toward_similarity(
+    monkeypatch, kind, is_upgraded, encoding
+):
+    values, name = BATCH_NORMALIZATIONS[kind]
+    initial, variances = create_model_with_vectors(values), [100] * 8 + [300] * 8
+    driver = TensorDriver(initial, encoding)
+    if is_upgraded:
+        sketcher = driver.attention.sketcher
+        monkeypatch.setattr("fedkin.attention.sketch.find_unlisted_statistics", lambda *_: {})
+        driver.attention.sketcher = TensorDriver(initial, encoding).attention.sketcher
+        for _ in range(5):
+            sync_opposite_kernels(driver, initial, name, variances)
+        driver.attention.sketcher = sketcher
+    for _ in range(3):
+        all_weights = sync_opposite_kernels(driver, initial, name, variances)
+    for client, weights in enumerate(all_weights):
+        assert sum(weight for other, weight in weights.items() if (other - client) % 2) < 0.01
+        assert weights[client] < 0.7
+
+
+@pytest.mark.parametrize("encoding", ENCODINGS)
+def test_outlier_in_a_running_variance_under_another_name_is_no_neighbor(encoding):
+    initial = create_model_with_vectors({"norm.var": 1})
+    driver = TensorDriver(initial, encoding)
+    for _ in range(3):
+        all_weights = sync_opposite_kernels(driver, initial, "norm.var", [1e9] + [100] * 15)
+    assert not any(0 in weights for weights in all_weights[1:])
+
+
+@pytest.mark.parametrize(
+    "values", [{"norm.weight": 1, "norm.bias": 0}, {"log_var": 1}, {"noise.var": 0}, {"covar": 1}]
+)
+def test_other_vectors_count_toward_similarity(values):
+    initial = create_model_with_vectors(values)
+    driver, upload = TensorDriver(initial), initial | {name: initial[name] + 1 for name in values}
+    sketch = driver.attention.sketcher.compute_sketch(driver.schema.pack(upload))
+    assert np.square(sketch).sum() == pytest.approx(32 * len(values), rel=0.5)
+
+
+def test_changes_whose_squares_underflow_blend_no_unrelated_clients():
+    generator, driver = np.random.default_rng(0), TensorDriver({"values": np.zeros(700, np.float32)})
+    centers = generator.standard_normal((3, 700))
+    for client in range(15):
+        values = 1e-23 * (centers[client % 3] + 0.3 * generator.standard_normal(700))
+        _, weights = driver.sync(client, {"values": np.float32(values)})
+        assert all(other % 3 == client % 3 for other in weights)

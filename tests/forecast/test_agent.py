@@ -654,3 +654,16 @@ def test_forecast_follows_a_link_and_is_kept_if_the_order_cannot_be_written(stor
     os.mkdir("forecast.lead-time.csv")
     assert "forecast.lead-time.csv: Is a directory" in store.run_command("--horizon-days", "7", exit_code=1)
     assert store.read_forecast().height == 14 * len(PRODUCTS)
+
+
+def test_deleting_a_wrongly_marked_secret_resumes_sharing(store):
+    os.mkdir("a.state")
+    paths = store.directory / "a.state" / "secret.msgpack", store.directory / "a.secret"
+    load_or_create_secret(*paths, has_uploaded=True)
+    store.run_command()
+    assert any("is lost" in warning for warning in store.read_report()["warnings"])
+    for path in paths:
+        path.unlink()
+    store.run_command()
+    upload = store.federation.get_upload(store.federation.get_status().highest_sequence)
+    assert np.count_nonzero(upload["demand2.relative_levels"][:, 1]) == 3

@@ -52,6 +52,19 @@ QUESTIONED_EXPORTS = {
     "section of voids": (f"{SALES}|Voids|Date,SKU,Qty|18,A,4", "", {15, 11, 19}),
     "section of returns on the last day": (f"{SALES}|Returns|20,A,4", "", {11}),
     "section in an unknown word": (f"{SALES}|Peruutukset|Date,SKU,Qty|19,A,4", "", {15, 19}),
+    "title in the second column": (f"{SALES}|,Voids,|18,A,4", "", {15, 19}),
+    "title beside its total": (f"{SALES}|Voids,,4|18,A,4", "", {15, 19}),
+    "new section beside an answered one": (
+        f"{SALES}|Voids|Date,SKU,Qty|18,A,4|Waste|Date,SKU,Qty|18,A,2",
+        "--where 'section title!=Voids'", {15, 17}
+    ),
+    **{
+        f"appended days with {title}": (
+            "|".join(f"Date,SKU,Qty|{day},A,5|{title}|Date,SKU,Qty|{day},A,1" for day in (18, 19, 20)),
+            "", {15, 18}
+        )
+        for title in ("Voids", "VOIDS", "Voids:", "Cancellations", "Peruutukset")
+    },
     "section of another store": (f"Store:,North|{SALES}|Store:,South|18,A,1|19,A,1", "", {15, 2, 17}),
     "section title among the receipts": (
         "Receipt,Date,SKU,Qty|1,2024-03-18,A,5|2,2024-03-19,A,5|Voids|Receipt,Date,SKU,Qty|3,2024-03-18,A,4",
@@ -250,3 +263,26 @@ def test_rare_other_portions_are_weighed_and_a_new_package_is_not(tmp_path, othe
     )
     (path := tmp_path / "sales.csv").write_text("date,product,receipt,qty,weight\n" + "".join(lines))
     assert read_sales(path).rows["units"].sum() == pytest.approx(expected_total)
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_total"),
+    [
+        ("Page 2|Date,SKU,Qty|19,A,4", 15),
+        ("Date,SKU,Qty|19,A,4", 15),
+        ("Date,SKU,Qty|21,A,5|Date,SKU,Qty|22,A,5", 25),
+        ("Date,SKU,Qty|21,A,5|Voids|Date,SKU,Qty|Date,SKU,Qty|22,A,5", 25),
+    ],
+)
+def test_section_of_voids_spans_pages_and_ends_at_an_appended_day(write_export, text, expected_total):
+    path = write_export(f"{SALES}|Voids|Date,SKU,Qty|18,A,4|{text}")
+    assert read_total(path, "--where 'section title!=Voids'") == expected_total
+
+
+def test_summary_line_above_the_next_day_is_no_section(write_export):
+    assert read_total(write_export(f"{SALES}|Returns,,3|21,A,5"), "") == 20
+
+
+def test_discount_of_zero_in_a_lowercase_currency_is_no_promotion(write_export):
+    path = write_export("Date,SKU,Qty,Promotion|18,A,5,0.00 kr|19,A,5,2.00 kr")
+    assert read_sales(path).rows["promotion"].to_list() == [0, 1]

@@ -357,3 +357,22 @@ def test_noise_of_its_uploads_does_not_raise_the_error_of_a_mature_store():
             forecast = forecast_demand(refit_private_model(model, table), table, 28)
             errors[index] += compute_wape(forecast, means[800:])
     assert errors[1] < 1.3 * errors[0] and errors[1] / 3 < 0.12
+
+
+@pytest.mark.parametrize("log_index", [-1.0, 1.0, 2.5])
+@pytest.mark.parametrize("columns", [slice(1), slice(8)])
+def test_product_seasons_cannot_multiply_the_coming_week_of_a_mature_store(columns, log_index):
+    histories = [create_history(np.full((800, 8), 20), seed) for seed in range(3)]
+    blend, table = blend_tables(histories), FeatureTable(histories[0])
+    rows, week = blend[PRODUCT_SEASONS_NAME], create_design(table.reader, np.array([803])).argmax()
+    rows[columns, week] += log_index * rows[columns, -1]
+    assert 20 / 1.3 < forecast_demand(blend, table, 7)[:, columns].mean() < 20 * 1.3
+
+
+def test_mature_store_keeps_the_shared_peaks_of_its_own_and_of_new_products():
+    means = np.full((800, 8), 20)
+    means[72:79, :2] = means[436:443, :2] = 60
+    histories = [create_history(means, seed) for seed in range(3)]
+    blend = blend_tables(histories)
+    histories[0].units[:600, 1] = np.nan
+    assert forecast_demand(blend, FeatureTable(histories[0]), 7)[:, :2].mean(axis=0).min() > 35

@@ -12,7 +12,6 @@ from fedkin.client.credentials import save_credentials
 from fedkin.client.jax import JaxAdapter
 from fedkin.client.sync.state import StateDirectory
 from fedkin.ledger.sequences import add_sequence, contains_sequence
-from fedkin.protocol.schema import Schema
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.client.fixtures import create_federation, federation, single_node
@@ -48,12 +47,6 @@ def test_old_gap_in_the_sequences_stays_unused():
     for sequence in range(1, 132, 2):
         boundaries = add_sequence(boundaries, sequence)
     assert not contains_sequence(boundaries, 2)
-
-
-@expect_failure("the names of running statistics are part of the format of int8")
-def test_running_variance_under_another_name_does_not_count_toward_similarity():
-    schema = Schema.from_parameters({name: np.ones(4, np.float32) for name in ("kernel", "norm.var")})
-    assert [tensor.name for tensor in schema.list_trained_tensors()] == ["kernel"]
 
 
 @expect_failure("an existing federation keeps its tensor names, and with them its encoding")

@@ -6,7 +6,6 @@ import pytest
 from fedkin.forecast.features import FeatureTable
 from fedkin.forecast.model import forecast_demand
 from fedkin.forecast.pooling.tables import STORE_SEASON_NAME
-from fedkin.simulation.sales_file import read_chain
 from tests.attention import test_weights
 from tests.attention.classification import (
     Optimizer,
@@ -16,6 +15,7 @@ from tests.attention.fleet import AttentionDriver, draw_groups
 from tests.attention.regression import RegressionTask, draw_coefficients
 from tests.attention.test_consensus import ChangingTask, create_alike_task
 from tests.attention.test_kinship import compute_error_after_upgrade, compute_error_ratios, create_task
+from tests.attention.test_tensors import TensorDriver, create_model_with_vectors
 from tests.forecast.test_pooling import blend_tables, create_history, write_tables
 
 
@@ -102,23 +102,16 @@ def test_one_store_cannot_double_the_coming_week_of_another():
     assert forecast_demand(blend, table, 7).mean() < 1.3 * 20
 
 
-@expect_failure("float32 squares of such small differences are 0")
+@expect_failure("such uploads are saturated, since their float32 squares are 0")
 def test_weights_do_not_depend_on_a_tiny_scale():
     uploads = draw_groups(np.random.default_rng(0), np.arange(15) % 3, 700, noise=0.3)()
     expected = AttentionDriver(np.zeros(700)).sync_all(uploads)
     np.testing.assert_allclose(AttentionDriver(np.zeros(700)).sync_all(1e-23 * uploads), expected, atol=1e-6)
 
 
-@expect_failure("unobserved days are masked before the history is split")
-def test_held_out_sale_changes_no_training_day(tmp_path):
-    def read_training_units(last_units):
-        rows = ["date,store,product,units"]
-        for day in range(120):
-            date, units = np.datetime64("2025-01-06") + day, 20 * (day < 50) + last_units * (day == 119)
-            for store in ("north", "south"):
-                rows += [f"{date},{store},bread,{10 + day % 3}", f"{date},{store},milk,{units}"]
-        path = tmp_path / f"sales-{last_units}.csv"
-        path.write_text("\n".join(rows) + "\n")
-        return next(iter(read_chain(path, None, None).histories.values())).units[:80]
-
-    np.testing.assert_array_equal(read_training_units(0), read_training_units(5))
+@expect_failure("a single vector of ones can be a trained gain")
+def test_lone_variance_under_an_unknown_name_does_not_count_toward_similarity():
+    initial = create_model_with_vectors({"norm.sigma2": 1})
+    driver = TensorDriver(initial)
+    upload = driver.schema.pack(initial | {"norm.sigma2": 100 * initial["norm.sigma2"]})
+    assert not driver.attention.sketcher.compute_sketch(upload).any()

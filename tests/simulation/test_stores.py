@@ -121,3 +121,21 @@ def test_unfinished_day_is_not_scored(tmp_path):
     days = range(today - 60, today + 1)
     store = create_sales_task(write_sales(tmp_path / "sales.csv", {"a": days, "b": days}), 0).get_store(0)
     assert store.backtests[-1][1][-1].tolist() == [today, today]
+
+
+@pytest.mark.parametrize("sale_day_count", [0, 50, 75])
+def test_held_out_sale_changes_no_training_day(tmp_path, sale_day_count):
+    def read_training_units(last_units):
+        rows = ["date,store,product,units"]
+        for day in range(120):
+            date, units = (
+                np.datetime64("2025-01-06") + day,
+                20 * (day < sale_day_count) + last_units * (day == 119),
+            )
+            for store in ("north", "south"):
+                rows += [f"{date},{store},bread,{10 + day % 3}", f"{date},{store},milk,{units}"]
+        path = tmp_path / f"sales-{last_units}.csv"
+        path.write_text("\n".join(rows) + "\n")
+        return create_sales_task(path, 0).get_store(0).table.history.units
+
+    np.testing.assert_array_equal(read_training_units(0), read_training_units(5))

@@ -83,6 +83,8 @@ class AdaptiveConstants(NamedTuple):
     """Each client beyond this count weighs threefold in the retention test: wrong isolation costs more."""
     max_cancelled_share: float = 0.5
     """Initial parameters of which training retains between -1 and this fraction count as random ones."""
+    min_isolation_ratio: float = 10.0
+    """A client is isolated only after an unblended change of this many initial energies."""
     min_change_ratio: float = 16.0
     """Only a change of this many initial energies replaces a direction, which leaves out most networks."""
     min_direction_cosine: float = 0.4

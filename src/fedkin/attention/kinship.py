@@ -100,6 +100,9 @@ def update_isolation(
         return
     if not is_persistent or history["comparison_count"] < constants.min_kinship_count:
         return
+    # A change that mostly cancels the initial parameters gives the consensus too little evidence.
+    if energy < min(candidate_count, constants.min_isolation_ratio) * profile["traits"]["initial_energy"]:
+        return
     # Among two or three clients, each one's own part of the average looks shared, and there is less to gain.
     margin = constants.small_fleet_margin * max(1 / candidate_count - 0.2, 0)
     min_kinship = constants.min_kinship + margin + constants.chance_gain * chance

@@ -11,7 +11,7 @@ import numba
 import numpy as np
 from numpy.typing import NDArray
 
-from fedkin.attention.kernels import Float32Array, Indexes
+from fedkin.attention.kernels import Float32Array
 from fedkin.attention.projection import (
     FLOAT_FORMATS,
     HALF_VALUES,
@@ -22,6 +22,7 @@ from fedkin.attention.projection import (
     Projection,
     compute_sketches,
 )
+from fedkin.attention.statistics import find_unlisted_statistics
 from fedkin.attention.traits import Traits, create_trait_layout, measure_traits
 from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
 from fedkin.protocol.errors import InvalidUploadError
@@ -38,7 +39,9 @@ class Sketcher:
 
     def __init__(self, schema: Schema, initial_payload: Buffer) -> None:
         self._schema = schema
-        ranges = _list_float_ranges(schema.declared, schema.declared.list_trained_tensors())
+        statistics = find_unlisted_statistics(schema.declared, initial_payload)
+        compared = [each for each in schema.declared.list_trained_tensors() if each.name not in statistics]
+        ranges = _list_float_ranges(schema.declared, compared)
         element_count = int(ranges["count"] @ ranges["is_compared"])
         block_count = element_count // SKETCH_SIZE + 1
         # A hash function, unlike a NumPy generator, gives the same stream in every library version.
@@ -57,11 +60,11 @@ class Sketcher:
         )
         self._initial_data = view_bytes(initial_payload)
         self._initial_address = _get_address(self._initial_data, schema.declared)
-        self._trait_layout = create_trait_layout(schema, initial_payload)
+        self._trait_layout = create_trait_layout(schema, initial_payload, statistics)
         if isinstance(schema, Int8Schema):
             self._projection = self._projection._replace(
                 ranges=_list_float_ranges(schema, []),
-                runs=_list_runs(schema, signs, rotations),
+                runs=_list_runs(schema, compared, self._projection),
                 padding_offsets=schema.padding_offsets,
             )
 
@@ -93,7 +96,7 @@ class Sketcher:
     def compute_sketch(self, payload: Buffer) -> Sketch:
         """Return the sketch of a finite payload, which is saturated if it would not represent it.
 
-        That is the case for huge values, and for large values that cancel in the projection.
+        That is the case for huge or tiny changes, and for large values that cancel in the projection.
         """
         sketch: Sketch = self._compute_sketches([payload])[0][0]
         return sketch
@@ -130,10 +133,16 @@ def _list_float_ranges(schema: Schema, compared_tensors: Sequence[TensorSpec]) -
     return np.array(ranges, RANGE_DTYPE)
 
 
-def _list_runs(schema: Int8Schema, signs: NDArray[np.int8], rotations: Indexes) -> NDArray[np.void]:
+def _list_runs(
+    schema: Int8Schema, compared_tensors: Sequence[TensorSpec], projection: Projection
+) -> NDArray[np.void]:
     """Split the values where their `int8` block or their rotation changes, to apply the same map."""
-    parts, position = [], 0
-    for _, blocks, values in schema.encoded_tensors:
+    parts, position, compared = [], 0, set(compared_tensors)
+    for tensor, blocks, values in schema.encoded_tensors:
+        if tensor not in compared:  # An empty run only validates its block.
+            indexes = np.arange(blocks.start, blocks.stop)
+            parts.append([0 * indexes, 0 * indexes, indexes, 0 * indexes])
+            continue
         stop = position + values.stop - values.start
         rotation_starts = np.arange(position + -position % SKETCH_SIZE, stop, SKETCH_SIZE)
         starts = np.union1d(np.arange(position, stop, VALUES_PER_BLOCK), rotation_starts)
@@ -144,10 +153,10 @@ def _list_runs(schema: Int8Schema, signs: NDArray[np.int8], rotations: Indexes) 
     first_lanes, lanes = columns + BLOCK_HEADER_BYTES, np.arange(BLOCK_BYTES, dtype=np.int8)
     is_in_run = (lanes >= first_lanes[:, None]) & (lanes < (first_lanes + counts)[:, None])
     is_negative = np.zeros_like(is_in_run)
-    is_negative[is_in_run] = signs < 0
+    is_negative[is_in_run] = projection.signs[:position] < 0
     runs = np.empty(len(starts), RUN_DTYPE)
     runs["offset"] = block_indexes * BLOCK_BYTES
-    runs["target"] = (rotations[starts // SKETCH_SIZE] + starts - first_lanes) % SKETCH_SIZE
+    runs["target"] = (projection.rotations[starts // SKETCH_SIZE] + starts - first_lanes) % SKETCH_SIZE
     bit_pairs = np.stack([is_in_run, is_negative], axis=2).reshape(len(runs), -1)
     runs["factors"] = np.packbits(bit_pairs, axis=1, bitorder="little")
     return runs

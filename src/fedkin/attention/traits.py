@@ -2,7 +2,7 @@
 
 import math
 import re
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
@@ -10,9 +10,10 @@ from numpy.typing import NDArray
 
 from fedkin.attention.kernels import Float32Array, Float64Array, compile_short_kernel
 from fedkin.attention.projection import FLOAT_FORMATS, load_float, subtract_initial
+from fedkin.attention.statistics import Statistic
 from fedkin.compiled.vectors import load_scalar
 from fedkin.protocol.int8 import BLOCK_BYTES, BLOCK_HEADER_BYTES, EXPONENT_BIAS, VALUES_PER_BLOCK, Int8Schema
-from fedkin.protocol.schema import DTYPES, FLOAT_DTYPES, Buffer, Schema
+from fedkin.protocol.schema import DTYPES, FLOAT_DTYPES, Buffer, Parameters, Schema
 
 LEVEL_COUNT = 128
 LEVELS_PER_OCTAVE = 4
@@ -45,7 +46,10 @@ _MAX_ENERGY = 1e38
 _STATISTIC_KIND = re.compile(r"(mean|var|variance)(:\d+)?$")
 _SEGMENT_DTYPE = np.dtype([(name, "<i8") for name in ("offset", "format", "start", "count", "size")])
 """`size` values of a tensor, of which the `count` from index `start` are read. `offset` is the tensor's."""
-_STATISTIC_DTYPE = np.dtype([(name, "<i8") for name in ("offset", "format", "count", "layer", "is_variance")])
+_STATISTIC_DTYPE = np.dtype(
+    [(name, "<i8") for name in ("offset", "format", "count", "layer", "is_variance", "start")]
+)
+"""Under `int8`, the tensor's initial values begin at `start` of `TraitLayout.initial_statistics`."""
 
 
 class TraitLayout(NamedTuple):
@@ -55,44 +59,64 @@ class TraitLayout(NamedTuple):
     has_hidden_units: bool
     """False with fewer than two matrices: such a model trains from zeros, and has no units to reorder."""
     statistics: NDArray[np.void]
+    initial_statistics: Float64Array
     levels_per_layer: int
 
 
-def create_trait_layout(schema: Schema, initial_payload: Buffer) -> TraitLayout:
-    tensors, initial = schema.declared.list_trained_tensors(), schema.declared.unpack(initial_payload)
+def create_trait_layout(
+    schema: Schema, initial_payload: Buffer, unlisted: Mapping[str, Statistic]
+) -> TraitLayout:
+    """`unlisted` are the running statistics among the schema's trained tensors."""
+    tensors = [tensor for tensor in schema.declared.list_trained_tensors() if tensor.name not in unlisted]
+    initial, locations = schema.declared.unpack(initial_payload), _locate_floats(schema)
     segments, initial_values = [], []
-    for index, tensor in enumerate(tensors):
-        if isinstance(schema, Int8Schema):
-            location = schema.encoded_tensors[index].blocks.start * BLOCK_BYTES, _INT8_FORMAT
-        else:
-            location = schema.offsets[tensor.name][0], FLOAT_FORMATS.index(tensor.dtype)
+    for tensor in tensors:
         values = initial[tensor.name].reshape(-1)
         segment_count = max(1, min(_SEGMENT_COUNT // len(tensors), len(values) // _SAMPLE_SIZE))
         size = len(values) // segment_count
         count = min(size, _SAMPLE_SIZE)
         for start in range(0, size * segment_count, size):
-            segments.append((*location, start, count, size))
+            segments.append((*locations[tensor.name], start, count, size))
             initial_values.append(values[start : start + count].astype(np.float64))
     return TraitLayout(
         np.array(segments, _SEGMENT_DTYPE),
         np.concatenate(initial_values),
         sum(len(tensor.shape) > 1 for tensor in tensors) > 1,
-        *_list_statistics(schema, {tensor.name for tensor in tensors}),
+        *_list_statistics(schema, initial, {tensor.name for tensor in tensors}, unlisted),
     )
 
 
-def _list_statistics(schema: Schema, trained_names: set[str]) -> tuple[NDArray[np.void], int]:
-    """Return the float tensors that are blended but not sketched, and the levels that each layer has."""
+def _locate_floats(schema: Schema) -> dict[str, tuple[int, int]]:
+    """Return the payload offset and the format of each float tensor."""
+    locations = {
+        tensor.name: (schema.offsets[tensor.name][0], FLOAT_FORMATS.index(tensor.dtype))
+        for tensor in schema.tensors
+        if tensor.dtype in FLOAT_DTYPES
+    }
+    if isinstance(schema, Int8Schema):
+        for tensor, blocks, _ in schema.encoded_tensors:
+            locations[tensor.name] = blocks.start * BLOCK_BYTES, _INT8_FORMAT
+    return locations
+
+
+def _list_statistics(
+    schema: Schema, initial: Parameters, compared_names: set[str], unlisted: Mapping[str, Statistic]
+) -> tuple[NDArray[np.void], Float64Array, int]:
+    """Return the last fields of `TraitLayout`, for the float tensors that are blended but not sketched."""
     layers: dict[str, int] = {}
-    rows = []
+    rows, initial_values, start, locations = [], [np.zeros(0)], 0, _locate_floats(schema)
     for tensor in schema.declared.tensors:
-        if tensor.dtype in FLOAT_DTYPES and tensor.size_bytes and tensor.name not in trained_names:
+        if tensor.dtype in FLOAT_DTYPES and tensor.size_bytes and tensor.name not in compared_names:
             kind = _STATISTIC_KIND.search(tensor.name)
-            layer = layers.setdefault(_STATISTIC_KIND.sub("", tensor.name), len(layers)) % LEVEL_COUNT
-            location = schema.offsets[tensor.name][0], FLOAT_FORMATS.index(tensor.dtype)
+            listed = Statistic(_STATISTIC_KIND.sub("", tensor.name), bool(kind and kind[1] != "mean"))
+            layer_name, is_variance = unlisted.get(tensor.name, listed)
+            layer = layers.setdefault(layer_name, len(layers)) % LEVEL_COUNT
             count = tensor.size_bytes // DTYPES[tensor.dtype].itemsize
-            rows.append((*location, count, layer, bool(kind and kind[1] != "mean")))
-    return np.array(rows, _STATISTIC_DTYPE), max(1, LEVEL_COUNT // len(layers)) if layers else 0
+            rows.append((*locations[tensor.name], count, layer, is_variance, start))
+            initial_values.append(initial[tensor.name].reshape(-1).astype(np.float64))
+            start += count
+    levels_per_layer = max(1, LEVEL_COUNT // len(layers)) if layers else 0
+    return np.array(rows, _STATISTIC_DTYPE), np.concatenate(initial_values), levels_per_layer
 
 
 def measure_traits(addresses: Sequence[int], layout: TraitLayout, half_values: Float32Array) -> Traits:
@@ -128,10 +152,7 @@ def _compare_with_initial(
         for index in range(count):
             initial, element = layout.initial_values[position + index], segment["start"] + index
             if segment["format"] == _INT8_FORMAT:
-                block = offset + element // VALUES_PER_BLOCK * BLOCK_BYTES
-                level = load_scalar(block + BLOCK_HEADER_BYTES + element % VALUES_PER_BLOCK, np.int8)
-                exponent = np.int64(load_scalar(block, np.uint8)) - EXPONENT_BIAS
-                difference = level * np.int64(exponent + 1023 << 52).view(np.float64)
+                difference = _load_difference(offset, element)
             else:
                 value = load_float(offset, element, segment["format"], half_values)
                 difference = subtract_initial(value, initial)
@@ -168,6 +189,15 @@ def _compare_with_initial(
 
 
 @compile_short_kernel
+def _load_difference(address: int, index: int) -> float:
+    """Return element `index` of the `int8` blocks at `address`, less its initial value."""
+    block = address + index // VALUES_PER_BLOCK * BLOCK_BYTES
+    level = load_scalar(block + BLOCK_HEADER_BYTES + index % VALUES_PER_BLOCK, np.int8)
+    exponent = np.int64(load_scalar(block, np.uint8)) - EXPONENT_BIAS
+    return float(level * np.int64(exponent + 1023 << 52).view(np.float64))
+
+
+@compile_short_kernel
 def _measure_levels(
     address: int, layout: TraitLayout, half_values: Float32Array, levels: NDArray[np.uint8]
 ) -> None:
@@ -176,7 +206,11 @@ def _measure_levels(
         for group in range(group_count):
             start, largest = group * tensor["count"] // group_count, 0.0
             for index in range(start, max((group + 1) * tensor["count"] // group_count, start + 1)):
-                value = load_float(address + tensor["offset"], index, tensor["format"], half_values)
+                if tensor["format"] == _INT8_FORMAT:
+                    value = _load_difference(address + tensor["offset"], index)
+                    value += layout.initial_statistics[tensor["start"] + index]
+                else:
+                    value = load_float(address + tensor["offset"], index, tensor["format"], half_values)
                 largest = max(largest, abs(value))
             octaves = math.log2(largest + 1e-300) / (1 + tensor["is_variance"])
             level = int(min(max(128.5 + LEVELS_PER_OCTAVE * octaves, 1.0), 255.0))

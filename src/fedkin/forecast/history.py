@@ -180,6 +180,18 @@ class SalesHistory:
             promotion_kinds=None if self.promotion_kinds is None else self.promotion_kinds[start:],
         )
 
+    def mask_as_of(self, origin: int) -> Self:
+        """Decide without later sales which zeros after a product's last sale before `origin` are observed."""
+        sales = np.nan_to_num(self.units[:origin]).astype(np.float64)
+        stock = None if self.stock is None else self.stock[:origin]
+        masked = _mask_unobserved(sales, stock, np.zeros(sales.shape[1], np.bool_), self.period_days)
+        is_trailing = ~np.logical_or.accumulate(sales[::-1] > 0, axis=0)[::-1]
+        units = self.units.copy()
+        np.copyto(units[:origin], masked, where=is_trailing)
+        # Like the periods before a launch, a product without any sale is not scored.
+        units[:, ~(units > 0).any(axis=0)] = np.nan
+        return dataclasses.replace(self, units=units)
+
     def append_closed_periods(self, count: int, first_running_date: np.datetime64 | None = None) -> Self:
         """Move the forecast origin `count` periods later, without any sales in them."""
         if not count:

@@ -83,7 +83,7 @@ def _load_stores(
     chain = read_chain(path, store_count, date_order)
     period_days, first_held_out_date = chain.period_days, chain.first_held_out_date
     stores = [
-        Store.from_history(f"store-{index}", code, *split, HORIZONS[period_days], region)
+        Store.from_history(f"store-{index}", code, *split, HORIZONS[period_days], region, is_masked=True)
         for index, (code, split) in enumerate(
             chain.split_histories(first_held_out_date, history_days).items()
         )

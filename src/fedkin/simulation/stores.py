@@ -46,13 +46,19 @@ class Store:
         training_period_count: int,
         horizon: int,
         region: str | None = None,
+        *,
+        is_masked: bool = False,
     ) -> Self:
-        """Hold out the periods after `training_period_count`, to be forecast `horizon` periods at a time."""
-        table = FeatureTable(history, region, assumes_restocking=False)
-        backtests = [
-            (table.truncate(origin), history.units[origin : origin + horizon])
-            for origin in range(training_period_count, history.period_count, horizon)
-        ]
+        """Hold out the periods after `training_period_count`, to be forecast `horizon` periods at a time.
+
+        `is_masked` says that `history` comes from sales rows, whose unobserved periods depend on later sales.
+        """
+        table, backtests = None, []
+        for origin in range(training_period_count, history.period_count, horizon):
+            known = history.mask_as_of(origin) if is_masked else history
+            if table is None or not np.array_equal(table.history.units, known.units, equal_nan=True):
+                table = FeatureTable(known, region, assumes_restocking=False)
+            backtests.append((table.truncate(origin), known.units[origin : origin + horizon]))
         return cls(client_id, label, backtests[0][0], backtests)
 
     def score_forecasts(self, forecast: Callable[[FeatureTable, int], Floats]) -> Scores:

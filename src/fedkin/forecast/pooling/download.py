@@ -7,7 +7,7 @@ from fedkin.forecast.features import FeatureTable
 from fedkin.forecast.history import Floats, SalesHistory
 from fedkin.forecast.local_effects import COVARIATE_COUNT
 from fedkin.forecast.pooling.launch_course import find_launch_periods
-from fedkin.forecast.pooling.own_season import correct_store_season
+from fedkin.forecast.pooling.own_season import correct_store_season, limit_product_seasons
 from fedkin.forecast.pooling.product_seasons import PRIOR_SLOPES, create_design, split_seasons
 from fedkin.forecast.pooling.promotion_kinds import center_promotion_lifts
 from fedkin.forecast.pooling.store_season import list_effect_indexes
@@ -57,6 +57,7 @@ def decode_priors(parameters: Parameters, table: FeatureTable, prior_lift: float
     lifts, known_lift_shares = decode_evidence(parameters[PROMOTION_KINDS_NAME], MAX_LOG_INDEX)
     season_design = create_design(reader, periods)
     seasons = split_seasons(seasons) @ (slopes + (1 - known_slope_share) * PRIOR_SLOPES)
+    seasons = limit_product_seasons(seasons, table)
     seasons *= _find_plausible_scale(season_design @ seasons.mean(axis=0), table.history, _SEASON_SCALES)
     return Priors(
         store_log_indexes=_STORE_SEASON_SHARE * (shared_indexes if own_indexes is None else own_indexes),

@@ -132,7 +132,10 @@ def parse_flags(cells: pl.Series, other_value: float | None = 1) -> pl.Series:
     """
     text = pl.col("text").str.to_lowercase()
     number = (
-        text.str.to_uppercase().str.replace(MONEY_PATTERN, "").str.replace(",", ".").str.strip_chars("% ")
+        text.str.to_uppercase()
+        .str.replace(f"(?i){MONEY_PATTERN}", "")
+        .str.replace(",", ".")
+        .str.strip_chars("% ")
     )
     number = number.cast(pl.Float64, strict=False)
     flag = (

@@ -1,19 +1,81 @@
 """Asks about the titled sections of a report, such as 'Voids' or 'Store: South', before they are summed."""
 
+import re
+
 import polars as pl
 
 from fedkin.forecast.sales.dates import is_date
-from fedkin.forecast.sales.kind_words import find_kind
-from fedkin.forecast.sales.options import SECTION_HEADER, SalesOptions
+from fedkin.forecast.sales.kind_words import Kind, find_kind
+from fedkin.forecast.sales.options import SECTION_HEADER, RowFilter, SalesOptions
 from fedkin.forecast.sales.questions import Question
 from fedkin.forecast.sales.subtotals import TOTAL_PATTERN
 from fedkin.forecast.sales.tables import Table
-from fedkin.forecast.sales.text_columns import encode_texts, list_distinct, match_pattern, match_values
+from fedkin.forecast.sales.text_columns import (
+    edit_texts,
+    encode_texts,
+    list_distinct,
+    match_pattern,
+    match_values,
+)
 
 _MAX_LISTED_TITLE_COUNT = 4
+_PAGE_PATTERN = r"(?i)^(page|seite|p[aá]gina|sida|side|sivu|strona)\W*\d"
+_NON_SALE_KINDS = ("void", "other", "return", "refunded")
+_MAX_CANDIDATE_COUNT = 1000
+"""More distinct texts in sparse rows are notes or names, and no titles."""
 
 
-def find_section_titles(table: Table) -> pl.DataFrame:
+def find_section_titles(table: Table, date_index: int | None) -> pl.DataFrame:
+    """Return the first `row` and the `title` of each section. An appended report has the title null."""
+    titles = _find_title_rows(table)
+    title_rows, titles = titles["row"], titles.filter(~pl.col("title").str.contains(_PAGE_PATTERN))
+    if date_index is None or not isinstance((dates := table.get_column(date_index)).dtype, pl.Enum):
+        return titles
+    candidates = _find_non_sale_words(table, dates).filter(~pl.col("row").is_in(title_rows.implode()))
+    if titles.is_empty() and candidates.is_empty():
+        return titles
+    has_date = match_pattern(dates, r"\d") & ~table.cells["row"].is_in(title_rows.implode())
+    is_header = match_values(dates, [table.header.cells[date_index]])
+    days = edit_texts(dates, lambda texts: texts.str.replace(r"[ T]\d{1,2}:\d\d.*", ""))
+    rows = pl.DataFrame(
+        {"row": table.cells["row"], "is_header": is_header, "is_new_day": days.is_first_distinct() & has_date}
+    ).filter(has_date | is_header)
+    # Above a new day, such a word is a line of the previous day's summary.
+    candidates = candidates.join_asof(rows.filter(~pl.col("is_header")), on="row", strategy="forward")
+    titles = pl.concat([titles, candidates.filter(~pl.col("is_new_day")).select("row", "title")]).sort("row")
+    # A section that only revisits earlier days ends at a repeated header above a new day.
+    starts = (
+        rows.with_columns(section=_find_sections(rows, titles))
+        .filter(pl.col("section") > 0)
+        .with_columns(
+            index=pl.int_range(pl.len()).over("section"), follows_header=pl.col("is_header").shift()
+        )
+        .filter("is_new_day")
+        .unique("section", keep="first")
+        .filter("follows_header", pl.col("index") > 1)
+    )
+    return pl.concat([titles, starts.select("row", title=pl.lit(None, pl.String))]).sort("row")
+
+
+def _find_non_sale_words(table: Table, dates: pl.Series) -> pl.DataFrame:
+    """Return the rows with only a word such as 'Voids', or with that word in place of a date and a total."""
+    cells = table.cells.select("row", pl.selectors.enum())
+    filled_count = pl.sum_horizontal(pl.exclude("row").is_not_null().cast(pl.UInt16))
+    words = cells.filter(
+        ~match_pattern(dates, r"\d"), filled_count <= 1 + dates.is_not_null().cast(pl.UInt16)
+    ).select("row", title=pl.coalesce(pl.col(dates.name).cast(pl.String), pl.exclude("row").cast(pl.String)))
+    texts = words["title"].drop_nulls().value_counts(sort=True)["title"].head(_MAX_CANDIDATE_COUNT)
+    return words.filter(
+        pl.col("title").is_in([text for text in texts if _find_title_kind(text) in _NON_SALE_KINDS])
+    )
+
+
+def _find_title_kind(title: str) -> Kind | None:
+    singular = re.sub(r"s\b", "", re.sub(r"cancell?ation", "cancelled", title.casefold()))
+    return find_kind(title, True) or find_kind(singular, True)
+
+
+def _find_title_rows(table: Table) -> pl.DataFrame:
     """Return the `row` and `title` of each row with only its first cell, or a label and its value."""
     cells = table.cells.select("row", pl.selectors.enum())
     filled_count = pl.sum_horizontal(pl.exclude("row").is_not_null().cast(pl.UInt16))
@@ -49,13 +111,13 @@ def check_sections(rows: pl.DataFrame, titles: pl.DataFrame, options: SalesOptio
 
     Sections for pages, months or categories have other dates or other products.
     """
-    if titles.is_empty() or SECTION_HEADER in (*options.list_filtered_headers(), *options.accepted_headers):
+    if titles.is_empty() or SECTION_HEADER in options.accepted_headers:
         return
     sales = rows.select("row", "store", "product", "date", "units").filter(pl.col("units") != 0)
     sales = sales.filter(~match_pattern(sales["product"], TOTAL_PATTERN)).drop_nulls(["product", "date"])
     sections = _find_sections(sales, titles)
     sales = sales.with_columns(section=sections, title=_list_titles(titles).gather(sections))
-    kinds = {title: find_kind(title.removesuffix("s"), True) for title in list_distinct(sales["title"])}
+    kinds = {title: _find_title_kind(title) for title in list_distinct(sales["title"])}
     doubtful = [title for title, kind in kinds.items() if kind in ("void", "other")]
     # Returns with a sign count rightly in any section.
     positive_titles = set(list_distinct(sales.filter(pl.col("units") > 0)["title"]))
@@ -64,7 +126,9 @@ def check_sections(rows: pl.DataFrame, titles: pl.DataFrame, options: SalesOptio
     ]
     overlapping = _find_overlapping_titles(sales)
     doubtful += [title for title in overlapping if title not in doubtful and title in positive_titles]
-    if not doubtful:
+    filters = map(RowFilter.from_text, (*options.filters, *options.return_filters))
+    answered = {each.value.lower() for each in filters if each.header == SECTION_HEADER}
+    if not (doubtful := [title for title in doubtful if title.lower() not in answered]):
         return
     listed = doubtful[:_MAX_LISTED_TITLE_COUNT]
     answers = [SalesOptions(filters=tuple(f"{SECTION_HEADER}!={title}" for title in listed))]
@@ -96,7 +160,7 @@ def _find_overlapping_titles(sales: pl.DataFrame) -> list[str]:
         sales.group_by("section").agg(title.first(), last_date=date.sort_by("row").last()).sort("section")
     )
     # A new page or receipt continues the day above it. Titles that alternate divide each day.
-    can_continue = title.is_unique() | (title.drop_nulls().n_unique() == 1)
+    can_continue = title.is_unique() | (title.filter(pl.col("section") > 0).n_unique() == 1)
     sections = sections.select(
         "section", continued_date=pl.when(can_continue).then(pl.col("last_date").shift())
     )

@@ -123,7 +123,9 @@ def create_scenario(chain: Chain, settings: GainSettings, window: Window, seed: 
             units[:count, is_new] = np.nan
             history, label = dataclasses.replace(history, units=units), "new products"
             scenario.new_products[index] = is_new
-        store = Store.from_history(f"store-{index}", label, history, count, horizon, settings.holiday_region)
+        store = Store.from_history(
+            f"store-{index}", label, history, count, horizon, settings.holiday_region, is_masked=True
+        )
         scenario.stores.append(store)
     return scenario
 

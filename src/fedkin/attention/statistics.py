@@ -1,0 +1,47 @@
+"""Recognizes running statistics that the schema takes for trained tensors, by their initial values.
+
+The schema's pattern of names defines the layout of `int8` and cannot grow. These tensors are encoded like
+trained ones, but count in no distance.
+"""
+
+import re
+from collections import defaultdict
+from typing import NamedTuple
+
+from fedkin.protocol.schema import Buffer, Schema
+
+_VARIANCE_NAME = re.compile(r"(?i)(?<!log_)(?<![a-z])var(iance)?(?=(:\d+)?$)")
+_LAST_NAME_PART = re.compile(r"[^./]*$")
+_MAX_ELEMENT_FRACTION = 0.5
+"""Vectors that make up more of a model are its parameters, such as those of a posterior."""
+
+
+class Statistic(NamedTuple):
+    layer: str
+    is_variance: bool
+
+
+def find_unlisted_statistics(schema: Schema, initial_payload: Buffer) -> dict[str, Statistic]:
+    """Return by name a positive vector `var` with its `mean`, and the vectors of a new batch normalization.
+
+    That is a layer of two vectors of ones and two of zeros. Its scale and bias look like its statistics.
+    """
+    initial = schema.unpack(initial_payload)
+    trained = {tensor.name: initial[tensor.name] for tensor in schema.list_trained_tensors()}
+    statistics: dict[str, Statistic] = {}
+    layers: dict[str, list[str]] = defaultdict(list)
+    for name, values in trained.items():
+        layers[_LAST_NAME_PART.sub("", name)].append(name)
+        if values.ndim == 1 and _VARIANCE_NAME.search(name) and (values > 0).all():
+            statistics[name] = Statistic(name, True)
+            if (mean_name := _VARIANCE_NAME.sub("mean", name)) in trained:
+                statistics[mean_name] = Statistic(name, False)
+    for layer, names in layers.items():
+        if layer and len(names) == 4 and statistics.keys().isdisjoint(names):
+            vectors = [name for name in names if trained[name].shape == (trained[names[0]].size,)]
+            ones, zeros = ([name for name in vectors if (trained[name] == value).all()] for value in (1, 0))
+            if len(ones) == len(zeros) == 2:
+                statistics |= {name: Statistic(layer, name in ones) for name in names}
+    element_count = sum(values.size for values in trained.values())
+    is_minor = sum(trained[name].size for name in statistics) < _MAX_ELEMENT_FRACTION * element_count
+    return statistics if is_minor else {}
