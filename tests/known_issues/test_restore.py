@@ -61,3 +61,14 @@ def test_delayed_copy_of_a_plain_http_change_of_settings_is_refused(cluster):
         send_checked_request(admin, "PATCH", "/settings", b'{"upload_retention_s": %d}' % retention_s)
     admin.send("PATCH", "/settings", b'{"upload_retention_s": 60}')  # The first attempt, which a proxy held.
     assert cluster.admin.get_federation("chain").settings.upload_retention_s == 86_400
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no change log has seen the deletion")
+def test_restore_needs_undelete_after_a_deletion_that_no_change_log_has_seen(cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr("socket.gethostname", lambda: "workstation")  # No node reaches its log.
+    transfer.back_up_federation(cluster.admin, "chain", tmp_path / "backup")
+    send_checked_request(
+        RawClient(cluster, cluster.admin_token), "DELETE", "/v1/federations/chain?confirm=chain"
+    )
+    transfer.restore_federation(cluster.admin, tmp_path / "backup")
+    assert cluster.admin.find_missing_changes("chain").is_deleted

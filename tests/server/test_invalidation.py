@@ -4,7 +4,9 @@ import contextlib
 import itertools
 import os
 import signal
+import sys
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
 import pytest
@@ -137,3 +139,24 @@ def revoke_behind_broken_links(port_names):
 
 def test_node_without_etcd_serves_no_stale_model_once_a_plain_http_revocation_returns():
     assert revoke_behind_broken_links(["etcd_client_port"]) == 503
+
+
+def test_change_without_should_wait_returns_while_a_failed_node_can_serve_stale_reads():
+    script = "import fedkin.cli, fedkin.server.state.stale_reads as m\n"
+    script += "m._NOTIFICATION_TIMEOUT_S = 3600\nfedkin.cli.main()"
+    options = {"node_command": [sys.executable, "-c", script], "node_settings": {"max_stale_read_s": 3600}}
+    with ThreadPoolExecutor(1) as executor, LocalCluster(3, **options) as cluster:
+        cluster.create_federation("f", create_parameters(size=4))
+        client, admin = RawClient.enroll(cluster, "f", "store"), cluster.admin
+        wait_for_response(client.select_node(2), "PUT", "/uploads/1?return=model", BODY)
+        cluster.kill_node(2)
+        credentials = [admin.generate_credentials("f", "store")]
+        executor.submit(admin.register_credentials, "f", credentials, replace=True, should_wait=False).result(
+            60
+        )
+        executor.submit(admin.revoke_client, "f", "store", should_wait=False).result(60)
+        assert admin.find_client("f", "store").token_hash is None
+        response = wait_for_response(
+            RawClient(cluster, cluster.admin_token), "GET", "/v1/cluster/stale-reads"
+        )
+        assert 2 in response.json["node_indexes"]

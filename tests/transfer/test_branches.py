@@ -455,3 +455,35 @@ def test_revocation_waits_for_stale_reads_although_a_later_client_is_unknown(fir
     monkeypatch.setattr(AdminClient, "wait_for_stale_reads", lambda *arguments: waits.append(arguments))
     assert "Revoked a" in run_command(first, "client", "revoke", name, "a", "unknown", exit_code=1)
     assert waits
+
+
+def test_move_of_a_restored_copy_needs_the_log_of_its_destination(second, replacement, name, path):
+    with LocalCluster(1, node_settings={"replaces_cluster": True}) as lost:
+        run_command(lost, "federation", "restore", path)
+        resume_federation(lost, name)
+        run_command(lost, "federation", "move", name, "--to", second.admin_path)
+        options = "--change-log", shutil.copy(lost.admin.change_log_path, path.with_name("lost.jsonl"))
+    second.admin.revoke_client(name, "a")
+    run_command(replacement, "federation", "restore", path)
+    assert "no change log of its destination" in resume_federation(replacement, name, *options, exit_code=1)
+    options += "--change-log", second.admin.change_log_path
+    assert "revoked: a" in accept_named_branch(replacement, name, *options)
+
+
+def test_restore_lists_the_settings_of_a_restored_copy(replacement, name, path):
+    run_command(replacement, "federation", "restore", path)
+    resume_federation(replacement, name)
+    replacement.admin.update_settings(name, {"neighbor_count": 3})
+    output = run_command(replacement, "federation", "restore", path, "--replace")
+    assert "The setting neighbor_count was changed to 3 in a copy" in output
+
+
+def test_later_rehearsal_does_not_hide_the_deletion_of_a_restored_copy(second, replacement, name, path):
+    run_command(replacement, "federation", "restore", path)
+    resume_federation(replacement, name)
+    replacement.admin.delete_federation(name, confirm=name)
+    run_command(second, "federation", "restore", path)
+    resume_federation(second, name)
+    run_command(replacement, "federation", "restore", path)
+    options = "--change-log", second.admin.change_log_path
+    assert "pass --undelete" in resume_federation(replacement, name, *options, exit_code=1)

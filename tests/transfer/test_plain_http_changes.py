@@ -146,3 +146,44 @@ def test_resume_asks_about_a_caller_without_a_log(
         assert "caller without a change log" in resume_federation(second, name, exit_code=1)
     resume_federation(second, name, *["--trust-credentials"] * (not is_logged))
     assert get_client_states(second, name) == get_client_states(first, name)
+
+
+def test_deletion_needs_undelete_after_a_restore(first, name, tmp_path):
+    create_history(first, name)
+    transfer.back_up_federation(first.admin, name, tmp_path / "backup")
+    assert open_caller(first, name).send("DELETE", f"?confirm={name}").status == 204
+    transfer.restore_federation(first.admin, tmp_path / "backup")
+    assert "was deleted after its backup" in resume_federation(first, name, exit_code=1)
+    resume_federation(first, name, "--undelete")
+    get_status(first)
+
+
+@pytest.mark.parametrize("observer", ["status", "restore"])
+def test_revocation_in_a_suspended_federation_reaches_the_log(observer, first, second, name, tmp_path):
+    create_history(first, name)
+    transfer.back_up_federation(first.admin, name, tmp_path / "backup")
+    transfer.back_up_federation(first.admin, name, tmp_path / "later")
+    transfer.restore_federation(second.admin, tmp_path / "backup")
+    caller = open_caller(second, name)
+    assert caller.send(*CHANGES["revoke"]).status == 204
+    if observer == "status":
+        get_status(second)
+        assert caller.send("DELETE", f"?confirm={name}").status == 204
+    transfer.restore_federation(second.admin, tmp_path / "later", replaces=True)
+    try:
+        assert "has changes of b" in resume_federation(second, name, exit_code=1)
+    finally:
+        second.admin.delete_federation(name, confirm=name)
+
+
+def test_repeated_enrollment_logs_only_the_new_clients(first, name):
+    create_history(first, name)
+    token_hashes = {}
+    for index in range(3):
+        token_hashes[f"{name}-store-{index}"] = str(index) * 64
+        body = json.dumps({"token_hashes": token_hashes}).encode()
+        assert open_caller(first, name).send("POST", "/credentials", body).status == 204
+    text = first.admin.change_log_path.read_text()
+    assert [text.count(client_id) for client_id in token_hashes] == [1, 1, 1]
+    assert open_caller(first, name).send("POST", "/credentials", body).status == 204
+    assert first.admin.change_log_path.read_text() == text

@@ -257,6 +257,12 @@ def _print_missing_data(admin: AdminClient, name: str) -> MissingChanges:
         click.echo(f"Changes are UNKNOWN: {cause}.")
     for key, value in missing.settings.items():
         click.echo(f"The setting {key} was changed to {value}. Repeat that yourself.")
+    for cluster_id, settings in missing.copy_settings.items():
+        for key, value in settings.items():
+            click.echo(
+                f"The setting {key} was changed to {value} in a copy in cluster {cluster_id}. "
+                "Repeat that yourself, unless it was a rehearsal."
+            )
     if missing.deleted_copy_cluster_id:
         click.echo(f"A copy in cluster {missing.deleted_copy_cluster_id}, perhaps a rehearsal, was DELETED.")
     elif missing.is_deleted:

@@ -179,7 +179,15 @@ class PhaseStatus(Struct, frozen=True):
     counter_floor: int = 0
     """Of the last restore."""
     accepts_is_logged: bool = False
-    """Whether changes of credentials take the query parameter `is_logged`."""
+    """Whether changes of credentials take the query parameters `is_logged` and `should_wait`, and deletions
+    the first."""
+
+    @property
+    def has_served(self) -> bool:
+        """Whether its removal ends the federation, unlike that of an import or of a backup never resumed."""
+        return self.phase in ("active", "paused") or (
+            self.phase != "moved" and self.generation > int(bool(self.source_id))
+        )
 
     @property
     def has_preconditions(self) -> bool:

@@ -78,6 +78,8 @@ class ChangeTracker:
         """Log all credentials that the log lacks. Raises `RolledBackError` if the cluster lacks some."""
         if not self.path or not (status := self._admin.get_phase(name)).history_id:
             return
+        if status.phase == "suspended":
+            self._log_overriding_changes(name, status)
         if status.phase not in ("active", "paused"):
             return
         log = self.read_log(name, status)
@@ -113,14 +115,15 @@ class ChangeTracker:
             with suppress(RolledBackError):
                 self.check_federation(name)
                 status = replace(status, change_logs=[])  # This log has all their changes now.
+        elif status and status.phase == "suspended":
+            self._log_overriding_changes(name, status)
         yield
         if not status:
             self._log_interrupted_end(name, event, self.path)
         elif status.phase == "moved":
             if status.is_pending and status.history_id:
                 self.log_event(name, "move", status)
-        # An import, or a backup that was never resumed, was not the federation.
-        elif status.phase in ("active", "paused") or status.generation > int(bool(status.source_id)):
+        elif status.has_served:
             self.log_event(name, event, status)
 
     def log_event(self, name: str, event: Event, status: PhaseStatus) -> None:
@@ -219,6 +222,14 @@ class ChangeTracker:
         clients = self._admin.list_clients(name, min_time_ms=min_time_ms)
         event: Event = "restore" if status.phase == "suspended" else "state"
         self._append_entry(_create_entry(name, event, own_entries, status, clients, writer), status)
+
+    def _log_overriding_changes(self, name: str, status: PhaseStatus) -> None:
+        """Log the credentials that were changed during the suspension, which no node may have logged."""
+        if clients := [client for client in self._admin.list_clients(name) if client.is_overriding]:
+            own_entries = self.read_log(name, status).list_branch_entries(status.branches)
+            entry = _create_entry(name, "restore", own_entries, status, clients, None)
+            if entry.credentials:
+                self._append_entry(replace(entry, credential_time_ms=0), status)
 
     def _log_interrupted_end(self, name: str, event: Event, path: Path) -> None:
         """An earlier run may have removed the federation, and ended before it logged that."""

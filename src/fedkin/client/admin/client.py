@@ -93,7 +93,9 @@ class AdminClient(AdminApi):
         """Delete a federation and all of its data irreversibly. `confirm` must be `name` again."""
         status = self.find_phase(name)
         if status and (status.phase != "moved" or status.generation):
-            path = _add_precondition(get_path(name), status, status.generation, confirm=confirm)
+            path = _add_precondition(
+                get_path(name), status, status.generation, confirm=confirm, **self._get_log_parameters(status)
+            )
         else:  # The request only confirms a deletion, so it names a history that no federation has.
             path = add_query(get_path(name), confirm=confirm, history_id="deleted")
         with self.changes.track_end(name, "delete", status):
@@ -259,7 +261,7 @@ class AdminClient(AdminApi):
     def _set_token_hashes(self, federation: str, token_hashes: dict[str, str], replace: bool) -> None:
         status, items = self.get_phase(federation), list(token_hashes.items())
         path = _add_precondition(
-            f"{get_path(federation)}/credentials", status, **self._get_log_parameters(status)
+            f"{get_path(federation)}/credentials", status, **self._get_credential_parameters(status)
         )
         generations = (
             self._read_generations(federation, list(token_hashes))
@@ -279,7 +281,13 @@ class AdminClient(AdminApi):
         generation = (
             self._read_generations(federation, [client_id])[client_id] if status.has_preconditions else None
         )
-        return _add_precondition(path, status, generation, **parameters, **self._get_log_parameters(status))
+        return _add_precondition(
+            path, status, generation, **parameters, **self._get_credential_parameters(status)
+        )
+
+    def _get_credential_parameters(self, status: PhaseStatus) -> dict[str, Any]:
+        """`wait_for_stale_reads` waits once for all requests, so the node need not wait for each."""
+        return {"should_wait": 0, **self._get_log_parameters(status)} if status.accepts_is_logged else {}
 
     def _get_log_parameters(self, status: PhaseStatus) -> dict[str, Any]:
         return {"is_logged": 1} if self.changes.path and status.accepts_is_logged else {}

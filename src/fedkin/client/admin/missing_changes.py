@@ -26,6 +26,9 @@ from fedkin.protocol.transfer import UNLOGGED_PATH, ChangeLogInfo, PhaseStatus
 _COUNTER_MARGIN = 10**6
 """The versions that a client is assumed to have received since a restore that no clock has reached yet."""
 _MAX_LISTED_ID_COUNT = 100
+_MOVE_CAUSE = (
+    "has moved since, and there is no change log of its destination, which must not serve it any more"
+)
 
 
 class MissingChanges(msgspec.Struct):
@@ -41,6 +44,8 @@ class MissingChanges(msgspec.Struct):
     """The logged state of each client above, and of those whose credential only has a later time."""
     settings: dict[str, object] = {}
     """The settings that had other values after the backup. They are reported, and not repeated."""
+    copy_settings: dict[str, dict[str, object]] = {}
+    """By cluster id, the same for the other copies, which may be rehearsals."""
     unknown_causes: list[str] = []
     """Why the logs may lack changes themselves, or have changes that are not this federation's."""
     known_time_s: float = 0.0
@@ -89,30 +94,29 @@ def find_missing_changes(
     for entry in _list_later_backups(selection.proven, missing.known_time_s):
         missing.known_time_s, missing.ends_with_backup = max(missing.known_time_s, entry.time_s), True
 
-    # Release 0.3.0 recorded no predecessors, so only the origin relates its entries to the federation.
-    related = find_last_event(
-        entry
-        for entry in selection.unproven
-        if is_related(entry, status) or (isinstance(entry, Version2Entry) and entry.origin_id)
-    )
     missing.is_deleted = bool(last and last.event == "delete") or any(
         entry.action == "delete"
         and entry.time_s >= (last.time_s if last else backup_time_s - CLOCK_TOLERANCE_S)
         for entry in old_entries
     )
-    if (
-        not missing.is_deleted
-        and related
-        and related.event == "delete"
-        and related.time_s > missing.known_time_s
-    ):
-        missing.is_deleted, missing.deleted_copy_cluster_id = True, related.cluster_id
-    if last and last.time_s >= backup_time_s and last.settings and status.settings:
-        restored = msgspec.to_builtins(status.settings)
-        logged = msgspec.to_builtins(last.settings)
-        missing.settings = {key: value for key, value in logged.items() if restored.get(key) != value}
+    if last and last.time_s >= backup_time_s:
+        missing.settings = _compare_settings(last, status)
 
     missing.unknown_causes = _list_unknown_causes(log, status, backup_time_s, backup_round_id)
+    for event in _list_last_events(selection.unproven):
+        # Release 0.3.0 recorded no predecessors, so only the origin relates its entries to the federation.
+        is_copy = is_related(event, status) or (isinstance(event, Version2Entry) and event.origin_id)
+        if not is_copy or event.time_s <= missing.known_time_s:
+            continue
+        if settings := _compare_settings(event, status):
+            missing.copy_settings[event.cluster_id] = settings
+        if event.event == "delete" and not missing.is_deleted:
+            missing.is_deleted, missing.deleted_copy_cluster_id = True, event.cluster_id
+        elif event.event == "move":
+            missing.unknown_causes.append(
+                f"the copy of the federation in cluster {event.cluster_id}, which may be a rehearsal, "
+                f"{_MOVE_CAUSE}"
+            )
     if old.unproven_ids:
         missing.unknown_causes.append(
             f"release 0.2.0 logged changes of {_format_ids(old.unproven_ids)} that may precede or follow the "
@@ -153,11 +157,26 @@ def list_required_logs(
     """Return the logs that were in use when the federation, or a copy that may be it, was last seen."""
     selection = select_entries(log, status, backup_time_s)
     logs = [*_list_last_logs(find_last_event(selection.proven), status, backup_time_s, backup_round_id)]
-    for branch_id in sorted({entry.branch_id for entry in selection.unproven}):
-        last = find_last_event(entry for entry in selection.unproven if entry.branch_id == branch_id)
-        if last and last.event == "state" and last.time_s >= backup_time_s - CLOCK_TOLERANCE_S:
+    for last in _list_last_events(selection.unproven):
+        if last.event == "state" and last.time_s >= backup_time_s - CLOCK_TOLERANCE_S:
             logs += [each for each in last.change_logs if each not in logs]
     return logs
+
+
+def _list_last_events(entries: list[Entry]) -> list[Entry]:
+    """Return the last event of each branch, the oldest first."""
+    events = (
+        find_last_event(entry for entry in entries if entry.branch_id == branch_id)
+        for branch_id in sorted({entry.branch_id for entry in entries})
+    )
+    return sorted(filter(None, events), key=attrgetter("time_s"))
+
+
+def _compare_settings(entry: Entry, status: PhaseStatus) -> dict[str, object]:
+    if not (entry.settings and status.settings):
+        return {}
+    restored, logged = msgspec.to_builtins(status.settings), msgspec.to_builtins(entry.settings)
+    return {key: value for key, value in logged.items() if restored.get(key) != value}
 
 
 def _list_last_logs(
@@ -214,10 +233,7 @@ def _list_unknown_causes(
             each.cluster_id == hand_over.cluster_id and each.round_id >= hand_over.round_id for each in proven
         )
     ):
-        causes.append(
-            "the federation has moved since, and there is no change log of its destination, which must not "
-            "serve it any more"
-        )
+        causes.append(f"the federation {_MOVE_CAUSE}")
     if not (
         causes or last or later_backups or any(isinstance(entry, Version1Entry) for entry in log.entries)
     ):

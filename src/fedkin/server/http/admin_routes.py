@@ -70,14 +70,19 @@ class AdminRoutes:
         body = await self._node.admin.get_initial_parameters(request.get_name("federation"))
         return request.admit_response(Response(body, SAFETENSORS_TYPE))
 
-    @route("DELETE", FEDERATION_PATH, "admin", None, query=("confirm", "history_id", "generation"))
+    @route(
+        "DELETE", FEDERATION_PATH, "admin", None, query=("confirm", "history_id", "generation", "is_logged")
+    )
     async def delete_federation(self, request: Request) -> Response:
         """Delete a federation with its clients, uploads and history. Only a restore can reuse its name."""
         name = request.get_name("federation")
         if request.parameters.get("confirm") != name:
             raise InvalidRequestError(f"confirm must be the federation's name, {name!r}")
-        await self._node.admin.delete_federation(name, _get_change_precondition(request))
+        is_logged = _is_logged(request)
+        federation = await self._node.admin.delete_federation(name, _get_change_precondition(request))
         _logger.info("federation_deleted", federation=name)
+        if federation and not is_logged:
+            await self._unlogged_changes.log_deletion(federation)
         await self._node.stale_reads.notify_nodes()
         return Response(b"", status=204)
 
@@ -112,7 +117,7 @@ class AdminRoutes:
         "admin",
         None,
         CredentialsUpdate,
-        query=("history_id", "is_logged"),
+        query=("history_id", "is_logged", "should_wait"),
     )
     async def set_credentials(self, request: Request) -> Response:
         """Enroll clients, or with `replace` rotate their tokens. Repeating the request changes nothing."""
@@ -122,7 +127,11 @@ class AdminRoutes:
         )
         for client_id in update.token_hashes:
             validate_name("client_id", client_id)
-        client_ids, is_logged = list(update.token_hashes), _is_logged(request)
+        client_ids, is_logged, should_wait = (
+            list(update.token_hashes),
+            _is_logged(request),
+            _should_wait(request),
+        )
         is_named = not update.replace or update.token_hashes.keys() <= update.expected_generations.keys()
         precondition = get_precondition(request) if is_named else _get_change_precondition(request)
         await self._node.credentials.set_credentials(name, update, precondition)
@@ -133,7 +142,7 @@ class AdminRoutes:
             client_count=len(client_ids),
             first_client_id=client_ids[0],
         )
-        await self._finish_change(name, client_ids, is_logged, invalidates_tokens=update.replace)
+        await self._finish_change(name, client_ids, is_logged, should_wait, invalidates_tokens=update.replace)
         return Response(b"", status=204)
 
     @route(
@@ -182,15 +191,19 @@ class AdminRoutes:
         return create_json_response(dependent_ids)
 
     @route(
-        "DELETE", CLIENT_PATH + "/credential", "admin", None, query=("history_id", "generation", "is_logged")
+        "DELETE",
+        CLIENT_PATH + "/credential",
+        "admin",
+        None,
+        query=("history_id", "generation", "is_logged", "should_wait"),
     )
     async def revoke_client(self, request: Request) -> Response:
         """Revoke a client's token and stop blending its upload into new models."""
         federation, client_id = request.get_name("federation"), request.get_name("client_id")
-        is_logged = _is_logged(request)
+        is_logged, should_wait = _is_logged(request), _should_wait(request)
         await self._node.credentials.revoke_client(federation, client_id, _get_change_precondition(request))
         _logger.info("client_revoked", federation=federation, client_id=client_id)
-        await self._finish_change(federation, [client_id], is_logged)
+        await self._finish_change(federation, [client_id], is_logged, should_wait)
         return Response(b"", status=204)
 
     @route(
@@ -198,7 +211,7 @@ class AdminRoutes:
         CLIENT_PATH + "/data",
         "admin",
         list[str],
-        query=("confirm", "history_id", "generation", "is_logged"),
+        query=("confirm", "history_id", "generation", "is_logged", "should_wait"),
     )
     async def erase_client(self, request: Request) -> Response:
         """Revoke a client, and erase its uploads, profile and models.
@@ -208,20 +221,25 @@ class AdminRoutes:
         federation, client_id = request.get_name("federation"), request.get_name("client_id")
         if request.parameters.get("confirm") != client_id:
             raise InvalidRequestError(f"confirm must be the client_id, {client_id!r}")
-        is_logged = _is_logged(request)
+        is_logged, should_wait = _is_logged(request), _should_wait(request)
         dependent_ids = await self._node.credentials.erase_client(
             federation, client_id, _get_change_precondition(request)
         )
         _logger.info("client_erased", federation=federation, client_id=client_id)
-        await self._finish_change(federation, [client_id], is_logged)
+        await self._finish_change(federation, [client_id], is_logged, should_wait)
         return create_json_response(dependent_ids)
 
     async def _finish_change(
-        self, name: str, client_ids: list[str], is_logged: bool, invalidates_tokens: bool = True
+        self,
+        name: str,
+        client_ids: list[str],
+        is_logged: bool,
+        should_wait: bool,
+        invalidates_tokens: bool = True,
     ) -> None:
         if not is_logged:
             await self._unlogged_changes.log_credentials(name, client_ids, invalidates_tokens)
-        if invalidates_tokens:
+        if invalidates_tokens and should_wait:
             await self._node.stale_reads.notify_nodes()
 
     @route("GET", "/v1/cluster", "admin", ClusterStatus)
@@ -266,6 +284,11 @@ def _get_change_precondition(request: Request) -> Precondition:
 
 def _is_logged(request: Request) -> bool:
     return bool(request.get_integer("is_logged", maximum=1))
+
+
+def _should_wait(request: Request) -> bool:
+    """A caller that polls `/v1/cluster/stale-reads` notifies the nodes through that route."""
+    return bool(request.get_integer("should_wait", maximum=1, default=1))
 
 
 def _summarize_client(federation: Federation, client: Client, is_overriding: bool) -> ClientSummary:

@@ -103,8 +103,8 @@ class AdminService:
         if name not in context.state.federations:
             raise UnavailableError(f"the ledger rejected the federation: {outcome.verdict.value}")
 
-    async def delete_federation(self, name: str, precondition: Precondition) -> None:
-        """Delete a federation with all of its data, unless it is deleted already."""
+    async def delete_federation(self, name: str, precondition: Precondition) -> Federation | None:
+        """Delete a federation with all of its data. Return it, or None if it was deleted already."""
         await self.wait_until_current()
         if name not in self._context.state.cluster.deleted_federations:
             federation = self._context.registry.get_runtime(name).federation
@@ -117,6 +117,8 @@ class AdminService:
                 f"the phase of federation {name!r}", federation.lifecycle.generation, precondition.generation
             )
             await self.commit_record(create_deletion_record(federation))
+            return federation
+        return None
 
     async def list_federations(self) -> list[FederationInfo]:
         await self.wait_until_current()

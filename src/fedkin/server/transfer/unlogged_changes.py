@@ -1,4 +1,4 @@
-"""Keeps a restore from undoing a change of credentials whose sender writes no change log."""
+"""Keeps a restore from undoing a deletion or a change of credentials whose sender writes no change log."""
 
 import asyncio
 import socket
@@ -8,18 +8,22 @@ from pathlib import Path
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import ChangeLogRecord
 from fedkin.ledger.state import Federation
+from fedkin.protocol.admin import CredentialState
 from fedkin.protocol.change_log import Entry, append_entries, list_local_paths
 from fedkin.protocol.errors import OutcomeUnknownError
-from fedkin.protocol.transfer import UNLOGGED_PATH, ChangeLogInfo
+from fedkin.protocol.transfer import UNLOGGED_PATH, ChangeLogInfo, PhaseStatus
 from fedkin.server.operations.preconditions import report_partial_change
 from fedkin.server.state.context import NodeContext
-from fedkin.server.state.phases import get_history_id, get_time_ms, list_branches
+from fedkin.server.state.phases import get_time_ms
 from fedkin.server.timeouts import TRANSFER_TIMEOUT_S
+from fedkin.server.transfer.lifecycle import create_phase_status
 
 
 class UnloggedChanges:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
+        self._logged_states: dict[tuple[str, str], dict[str, CredentialState]] = {}
+        """By federation name and history id, the credentials that this process has appended."""
 
     async def log_credentials(self, name: str, client_ids: list[str], invalidates_tokens: bool) -> None:
         """Append the clients' credentials to the federation's change logs on this machine.
@@ -28,7 +32,27 @@ class UnloggedChanges:
         """
         if not (federation := self._context.state.federations.get(name)):
             return
-        if await self._append_to_logs(federation, client_ids):
+        status = create_phase_status(self._context, federation)
+        clients = filter(None, map(federation.clients.get, client_ids))
+        logged = self._logged_states.setdefault((name, status.history_id), {})
+        credentials = {
+            client.client_id: state
+            for client in clients
+            if (state := client.get_credential()) != logged.get(client.client_id)
+        }
+        if not credentials:
+            return
+        entry = Entry(
+            time.time(),
+            name,
+            status.origin_id,
+            "restore",
+            credentials,
+            status.history_id,
+            branches=status.branches,
+        )
+        if await self._append_to_logs(status, entry):
+            logged.update(credentials)
             return
         # A suspended federation lists the logs that its restore still needs.
         if invalidates_tokens and federation.lifecycle.phase != "suspended":
@@ -41,26 +65,33 @@ class UnloggedChanges:
                     f"the change is applied, but not logged ({verdict.value}): repeat it"
                 )
 
-    async def _append_to_logs(self, federation: Federation, client_ids: list[str]) -> bool:
+    async def log_deletion(self, federation: Federation) -> None:
+        """Append the end of a deleted federation to its change logs on this machine."""
+        if (status := create_phase_status(self._context, federation)).has_served:
+            entry = Entry(
+                time.time(),
+                federation.name,
+                status.origin_id,
+                "delete",
+                {},
+                status.history_id,
+                status.round_id,
+                settings=status.settings,
+                change_logs=status.change_logs,
+                branches=status.branches,
+                counter_floor=status.counter_floor,
+            )
+            await self._append_to_logs(status, entry)
+
+    async def _append_to_logs(self, status: PhaseStatus, entry: Entry) -> bool:
         """Return whether a log has the entry."""
-        config, lifecycle = self._context.config, federation.lifecycle
         logs = [
             each
-            for each in lifecycle.change_logs
-            if (each.cluster_id, each.host) == (config.cluster_id, socket.gethostname())
+            for each in status.change_logs
+            if (each.cluster_id, each.host) == (status.cluster_id, socket.gethostname())
         ]
         if not logs:
             return False
-        clients = filter(None, map(federation.clients.get, client_ids))
-        entry = Entry(
-            time.time(),
-            federation.name,
-            lifecycle.origin_id,
-            "restore",
-            {client.client_id: client.get_credential() for client in clients},
-            get_history_id(config.cluster_id, self._context.state, federation),
-            branches=list_branches(config, federation),
-        )
 
         def append_to_all() -> bool:
             return sum(_try_append(path, entry) for path in set(list_local_paths(logs))) > 0
