@@ -198,7 +198,7 @@ def test_any_history_of_two_administrators_is_restored_from_any_backup(first, tm
                 run_command(first, "federation", "backup", name, paths[-1])
             elif action == "restore":
                 # By HTTP, as if the cluster were lost: the logs get no final state.
-                query = f"confirm={name}&history_id={admin.get_phase(name).history_id}"
+                query = f"confirm={name}&history_id={admin.get_phase(name).history_id}&is_logged=1"
                 RawClient(first, first.admin_token).send("DELETE", f"/v1/federations/{name}?{query}")
                 run_command(first, "federation", "restore", paths["abc".index(client_id) % len(paths)])
                 admin.resume_federation(name, confirm=name)
