@@ -4,7 +4,7 @@ Independent testers (models) listed these from reading or from a single observat
 
 | Lead | Result |
 |---|---|
-| A later backup does not replace a log | [Fixed](bugs/later-backup-does-not-replace-log.md) |
+| A later backup does not replace a log | [It cannot safely](bugs/later-backup-does-not-replace-log.md) |
 | `--cancel` fails after the source's deletion | [Fixed](bugs/cancel-fails-after-source-deletion.md) |
 | The status ignores a paused move | [Fixed](bugs/source-status-ignores-paused-move.md) |
 | A stalled import writes into a later one | [Fixed](bugs/stalled-restore-completes-later-import.md) |
@@ -32,4 +32,8 @@ Independent testers (models) listed these from reading or from a single observat
 | `rotate` writes the admin file's endpoints unless the options are repeated | That is the documented default, and what a rotation after a move needs. Unchanged |
 | `cluster status` exits with 0 for a suspended federation | It prints the suspension. Scripts wait for that status before `resume`, so it is unchanged |
 | `restore --replace` applies only its deletion if the creation's chunks expire | Neither shown nor refuted. It needs a long pause between two commits, and repeating the command restores the federation |
+| A later rehearsal hides the deletion of a restored copy | [Fixed](bugs/resume-ignores-move-of-restored-branch.md) |
+| A node that appends to a local log does not renew its registration | By reading, true: a copy from the last backup passes as current if that machine is lost. So it does after a command, which is why the manual says to copy the log after each change |
+| A move or restore drops the marker of a caller without a log | Not run. It would restart the window of [the known issue](bugs/restore-undoes-unlogged-revocation.md) |
+| Nodes append entries that the commands of 0.3.0 take for damaged lines | Not run. Their `resume` would refuse, which loses nothing |
 | A node's memory stays high after reset responses of hundreds of megabytes | Not traced. Pages no longer reach that size |

@@ -1,4 +1,4 @@
-# A later backup did not replace a missing log
+# A later backup does not replace a missing log
 
 **Found by** an independent tester (a model) who followed up leads in the operator's tools.
 
@@ -9,9 +9,10 @@
 **First attempt.** The manual was narrowed, since the missing log can have changes after that backup too. But so can any copy of a log: `resume` accepts
 one that was taken at the backup's time, and cannot know better. The backup holds all that this copy holds, so refusing only the backup protected nothing.
 
-**Fix.** A supplied backup of a proven branch that is later than the restored one counts as a copy of each log that it lists. A log that any entry shows in use after
-it is still required, and the restored backup itself replaces nothing. `resume` says from when on even commands are unknown.
+**Second attempt, undone.** A later backup counted as a copy of each log that it lists, and `resume` printed from when on even commands were unknown.
+[That revived a revoked token](later-backup-overrides-missing-log.md) without `--trust-credentials`.
 
-**Cost.** An operator who supplies the backup although commands followed it loses their changes, as with an old copy of the log.
+**Still open.** With the log lost, the backups are the same whether or not a revocation followed the later one. So `resume` either refuses in both cases or in
+neither, and it refuses. It repeats the backup's changes once `--trust-credentials` is passed.
 
-**Tests.** `test_later_backup_supplies_the_changes_of_a_lost_log`, `test_later_backup_does_not_replace_a_log_that_was_used_after_it`.
+**Tests.** `test_later_backup_supplies_the_changes_of_a_lost_log`. `test_later_backup_replaces_a_lost_log_that_has_no_later_change` is expected to fail.

@@ -5,6 +5,8 @@ from contextlib import suppress
 import pytest
 
 from fedkin.client import transfer
+from fedkin.client.admin.change_log import LogContent
+from fedkin.client.transfer.backup_check import check_backup
 from fedkin.protocol.errors import ConflictError
 from fedkin.testing import LocalCluster
 from tests.http.raw_client import RawClient, create_body, create_parameters
@@ -72,3 +74,16 @@ def test_restore_needs_undelete_after_a_deletion_that_no_change_log_has_seen(clu
     )
     transfer.restore_federation(cluster.admin, tmp_path / "backup")
     assert cluster.admin.find_missing_changes("chain").is_deleted
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a command may have followed the later backup")
+def test_later_backup_replaces_a_lost_log_that_has_no_later_change(cluster, tmp_path):
+    for file_name in ("old", "new"):
+        transfer.back_up_federation(cluster.admin, "chain", tmp_path / file_name)
+    cluster.admin.change_log_path.unlink()
+    with LocalCluster(1) as replacement:
+        transfer.restore_federation(replacement.admin, tmp_path / "old")
+        replacement.admin.changes.add_log(
+            "chain", LogContent([check_backup(tmp_path / "new").create_log_entry()])
+        )
+        assert replacement.admin.find_missing_changes("chain").unknown_causes == []

@@ -97,8 +97,9 @@ def test_later_backup_supplies_the_changes_of_a_lost_log(second, name, tmp_path)
         expected = get_token_hashes(lost, name)
     run_command(second, "federation", "restore", tmp_path / "old")
     assert "no copy of the change log" in resume(second, name, "--change-log", tmp_path / "old", exit_code=1)
-    output = resume(second, name, "--change-log", tmp_path / "new")
-    assert "erased: a" in output and "even by commands are unknown" in output
+    # Commands may have followed the later backup, and only the lost log has those.
+    assert "no copy of the change log" in resume(second, name, "--change-log", tmp_path / "new", exit_code=1)
+    assert "erased: a" in resume(second, name, "--change-log", tmp_path / "new", "--trust-credentials")
     assert get_token_hashes(second, name) == expected
 
 

@@ -267,9 +267,8 @@ def _print_missing_data(admin: AdminClient, name: str) -> MissingChanges:
         click.echo(f"A copy in cluster {missing.deleted_copy_cluster_id}, perhaps a rehearsal, was DELETED.")
     elif missing.is_deleted:
         click.echo("The federation was DELETED after the backup.")
-    means = "even by commands" if missing.ends_with_backup else "by HTTP or with another admin file"
     click.echo(
-        f"Changes after {format_time(missing.known_time_s)} {means} are unknown: "
+        f"Changes after {format_time(missing.known_time_s)} by HTTP or with another admin file are unknown: "
         f"repeat them. {sum(gap.has_credential for gap in report.clients):,} tokens are valid."
     )
     return missing

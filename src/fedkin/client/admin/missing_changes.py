@@ -50,8 +50,6 @@ class MissingChanges(msgspec.Struct):
     """Why the logs may lack changes themselves, or have changes that are not this federation's."""
     known_time_s: float = 0.0
     """Unix time at which the federation was last seen."""
-    ends_with_backup: bool = False
-    """Whether a later backup, and no log, gives that time."""
     dismissed_times_ms: dict[str, int] = {}
     """See `Entry`."""
 
@@ -91,8 +89,6 @@ def find_missing_changes(
     }
     missing = _compare_credentials(states, clients)
     missing.known_time_s = max(backup_time_s, last.time_s if last else 0.0)
-    for entry in _list_later_backups(selection.proven, missing.known_time_s):
-        missing.known_time_s, missing.ends_with_backup = max(missing.known_time_s, entry.time_s), True
 
     missing.is_deleted = bool(last and last.event == "delete") or any(
         entry.action == "delete"
@@ -200,19 +196,14 @@ def compute_min_counter_floor(log: LogContent, report: RestoreReport, time_s: fl
     return time_ms if time_ms > counter else counter + _COUNTER_MARGIN
 
 
-def _list_later_backups(entries: list[Entry], backup_time_s: float) -> list[Entry]:
-    return [entry for entry in entries if entry.is_backup and entry.time_s > backup_time_s]
-
-
 def _list_unknown_causes(
     log: LogContent, status: PhaseStatus, backup_time_s: float, backup_round_id: int
 ) -> list[str]:
     proven = select_entries(log, status, backup_time_s).proven
-    later_backups = _list_later_backups(proven, backup_time_s)
-    known_time_s = max([backup_time_s, *(entry.time_s for entry in later_backups)])
-    causes = [f"{line} is damaged" for line, time_s in log.damaged_lines.items() if time_s > known_time_s]
+    later_backups = [entry for entry in proven if entry.is_backup and entry.time_s > backup_time_s]
+    causes = [f"{line} is damaged" for line, time_s in log.damaged_lines.items() if time_s > backup_time_s]
     writers = [entry.writer for entry in log.list_current_entries() if entry.writer]
-    # A backup has all that a copy of each of its logs would have had at its time.
+    # A later backup replaces no log, since commands may have followed it.
     backup_logs = [each for entry in later_backups for each in entry.change_logs]
     required_logs = list_required_logs(log, status, backup_time_s, backup_round_id)
     if any(each.path == UNLOGGED_PATH for each in [*required_logs, *backup_logs]):
@@ -220,7 +211,7 @@ def _list_unknown_causes(
             "tokens were revoked or rotated by a caller without a change log, which may have gone on"
         )
     for required in required_logs:
-        times_ms = [each.time_ms for each in writers + backup_logs if each.get_key() == required.get_key()]
+        times_ms = [each.time_ms for each in writers if each.get_key() == required.get_key()]
         if not required.path:
             causes.append("more change logs were in use than the cluster can list")
         elif required.path != UNLOGGED_PATH and max(times_ms, default=-1) < required.time_ms:
@@ -234,9 +225,7 @@ def _list_unknown_causes(
         )
     ):
         causes.append(f"the federation {_MOVE_CAUSE}")
-    if not (
-        causes or last or later_backups or any(isinstance(entry, Version1Entry) for entry in log.entries)
-    ):
+    if not (causes or last or any(isinstance(entry, Version1Entry) for entry in log.entries)):
         causes.append("no change log has an entry of this federation")
     return causes
 
