@@ -34,6 +34,6 @@ Independent testers (models) listed these from reading or from a single observat
 | `restore --replace` applies only its deletion if the creation's chunks expire | Neither shown nor refuted. It needs a long pause between two commits, and repeating the command restores the federation |
 | A later rehearsal hides the deletion of a restored copy | [Fixed](bugs/resume-ignores-move-of-restored-branch.md) |
 | A node that appends to a local log does not renew its registration | By reading, true: a copy from the last backup passes as current if that machine is lost. So it does after a command, which is why the manual says to copy the log after each change |
-| A move or restore drops the marker of a caller without a log | Not run. It would restart the window of [the known issue](bugs/restore-undoes-unlogged-revocation.md) |
+| A move or restore drops the marker of a caller without a log | By reading, true. It restarts the window of [the known issue](bugs/restore-undoes-unlogged-revocation.md) |
 | Nodes append entries that the commands of 0.3.0 take for damaged lines | Not run. Their `resume` would refuse, which loses nothing |
 | A node's memory stays high after reset responses of hundreds of megabytes | Not traced. Pages no longer reach that size |
