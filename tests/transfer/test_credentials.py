@@ -120,7 +120,8 @@ def test_later_backup_does_not_replace_a_log_that_was_used_after_it(second, name
     output = resume(
         second, name, "--change-log", tmp_path / "new", "--change-log", other.change_log_path, exit_code=1
     )
-    assert "on host laptop" in output and "only an outdated copy" in output
+    assert "on host laptop" in output
+    assert f"no copy of the change log {lost.admin.change_log_path}" in output
 
 
 @pytest.mark.parametrize("is_before_backup", [True, False])
