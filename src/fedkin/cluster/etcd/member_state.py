@@ -1,6 +1,7 @@
 """What a node's disk says about its etcd member, and about the disks of its peers."""
 
 import asyncio
+import errno
 import os
 import zlib
 from concurrent.futures import ThreadPoolExecutor
@@ -119,7 +120,7 @@ def write_bootstrap_marker(config: NodeConfig) -> None:
 
 def read_protocol_version(config: NodeConfig) -> int:
     """Return the protocol version of the release that last ran on the data directory, or 0 if unknown."""
-    state = _read_state(_get_state_path(config))
+    state = _read_state(config)
     return state.protocol_version if state else 0
 
 
@@ -133,7 +134,7 @@ class StateFile:
         self._writer = ThreadPoolExecutor(max_workers=1, thread_name_prefix="membership-state")
         self._saved_content = b""
         remove_temporary_files(self._path.parent)
-        self.state = _read_state(self._path) or _create_empty_state(config)
+        self.state = _read_state(config) or _create_empty_state(config)
         found = (self.state.cluster_id, self.state.node_index, len(self.state.disk_versions))
         expected = (config.cluster_id, config.node_index, config.node_count)
         if found != expected:
@@ -183,7 +184,8 @@ def _write_state(path: Path, content: bytes) -> None:
     write_atomically(path, content)
 
 
-def _read_state(path: Path) -> MembershipState | None:
+def _read_state(config: NodeConfig) -> MembershipState | None:
+    path = _get_state_path(config)
     try:
         checksum, _, body = path.read_bytes().partition(b" ")
         if checksum == b"%08x" % zlib.crc32(body):
@@ -192,5 +194,8 @@ def _read_state(path: Path) -> MembershipState | None:
     except FileNotFoundError:
         pass
     except (OSError, msgspec.DecodeError) as error:
-        raise ConfigurationError(f"cannot read {path}: {error}") from error
+        # A bad sector is handled as a wrong checksum is, if there are peers to recover from.
+        if not (isinstance(error, OSError) and error.errno == errno.EIO and config.node_count > 1):
+            raise ConfigurationError(f"cannot read {path}: {error}") from error
+        _logger.error("membership_state_corrupt", path=str(path), error=str(error))
     return None

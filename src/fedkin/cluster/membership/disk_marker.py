@@ -6,11 +6,13 @@ a whole file system or virtual machine keeps both values, and is not detected.
 """
 
 import ctypes
+import errno
 import os
 import struct
 import time
 from pathlib import Path
 
+from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.files import sync_directory
 
 _MARKER_NAME = "disk-marker.1"
@@ -19,12 +21,24 @@ _AT_FDCWD = -100
 _STATX_INO_AND_BTIME = 0x100 | 0x800
 _STATX_FIELDS = struct.Struct("=32xQ40xqI164x")
 """stx_ino and stx_btime of `struct statx`. A file system without birth times leaves them 0."""
+_STATFS_FIELDS = struct.Struct("@L248x")
+"""f_type of `struct statfs`, in a buffer that is larger than that struct."""
+_BTRFS_SUPER_MAGIC = 0x9123683E
 
 
 def read_copy_id(data_path: Path) -> str:
     """Return an id that differs between copies and survives a restart, or "" if `data_path` is no copy."""
     path = data_path / _MARKER_NAME
-    if not path.exists() or path.read_bytes() == (identity := _read_identity(path)):
+    try:
+        identity, content = _read_identity(path), _read_marker(path)
+    except FileNotFoundError:
+        return ""
+    except OSError as error:
+        raise ConfigurationError(f"cannot read {path}: {error}") from error
+    # In kernels before 2025, a new btrfs inode has an arbitrary birth time after a power cut.
+    # The inode number is sufficient there, since btrfs allocates them in ascending order.
+    has_same_inode = content.partition(b" ")[0] == identity.partition(b" ")[0]
+    if content == identity or (has_same_inode and _get_file_system_type(path) == _BTRFS_SUPER_MAGIC):
         return ""
     return identity.decode().strip()
 
@@ -48,6 +62,23 @@ def write_marker(data_path: Path) -> None:
     new_path.replace(path)
     new_path.touch()  # A file that vanishes would fail a copy of the running node's directory.
     sync_directory(path.parent)
+
+
+def _read_marker(path: Path) -> bytes:
+    """A marker in a bad sector does not show that the directory is the original, so it counts as a copy's."""
+    try:
+        return path.read_bytes()
+    except OSError as error:
+        if error.errno != errno.EIO:
+            raise
+        return b""
+
+
+def _get_file_system_type(path: Path) -> int:
+    """Return 0 if it is unknown. `os.statvfs` has no f_type."""
+    result = ctypes.create_string_buffer(_STATFS_FIELDS.size)
+    ctypes.CDLL(None).statfs(bytes(path), result)
+    return int(_STATFS_FIELDS.unpack(result.raw)[0])
 
 
 def _read_identity(path: Path) -> bytes:

@@ -1,0 +1,57 @@
+"""Power cuts and read errors in the files from which a starting node decides whether its member may vote."""
+
+import os
+import shutil
+import subprocess
+
+import pytest
+
+from fedkin.cluster.membership import disk_marker
+from fedkin.cluster.membership.disk_marker import read_copy_id, write_marker
+from tests.cluster.log_cluster import LogCluster
+
+
+@pytest.mark.parametrize(("file_system_type", "is_copy"), [(0x9123683E, False), (0xEF53, True)])
+def test_other_birth_time_shows_a_copy_except_on_btrfs(file_system_type, is_copy, monkeypatch, tmp_path):
+    """btrfs may lose a birth time in a power cut, and ext4 may give a copy the original's inode number."""
+    monkeypatch.setattr(disk_marker, "_get_file_system_type", lambda path: file_system_type, raising=False)
+    (original := tmp_path / "original").mkdir()
+    write_marker(original)
+    assert read_copy_id(shutil.copytree(original, tmp_path / "copy"))
+    path = original / "disk-marker.1"
+    path.write_text(f"{path.stat().st_ino} 1.000000000\n")
+    assert bool(read_copy_id(original)) == is_copy
+
+
+def test_file_system_type_is_that_of_stat(tmp_path):
+    expected = subprocess.check_output(["stat", "--file-system", "--format=%t", tmp_path])
+    assert disk_marker._get_file_system_type(tmp_path) == int(expected, 16)
+
+
+@pytest.mark.parametrize("name", ["disk-marker.1", "etcd/membership"])
+def test_node_with_an_unreadable_file_rejoins_with_a_new_member(name, monkeypatch):
+    with LogCluster() as cluster:
+        cluster.commit_entries(0)
+        member_id = cluster.get_member_id(1)
+        cluster.stop_node(1)
+        path = cluster.get_data_directory(1) / name
+        # With -D the node stays the child process, so that signals reach it.
+        options = [
+            "-D",
+            "-qq",
+            "-o",
+            os.devnull,
+            "-e",
+            "trace=read",
+            "-e",
+            "inject=read:error=EIO",
+            f"-P{path}",
+        ]
+        with monkeypatch.context() as patch:
+            patch.setattr(cluster, "_node_command", ["strace", *options, *cluster._node_command])
+            cluster.start_node(1)
+        assert cluster.get_member_id(1) != member_id
+        cluster.stop_node(1)
+        cluster.start_node(1)
+        cluster.commit_entries(1)
+        cluster.assert_consistent()
