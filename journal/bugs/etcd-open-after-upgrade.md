@@ -15,5 +15,6 @@ runs without TLS at any time. `cluster up` only writes its files, and its start 
 
 **Cost.** The first start is that of a move of all nodes. With nine nodes on one core, all voted 34 s after the first one listened, against 17 s before (one run each). With four test clusters on three cores,
 nine nodes once had no stable quorum for 50 s, and that upgrade test ran into its timeout. It passed alone.
+The causes are in [a stall of the relay](move-of-all-nodes-stalls-under-load.md).
 
 **Tests.** `test_etcd_of_an_upgraded_loopback_cluster_requires_a_certificate`, with a third node that is present, late or wiped, and the two earlier tests of `cluster up` in the same file.

@@ -13,3 +13,6 @@ its record's CRC if about 32 other bits are free to change (`cluster/etcd/wal_ed
 | `https` becomes `hTtps` or the like in a learner's addition. etcd compares URLs as text, and parses schemes in any case | The id of the request that proposed it | The file is replaced atomically |
 
 The first plan for the URL was a user name in the room of a superfluous JSON field, but only a promotion has that field.
+
+The last edit needs space for one file of 64 MB. An independent tester (a model) read that its failure was silent. The node now logs `etcd_wal_not_edited` and still starts etcd, which most such logs do not stop.
+By the code, an etcd that panics keeps its data, since the trial with an empty member needs the same space, and each restart repeats the edit. That was not run.

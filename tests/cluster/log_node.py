@@ -23,6 +23,9 @@ from fedkin.ledger.log.interface import (
     LogUnavailableError,
 )
 
+_DROPPED_REQUEST_CAUSES = ("a later one overtook it", "leader", "proposal dropped")
+"""The errors of an election. A stale revision or a missing quorum fails the read at once."""
+
 
 async def read_committed_position(log: Log, timeout_s: float) -> int:
     """Repeat a request that Raft has dropped, as a node's read barrier does, within the same `timeout_s`."""
@@ -32,7 +35,8 @@ async def read_committed_position(log: Log, timeout_s: float) -> int:
             return await log.get_committed_position(deadline - time.monotonic())
         except LogUnavailableError as error:
             print(f"read failed: {error}", flush=True)
-            if deadline - time.monotonic() < 2 * RETRY_DELAY_S:
+            is_dropped = any(cause in str(error) for cause in _DROPPED_REQUEST_CAUSES)
+            if not is_dropped or deadline - time.monotonic() < 2 * RETRY_DELAY_S:
                 raise
             await asyncio.sleep(RETRY_DELAY_S)
 

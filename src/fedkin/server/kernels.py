@@ -26,6 +26,8 @@ def compile_kernels() -> None:
     with a signature is compiled on import, so call this before importing any other module of the server.
     """
     if IS_CACHE_WRITABLE:
+        # numba initializes itself for a second at its first use, for which no other node should wait.
+        numba.njit("void()")(lambda: None)
         with closing(FileLock.acquire(Path(str(_probe_cache.stats.cache_path)))):
             _probe_cache()
             if not _probe_cache.stats.cache_hits:

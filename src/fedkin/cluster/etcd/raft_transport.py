@@ -8,7 +8,8 @@ import contextlib
 import email
 import os
 import ssl
-from collections.abc import AsyncIterator, Mapping
+from collections import Counter
+from collections.abc import AsyncIterator, Mapping, Sequence
 from email.message import Message
 from typing import BinaryIO
 
@@ -26,6 +27,9 @@ _SILENCE_TIMEOUT_S = 5.0
 _SNAPSHOT_TIMEOUT_S = 60.0
 _CHUNK_BYTES = 2**20
 _RETRY_INTERVAL_S = 0.2
+_CUMULATIVE_MESSAGE_TYPES = {4, 8, 9}
+"""MsgAppResp, MsgHeartbeat and MsgHeartbeatResp, of which a later one supersedes an earlier one."""
+_MAX_MESSAGES_PER_TYPE = 8
 
 
 class _ListedMember(msgspec.Struct):
@@ -45,6 +49,24 @@ async def open_peer_port(
     )
 
 
+def select_recent_messages(messages: Sequence[bytes], receiver_id: int) -> list[bytes]:
+    """Return the last messages of each type, in order. Raft recovers from the loss of any message.
+
+    Each one costs a request. On a loaded machine a backlog would otherwise grow until every commit times out.
+    """
+    counts: Counter[int] = Counter()
+    selected = []
+    for message in reversed(messages):
+        fields = RaftMessage.FromString(message)
+        if fields.receiver == receiver_id:  # A stream's heartbeat has none.
+            counts[fields.type] += 1
+            if counts[fields.type] <= (
+                1 if fields.type in _CUMULATIVE_MESSAGE_TYPES else _MAX_MESSAGES_PER_TYPE
+            ):
+                selected.append(message)
+    return selected[::-1]
+
+
 def _encode_head(request: str, headers: Mapping[str, str], size_bytes: int) -> bytes:
     lines = [f"{request} HTTP/1.0", f"Content-Length: {size_bytes}", *map(": ".join, headers.items())]
     return "\r\n".join([*lines, "", ""]).encode()
@@ -54,6 +76,7 @@ class _Connection:
     def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         self.reader = reader
         self._writer = writer
+        self._buffer = bytearray()
 
     async def send_request(self, request: str, headers: Mapping[str, str], body: bytes = b"") -> Message:
         """Return the response's headers. Its body follows in `reader`: HTTP/1.0 has no chunks."""
@@ -68,6 +91,18 @@ class _Connection:
             self._writer.write(chunk)
             await asyncio.wait_for(self._writer.drain(), _SNAPSHOT_TIMEOUT_S)
         await self._read_response(request, _SNAPSHOT_TIMEOUT_S)
+
+    async def read_messages(self) -> list[bytes]:
+        """Wait for more of a message stream, and return all messages that are complete then."""
+        async with asyncio.timeout(_SILENCE_TIMEOUT_S):
+            if not (chunk := await self.reader.read(_CHUNK_BYTES)):
+                raise EOFError("the member has closed the stream")
+        buffer, messages = self._buffer, []
+        buffer += chunk
+        while len(buffer) >= (end := 8 + int.from_bytes(buffer[:8])):
+            messages.append(bytes(buffer[8:end]))
+            del buffer[:end]
+        return messages
 
     async def _read_response(self, request: str, timeout_s: float) -> Message:
         try:
@@ -128,14 +163,27 @@ class RaftTransport:
         while True:
             with contextlib.suppress(OSError, EOFError, msgspec.DecodeError):
                 return await self._relay_stream(sender_index, version)
+            await self._wait_for_peer_port(sender_index)
+
+    async def _wait_for_peer_port(self, node_index: int) -> None:
+        """Poll without TLS: each attempt to relay costs a handshake, which would slow the starting nodes."""
+        while True:
             await asyncio.sleep(_RETRY_INTERVAL_S)
+            with contextlib.suppress(OSError):
+                async with asyncio.timeout(_SILENCE_TIMEOUT_S):
+                    _, writer = await open_peer_port(self._config.members[node_index], None)
+                writer.close()
+                return
 
     async def _relay_stream(self, sender_index: int, version: str) -> None:
         """Return if the local member knows the sender's address. Otherwise relay until an error is raised."""
         local_index = self._config.node_index
         async with self._open_connection(local_index) as connection:
             cluster_id = (await connection.send_request("GET /members", {}))["X-Etcd-Cluster-ID"]
-            listed = msgspec.json.decode(await connection.reader.read(), type=list[_ListedMember])
+            # The body is one line. etcd may close the connection only after its read timeout of 5 s.
+            async with asyncio.timeout(_SILENCE_TIMEOUT_S):
+                body = await connection.reader.readline()
+        listed = msgspec.json.decode(body, type=list[_ListedMember])
         members = {each.name: each for each in listed if not each.peer_urls[0].startswith("unix")}
         local, sender = (members.get(get_member_name(index)) for index in (local_index, sender_index))
         if not (local and sender):
@@ -152,10 +200,7 @@ class RaftTransport:
         async with self._open_connection(sender_index) as source, self._open_connection(local_index) as sink:
             await source.send_request(f"GET /raft/stream/message/{local.id:x}", headers)
             while True:
-                async with asyncio.timeout(_SILENCE_TIMEOUT_S):
-                    size_bytes = int.from_bytes(await source.reader.readexactly(8))
-                    message = await source.reader.readexactly(size_bytes)
-                if RaftMessage.FromString(message).receiver == local.id:  # A stream's heartbeat has none.
+                for message in select_recent_messages(await source.read_messages(), local.id):
                     await sink.post_message(message, cluster_id, version)
 
     @contextlib.asynccontextmanager

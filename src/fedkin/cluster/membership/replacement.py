@@ -230,6 +230,7 @@ class MemberReplacement:
     async def update_peer_url(self) -> str | None:
         """Give the node's member the configured address, and return its URL. None if removed or retired."""
         while True:
+            member = None
             try:
                 members, peer_url = await self._list_members(), self._peer_url
                 if not (member := self._find_own_member(members)):
@@ -241,6 +242,9 @@ class MemberReplacement:
                 return peer_url
             except EtcdError as error:
                 await self._handle_error(error)
+                # Raft drops a change while another is pending, and all dropped ones time out together.
+                if member:
+                    await asyncio.sleep(self._config.node_index * self._timeouts.idle_s)
 
     async def release_address(self) -> None:
         """With a quorum, give a member that still has this node's address the one of its own node.

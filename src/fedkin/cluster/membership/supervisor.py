@@ -29,7 +29,7 @@ from fedkin.cluster.etcd.wal import read_log_end
 from fedkin.cluster.etcd.wal_edits import create_empty_wal, derive_cluster_id, distinguish_learner_urls
 from fedkin.cluster.membership.diagnosis import find_environment_fault
 from fedkin.cluster.membership.member_check import verify_member
-from fedkin.cluster.membership.replacement import Learner, MemberReplacement, get_plain_url
+from fedkin.cluster.membership.replacement import Learner, MemberReplacement, get_address, get_plain_url
 from fedkin.cluster.membership.start_order import StartOrder
 from fedkin.cluster.membership.witness import DiskWitness, log_rejoin
 from fedkin.cluster.network.peers import Peers
@@ -176,7 +176,8 @@ class EtcdSupervisor:
                 return None
         elif self._state.phase == "member":
             await asyncio.to_thread(self._edit_wal, self._state.history, program)
-            if self._has_moved():
+            # Without a quorum this takes a timeout for each peer, so a mere change of scheme skips it.
+            if get_address(self._state.etcd_peer_url) != get_address(self._peer_url):
                 await self._replacement.release_address()
         if self._state.phase == "bootstrap":
             peer_urls = {get_member_name(i): [config.get_etcd_peer_url(i)] for i in range(config.node_count)}
@@ -307,12 +308,14 @@ class EtcdSupervisor:
 
     def _edit_wal(self, history: History, program: EtcdProgram) -> None:
         directory = get_member_directory(self._config)
-        # If that fails, so does etcd, and its exits decide whether the data is corrupt.
-        with contextlib.suppress(OSError):
+        try:
             if history.founders:
                 derive_cluster_id(directory, history.id)
             if program.version >= (3, 6):
                 distinguish_learner_urls(directory)
+        except OSError as error:
+            # etcd's exits decide whether the data is corrupt, and each restart repeats the edit.
+            _logger.error("etcd_wal_not_edited", error=str(error))
 
     def _create_member_directory(self, learner: Learner) -> None:
         directory = get_member_directory(self._config)
