@@ -69,3 +69,28 @@ async def test_commit_does_not_wait_for_a_slow_earlier_entry(monkeypatch):
         assert await commits[index] == [index]
     assert appender.get_stall_duration_s() == 0
     task.cancel()
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+async def test_entry_that_is_applied_after_its_caller_has_left_ends_the_stall(monkeypatch, is_cancelled):
+    monkeypatch.setattr(appender_module, "COMMIT_TIMEOUT_S", 600 if is_cancelled else 0.5)
+    entries = asyncio.Queue()
+
+    class SlowLog:
+        async def append(self, data, timeout_s):
+            entries.put_nowait(decode_entry(data))
+
+    appender = Appender(SlowLog(), 0.01)
+    task = asyncio.create_task(appender.run())
+    commit = asyncio.create_task(appender.commit([DeletionRecord("late")]))
+    entry = await asyncio.wait_for(entries.get(), 30)
+    if is_cancelled:
+        commit.cancel()
+    with pytest.raises(asyncio.CancelledError if is_cancelled else OutcomeUnknownError):
+        await commit
+    await asyncio.sleep(0.05)
+    appender.resolve_batch(b"another node", ["other"])
+    assert appender.get_stall_duration_s() > 0
+    appender.resolve_batch(entry.batch_id, ["late"])
+    assert appender.get_stall_duration_s() == 0
+    task.cancel()

@@ -24,6 +24,7 @@ from fedkin.protocol.errors import InvalidRequestError, OutcomeUnknownError, Una
 COMMIT_TIMEOUT_S = 2.5
 MAX_BATCH_BYTES = MAX_ENTRY_BYTES - 1024
 MAX_QUEUED_COMMITS = 8192
+_MAX_DROPPED_BATCH_COUNT = 16
 
 _BATCH_SIZE = Histogram(
     "fedkin_ledger_batch_records",
@@ -54,6 +55,8 @@ class Appender:
         self._unconfirmed_since: float | None = None
         self._confirmed_at = -math.inf
         self._batches: dict[bytes, list[_Commit]] = {}
+        self._dropped_batch_ids: deque[bytes] = deque(maxlen=_MAX_DROPPED_BATCH_COUNT)
+        """Batches for which no caller waits any more. Applying one still shows that the ledger commits."""
 
     @property
     def timeout_s(self) -> float:
@@ -82,8 +85,11 @@ class Appender:
         return asyncio.get_running_loop().time() - self._unconfirmed_since
 
     def resolve_batch(self, batch_id: bytes, outcomes: list[Outcome]) -> None:
-        if (batch := self._batches.pop(batch_id, None)) is None:
+        if batch_id in self._dropped_batch_ids:
+            self._dropped_batch_ids.remove(batch_id)
+        elif batch_id not in self._batches:
             return
+        batch = self._batches.pop(batch_id, [])
         self._confirmed_at = asyncio.get_running_loop().time()
         self._unconfirmed_since = self._confirmed_at if self._batches else None
         remaining = iter(outcomes)
@@ -115,7 +121,8 @@ class Appender:
         try:
             await self._repeat_entry(batch_id, batch)
         finally:
-            self._batches.pop(batch_id, None)
+            if self._batches.pop(batch_id, None) is not None:
+                self._dropped_batch_ids.append(batch_id)
 
     async def _repeat_entry(self, batch_id: bytes, batch: list[_Commit]) -> None:
         """Repeat the entry until it is applied. Each commit fails at its own deadline."""
