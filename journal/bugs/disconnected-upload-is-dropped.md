@@ -12,7 +12,7 @@ Looking for the disconnect at the head is not enough, since it arrives behind th
 `Expect` sends its body in any case. So with a full queue the node reads it, and refuses only if the client is still connected 0.5 s later and the queue is still full.
 A client with `Expect`, as the library is, gets its refusal before the body as before.
 
-**What cannot be fixed.** These uploads stay within `max_admitted_bytes`, half of the connections and each client's limits. Senders that wait for
+**What cannot be fixed.** These uploads stay within [a part](refused-bodies-crowd-out-reads.md) of `max_admitted_bytes` and of the connections, and within each client's limits. Senders that wait for
 no answer have no back pressure, so a node with bounded memory must refuse some at some rate. Nor can it apply an upload after it has sent a 503, which
 the client may have read. Both are the promise's "the node may still refuse it".
 

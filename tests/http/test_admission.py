@@ -78,6 +78,37 @@ def test_reads_leave_room_for_uploads(size_bytes, max_request_count, are_respons
         admission.admit(index, "upload", size_bytes)
 
 
+@pytest.mark.parametrize("is_provisional", [False, True])
+@pytest.mark.parametrize(("size_bytes", "max_request_count"), [(MIB, MAX_REQUEST_COUNT), (1, 1024)])
+def test_uploads_beyond_a_full_queue_leave_room_for_reads(size_bytes, max_request_count, is_provisional):
+    admission = Admission(1024 * MIB, 1000.0, max_request_count)
+    with pytest.raises(OverloadedError, match="limit of 256 upload requests"):
+        while True:
+            admission.admit(None, "upload", size_bytes, exceeds_queue=True, is_provisional=is_provisional)
+    for _ in range(100):
+        admission.admit(None, "read", size_bytes)
+
+
+@pytest.mark.parametrize("method_name", ["release", "start_processing"])
+def test_provisional_bodies_get_an_eighth_of_the_bytes(method_name):
+    admission = Admission(1024 * MIB, 1000.0, MAX_REQUEST_COUNT)
+    for _ in range(MAX_PROCESSING_COUNT):
+        admission.admit(None, "upload", 0)
+
+    def admit_body(is_provisional):
+        return admission.admit(
+            None, "upload", MIB, lambda: None, exceeds_queue=True, is_provisional=is_provisional
+        )
+
+    for _ in range(2):
+        reservations = [admit_body(True) for _ in range(128)]
+        with pytest.raises(OverloadedError):
+            admit_body(True)
+        admission.release(admit_body(False))
+        for reservation in reservations:
+            getattr(admission, method_name)(reservation)
+
+
 @pytest.mark.parametrize(
     ("kind", "rate_per_s", "expected_count"),
     [("upload", 2, 32), ("upload", 30, 90), ("upload", 500, 256), ("read", 60, 60), ("read", 500, 256)],

@@ -1,9 +1,10 @@
 """What an overloaded node still does."""
 
+import select
 import socket
 import ssl
 import time
-from contextlib import closing
+from contextlib import ExitStack, closing
 
 import pytest
 
@@ -105,3 +106,23 @@ def test_full_queue_refuses_only_clients_that_can_read_the_refusal():
             )
         wait_until(lambda: departed.get_highest_sequence() == 1, "the upload is applied", 20)
         assert connected.get_highest_sequence() == 0
+
+
+def test_bodies_that_a_full_queue_will_refuse_do_not_block_reads():
+    size, command = 100_000, create_patched_command(FULL_QUEUE_STATEMENTS)
+    body = create_body(1, size)
+    settings = {"max_admitted_bytes": 16 * len(body)}
+    with LocalCluster(1, node_command=command, node_settings=settings) as cluster, ExitStack() as stack:
+        reader = enroll_client(cluster, size=size)
+        assert reader.send("PUT", "/uploads/1?return=model", body).status == 200
+        clients = [RawClient.enroll(cluster, "f") for _ in range(16)]
+        (cluster.directory / "node-0" / "node.toml.full").touch()
+        connections = [stack.enter_context(client.connect()) for client in clients]
+        for client, connection in zip(clients, connections, strict=True):
+            connection.sendall(client.create_head("PUT", "/uploads/1", {"Content-Length": len(body)}))
+        wait_until(
+            lambda: len(select.select(connections, [], [], 0)[0]) == 14,
+            "14 are refused before their body",
+            10,
+        )
+        assert reader.send("GET", "/model").status == 200

@@ -1,15 +1,23 @@
 """A slow part or an overload still holds up requests that do not depend on it."""
 
+import asyncio
 import functools
+import select
+import time
+from contextlib import ExitStack
 
 import pytest
 
+from fedkin import UploadRefusedError
+from fedkin.client.http.call import MAX_TIMEOUT_FACTOR
+from fedkin.client.http.transport import Request, Transport
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
-from tests.http.raw_client import RawClient, read_metrics
+from tests.http.raw_client import RawClient, create_body, read_metrics
+from tests.http.test_overload import FULL_QUEUE_STATEMENTS
 from tests.server.test_separate_failures import FAULTY_NODE_COMMAND, inject_fault
 from tests.server.test_side_failures import sync_model
-from tests.server.test_slow_blends import enroll_client
+from tests.server.test_slow_blends import create_patched_command, enroll_client
 
 
 def expect_failure(reason, error_type=AssertionError):
@@ -36,3 +44,39 @@ def test_models_do_not_wait_for_the_catch_up_of_a_stand_in():
             wait_until(lambda: client.send("GET").status == 200, "the other nodes have a quorum")
             for client in clients:
                 assert client.send("GET", "/model").status == 200
+
+
+@expect_failure("a client ends its retries after ten times timeout_s", UploadRefusedError)
+async def test_sync_outlasts_a_long_overload():
+    with LocalCluster(1, node_command=create_patched_command(FULL_QUEUE_STATEMENTS)) as cluster:
+        enroll_client(cluster)
+        credentials, timeout_s = cluster.create_credentials("f", ["late"])[0], 0.5
+        (marker := cluster.directory / "node-0" / "node.toml.full").touch()
+        transport = Transport(cluster.endpoints, credentials.token, timeout_s=timeout_s, keep_alive=False)
+        request = Request("PUT", "/v1/federations/f/clients/late/uploads/1", (create_body(1, 10),))
+        timer = asyncio.get_running_loop().call_later(4 * MAX_TIMEOUT_FACTOR * timeout_s, marker.unlink)
+        try:
+            assert await transport.send(request, lambda response: response.status) == 200
+        finally:
+            timer.cancel()
+
+
+@expect_failure("a full queue reads bodies only up to an eighth of max_admitted_bytes")
+def test_disconnected_upload_is_applied_in_a_burst_of_large_bodies():
+    size, command = 100_000, create_patched_command(FULL_QUEUE_STATEMENTS)
+    body = create_body(1, size)
+    settings = {"max_admitted_bytes": 16 * len(body)}
+    with LocalCluster(1, node_command=command, node_settings=settings) as cluster, ExitStack() as stack:
+        clients = [enroll_client(cluster, size=size), *(RawClient.enroll(cluster, "f") for _ in range(2))]
+        (cluster.directory / "node-0" / "node.toml.full").touch()
+        connections = [stack.enter_context(client.connect()) for client in clients]
+        for client, connection in zip(clients, connections, strict=True):
+            connection.sendall(client.create_head("PUT", "/uploads/1", {"Content-Length": len(body)}))
+        select.select(connections, [], [], 10)
+        for connection in connections:
+            connection.sendall(body)
+            connection.close()
+        deadline = time.monotonic() + 5
+        while not all(each.get_highest_sequence() for each in clients) and time.monotonic() < deadline:
+            time.sleep(0.2)
+        assert [each.get_highest_sequence() for each in clients] == [1, 1, 1]

@@ -25,6 +25,10 @@ MIN_QUEUED_COUNT = 16
 """With this many requests of a kind in processing, the node completes them at its service rate."""
 REFUSALS_PER_COMPLETION = 0.25
 """With a full queue of refusals beyond this share, a half-full queue declines handshakes."""
+MAX_PROVISIONAL_SHARE = 1 / 8
+"""The part of `max_admitted_bytes` for bodies that a full queue refuses unless their clients disconnect."""
+MAX_OVERFLOW_USAGE = 3 / 4
+"""No upload exceeds a full queue above this part of the node's bytes or requests. The rest is for reads."""
 BURST_DURATION_S = 4.0
 """A client may use this much of its rate at once, and at least as many requests."""
 SLOW_LINK_BYTES_PER_S = 125_000
@@ -44,6 +48,7 @@ class Reservation:
     client_key: Hashable | None
     kind: RequestKind
     size_bytes: int
+    is_provisional: bool = False
     is_evicted: bool = False
 
 
@@ -141,6 +146,7 @@ class Admission:
         self._client_rate_per_s = client_rate_per_s
         self._request_limiter = RateLimiter(client_rate_per_s, BURST_DURATION_S * max(1, client_rate_per_s))
         self._client_request_counts: dict[Hashable, int] = {}
+        self._provisional_bytes = 0
         self._read_bytes = 0
         self._read_count = 0
         self._excess_refusal_count = 0.0
@@ -176,20 +182,22 @@ class Admission:
         *,
         is_repeated: bool = False,
         exceeds_queue: bool = False,
+        is_provisional: bool = False,
     ) -> Reservation:
         """Reserve `size_bytes` until `release`. A `client_key` of None has no limits of its own.
 
         With `abort_receiving` the request waits for its body until `start_processing`, and may be evicted.
-        With `exceeds_queue` it is admitted whatever the number of requests in processing is.
+        With `exceeds_queue` a full queue admits it up to `MAX_OVERFLOW_USAGE`. With `is_provisional` it also
+        counts toward `MAX_PROVISIONAL_SHARE` until `start_processing`.
         """
         size_bytes = min(size_bytes, self._max_admitted_bytes)
         if client_key is not None and not is_repeated:
             self._check_client_limits(client_key)
-        if not exceeds_queue:
+        if not (exceeds_queue and self._can_exceed_queue(size_bytes, is_provisional)):
             self.check_queue(kind)
         if cause := self._free_capacity(kind, size_bytes):
             raise QueueFullError(cause, kind)
-        reservation = Reservation(client_key, kind, size_bytes)
+        reservation = Reservation(client_key, kind, size_bytes, is_provisional)
         self._update_totals(reservation, 1)
         if abort_receiving:
             self._receiving[reservation] = time.monotonic(), abort_receiving
@@ -202,6 +210,8 @@ class Admission:
         """Record that the body is complete. Return False if it was evicted meanwhile."""
         if is_admitted := self._receiving.pop(reservation, None) is not None:
             self._processing[reservation.kind][reservation] = time.monotonic()
+            self._provisional_bytes -= reservation.is_provisional * reservation.size_bytes
+            reservation.is_provisional = False
         return is_admitted
 
     def finish_processing(self, reservation: Reservation) -> None:
@@ -246,6 +256,14 @@ class Admission:
         if not self._request_limiter.try_acquire(client_key, time.monotonic()):
             raise RateLimitedError(f"client exceeds client_rate_per_s, {self._client_rate_per_s:g}")
 
+    def _can_exceed_queue(self, size_bytes: int, is_provisional: bool) -> bool:
+        max_provisional_bytes = MAX_PROVISIONAL_SHARE * self._max_admitted_bytes
+        return (
+            self.admitted_bytes + size_bytes <= MAX_OVERFLOW_USAGE * self._max_admitted_bytes
+            and self.request_count < MAX_OVERFLOW_USAGE * self._max_request_count
+            and (not is_provisional or self._provisional_bytes + size_bytes <= max_provisional_bytes)
+        )
+
     def _get_processing_limit(self, kind: RequestKind) -> int:
         max_delay_s = MAX_READ_QUEUE_DELAY_S if kind == "read" else MAX_QUEUE_DELAY_S
         timely_count = max_delay_s / max(self._retry_schedules[kind].service_interval_s, 1e-6)
@@ -282,6 +300,7 @@ class Admission:
         if (client_key := reservation.client_key) is not None:
             self._client_request_counts[client_key] = self._client_request_counts.get(client_key, 0) + sign
         self.admitted_bytes += sign * reservation.size_bytes
+        self._provisional_bytes += sign * reservation.is_provisional * reservation.size_bytes
         self.request_count += sign
         if reservation.kind != "upload":
             self._read_bytes += sign * reservation.size_bytes

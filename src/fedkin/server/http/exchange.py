@@ -186,9 +186,15 @@ class Request:
         size_bytes = max_body_bytes if is_chunked else self._unread_bytes
         expects_continue = "100-continue" in self.headers.get("expect", "").lower()
         is_queue_full = size_bytes > 0 and self._admission.is_queue_full("upload")
-        exceeds_queue = is_queue_full and (not expects_continue or self.is_abandoned())
+        is_abandoned = is_queue_full and self.is_abandoned()
+        is_provisional = is_queue_full and not expects_continue and not is_abandoned
         self._reservation = self._admission.admit(
-            client_key, "upload", size_bytes, connection.abort_receiving, exceeds_queue=exceeds_queue
+            client_key,
+            "upload",
+            size_bytes,
+            connection.abort_receiving,
+            exceeds_queue=is_abandoned or is_provisional,
+            is_provisional=is_provisional,
         )
         start_time = time.monotonic()
         connection.deadline = start_time + self._client_timeout_s + size_bytes / MIN_UPLOAD_BYTES_PER_S
@@ -198,7 +204,7 @@ class Request:
         else:
             body = np.empty(size_bytes, np.uint8).data
             self._unread_bytes -= await connection.receive_into(body, size_bytes, interim)
-        if exceeds_queue and body is not None and not self._unread_bytes and not self.is_abandoned():
+        if is_provisional and body is not None and not self._unread_bytes and not self.is_abandoned():
             await asyncio.sleep(FAILURE_TIMEOUT_S)
             if not self.is_abandoned():
                 self._admission.check_queue("upload")
