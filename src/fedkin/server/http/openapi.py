@@ -35,6 +35,7 @@ _PARAMETERS: dict[str, tuple[str, dict[str, Any]]] = {
     "history_id": ("The expected history_id, from `/phase`. Any other is a conflict.", {"type": "string"}),
     "generation": ("The expected generation of the credential, the settings or the phase.", _COUNTER),
     "is_logged": ("1 if the sender updates a change log after the change.", _COUNTER | {"maximum": 1}),
+    "should_wait": ("0 if the sender polls `/v1/cluster/stale-reads` afterwards.", _COUNTER | {"maximum": 1}),
     "file_name": ("Name of the file.", {"type": "string"}),
     "limit": ("Largest number of items to return.", {"type": "integer", "minimum": 1}),
     "max_version": ("Highest version to return.", _COUNTER),
