@@ -18,5 +18,7 @@ Squared errors of the tester's fleets, for the two seeds that showed the bug:
 | 16 | 0.58, 0.55 | 1.88, 1.85 |
 
 **Cost.** Twelve distinct clients with 100 or 200 rows and large random initial parameters had at most 0.01 more error at a bound of 8, and 0.02 at 16.
+On 104 generated fleets (`regret.py --first 2000 --count 8`), the regret against training alone changed in three families: `unique_labels` from 2.348 to 2.386, `mixed` from 1.027 to 1.021, and `unrelated_stores` from 1.063 to 1.051.
+At the bound of 10, five clients of the tester's first fleet are still isolated after 50 syncs, at a mean squared error of 0.60.
 
 **Test.** `test_alike_clients_with_few_rows_and_random_initial_parameters_are_not_isolated`.
