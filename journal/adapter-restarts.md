@@ -23,7 +23,7 @@ Their values cannot be told from those of a new module, which must be replaced w
 
 Both objections to the first have an answer. Chance has an exact bound: the correlation of n independently drawn values with any others has the variance 1 / (n - 1). And a
 pretrained or seeded module is no closer to the last sync than to the program's first start, of which the adapter keeps 256 values for each tensor. So the constructor raises
-`ConfigurationError` for parameters that no checkpoint has had, if in one layer or in all their correlation exceeds both 0.5 and four standard deviations, and 70% of their values are
+`ConfigurationError` for parameters that no checkpoint has had, if in one layer or in all their correlation exceeds both 0.5 and four standard deviations, and 70% of their changed values are
 closer to the last sync. It cannot tell whether they are older or newer, so it asks. The digests of older checkpoints stay in a file of about 4 MB.
 
 My first version recorded exact digests of each start instead of a sample. I knew that an initialization which is both random and structured would get a needless question, and

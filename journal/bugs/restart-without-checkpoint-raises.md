@@ -6,6 +6,6 @@
 
 **Cause.** The test for checkpoints took any correlation with the last sync for training. Frozen statistics had only a digest, so they could not be restored.
 
-**Fix.** See [Restoring a module](../adapter-restarts.md). Frozen statistics are saved.
+**Fix.** See [Restoring a module](../adapter-restarts.md). Frozen statistics that training never changed are the program's.
 
 **Test.** `tests/client/test_torch_unknown_values.py`: `test_partly_fixed_initialization_is_replaced_without_an_error`.

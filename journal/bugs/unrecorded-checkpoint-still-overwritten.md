@@ -9,3 +9,6 @@
 **Fix.** It runs at every start, and only the first start is recorded.
 
 **Test.** `tests/client/test_torch_unknown_values.py`: `test_checkpoint_from_named_parameters_is_refused_before_the_first_sync`.
+
+**Again.** The same tester then showed that a seeded program's checkpoint was missed before the first sync, and with a sparsely trained embedding, because unchanged elements counted as not
+closer. They are now left out (`test_checkpoint_of_a_seeded_and_sparsely_trained_embedding_is_refused`).

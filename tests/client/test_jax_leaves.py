@@ -7,7 +7,6 @@ import jax.numpy as jnp
 import numpy as np
 import pytest
 
-from fedkin import ConfigurationError
 from fedkin.client.jax import JaxAdapter, export_parameters
 
 
@@ -104,12 +103,12 @@ def test_flattened_and_camel_case_names_are_classified_like_nested_ones():
     assert export_parameters(tree).keys() == expected
 
 
-def test_saved_counter_with_another_shape_is_refused(single_node, create_federation):
-    tree = {"kernel": jnp.ones(4), "class_counts": jnp.ones(3, jnp.int32)}
-    client = create_federation(single_node, export_parameters(tree)).create_client()
-    JaxAdapter(client, tree).sync(tree)
-    with pytest.raises(ConfigurationError, match=r"'class_counts' has the shape \(5,\), but \(3,\)"):
-        JaxAdapter(client, tree | {"class_counts": jnp.ones(5, jnp.int32)}).get_parameters()
+def test_counter_that_has_grown_is_synced_and_restored(single_node, create_federation):
+    template = {"kernel": jnp.ones(4), "class_counts": jnp.ones(3, jnp.int32)}
+    client = create_federation(single_node, export_parameters(template)).create_client()
+    tree = template | {"class_counts": jnp.ones(5, jnp.int32)}
+    assert_tree(JaxAdapter(client, template).sync(tree), tree)
+    assert_tree(JaxAdapter(client, template).get_parameters(), tree)
 
 
 def test_statistics_outside_the_parameters_or_beside_a_count_get_the_prefix():

@@ -165,7 +165,8 @@ def test_partly_fixed_initialization_is_replaced_without_an_error(single_node, c
     federation = create_federation(single_node, export_parameters(create_partly_fixed_module(0)))
     TorchAdapter(federation.create_client(), module := create_partly_fixed_module(1)).sync()
     for seed in range(2, 30):
-        assert_state(restart(federation, create_partly_fixed_module(seed)), copy_state(module))
+        restarted = restart(federation, create_partly_fixed_module(seed))
+        torch.testing.assert_close(list(restarted.parameters()), list(module.parameters()), rtol=0, atol=0)
 
 
 @pytest.mark.parametrize("keep_module", [False, True])
@@ -185,3 +186,29 @@ def test_other_backbone_keeps_its_own_statistics(single_node, create_federation)
     module[0][1].running_mean += 1
     expected = copy_state(module[0])
     assert_state(restart(federation, module, keep_unsaved_tensors=True)[0], expected)
+
+
+@pytest.mark.parametrize("sync_count", [0, 3])
+def test_checkpoint_of_a_seeded_and_sparsely_trained_embedding_is_refused(
+    single_node, create_federation, sync_count
+):
+    def create_module():
+        torch.manual_seed(0)
+        return nn.Embedding(300, 16)
+
+    federation = create_federation(single_node, export_parameters(create_module()))
+    adapter = TorchAdapter(federation.create_client(), module := create_module())
+    for _ in range(sync_count):
+        module.weight.data[:60] += 0.1
+        adapter.sync()
+    module.weight.data[:60] += 0.1
+    (resumed := create_module()).load_state_dict(copy_state(module))
+    with pytest.raises(ConfigurationError, match="keep_module=True"):
+        restart(federation, resumed)
+
+
+def test_frozen_statistics_that_never_changed_are_the_program_s(single_node, create_federation):
+    federation = create_federation(single_node, export_parameters(create_frozen_module()))
+    TorchAdapter(federation.create_client(), create_frozen_module()).sync()
+    (module := create_frozen_module())[0][1].running_mean += 1
+    assert restart(federation, module)[0][1].running_mean[0] == 1

@@ -8,6 +8,7 @@ import sys
 import numpy as np
 import pytest
 
+from fedkin import ConfigurationError
 from fedkin.client.credentials import save_credentials
 from fedkin.client.jax import JaxAdapter
 from fedkin.client.sync.state import StateDirectory
@@ -54,6 +55,24 @@ def test_variance_is_exact_in_an_int8_federation_of_an_earlier_export(single_nod
     tree = {name: np.ones(32, np.float32) for name in ("scale", "mean", "var")}
     adapter = JaxAdapter(create_federation(single_node, tree, encoding="int8").create_client(), tree)
     np.testing.assert_array_equal(adapter.sync(tree | {"var": tree["var"] / 400})["var"], tree["var"] / 400)
+
+
+@expect_failure("it is hardly closer to the last sync than to the first start, like a partly random module")
+def test_early_checkpoint_from_named_parameters_is_kept_or_refused(single_node, create_federation):
+    torch = pytest.importorskip("torch")
+    from fedkin.client.pytorch import TorchAdapter, export_parameters
+
+    torch.manual_seed(0)
+    module, restarted = torch.nn.Linear(64, 4), torch.nn.Linear(64, 4)
+    client = create_federation(single_node, export_parameters(module)).create_client()
+    adapter = TorchAdapter(client, module)
+    module.weight.data += 0.01 * torch.randn(4, 64)
+    adapter.sync()
+    module.weight.data += 0.03 * torch.randn(4, 64)
+    restarted.load_state_dict(dict(module.named_parameters()))
+    with contextlib.suppress(ConfigurationError):
+        TorchAdapter(client, restarted)
+    assert torch.equal(restarted.weight, module.weight)
 
 
 @expect_failure("local-tensors.pt holds only the tensors of a state_dict, not the objects in it")

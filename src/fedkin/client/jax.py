@@ -163,14 +163,7 @@ class JaxAdapter(Generic[Tree]):
             raise ConfigurationError(
                 f"cannot read {path} (delete it to start with the template's counters and keys): {error}"
             ) from error
-        arrays = {name: array for name, array in saved.items() if name in self._initial_local_arrays}
-        for name, array in arrays.items():
-            if array.shape != (shape := self._initial_local_arrays[name].shape):
-                raise ConfigurationError(
-                    f"leaf {name!r} has the shape {shape}, but {array.shape} in {path}: delete that file to "
-                    "start with the template's counters and keys"
-                )
-        return arrays
+        return {name: array for name, array in saved.items() if name in self._initial_local_arrays}
 
     def _convert_to_leaf(self, name: str, array: NDArray[Any]) -> Any:
         """Unless `jax_enable_x64` is set, a JAX array would narrow 64 bits, so they stay a NumPy array."""

@@ -56,6 +56,7 @@ class TorchAdapter:
         self._set_model(model, structure)
         self._local = LocalTensors(client.directory.path, self._select_local_tensors(structure), saved)
         if keep_module:
+            self._local.add_kept_statistics(structure)
             self._start_values.add_tensors(self._select_synced_parameters(structure, saved), {})
         else:
             self._restore_tensors(structure, saved, keep_module is None, keep_unsaved_tensors)
@@ -158,7 +159,9 @@ class TorchAdapter:
             for name in sorted(self._checkpoints.find_unknown_names(parameters) & synced.keys())
             if compute_tensor_digest([parameters[name]]) != compute_tensor_digest([synced[name]])
         }
-        if names := self._start_values.find_trained_names(unknown, synced):
+        if names := self._start_values.find_trained_names(
+            unknown, synced, self.model.get_upload_sequence() > 0
+        ):
             raise ConfigurationError(
                 f"the module's tensors {names[:10]} resemble those of the last sync, but nothing shows "
                 "whether they are older or newer. Pass keep_module=True to keep the module's values, "
@@ -240,7 +243,7 @@ class TorchAdapter:
             if key in blended_keys or not sequence or structure.is_counter(key)
         }
         kept_names = mismatches.keys() | {name for name in computed_names if is_readable(local_tensors[name])}
-        if mismatches.keys() & saved.frozen_digests.keys():  # Another backbone brings its own statistics.
+        if keep_unsaved_tensors:  # Another backbone brings its own statistics.
             kept_names |= {
                 name
                 for name in saved.constant_names

@@ -45,6 +45,11 @@ class LocalTensors:
         """The tensors that were saved as changed by training, whatever they start with in this process."""
         self._file = StagedFile(self.path)
 
+    def add_kept_statistics(self, structure: ModuleStructure) -> None:
+        """Those of a kept module may be trained, even in a frozen layer."""
+        keys = structure.find_keys(list(self.initial_digests))
+        self.names |= {name for name, key in keys.items() if structure.is_small_buffer(key)}
+
     def add_trained_buffers(self, names: Collection[str], saved: SavedTensors) -> None:
         """These come from a checkpoint and differ from the first start's. A saved constant stays one."""
         for name in self.initial_digests.keys() & names:
@@ -59,7 +64,10 @@ class LocalTensors:
         """Copy the tensors of trainable layers, and those that have changed. A backbone has neither."""
         keys = structure.find_keys(list(tensors))
         # A constant buffer may be random, as the base of an orthogonal weight is.
-        buffer_names = {name for name, key in keys.items() if structure.is_small_buffer(key)}
+        small_names = {name for name, key in keys.items() if structure.is_small_buffer(key)}
+        buffer_names = {
+            name for name in small_names if name in self.names or not structure.is_in_frozen_layer(keys[name])
+        }
         constant_names = [
             name
             for name in buffer_names - self._trained_names
@@ -89,7 +97,9 @@ class LocalTensors:
         for name in parameter_names & copies.keys():
             if copies[name].isnan().any():
                 raise InvalidUploadError(f"the local tensor {name!r} contains NaN")
-        frozen_digests = {name: self.initial_digests[name] for name in tensors.keys() - self.names}
+        frozen_digests = {
+            name: self.initial_digests[name] for name in tensors.keys() - self.names - small_names
+        }
         content = {
             "format_version": FORMAT_VERSION,
             "tensors": copies,

@@ -46,26 +46,27 @@ class StartValues:
         return name in self._digests and self._digests[name] != compute_tensor_digest([buffer])
 
     def find_trained_names(
-        self, parameters: Mapping[str, torch.Tensor], synced: Mapping[str, torch.Tensor]
+        self, parameters: Mapping[str, torch.Tensor], synced: Mapping[str, torch.Tensor], has_uploaded: bool
     ) -> list[str]:
         """Return the first group of `parameters`, all or one layer, that shares its training with `synced`.
 
         It must correlate with `synced` beyond chance: for n independent values, a correlation has the
         variance 1 / (n - 1). A partly fixed initialization does too, but is as close to the first start.
+        Before the first upload, `synced` may be the first start's values.
         """
         layers: dict[str, list[tuple[str, int, float, float]]] = {}
         for name, parameter in parameters.items():
-            if name not in self._samples or parameter.shape != synced[name].shape or parameter.numel() < 2:
+            if name not in self._samples or parameter.shape != synced[name].shape:
                 continue
-            values, synced_values, first_values = (
-                _take_sample(parameter),
-                _take_sample(synced[name]),
-                self._samples[name],
-            )
-            correlation = float(torch.corrcoef(torch.stack([values, synced_values]))[0, 1])
-            if math.isfinite(correlation) and values.shape == first_values.shape:
-                is_closer = (values - synced_values).abs() < (values - first_values).abs()
-                row = name, len(values) - 1, correlation, float(is_closer.float().mean())
+            values, first_values = _take_sample(parameter), self._samples[name]
+            if values.shape != first_values.shape or (is_changed := values != first_values).sum() < 2:
+                continue
+            # An element that has its first value is no evidence, as an embedding's unused row.
+            samples = torch.stack([values, _take_sample(synced[name]), first_values])[:, is_changed]
+            if math.isfinite(correlation := float(torch.corrcoef(samples[:2])[0, 1])):
+                distances = (samples[1:] - samples[0]).abs()
+                is_closer = (torch.lt if has_uploaded else torch.le)(distances[0], distances[1])
+                row = name, len(is_closer) - 1, correlation, float(is_closer.float().mean())
                 layers.setdefault(name.rpartition(".")[0], []).append(row)
         for rows in filter(None, ([row for layer in layers.values() for row in layer], *layers.values())):
             weight = sum(row[1] for row in rows)
