@@ -7,7 +7,7 @@
 | Reads of a reconnect storm waited up to 21 s | One cause is [traced and fixed](reads-wait-after-election.md) |
 | Syncs of up to 91 s after chains of faults | That figure includes the outages: its run paused a majority and cut the power of all nodes ([promise-check.md](../promise-check.md)). The longest wait with a quorum after that check's own fix, 23 s on 15 nodes, fits a [lost slice](lost-slice-stalls-models.md) |
 | Four of 229,000 syncs took 3 to 4.8 s | Not repeated. A blend that one holder had declined while another hung waited 8 s, which needs two faults; that is [fixed](slow-blend-expires-upload.md), but I have no evidence that it was this |
-| Healthy nodes refused requests for 2.7 s while four of nine could not open connections | Not repeated in four episodes with the same seed |
+| Healthy nodes refused requests for 2.7 s while four of nine could not open connections | Not repeated in four episodes with the same seed; [traced and fixed](blocked-node-is-asked-to-lead.md) later |
 
 The runs, each `python -m faults run` on four cores, after the change to late blends:
 
