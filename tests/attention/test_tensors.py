@@ -203,6 +203,14 @@ def test_other_vectors_count_toward_similarity(values):
     assert np.square(sketch).sum() == pytest.approx(32 * len(values), rel=0.5)
 
 
+@pytest.mark.parametrize(("prefix", "name"), [("", "mean"), ("", "var"), ("emission.", "mean")])
+def test_trained_mean_beside_a_variance_counts_toward_similarity(prefix, name):
+    initial = create_model_with_vectors({f"{prefix}mean": 0, f"{prefix}var": 1})
+    driver, upload = TensorDriver(initial), initial | {prefix + name: initial[prefix + name] + 1}
+    sketch = driver.attention.sketcher.compute_sketch(driver.schema.pack(upload))
+    assert np.square(sketch).sum() == pytest.approx(32, rel=0.5)
+
+
 def test_changes_whose_squares_underflow_blend_no_unrelated_clients():
     generator, driver = np.random.default_rng(0), TensorDriver({"values": np.zeros(700, np.float32)})
     centers = generator.standard_normal((3, 700))

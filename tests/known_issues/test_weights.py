@@ -115,3 +115,10 @@ def test_lone_variance_under_an_unknown_name_does_not_count_toward_similarity():
     driver = TensorDriver(initial)
     upload = driver.schema.pack(initial | {"norm.sigma2": 100 * initial["norm.sigma2"]})
     assert not driver.attention.sketcher.compute_sketch(upload).any()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the name of a running variance")
+def test_trained_variance_of_a_layer_counts_toward_similarity():
+    initial = create_model_with_vectors({"emission.var": 1})
+    driver, upload = TensorDriver(initial), initial | {"emission.var": initial["emission.var"] + 1}
+    assert driver.attention.sketcher.compute_sketch(driver.schema.pack(upload)).any()

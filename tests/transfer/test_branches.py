@@ -423,6 +423,20 @@ def test_logs_of_another_branch_are_required(is_moved, first, second, name, path
     assert "no copy of the change log /remote/admin.changes.jsonl" in output
 
 
+def test_log_of_an_unproven_branch_is_required_after_a_deletion_by_a_node(second, name, path):
+    run_command(second, "federation", "restore", path)
+    resume_federation(second, name)
+    remote_log = ChangeLogInfo("remote", "/remote/admin.changes.jsonl", "", time.time_ns() // 10**6)
+    second.admin.register_change_log(name, remote_log)
+    response = RawClient(second, second.admin_token).send("DELETE", f"/v1/federations/{name}?confirm={name}")
+    assert response.status == 204
+    with LocalCluster(1) as third:
+        run_command(third, "federation", "restore", path)
+        options = "--undelete", "--change-log", second.admin.change_log_path
+        output = resume_federation(third, name, *options, exit_code=1)
+    assert "no copy of the change log /remote/admin.changes.jsonl" in output
+
+
 def test_deletion_that_release_0_3_0_logged_in_another_cluster_needs_undelete(first, name, path):
     with LocalCluster(1) as other:
         run_command(other, "federation", "restore", path)

@@ -11,6 +11,7 @@ from typing import NamedTuple
 from fedkin.protocol.schema import Buffer, Schema
 
 _VARIANCE_NAME = re.compile(r"(?i)(?<!log_)(?<![a-z])var(iance)?(?=(:\d+)?$)")
+_AFFINE_NAME = re.compile(r"(?i)(scale|bias|offset|gamma|beta)(:\d+)?$")
 _LAST_NAME_PART = re.compile(r"[^./]*$")
 _MAX_ELEMENT_FRACTION = 0.5
 """Vectors that make up more of a model are its parameters, such as those of a posterior."""
@@ -22,22 +23,26 @@ class Statistic(NamedTuple):
 
 
 def find_unlisted_statistics(schema: Schema, initial_payload: Buffer) -> dict[str, Statistic]:
-    """Return by name a positive vector `var` with its `mean`, and the vectors of a new batch normalization.
+    """Return by name a layer's positive vector `var`, and the vectors of a new batch normalization.
 
     That is a layer of two vectors of ones and two of zeros. Its scale and bias look like its statistics.
+    A `mean` beside `var` may be trained, so it counts only if its layer has a scale or bias too.
     """
     initial = schema.unpack(initial_payload)
     trained = {tensor.name: initial[tensor.name] for tensor in schema.list_trained_tensors()}
     statistics: dict[str, Statistic] = {}
     layers: dict[str, list[str]] = defaultdict(list)
-    for name, values in trained.items():
+    for name in trained:
         layers[_LAST_NAME_PART.sub("", name)].append(name)
-        if values.ndim == 1 and _VARIANCE_NAME.search(name) and (values > 0).all():
-            statistics[name] = Statistic(name, True)
-            if (mean_name := _VARIANCE_NAME.sub("mean", name)) in trained:
-                statistics[mean_name] = Statistic(name, False)
+    layers.pop("", None)
     for layer, names in layers.items():
-        if layer and len(names) == 4 and statistics.keys().isdisjoint(names):
+        for name in filter(_VARIANCE_NAME.search, names):
+            if trained[name].ndim == 1 and (trained[name] > 0).all():
+                statistics[name] = Statistic(name, True)
+                has_affine = any(_AFFINE_NAME.search(each) for each in names)
+                if has_affine and (mean_name := _VARIANCE_NAME.sub("mean", name)) in trained:
+                    statistics[mean_name] = Statistic(name, False)
+        if len(names) == 4 and statistics.keys().isdisjoint(names):
             vectors = [name for name in names if trained[name].shape == (trained[names[0]].size,)]
             ones, zeros = ([name for name in vectors if (trained[name] == value).all()] for value in (1, 0))
             if len(ones) == len(zeros) == 2:

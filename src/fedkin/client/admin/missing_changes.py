@@ -154,8 +154,8 @@ def list_required_logs(
     selection = select_entries(log, status, backup_time_s)
     logs = [*_list_last_logs(find_last_event(selection.proven), status, backup_time_s, backup_round_id)]
     for last in _list_last_events(selection.unproven):
-        if last.event == "state" and last.time_s >= backup_time_s - CLOCK_TOLERANCE_S:
-            logs += [each for each in last.change_logs if each not in logs]
+        if last.time_s >= backup_time_s - CLOCK_TOLERANCE_S:
+            logs += [each for each in _list_open_logs(last) if each not in logs]
     return logs
 
 
@@ -183,6 +183,11 @@ def _list_last_logs(
     is_backup_history = (status.source_id or "").startswith(f"{last.history_id}-")
     if last.round_id < backup_round_id if is_backup_history else last.time_s < backup_time_s:
         return status.change_logs
+    return _list_open_logs(last)
+
+
+def _list_open_logs(last: Entry) -> list[ChangeLogInfo]:
+    """An end lists only the logs whose changes it lacks, except in release 0.3.0, where it has them all."""
     return [] if isinstance(last, Version2Entry) and last.event != "state" else last.change_logs
 
 

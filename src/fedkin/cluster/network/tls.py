@@ -44,7 +44,7 @@ def create_authority(cluster_id: str, key: ec.EllipticCurvePrivateKey | None = N
 
 
 def issue_certificate(
-    authority: KeyPair, node_index: int, host_names: Sequence[str], validity: timedelta = NODE_VALIDITY
+    authority: KeyPair, node_index: int, host_names: Sequence[str], validity: timedelta | None = None
 ) -> KeyPair:
     """Issue a node's certificate, which it presents both as a server and as a client of its peers."""
     issuer = x509.load_pem_x509_certificate(authority.certificate.encode())
@@ -57,7 +57,8 @@ def issue_certificate(
     key = ec.generate_private_key(ec.SECP256R1())
     purposes = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
     alternative_names = [_create_alternative_name(host) for host in dict.fromkeys(host_names)]
-    name, validity = _create_name(f"fedkin node {node_index}"), validity - node_index * EXPIRY_INTERVAL
+    name = _create_name(f"fedkin node {node_index}")
+    validity = (validity or NODE_VALIDITY) - node_index * EXPIRY_INTERVAL
     builder = (
         _create_builder(name, issuer.subject, key, validity, is_authority=False)
         .add_extension(x509.ExtendedKeyUsage(purposes), critical=False)
