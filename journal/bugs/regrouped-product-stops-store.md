@@ -10,3 +10,5 @@
 Known words, such as `void`, are still questioned.
 
 **Test.** `test_product_that_changes_its_group_needs_no_question`.
+
+The exception was later [narrowed](status-taken-for-attribute.md).

@@ -12,3 +12,5 @@ One that adds days does not, since a long report under `Store: North` repeats it
 **Limit.** An empty section without a header of its own, directly above an appended report, takes that report for its rows.
 
 **Test.** `test_section_of_voids_spans_pages_and_ends_at_an_appended_day`, `test_question_offers_each_possible_total`.
+
+The end of a section was later [narrowed](section-ends-inside-another-store.md), and that limit became a [refusal](excluded-section-drops-appended-days.md).

@@ -286,3 +286,59 @@ def test_summary_line_above_the_next_day_is_no_section(write_export):
 def test_discount_of_zero_in_a_lowercase_currency_is_no_promotion(write_export):
     path = write_export("Date,SKU,Qty,Promotion|18,A,5,0.00 kr|19,A,5,2.00 kr")
     assert read_sales(path).rows["promotion"].to_list() == [0, 1]
+
+
+@pytest.mark.parametrize("open_day_count", [0, 10])
+@pytest.mark.parametrize("cancelled_days", [range(-40, 0, 2), [-1]])
+def test_status_that_holds_for_days_is_no_attribute(tmp_path, open_day_count, cancelled_days):
+    lines = [
+        f"{add_days(day)},P{index},2,{'Avoin' if day >= -open_day_count else 'Laskutettu'}\n"
+        for day in range(-40, 0)
+        for index in range(20)
+    ]
+    lines += [f"{add_days(day)},P0,9,Peruutettu\n" for day in cancelled_days]
+    (path := tmp_path / "sales.csv").write_text("Date,SKU,Qty,Vaihe\n" + "".join(sorted(lines)))
+    with pytest.raises(ConfigurationError, match="Peruutettu"):
+        read_sales(path)
+
+
+def format_daily_reports(days, units):
+    return "|".join(f"Date,SKU,Qty|{day},A,{units}" for day in days)
+
+
+@pytest.mark.parametrize(("title", "closed_day"), [("Store: South", 16), ("Store: South", 19), ("South", 16)])
+def test_section_of_another_store_continues_on_a_closed_day(write_export, title, closed_day):
+    north = format_daily_reports([day for day in range(14, 20) if day != closed_day], 1)
+    path = write_export(f"{north}|{title}|{format_daily_reports(range(14, 20), 30)}")
+    assert read_total(path, f"--where 'section title!={title}'") == 5
+
+
+@pytest.mark.parametrize(
+    ("title", "text"),
+    [
+        ("Voids", "20,A,1|21,A,5|Voids|21,A,1|22,A,5"),
+        ("Voids", "Date,SKU,Qty|20,A,1|Date,SKU,Qty|20,A,5|21,A,5"),
+        ("Voids", "Date,SKU,Qty|20,A,1|Date,SKU,Qty|21,A,5|20,A,5"),
+        ("Voids", "Date,SKU,Qty|21,A,5"),
+        ("Peruutukset", "20,A,1|21,A,5"),
+        ("South", format_daily_reports((19, 20, 21), 30)),
+    ],
+)
+def test_excluded_section_with_days_of_its_own_is_refused(write_export, title, text):
+    path, row_filter = write_export(f"{SALES}|{title}|{text}"), f"section title!={title}"
+    result = inspect_file(path, f"--where '{row_filter}'")
+    assert result.exit_code == 1 and re.search(r"2024-03-2[12].*appended", result.output)
+    assert read_total(path, f"--where '{row_filter}' --count-unknown 'section title'") == 15
+
+
+@pytest.mark.parametrize(("other_weight", "is_varying"), [(0.13, False), (0.2, True)])
+def test_rounded_weight_of_a_package_is_no_portion(tmp_path, other_weight, is_varying):
+    units = [1 if day % 20 == 5 else 4 + day % 3 for day in range(100)]
+    weights = [other_weight if count == 1 else 0.125 * count + 1e-9 for count in units]
+    lines = (f"{add_days(day - 100)},A,{units[day]},{weights[day]:.2f}\n" for day in range(100))
+    (path := tmp_path / "sales.csv").write_text("date,product,units,weight\n" + "".join(lines))
+    if is_varying:
+        with pytest.raises(ConfigurationError, match="varying weight"):
+            read_sales(path)
+    else:
+        assert read_sales(path).rows["units"].sum() == sum(units)

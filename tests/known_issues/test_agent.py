@@ -31,3 +31,27 @@ def test_order_follows_a_rise_that_has_lasted_two_weeks(load_store):
     rows += create_rows(list(map(add_days, range(-14, 0))), 70, products=PRODUCTS[:1])
     rows += create_rows(list(map(add_days, range(-120, 0))), 20, products=PRODUCTS[1:])
     assert get_orders(load_store(rows))[PRODUCTS[0]]["mean_units"] > 7 * 70 / 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing marks the end of the section")
+@pytest.mark.parametrize(
+    ("title", "text"),
+    [
+        ("Voids", "20,A,5"),
+        ("Voids", "Date,SKU,Qty|19,B,2|20,A,3"),
+        ("Peruutukset", "Date,SKU,Qty|20,A,5"),
+    ],
+)
+def test_days_appended_below_an_excluded_section_count(write_export, title, text):
+    path = write_export(f"Date,SKU,Qty|18,A,5|19,A,5|{title}|Date,SKU,Qty|19,A,1|{text}")
+    assert read_total(path, f"--where 'section title!={title}'") == 15
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a status alternates within a product too")
+def test_product_that_returns_to_its_group_needs_no_question(write_export):
+    lines = (
+        f"{day},P{index},{'Dairy' if index == 0 and day == 20 else group},2"
+        for day in range(10, 30)
+        for index, group in enumerate(["Bakery", "Dairy", "Frozen"] * 4)
+    )
+    assert read_total(write_export("|".join(["Date,SKU,Product Group,Qty", *lines]))) == 480

@@ -30,8 +30,8 @@ MAX_LABEL_COUNT = 30
 """A column with more values is free text."""
 _MIN_AGREEING_ROW_COUNT = 30
 """Fewer rows can have the value of their day's first row by chance."""
-# A product has an attribute's value for so many days, and this fraction of the products never alternates.
-_MIN_ATTRIBUTE_DAY_COUNT, _MIN_STABLE_PRODUCT_FRACTION = 7, 0.9
+# A product has an attribute's value for so many days, and this fraction of the products has only one value.
+_MIN_ATTRIBUTE_DAY_COUNT, _MIN_CONSTANT_PRODUCT_FRACTION = 7, 0.75
 
 
 @dataclass(frozen=True)
@@ -165,19 +165,23 @@ def _describes_product(rows: pl.DataFrame | pl.LazyFrame, name: str) -> bool:
 
 
 def _is_changing_attribute(rows: pl.LazyFrame, name: str) -> bool:
-    """Return whether several values hold for days, as product groups do. A status has one such value."""
+    """Return whether most products keep one of several values and none alternates, as with product groups.
+
+    A status alternates within a product, or changes in most products, as from 'invoiced' to 'open'.
+    """
     spans = (
         rows.group_by("store", "product", name)
         .agg(first=pl.min("date"), last=pl.max("date"), day_count=pl.col("date").n_unique())
         .sort("first", "last")
         .collect(engine="streaming")
     )
-    is_stable = (pl.col("first") >= pl.col("last").shift()).all().over("store", "product")
-    stable = spans.filter(is_stable)
     keys = ["store", "product"]
-    return stable.filter(pl.col("day_count") >= _MIN_ATTRIBUTE_DAY_COUNT)[
-        name
-    ].n_unique() > 1 and stable.n_unique(keys) >= _MIN_STABLE_PRODUCT_FRACTION * spans.n_unique(keys)
+    constant = spans.filter(pl.len().over(keys) == 1)
+    return (
+        not spans.select((pl.col("first") < pl.col("last").shift()).over(keys).any()).item()
+        and constant.filter(pl.col("day_count") >= _MIN_ATTRIBUTE_DAY_COUNT)[name].n_unique() > 1
+        and constant.height >= _MIN_CONSTANT_PRODUCT_FRACTION * spans.n_unique(keys)
+    )
 
 
 def _has_sign_column(evidence: LabelEvidence, label_columns: Sequence[LabelColumn]) -> bool:

@@ -41,19 +41,23 @@ def apply_weights(
     weight, units = pl.col("weight").abs(), pl.col("units")
     has_weight = (weight > 0) & (units != 0)
 
-    def is_changing(values: pl.Expr) -> pl.Expr:
+    def is_changing(values: pl.Expr, rounding_error: pl.Expr | float = 0) -> pl.Expr:
         """The weight of a package is rounded, and changes once in a while."""
         values = values.filter(has_weight)
         is_change = values.diff().abs() > _WEIGHT_TOLERANCE * values
+        is_portion = is_change & (values.diff().abs() > rounding_error)
         # An old and a new package alternate too, but only for a while.
-        indexes = (is_change & is_change.shift(-1)).arg_true()
+        indexes = (is_portion & is_portion.shift(-1)).arg_true()
         has_portions = (indexes.len() >= (_MIN_PORTION_FRACTION * values.len()).clip(_MIN_PORTION_COUNT)) & (
             indexes.max() - indexes.min() > values.len() / 2
         )
         return ((is_change.mean() >= _MIN_CHANGE_FRACTION) | has_portions).over("product")
 
+    # Equal units have equal rounded weights. Otherwise, each row's weight can be off by half a step.
+    step_per_unit = _find_rounding_step(rows["weight"]) / units.abs().filter(has_weight)
+    rounding_error = (step_per_unit + step_per_unit.shift()) / 2 * (step_per_unit.diff() != 0)
     # A fixed weight is stated for the row or for one unit.
-    is_varying = (is_changing(weight) & is_changing(weight / units.abs())).fill_null(False)
+    is_varying = (is_changing(weight) & is_changing(weight / units.abs(), rounding_error)).fill_null(False)
     is_weighed = is_varying & (units.abs().filter(has_weight) == 1).all().over("product")
     if "weight" in options.headers:
         is_weighed = pl.lit(True)
@@ -75,6 +79,15 @@ def apply_weights(
         units=pl.when(is_converted).then(weight * units.sign()).otherwise(units),
         returned_units=pl.when(is_converted).then(weight * returned / units.abs()).otherwise(returned),
     )
+
+
+def _find_rounding_step(weights: pl.Series) -> float:
+    """Return the value of the last decimal that any weight has, or 0 above three decimals."""
+    weights = weights.unique().drop_nulls().cast(pl.Float64)
+    for decimal_count in range(4):
+        if ((weights - weights.round(decimal_count)).abs() <= 1e-6 * weights.abs()).all():
+            return 10.0**-decimal_count
+    return 0
 
 
 def drop_net_returns(rows: pl.DataFrame, headers: dict[str, str], number_columns: list[str]) -> pl.DataFrame:

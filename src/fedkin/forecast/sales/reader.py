@@ -35,7 +35,12 @@ from fedkin.forecast.sales.row_selection import (
     check_single_store,
     remove_unselected_rows,
 )
-from fedkin.forecast.sales.sections import add_section_column, check_sections, find_section_titles
+from fedkin.forecast.sales.sections import (
+    add_section_column,
+    check_excluded_sections,
+    check_sections,
+    find_section_titles,
+)
 from fedkin.forecast.sales.tables import Table, find_undecoded_code, read_table
 from fedkin.forecast.sales.text_columns import list_distinct
 from fedkin.forecast.sales.timestamps import check_time_zone, get_time_zone
@@ -92,6 +97,7 @@ class _SalesFile:
         table = table.drop_empty_rows([*columns.indexes.values(), *table.header.pivot_indexes])
         table = add_repeated_row_column(table, columns.indexes, options)
         rows, headers = arrange_cells(table, columns, options, warnings)
+        check_excluded_sections(rows, titles, options)
         warnings += check_dropped_reversals(rows, table, columns, options)
         rows, excluded = remove_unselected_rows(rows, columns)
         if options.encoding is None and (cause := find_undecoded_code(rows["product"], rows["row"])):

@@ -17,9 +17,12 @@ from fedkin.forecast.sales.text_columns import (
     match_pattern,
     match_values,
 )
+from fedkin.protocol.errors import ConfigurationError
 
 _MAX_LISTED_TITLE_COUNT = 4
 _PAGE_PATTERN = r"(?i)^(page|seite|p[aá]gina|sida|side|sivu|strona)\W*\d"
+_LABELED_TITLE_PATTERN = r":\s*[^\W\d_]"
+"""A report that follows a section such as 'Store: South' has a title of its own."""
 _NON_SALE_KINDS = ("void", "other", "return", "refunded")
 _MAX_CANDIDATE_COUNT = 1000
 """More distinct texts in sparse rows are notes or names, and no titles."""
@@ -36,25 +39,52 @@ def find_section_titles(table: Table, date_index: int | None) -> pl.DataFrame:
         return titles
     has_date = match_pattern(dates, r"\d") & ~table.cells["row"].is_in(title_rows.implode())
     is_header = match_values(dates, [table.header.cells[date_index]])
-    days = edit_texts(dates, lambda texts: texts.str.replace(r"[ T]\d{1,2}:\d\d.*", ""))
-    rows = pl.DataFrame(
-        {"row": table.cells["row"], "is_header": is_header, "is_new_day": days.is_first_distinct() & has_date}
-    ).filter(has_date | is_header)
+    days = edit_texts(dates, _remove_times)
+    rows = (
+        pl.DataFrame(
+            {
+                "row": table.cells["row"],
+                "is_header": is_header,
+                "is_new_day": days.is_first_distinct() & has_date,
+            }
+        )
+        .with_columns(day=days)
+        .filter(has_date | is_header)
+    )
     # Above a new day, such a word is a line of the previous day's summary.
     candidates = candidates.join_asof(rows.filter(~pl.col("is_header")), on="row", strategy="forward")
     titles = pl.concat([titles, candidates.filter(~pl.col("is_new_day")).select("row", "title")]).sort("row")
-    # A section that only revisits earlier days ends at a repeated header above a new day.
-    starts = (
-        rows.with_columns(section=_find_sections(rows, titles))
-        .filter(pl.col("section") > 0)
+    starts = _find_appended_reports(rows, titles)
+    return pl.concat([titles, starts.select("row", title=pl.lit(None, pl.String))]).sort("row")
+
+
+def _find_appended_reports(rows: pl.DataFrame, titles: pl.DataFrame) -> pl.DataFrame:
+    """Return the first `row` of each report that ends a section, such as 'Voids', without a title.
+
+    The section has only earlier days above that report's header, and only new days below it. Another store's
+    section can look the same, so the title must name rows that are no sales, or recur.
+    """
+    closable_titles = [
+        title
+        for title, count in titles["title"].value_counts().rows()
+        if _find_title_kind(title) in _NON_SALE_KINDS
+        or (count > 1 and not re.search(_LABELED_TITLE_PATTERN, title))
+    ]
+    sections = _find_sections(rows, titles)
+    is_earlier_day = ~pl.col("is_header") & (pl.col("section").first().over("day") < pl.col("section"))
+    return (
+        rows.with_columns(section=sections, title=_list_titles(titles).gather(sections))
+        .with_columns(earlier_row=pl.when(is_earlier_day).then("row"))
+        .filter(pl.col("title").is_in(closable_titles))
         .with_columns(
-            index=pl.int_range(pl.len()).over("section"), follows_header=pl.col("is_header").shift()
+            index=pl.int_range(pl.len()).over("section"),
+            follows_header=pl.col("is_header").shift(),
+            last_earlier_row=pl.col("earlier_row").max().over("section").fill_null(0),
         )
         .filter("is_new_day")
         .unique("section", keep="first")
-        .filter("follows_header", pl.col("index") > 1)
+        .filter("follows_header", pl.col("index") > 1, pl.col("row") > pl.col("last_earlier_row"))
     )
-    return pl.concat([titles, starts.select("row", title=pl.lit(None, pl.String))]).sort("row")
 
 
 def _find_non_sale_words(table: Table, dates: pl.Series) -> pl.DataFrame:
@@ -106,6 +136,44 @@ def add_section_column(table: Table, titles: pl.DataFrame, options: SalesOptions
     return table.add_column(SECTION_HEADER, _list_titles(titles).gather(_find_sections(table.cells, titles)))
 
 
+def check_excluded_sections(rows: pl.DataFrame, titles: pl.DataFrame, options: SalesOptions) -> None:
+    """Refuse if a section that a filter drops or negates has a day of its own, as appended sales would.
+
+    `rows` comes from `arrange_cells`. Under an unknown title, which can be a store with other opening days,
+    only the day of the section's last row counts.
+    """
+    filters = [each for each in map(RowFilter.from_text, options.filters) if each.is_negated]
+    filters += [each for each in map(RowFilter.from_text, options.return_filters) if not each.is_negated]
+    values = {each.value.lower() for each in filters if each.header == SECTION_HEADER}
+    if not values or SECTION_HEADER in options.accepted_headers:
+        return
+    sales = rows.select("row", "date", "product", "units").drop_nulls()
+    days = (
+        sales.with_columns(section=_find_sections(sales, titles))
+        .group_by("section", day=edit_texts(sales["date"], _remove_times))
+        .agg(pl.max("row"))
+        .sort("row")
+    )
+    days = days.with_columns(title=_list_titles(titles).gather(days["section"]).cast(pl.String))
+    is_excluded = pl.col("title").str.to_lowercase().is_in(list(values)).fill_null(False)
+    days = days.with_columns(is_last=pl.col("section").is_last_distinct())
+    for day in days.filter(is_excluded.all().over("day")).iter_rows(named=True):
+        is_doubtful = _find_title_kind(day["title"]) in _NON_SALE_KINDS or (
+            day["is_last"] and not re.search(_LABELED_TITLE_PATTERN, day["title"])
+        )
+        if is_doubtful and is_date(day["day"], allows_time=True):
+            answer = SalesOptions(accepted_headers=(SECTION_HEADER,))
+            raise ConfigurationError(
+                f"row {day['row']} under {day['title']!r} has the date {day['day']!r}, which no other "
+                "section has, so it may be a sale of an appended report. Export the sales without that "
+                f"section. If all rows under that title belong to it, also pass {answer.format_arguments()}"
+            )
+
+
+def _remove_times(dates: pl.Series) -> pl.Series:
+    return dates.str.replace(r"[ T]\d{1,2}:\d\d.*", "")
+
+
 def check_sections(rows: pl.DataFrame, titles: pl.DataFrame, options: SalesOptions) -> None:
     """Ask if a title names voids or the like, or if a product's dates overlap in two sections.
 
@@ -141,7 +209,8 @@ def check_sections(rows: pl.DataFrame, titles: pl.DataFrame, options: SalesOptio
     answers += [SalesOptions(filters=(f"{SECTION_HEADER}={title}",)) for title in kept_titles]
     row = titles.filter(title=listed[0])["row"][0]
     raise Question(
-        f"row {row} begins a section. It is unknown whether the rows under {listed} are this store's sales.",
+        f"row {row} begins a section. It is unknown whether the rows under {listed} are this store's sales. "
+        "If no answer agrees with the till, export the sales without those rows.",
         answers,
     )
 
