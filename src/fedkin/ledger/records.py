@@ -15,7 +15,7 @@ from fedkin.protocol.messages import FederationSettings, Location, Phase
 from fedkin.protocol.schema import TensorSpec
 from fedkin.protocol.transfer import Branch, ChangeLogInfo, ExportCursor, ExportSummary
 
-FORMAT_VERSION = 5
+FORMAT_VERSION = 6
 """Each version adds record types and trailing fields, so an older entry decodes unchanged. A rule that
 changes with a version still applies an older entry as its release did."""
 ATTEMPT_ID_DTYPE = np.dtype([("start_position", ">u8"), ("nonce", "u8")])
@@ -293,7 +293,7 @@ Record: TypeAlias = (
 class Entry(msgspec.Struct, frozen=True, array_like=True):
     """One log entry: a round."""
 
-    format_version: Literal[1, 2, 3, 4, 5]
+    format_version: Literal[1, 2, 3, 4, 5, 6]
     batch_id: bytes
     records: list[Record]
 
