@@ -5,7 +5,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 import pytest
@@ -13,9 +13,11 @@ import pytest
 from fedkin.cluster.network.channel import get_extents
 from fedkin.ledger.placement.grid import get_grid
 from fedkin.server.holder.caches import SliceCaches
+from fedkin.server.holder.catch_up import CatchUp
 from fedkin.server.holder.codec import EncodedFragments
 from fedkin.server.holder.frames import UPLOAD_DTYPE, BlendRows, InputState
 from fedkin.server.holder.holder import Holder
+from fedkin.server.holder.reader import UploadLostError
 from fedkin.server.state.federations import FederationRegistry
 from tests.ledger.records import LedgerDriver
 from tests.storage.stores import open_store
@@ -141,4 +143,35 @@ async def test_slices_that_cannot_be_loaded_do_not_block_the_others(node, monkey
     async with asyncio.timeout(30):
         while node.list_cached(empty_caches, uploads) != [False, True, False, True]:
             await asyncio.sleep(0.01)
+    task.cancel()
+
+
+async def test_upload_that_only_another_node_reported_lost_is_a_neighbor_once_it_is_readable(
+    node, monkeypatch
+):
+    monkeypatch.setattr("fedkin.server.holder.catch_up._LOST_RETRY_INTERVAL_S", 0.01)
+    node.commit_upload("a")
+    runtime, clients = node.runtime, node.driver.federation.clients
+    sketch = runtime.attention.sketcher.compute_sketch(runtime.initial_payload)
+
+    def list_neighbors():
+        return runtime.attention.select_neighbors(clients["b"].index, sketch).neighbors
+
+    async def wait_for(condition):
+        for _ in range(1000):
+            if not condition():
+                await asyncio.sleep(0.01)
+        assert condition()
+
+    assert list_neighbors() == [clients["a"].index]
+    runtime.exclude_uploads([clients["a"].upload])
+    reader = Mock(read_payload=AsyncMock(side_effect=UploadLostError([1])))
+    context = Mock(registry=node.registry, is_retained=node.driver.machine.state.is_retained)
+    catch_up = CatchUp(context, reader, Mock())
+    monkeypatch.setattr(catch_up, "_scan_uploads", AsyncMock())
+    task = asyncio.create_task(catch_up.run())
+    await wait_for(lambda: reader.read_payload.await_count > 2)
+    assert list_neighbors() == []
+    reader.read_payload.side_effect = None
+    await wait_for(lambda: list_neighbors() == [clients["a"].index])
     task.cancel()

@@ -349,3 +349,15 @@ def test_store_is_full_while_the_file_system_refuses_despite_free_bytes(tmp_path
             assert store.is_full
         store.check_space()
         assert not store.is_full
+
+
+def test_repair_of_a_larger_corrupt_fragment_survives_a_restart_and_a_compaction(tmp_path):
+    """A stand-in has a full copy, and repairs it with the smaller fragment that it must have."""
+    with closing(open_store(tmp_path)) as store:
+        write_fragments(store, [1], 256)
+        flip_bit(next(tmp_path.glob("*.segment")), 100)
+        assert read_all(store) == {}
+        write_fragments(store, [1], 128)
+    with closing(open_store(tmp_path)) as store:
+        assert compact_segments(store, should_purge=True)
+        assert read_all(store) == {1: create_fragment(1, 128)}

@@ -53,8 +53,8 @@ class FragmentStore:
         self.segments = {segment.number: (segment, segment.path.stat().st_size) for segment in segments}
         """By number, each segment and its size."""
         results = {segment.number: _load_entries(segment) for segment in segments}
-        entries = b"".join(entries.tobytes() for entries, _ in results.values())
-        self.index = FragmentIndex(np.frombuffer(entries, ENTRY_DTYPE))
+        entries = np.frombuffer(b"".join(entries.tobytes() for entries, _ in results.values()), ENTRY_DTYPE)
+        self.index = FragmentIndex(entries)
         self.unreadable = UnreadableRecords(self.index)
         self.recovery_lock = threading.Lock()
         """Held while records return to `index`, which must not happen in a segment that is being deleted."""
@@ -73,6 +73,7 @@ class FragmentStore:
         self._has_space_error = False
         self.min_batch_bytes: int | None = None
         """The size of the smallest batch that may follow, if it is known."""
+        self._restore_repairs(entries)
 
     @property
     def corrupt_count(self) -> int:
@@ -179,6 +180,16 @@ class FragmentStore:
             if not self._stop_reason:
                 self._stop_reason = "the fragment store is closed"
                 self._appender.seal_segment()
+
+    def _restore_repairs(self, entries: Entries) -> None:
+        """A smaller fragment that was written after the indexed one may be the repair of that one."""
+        smaller = entries[entries["size"] < self.index.get_sizes(entries["key"])]
+        indexed = self.index.find_entries(smaller["key"])
+        is_later = (smaller["segment"] > indexed["segment"]) | (
+            (smaller["segment"] == indexed["segment"]) & (smaller["offset"] > indexed["offset"])
+        )
+        for run in split_entries(smaller[is_later], _RECOVERY_BATCH_BYTES):
+            self.index.add_entries(run[self.read_fragments(run["key"], thread_count=1).sizes == 0])
 
     def _get_required_bytes(self) -> int:
         return max(min(self._refused_bytes, self.min_batch_bytes or self._refused_bytes), BLOCK_BYTES)

@@ -2,6 +2,7 @@
 
 import asyncio
 import bisect
+import contextlib
 import itertools
 import time
 from array import array
@@ -119,6 +120,7 @@ class CatchUp:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._scan_uploads())
             tasks.create_task(self._check_recent_uploads())
+            tasks.create_task(self._check_excluded_uploads())
             for _ in range(STREAM_COUNT):
                 tasks.create_task(self._copy_backlogs())
 
@@ -183,6 +185,19 @@ class CatchUp:
             for backlog in filter(attrgetter("failed_ids"), self._list_backlogs()):
                 self._add_ids(backlog, backlog.failed_ids)
                 del backlog.failed_ids[:]
+
+    async def _check_excluded_uploads(self) -> None:
+        """Try again the uploads that only other nodes have reported as lost, since this one has its part."""
+        while True:
+            await asyncio.sleep(_LOST_RETRY_INTERVAL_S)
+            for runtime in list(self._context.registry.runtimes.values()):
+                for upload in runtime.excluded_uploads.copy():
+                    with contextlib.suppress(FedkinError):
+                        if not self._context.is_retained(upload):
+                            runtime.excluded_uploads.discard(upload)
+                        elif upload.upload_id not in self.lost_ids:
+                            await self._reader.read_payload(upload)
+                            runtime.include_upload(upload)
 
     async def _copy_backlogs(self) -> None:
         while await self._has_work.wait():

@@ -54,6 +54,8 @@ class FederationRuntime:
         self.latest_uploads: Uploads = np.zeros(1, UPLOAD_DTYPE)
         """By client index. A client without an upload has zeros."""
         self.latest_count = 0
+        self.excluded_uploads: set[Upload] = set()
+        """The unrecoverable uploads whose clients are no candidate neighbors."""
         self.index_clients(federation.clients_by_index)
 
     def index_clients(self, clients: Sequence[Client]) -> None:
@@ -90,9 +92,11 @@ class FederationRuntime:
         for upload in uploads:
             if (client := self.federation.clients.get(upload.client_id)) and client.upload == upload:
                 self.attention.remove_client(client.index)
+                self.excluded_uploads.add(upload)
 
     def include_upload(self, upload: Upload) -> None:
         """Undo `exclude_uploads` for an upload that is readable again."""
+        self.excluded_uploads.discard(upload)
         if (client := self.federation.clients.get(upload.client_id)) and client.upload == upload:
             self.index_clients([client])
 
