@@ -108,7 +108,7 @@ def extend_catalog(
 @click.option("--confirm", metavar="NAME", help="The name again, instead of the prompt.")
 @pass_admin_client
 def delete_federation(admin: AdminClient, name: str, confirm: str | None) -> None:
-    """Delete a federation with its clients, uploads and history. Only a restore can reuse its name."""
+    """Delete a federation with all its data. Only a restore or move can reuse its name."""
     if confirm is None:
         _print_federation(admin.get_federation(name))
         confirm = click.prompt("The deletion is irreversible. Type the federation's name to confirm")

@@ -74,7 +74,7 @@ class AdminRoutes:
         "DELETE", FEDERATION_PATH, "admin", None, query=("confirm", "history_id", "generation", "is_logged")
     )
     async def delete_federation(self, request: Request) -> Response:
-        """Delete a federation with its clients, uploads and history. Only a restore can reuse its name."""
+        """Delete a federation with its clients, uploads and history. Only an import can reuse its name."""
         name = request.get_name("federation")
         if request.parameters.get("confirm") != name:
             raise InvalidRequestError(f"confirm must be the federation's name, {name!r}")
