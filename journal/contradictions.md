@@ -10,7 +10,7 @@ An independent tester (a model) listed every promise of the brief and the manual
 | A lineage lists acknowledged uploads; it lists committed ones | Deliberate: a node cannot know whether its response arrived, and the retry gets the same receipt |
 | No sample counts leave a client; `convert_to_parameters` keeps counters | Code: both adapters [keep counters local](bugs/counters-and-statistics.md). The plain client uploads exactly what it is given, and the manual says so beside that function |
 | Uploads succeed with f nodes down; operations timed out without a slice's holders | The uploads are saved, and the models wait. [Partly fixed](bugs/lost-slice-stalls-models.md), and a known issue. The three durations were of different runs |
-| A second version needs an erasure or restore; a move also rebuilds models | Only after the loss of more than f disks, where the first version cannot be served. The promise names that case now |
+| A second version needs an erasure or restore; a move also rebuilds models | Only after the loss of more than f disks, where the first version cannot be served at the destination. The promise names that case now |
 | Other bytes are a conflict; other tensor orders and metadata are not | Wording: other parameters |
 | A rotated token stops at once; a cut-off node served it for 60 s | Code: [the commands wait](bugs/stale-model-for-old-token.md). Plain HTTP behind a partition is a known issue |
 | Only a restore reuses a name; a move does too | Wording |
