@@ -8,6 +8,6 @@
 
 **Fix.** They are loaded, which initializes them. So are buffers that training creates or resizes. Any other saved tensor that the module lacks is an error.
 
-**Still open.** Objects from `get_extra_state()` are not saved: the file is loaded with `weights_only`, which refuses arbitrary objects (`test_extra_state_of_a_module_survives_a_restart`).
+Objects from `get_extra_state()` have [their own fix](extra-state-not-saved.md).
 
 **Test.** `test_head_that_has_other_values_at_each_start_is_restored`, `test_buffers_that_training_creates_or_resizes_are_restored`, `test_saved_layer_that_the_module_lacks_is_refused`.

@@ -75,28 +75,6 @@ def test_early_checkpoint_from_named_parameters_is_kept_or_refused(single_node, 
     assert torch.equal(restarted.weight, module.weight)
 
 
-@expect_failure("local-tensors.pt holds only the tensors of a state_dict, not the objects in it")
-def test_extra_state_of_a_module_survives_a_restart(single_node, create_federation):
-    torch = pytest.importorskip("torch")
-    from fedkin.client.pytorch import TorchAdapter, export_parameters
-
-    class Layer(torch.nn.Linear):
-        threshold = 0.0
-
-        def get_extra_state(self):
-            return {"threshold": torch.tensor(self.threshold)}
-
-        def set_extra_state(self, state):
-            self.threshold = state["threshold"].item()
-
-    client = create_federation(single_node, export_parameters(Layer(4, 1))).create_client()
-    adapter = TorchAdapter(client, module := Layer(4, 1))
-    module.threshold = 0.5
-    adapter.sync()
-    TorchAdapter(client, restarted := Layer(4, 1))
-    assert restarted.threshold == 0.5
-
-
 @expect_failure("a rolled-back file system keeps the inodes and change times by which a copy is noticed")
 async def test_rolled_back_state_directory_states_no_version_floor(tmp_path):
     """Renaming the directory stands in for a snapshot, since it keeps both too."""

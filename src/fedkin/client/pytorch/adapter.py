@@ -1,6 +1,6 @@
 """Exchanges a module's tensors with a client's cloud model."""
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 import torch
 
@@ -9,6 +9,7 @@ from fedkin.client.model import Model
 from fedkin.client.pytorch.checkpoints import CheckpointLog, has_checkpoint_hooks, install_checkpoint_hooks
 from fedkin.client.pytorch.conversion import convert_to_parameters, convert_to_state_dict
 from fedkin.client.pytorch.digests import compute_tensor_digest, is_readable
+from fedkin.client.pytorch.extra_states import ExtraStates, set_extra_states
 from fedkin.client.pytorch.local_tensors import (
     LocalTensors,
     SavedTensors,
@@ -55,9 +56,14 @@ class TorchAdapter:
         )
         self._set_model(model, structure)
         self._local = LocalTensors(client.directory.path, self._select_local_tensors(structure), saved)
+        self._extra_states = ExtraStates(structure.list_extra_state_layers(), saved.extra_states)
         if keep_module:
             self._local.add_kept_statistics(structure)
-            self._start_values.add_tensors(self._select_synced_parameters(structure, saved), {})
+            digests = self._extra_states.initial_digests
+            self._extra_states.trained_names.update(
+                name for name in digests if not self._start_values.has_first_value(name, digests[name])
+            )
+            self._start_values.add_tensors(self._select_synced_parameters(structure, saved), digests)
         else:
             self._restore_tensors(structure, saved, keep_module is None, keep_unsaved_tensors)
         self._install_hooks(ModuleStructure(module))
@@ -73,7 +79,11 @@ class TorchAdapter:
         """Upload the module's tensors and load the blended model into it. On an error it is unchanged."""
         structure = ModuleStructure(self._module)
         self._set_model(self.model, structure)
-        stage_file = self._local.prepare_staging(structure, self._select_local_tensors(structure))
+        stage_file = self._local.prepare_staging(
+            structure,
+            self._select_local_tensors(structure),
+            self._extra_states.serialize_states(structure.list_extra_state_layers()),
+        )
         self._install_hooks(structure)
         # A federation may have a counter. It gets the value that the cluster already has.
         uploaded = {
@@ -150,23 +160,60 @@ class TorchAdapter:
         }
 
     def _check_age_is_known(
-        self, structure: ModuleStructure, saved: SavedTensors, parameters: Mapping[str, torch.Tensor]
+        self,
+        structure: ModuleStructure,
+        saved: SavedTensors,
+        parameters: Mapping[str, torch.Tensor],
+        state_names: Collection[str],
     ) -> None:
-        """Raise for `parameters` from a checkpoint that no `state_dict()` has read, which may be newer."""
+        """Raise for values from a checkpoint that no `state_dict()` has read, which may be newer."""
         synced = {structure.names[key]: tensor for key, tensor in self._cloud_tensors.items()} | saved.tensors
         unknown = {
             name: parameters[name]
             for name in sorted(self._checkpoints.find_unknown_names(parameters) & synced.keys())
             if compute_tensor_digest([parameters[name]]) != compute_tensor_digest([synced[name]])
         }
-        if names := self._start_values.find_trained_names(
-            unknown, synced, self.model.get_upload_sequence() > 0
-        ):
+        names = self._start_values.find_trained_names(unknown, synced, self.model.get_upload_sequence() > 0)
+        digests = {name: self._extra_states.initial_digests[name] for name in state_names}
+        names += [
+            name
+            for name in sorted(self._checkpoints.find_unknown_names(digests))
+            if self._start_values.has_buffer_changed(name, digests[name])
+        ]
+        if names:
             raise ConfigurationError(
-                f"the module's tensors {names[:10]} resemble those of the last sync, but nothing shows "
-                "whether they are older or newer. Pass keep_module=True to keep the module's values, "
+                f"the module's values of {names[:10]} may be trained, but nothing shows whether they are "
+                "older or newer than the last sync. Pass keep_module=True to keep the module's values, "
                 "or keep_module=False to load those of the last sync"
             )
+
+    def _check_local_parameters_fit(
+        self, structure: ModuleStructure, saved: SavedTensors, newer_names: set[str], earlier_names: set[str]
+    ) -> None:
+        """Raise if the local parameters were trained with shared ones that the federation has lost."""
+        sequence = self.model.get_upload_sequence()
+        saved_sequence = self._get_lost_sequence() if saved.sequence is None else saved.sequence
+        parameters = self._select_synced_parameters(structure, saved)
+        local_names = sorted(parameters.keys() & saved.tensors.keys())
+        if not local_names or saved_sequence <= sequence:
+            return
+        # An earlier checkpoint that has the saved parameters also has the shared ones that they fit.
+        has_saved_values = all(
+            compute_tensor_digest([parameters[name]]) == compute_tensor_digest([saved.tensors[name]])
+            for name in local_names
+        )
+        shared_names = parameters.keys() & {structure.names[key] for key in self._cloud_tensors}
+        if shared_names - newer_names - (earlier_names if has_saved_values else set()):
+            raise ConfigurationError(
+                f"the local parameters {local_names[:10]} belong to upload {saved_sequence}, but the "
+                f"federation's model is that of upload {sequence}, as after a restore or an erasure. Pass "
+                "keep_module=False to continue with both, or keep_module=True to keep the module's values"
+            )
+
+    def _get_lost_sequence(self) -> int:
+        """Return the last acknowledged sequence if the federation has gone back behind it, or else 0."""
+        sequence = self._client.directory.state.acknowledged_sequence
+        return sequence if sequence > self.model.get_upload_sequence() and not self.model.is_stale else 0
 
     def _restore_tensors(
         self,
@@ -210,12 +257,21 @@ class TorchAdapter:
             for name, item in local_tensors.items()
             if structure.is_small_buffer(local_keys[name]) and is_readable(item)
         }
-        tensors |= buffers
+        tensors |= buffers | self._extra_states.initial_digests
         newer_names = self._checkpoints.find_recorded_names(sequence, tensors, [shared_names, saved_names])
+        earlier_names: set[str] = set()
+        if self._get_lost_sequence():
+            shared_tensors = {name: tensors[name] for name in shared_names}
+            earlier_names = self._checkpoints.find_earlier_names(sequence, shared_tensors)
+        if should_check_age:
+            self._check_local_parameters_fit(structure, saved, newer_names, earlier_names)
+        newer_names |= earlier_names
+        extra_states, state_mismatches = self._extra_states.load_states(newer_names)
         slots = structure.list_buffer_slots()
         unknown_names = saved.tensors.keys() - {*structure.names.values(), *slots, *saved.constant_names}
         mismatches |= dict.fromkeys(sorted(unknown_names), "is saved, but missing in the module")
         causes = [f"{name!r} {cause}" for name, cause in mismatches.items() if name not in newer_names]
+        causes += [f"{name!r} {cause}" for name, cause in state_mismatches.items()]
         if causes and not keep_unsaved_tensors:
             raise ConfigurationError(
                 f"{self._local.path} cannot restore the module of the last sync: {'; '.join(causes[:10])}. "
@@ -226,8 +282,10 @@ class TorchAdapter:
         parameters = {name: tensor for name, tensor in parameters.items() if name not in newer_names}
         # A module that serves several clients in turn has the values of the previous one.
         if should_check_age and not has_checkpoint_hooks(self._module):
-            self._check_age_is_known(structure, saved, parameters)
-        self._start_values.add_tensors(parameters, buffers)
+            self._check_age_is_known(structure, saved, parameters, extra_states)
+        self._start_values.add_tensors(parameters, buffers | self._extra_states.initial_digests)
+        self._extra_states.trained_names |= newer_names & self._extra_states.initial_digests.keys()
+        set_extra_states(structure.list_extra_state_layers(), extra_states, keep_unsaved_tensors)
         self._local.add_trained_buffers(
             [
                 name
@@ -296,13 +354,22 @@ class TorchAdapter:
             for key, name in structure.names.items()
             if name in self._tracked_names or not structure.is_buffer(key)
         ]
-        install_checkpoint_hooks(self._module, structure, keys, self._record_checkpoint)
+        install_checkpoint_hooks(
+            self._module, structure, keys, self._record_checkpoint, self._record_extra_states
+        )
 
     def _record_checkpoint(self, tensors: dict[str, torch.Tensor]) -> None:
         """A frozen backbone is skipped, since its digests would take long and nothing replaces it."""
         tensors = {
             name: item for name, item in tensors.items() if name in self._tracked_names or item.requires_grad
         }
+        self._add_to_checkpoint_log(tensors)
+
+    def _record_extra_states(self, layers: dict[str, torch.nn.Module]) -> None:
+        """Constants are not recorded, so a restart takes each recorded state for a trained one."""
+        self._add_to_checkpoint_log(self._extra_states.select_trained_digests(layers))
+
+    def _add_to_checkpoint_log(self, tensors: dict[str, torch.Tensor]) -> None:
         sequence = self._sequence_before_sync
         self._checkpoints.add_tensors(
             self._client.directory.state.highest_sequence if sequence is None else sequence, tensors

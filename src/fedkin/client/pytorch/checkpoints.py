@@ -67,6 +67,11 @@ class CheckpointLog:
                     names.update(group)
         return {name for name in names if is_readable(tensors[name])}
 
+    def find_earlier_names(self, model_sequence: int, tensors: Mapping[str, torch.Tensor]) -> set[str]:
+        """Return the `tensors` that were recorded after upload `model_sequence`, but before the last sync."""
+        digests = _read_digests(self._earlier_path, model_sequence)
+        return {name for name, item in tensors.items() if _compute_named_digest(name, item) in digests}
+
     def find_unknown_names(self, tensors: Mapping[str, torch.Tensor]) -> set[str]:
         """Return the `tensors` whose values no recorded checkpoint has had."""
         digests = _read_digests(self._earlier_path, 0) | _read_digests(self._path, 0)
@@ -155,10 +160,11 @@ def install_checkpoint_hooks(
     structure: ModuleStructure,
     keys: Collection[str],
     record_tensors: Callable[[dict[str, torch.Tensor]], None],
+    record_extra_states: Callable[[dict[str, torch.nn.Module]], None],
 ) -> None:
     """Pass the tensors with `keys`, by name, to `record_tensors` at each `state_dict()` of their layers.
 
-    This replaces the hooks of an earlier call.
+    Likewise pass each layer with an extra state to `record_extra_states`. This replaces earlier hooks.
     """
     for layer in module.modules():
         hooks = layer._state_dict_pre_hooks
@@ -190,3 +196,6 @@ def install_checkpoint_hooks(
         if not isinstance(layer, torch.jit.ScriptModule):  # It has no hooks.
             hook = _CheckpointHook(functools.partial(record_layer, layer, attributes, set(layer.children())))
             layer.register_state_dict_pre_hook(hook)  # type: ignore[no-untyped-call]
+    for name, layer in structure.list_extra_state_layers().items():
+        hook = _CheckpointHook(functools.partial(record_extra_states, {name: layer}))
+        layer.register_state_dict_pre_hook(hook)  # type: ignore[no-untyped-call]

@@ -8,12 +8,14 @@ from typing import Any, NamedTuple
 import torch
 
 from fedkin.client.pytorch.digests import compute_tensor_digest, copy_tensor, is_readable
+from fedkin.client.pytorch.extra_states import SavedStates
 from fedkin.client.pytorch.structure import ModuleStructure
 from fedkin.client.sync.staged_file import StagedFile
 from fedkin.client.sync.uploader import StageCallback
 from fedkin.protocol.errors import ConfigurationError, InvalidUploadError
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
+"""3 added `sequence` and `extra_states`."""
 FILE_NAME = "local-tensors.pt"
 
 
@@ -23,6 +25,9 @@ class SavedTensors(NamedTuple):
     """Of the tensors of frozen layers that the program loads itself, and that the file therefore omits."""
     constant_names: list[str]
     """The saved buffers that training has not changed."""
+    extra_states: SavedStates
+    sequence: int | None
+    """That of the upload which staged them, or lower if that upload met a conflict."""
 
 
 class LocalTensors:
@@ -59,7 +64,7 @@ class LocalTensors:
                 self._trained_names.add(name)
 
     def prepare_staging(
-        self, structure: ModuleStructure, tensors: Mapping[str, torch.Tensor]
+        self, structure: ModuleStructure, tensors: Mapping[str, torch.Tensor], extra_states: SavedStates
     ) -> StageCallback | None:
         """Copy the tensors of trainable layers, and those that have changed. A backbone has neither."""
         keys = structure.find_keys(list(tensors))
@@ -105,15 +110,17 @@ class LocalTensors:
             "tensors": copies,
             "frozen_digests": frozen_digests,
             "constant_names": constant_names,
+            "extra_states": extra_states,
         }
 
         def stage_file(sequence: int, acknowledged_sequence: int) -> None:
+            content["sequence"] = sequence
             try:
                 self._file.stage(sequence, acknowledged_sequence, lambda file: torch.save(content, file))
             except (OSError, RuntimeError) as error:  # PyTorch reports a full disk as `RuntimeError`.
                 raise ConfigurationError(f"cannot write {self.path}: {error}") from error
 
-        return stage_file if copies or frozen_digests or self.path.exists() else None
+        return stage_file if copies or frozen_digests or extra_states or self.path.exists() else None
 
     def commit(self, model_sequence: int) -> None:
         _commit_file(self._file, model_sequence)
@@ -146,7 +153,11 @@ def read_saved_tensors(directory: Path, model_sequence: int) -> SavedTensors:
     _commit_file(file, model_sequence)
     content = _read_file(file.path) if file.path.exists() else {}
     return SavedTensors(
-        content.get("tensors", {}), content.get("frozen_digests", {}), content.get("constant_names", [])
+        content.get("tensors", {}),
+        content.get("frozen_digests", {}),
+        content.get("constant_names", []),
+        content.get("extra_states", {}),
+        content.get("sequence"),
     )
 
 
@@ -173,7 +184,7 @@ def _commit_file(file: StagedFile, model_sequence: int) -> None:
 def _read_file(path: Path) -> dict[str, Any]:
     try:
         content: dict[str, Any] = torch.load(path, map_location="cpu", weights_only=True)
-        if content["format_version"] not in (1, FORMAT_VERSION) or "tensors" not in content:
+        if content["format_version"] not in (1, 2, FORMAT_VERSION) or "tensors" not in content:
             raise ValueError(f"it has the format version {content['format_version']}")
         return content
     except Exception as error:  # `torch.load` raises many types for a damaged file.

@@ -13,6 +13,8 @@ from fedkin.client.counters import is_counter
 _PARALLEL_TYPES = (torch.nn.DataParallel, torch.nn.parallel.DistributedDataParallel)
 # The attributes in which torch.compile and Opacus hold the module that they wrap.
 _WRAPPED_MODULE_NAMES = ("_orig_mod", "_module")
+# Activation checkpointing removes it from the keys of a `state_dict`.
+_CHECKPOINT_PREFIX = "_checkpoint_wrapped_module."
 
 is_internal_read = ContextVar("is_internal_read", default=False)
 """True during a `state_dict()` call of this package, which is no checkpoint."""
@@ -118,6 +120,16 @@ class ModuleStructure:
             for key, (path, attribute) in self._owners.items()
             if self.is_buffer(key)
         }
+
+    def list_extra_state_layers(self) -> dict[str, torch.nn.Module]:
+        """Return the layers whose extra state is not one of `tensors`, by the name of that state."""
+        base_method, tensor_names = torch.nn.Module.get_extra_state, set(self.names.values())
+        layers = {
+            self._remove_wrappers(f"{path}._extra_state".lstrip(".")).replace(_CHECKPOINT_PREFIX, ""): layer
+            for path, layer in self.layers.items()
+            if getattr(type(layer), "get_extra_state", base_method) is not base_method
+        }
+        return {name: layer for name, layer in layers.items() if name not in tensor_names}
 
     def get_attribute_name(self, key: str) -> str | None:
         """Return the tensor's name in its innermost layer, or None if `state_dict()` has created it."""

@@ -1,0 +1,148 @@
+"""An object from `get_extra_state()` survives a restart once it has changed, or the restart is refused."""
+
+import threading
+
+import pytest
+
+from fedkin import ConfigurationError
+from tests.client.test_torch_restarts import restart
+from tests.client.torch_modules import create_checkpoint, nn, torch
+
+# isort: split
+from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
+
+from fedkin.client.pytorch import TorchAdapter, export_parameters
+
+
+class StateLayer(nn.Module):
+    def __init__(self, state):
+        super().__init__()
+        self.state = state
+
+    def get_extra_state(self):
+        return self.state
+
+    def set_extra_state(self, state):
+        self.state = state
+
+
+class Calibration:
+    def __init__(self, threshold):
+        self.threshold, self.owner = threshold, self
+
+
+def create_module(state=None):
+    return nn.Sequential(nn.Linear(4, 1), StateLayer(state))
+
+
+@pytest.fixture
+def federation(single_node, create_federation):
+    return create_federation(single_node, export_parameters(create_module()))
+
+
+def sync_state(federation, state, initial_state=None):
+    adapter = TorchAdapter(federation.create_client(), module := create_module(initial_state))
+    module[1].state = state
+    adapter.sync()
+    return adapter, module
+
+
+def test_extra_state_of_a_module_survives_a_restart(single_node, create_federation):
+    class Layer(torch.nn.Linear):
+        threshold = 0.0
+
+        def get_extra_state(self):
+            return {"threshold": torch.tensor(self.threshold)}
+
+        def set_extra_state(self, state):
+            self.threshold = state["threshold"].item()
+
+    client = create_federation(single_node, export_parameters(Layer(4, 1))).create_client()
+    adapter = TorchAdapter(client, module := Layer(4, 1))
+    module.threshold = 0.5
+    adapter.sync()
+    TorchAdapter(client, restarted := Layer(4, 1))
+    assert restarted.threshold == 0.5
+
+
+@pytest.mark.parametrize("wrap_layer", [lambda layer: layer, checkpoint_wrapper, torch.compile])
+def test_state_survives_a_run_that_does_not_change_it(federation, wrap_layer):
+    sync_state(federation, {"products": {"milk", "tea"}, "step": 3})
+    module = create_module()
+    module[1] = wrap_layer(module[1])
+    TorchAdapter(federation.create_client(), module).sync()
+    assert restart(federation, create_module())[1].state == {"products": {"milk", "tea"}, "step": 3}
+
+
+@pytest.mark.parametrize(
+    "create_state", [lambda value: {"value": value}, Calibration, lambda value: [value, threading.Lock()]]
+)
+def test_constant_state_is_that_of_the_program(federation, create_state):
+    for value in (1, 2, 2, 3):
+        adapter = TorchAdapter(
+            federation.create_client(), module := create_module(state := create_state(value))
+        )
+        assert module[1].state is state
+        adapter.sync()
+        module.state_dict()
+
+
+def test_checkpoint_is_kept_only_until_the_next_sync(federation):
+    def load_checkpoint():
+        (resumed := create_module()).load_state_dict(checkpoint)
+        return resumed
+
+    adapter, module = sync_state(federation, [1])
+    module[1].state = [2, torch.ones(2)]
+    checkpoint = create_checkpoint(module)
+    assert restart(federation, load_checkpoint())[1].state[0] == 2
+    module[1].state = [3]
+    adapter.sync()
+    assert restart(federation, load_checkpoint())[1].state == [3]
+
+
+@pytest.mark.parametrize("keep_module", [None, True])
+def test_state_from_a_checkpoint_is_no_constant(federation, keep_module):
+    if not keep_module:
+        (module := restart(federation, create_module()))[1].state = [5]
+        create_checkpoint(module)
+    TorchAdapter(federation.create_client(), create_module([5]), keep_module=keep_module).sync()
+    assert restart(federation, create_module(), keep_module=False)[1].state == [5]
+
+
+def test_state_of_unknown_age_is_refused_until_keep_module_decides(federation):
+    sync_state(federation, [1])
+    with pytest.raises(ConfigurationError, match=r"1\._extra_state.*keep_module=True.*keep_module=False"):
+        restart(federation, create_module([2]))
+    assert restart(federation, create_module([2]), keep_module=True)[1].state == [2]
+    assert restart(federation, create_module([2]), keep_module=False)[1].state == [1]
+
+
+@pytest.mark.parametrize("create_state", [Calibration, lambda value: [value, threading.Lock()]])
+def test_changed_state_that_cannot_be_loaded_safely_is_refused(federation, create_state):
+    sync_state(federation, create_state(1), create_state(0))
+    with pytest.raises(ConfigurationError, match=r"'1\._extra_state' has changed.*keep_unsaved_tensors=True"):
+        restart(federation, create_module(create_state(0)))
+    state = create_state(0)
+    assert restart(federation, create_module(state), keep_unsaved_tensors=True)[1].state is state
+
+
+def test_state_of_an_allowed_type_or_with_the_saved_value_needs_no_argument(federation):
+    sync_state(federation, Calibration(1))
+    assert restart(federation, create_module(Calibration(1)))[1].state.threshold == 1
+    with torch.serialization.safe_globals([Calibration]):
+        assert restart(federation, create_module())[1].state.threshold == 1
+
+
+def test_saved_state_that_the_module_lacks_is_refused(federation):
+    sync_state(federation, [1])
+    with pytest.raises(ConfigurationError, match=r"'1\._extra_state' is saved, but missing in the module"):
+        restart(federation, create_module()[:1])
+
+
+def test_saved_state_that_the_layer_rejects_is_refused(federation):
+    sync_state(federation, [1])
+    (module := create_module())[1].set_extra_state = lambda state: state and state["value"]
+    with pytest.raises(ConfigurationError, match=r"does not accept the saved '1\._extra_state'"):
+        restart(federation, module)
+    assert restart(federation, module, keep_unsaved_tensors=True)[1].state is None
