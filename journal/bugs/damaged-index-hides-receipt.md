@@ -17,9 +17,26 @@ and its row is the answer. A row from the index is compared with the key that wa
 right. A mistake there would call an intact file damaged on every node at once. A second index would have to be built over 70 GB during the upgrade.
 A scan of the table for each miss takes minutes at that size.
 
-**Open.** A one-node cluster has no peer to ask.
+**One node** has no peer to ask, so every node also checks a miss in its own file, whatever the file's size (`verify_row_is_absent`):
+
+| Damage | Check |
+|---|---|
+| A key or row id in the index | A binary search that it has misled ends beside that entry. Both neighbors of the missing key are compared with their rows |
+| A page's cell count, or a pointer to a child | It hides consecutive entries. If they end within the client's, the table has one of them shortly before the client's next visible row, and 262,144 rows are read backwards from there |
+| The same, up to the client's last entry | The client's latest row, which the state has, must be in the index exactly if it is in the table |
+| The table's own tree, which hides an input | A receipt outlasts the lineages that list it. One node answers `expired` only for a lineage below the history horizon |
+
+After a real expiry the client's next row is near the start of the table, so the scan is short. The first version returned at once if a second search found the key. A flipped
+child pointer then led into the index of the other table, which has the same keys, and the row passed for present and for expired at once.
+All 32,768 single flips in the two indexes of a file with two levels gave the right row or an error, with a scan of two rows.
+
+**Open.** On one node, a damaged page header can still hide a client's rows if the last hidden one is over 262,144 rows before the client's next, or filled a gap in its sequences after that
+(`test_damaged_page_header_hides_no_row_of_a_client_that_syncs_rarely`). A scan without a bound would never finish within a request for a client that has really paused for weeks,
+and SQLite has no check of a single page.
 
 **Cost.** An answer `expired` for a receipt or lineage takes one more round trip, and is a retryable error while no quorum has the whole history.
+On one node, an imported lineage gets a retryable error between the expiry of its inputs and its own, which lie as far apart as they did in the import.
 
 **Tests.** `tests/ledger/test_history_damage.py`: `test_damaged_index_that_no_start_has_checked_hides_no_row`, `test_row_has_expired_only_if_a_quorum_lacks_it` and
-`test_index_that_leads_to_another_upload_gives_no_wrong_receipt`.
+`test_index_that_leads_to_another_upload_gives_no_wrong_receipt`. For one node: `test_damaged_index_of_a_running_single_node_hides_no_receipt`,
+`test_flipped_bit_in_a_unique_index_hides_no_row` and `test_single_node_answers_expired_only_for_a_lineage_that_is_old`.

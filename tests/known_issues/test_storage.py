@@ -1,29 +1,19 @@
 """Damage that a node does not notice."""
 
-import contextlib
-
 import pytest
 
-from fedkin.protocol.errors import UnavailableError
 from fedkin.testing import LocalCluster
 from tests.http.raw_client import RawClient, create_parameters
-from tests.ledger.test_database_damage import create_replica
-from tests.ledger.test_integrity import get_root_page
-from tests.ledger.test_replica import open_replica
+from tests.ledger.test_history_damage import check_flipped_bits, select_header_flips
 from tests.server.test_side_failures import sync_model
 from tests.storage.test_fragments import flip_bit
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one node has no peer to confirm an expiry")
-async def test_damaged_index_of_a_running_single_node_hides_no_receipt(tmp_path, monkeypatch):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the check of a miss reads a part of the table")
+async def test_damaged_page_header_hides_no_row_of_a_client_that_syncs_rarely(tmp_path, monkeypatch):
     monkeypatch.setattr("fedkin.ledger.database.database.MAX_ROUTINE_CHECK_BYTES", 0)
-    (await create_replica(path := tmp_path / "ledger", 9)).database.close()
-    content, page = bytearray(path.read_bytes()), get_root_page(path, "sqlite_autoindex_uploads_1")
-    content[content.index(b"fa\x05", page.start, page.stop) + 2] ^= 1
-    path.write_bytes(content)
-    with contextlib.suppress(UnavailableError):
-        replica = open_replica(path)
-        assert replica.find_upload("f", replica.state.federations["f"].clients["a"], 5)
+    monkeypatch.setattr("fedkin.ledger.database.integrity.MAX_SCANNED_ROWS", 1)
+    await check_flipped_bits(tmp_path, "uploads", select_header_flips)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a read or the scrub finds a flipped bit")

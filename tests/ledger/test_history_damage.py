@@ -2,12 +2,17 @@
 
 import contextlib
 import http.client
+import itertools
+import random
 import sqlite3
+import struct
 import sys
 
 import pytest
 
+from fedkin.ledger.database import Database
 from fedkin.ledger.database.damage import DamagedDatabaseError
+from fedkin.protocol.errors import UnavailableError
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.http.raw_client import RawClient, create_body, create_parameters
@@ -69,6 +74,91 @@ async def test_index_that_leads_to_another_upload_gives_no_wrong_receipt(tmp_pat
     replica = open_replica(path)
     with pytest.raises(DamagedDatabaseError, match="leads to another row"):
         replica.find_upload("f", replica.state.federations["f"].clients["a"], 5)
+
+
+async def test_damaged_index_of_a_running_single_node_hides_no_receipt(tmp_path, monkeypatch):
+    monkeypatch.setattr("fedkin.ledger.database.database.MAX_ROUTINE_CHECK_BYTES", 0)
+    (await create_replica(path := tmp_path / "ledger", 9)).database.close()
+    content, page = bytearray(path.read_bytes()), get_root_page(path, "sqlite_autoindex_uploads_1")
+    content[content.index(b"fa\x05", page.start, page.stop) + 2] ^= 1
+    path.write_bytes(content)
+    with contextlib.suppress(UnavailableError):
+        replica = open_replica(path)
+        assert replica.find_upload("f", replica.state.federations["f"].clients["a"], 5)
+
+
+def find_row(replica, table, client_id, key):
+    client = replica.state.federations["f"].clients[client_id]
+    if table == "uploads":
+        return replica.find_upload("f", client, key)
+    return next((each for each in replica.list_models("f", client, key, 1) if each.version == key), None)
+
+
+async def check_flipped_bits(directory, table, select_flips):
+    """`select_flips` gets the file and the offsets of the pages of a two-level index, the root's first."""
+    with contextlib.closing(sqlite3.connect(path := directory / "ledger")) as connection:
+        connection.executescript("PRAGMA page_size = 512; VACUUM")
+    replica = await create_replica(path, 50)
+    writer = replica.database._writer
+    writer.execute(f"DELETE FROM {table} WHERE rowid <= 6")
+    writer.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    keys = list(itertools.product("ab", range(1, 51)))
+    expected = [find_row(replica, table, *key) for key in keys]
+    assert expected.count(None) == 6
+    query = "SELECT rootpage FROM sqlite_master WHERE name = ?"
+    ((root_page,),) = writer.execute(query, (f"sqlite_autoindex_{table}_1",))
+    content, root = path.read_bytes(), (root_page - 1) * 512
+    assert content[root] == 2, "an interior page of an index"
+    cells = struct.unpack_from(f">{content[root + 4]}H", content, root + 12)
+    children = [int.from_bytes(content[root + offset :][:4]) for offset in (*cells, 8)]
+    for offset, bit in select_flips(content, [root, *((page - 1) * 512 for page in children)]):
+        damaged = bytearray(content)
+        damaged[offset] ^= 1 << bit
+        (directory / "damaged").write_bytes(damaged)
+        with (
+            contextlib.closing(Database(directory / "damaged", 1)) as replica.database,
+            contextlib.closing(replica.database._get_reader()),
+        ):
+            for key, row in zip(keys, expected, strict=True):
+                with contextlib.suppress(UnavailableError):
+                    assert find_row(replica, table, *key) == row, (offset % 512, bit, key)
+
+
+def select_header_flips(content, starts):
+    """Each page's cell count, and the root's last child."""
+    return list(itertools.product([starts[0] + 11, *(start + 4 for start in starts)], range(8)))
+
+
+@pytest.mark.parametrize("table", ["uploads", "models"])
+async def test_flipped_bit_in_a_unique_index_hides_no_row(tmp_path, monkeypatch, table):
+    """Each client has one of any two consecutive rows, so the result must not depend on a longer scan."""
+    monkeypatch.setattr("fedkin.ledger.database.database.MAX_ROUTINE_CHECK_BYTES", 0)
+    monkeypatch.setattr("fedkin.ledger.database.integrity.MAX_SCANNED_ROWS", 2, raising=False)
+
+    def select_flips(content, starts):
+        offsets = [start + each for start in starts for each in range(512) if content[start + each]]
+        flips = list(itertools.product(offsets, range(8)))
+        return select_header_flips(content, starts) + random.Random(0).sample(flips, 400)
+
+    await check_flipped_bits(tmp_path, table, select_flips)
+
+
+def test_single_node_answers_expired_only_for_a_lineage_that_is_old():
+    with LocalCluster(1) as cluster:
+        cluster.create_federation("f", create_parameters(size=10))
+        client, path = RawClient.enroll(cluster, "f"), cluster.get_data_directory(0) / "ledger.sqlite"
+        for sequence in (1, 2):
+            sync_model(client, sequence)
+        wait_until(lambda: count_models(path) == 2, "the node has a checkpoint")
+        with contextlib.closing(sqlite3.connect(path, timeout=60)) as connection, connection:
+            connection.execute("DELETE FROM uploads WHERE sequence = 1")
+
+        def read_failure():
+            return (response := client.send("GET", "/models/1/lineage")).status != 200 and response
+
+        assert wait_until(read_failure, "the node reads the database").status == 503
+        cluster.admin.update_settings("f", {"upload_retention_s": 1, "history_retention_s": 1})
+        wait_until(lambda: read_failure().status == 410, "the lineage expires")
 
 
 @pytest.mark.parametrize("table", ["uploads", "models"])

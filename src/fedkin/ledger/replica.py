@@ -134,6 +134,9 @@ class Replica:
                     return upload
         if not (stored_upload := self.database.find_upload(federation, client.client_id, sequence)):
             self.check_history_complete()
+            self.database.verify_row_is_absent("uploads", (federation, client.client_id, sequence))
+            if client.upload:
+                self.database.verify_row_is_indexed(client.upload)
         return stored_upload
 
     def find_uploads(self, upload_ids: Sequence[int]) -> list[Upload]:
@@ -189,6 +192,10 @@ class Replica:
         versions = [version for version in sorted(models, reverse=True) if version <= max_version][:limit]
         if versions != list(range(min(max_version, client.version), 0, -1)[:limit]):
             self.check_history_complete()
+            if limit == 1 and max_version not in models:  # A longer list leads to no answer `expired`.
+                self.database.verify_row_is_absent("models", (federation, client.client_id, max_version))
+                if client.model:
+                    self.database.verify_row_is_indexed(client.model)
         return [models[version] for version in versions]
 
     def check_history_complete(self) -> None:

@@ -190,6 +190,12 @@ class Database:
         with self._detect_damage():
             integrity.verify_row_is_indexed(self._get_reader(), row)
 
+    def verify_row_is_absent(self, table: str, key: tuple[str, str, int]) -> None:
+        """Call it after a lookup by (federation, client_id, sequence or version) has found no row."""
+        with self._detect_damage(), self._get_reader() as reader:
+            reader.execute("BEGIN")
+            integrity.verify_row_is_absent(reader, table, key)
+
     def find_uploads(self, upload_ids: Sequence[int]) -> list[Upload]:
         return self._select_uploads(
             "upload_id IN (SELECT value FROM json_each(?))", (encode_ids(upload_ids),)

@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from fedkin.ledger.database.damage import InvalidPageError, InvalidRowError, decode_row, select_rows
 from fedkin.ledger.database.tables import SCHEMA, FederationRow, encode_ids, select_ids
 from fedkin.ledger.state import Model, Upload
+from fedkin.protocol.errors import UnavailableError
 
 KEY_COLUMNS = {
     "uploads": ("upload_id", "federation", "client_id", "sequence"),
@@ -25,6 +26,11 @@ KEY_COLUMNS = {
 """By table. Each column repeats the row's field of the same name."""
 RowKey = tuple[int | str, ...]
 
+MAX_SCANNED_ROWS = 2**18
+"""`verify_row_is_absent` reads at most this many rows of a table."""
+
+_UNIQUE_COLUMNS = {"uploads": "sequence", "models": "version"}
+"""By table, the last column of its unique index, after `federation` and `client_id`."""
 _ROW_TYPES: dict[str, type[Upload | Model]] = {"uploads": Upload, "models": Model}
 _IDS_PER_STATEMENT = 8192
 _SCHEMA_QUERY = (
@@ -121,6 +127,42 @@ def verify_row_is_indexed(connection: sqlite3.Connection, row: Upload | Model) -
     )
     if connection.execute(query, attrgetter(*KEY_COLUMNS[table])(row)).fetchall() != [(0,)]:
         raise InvalidRowError(f"table {table} and its unique index differ in a row")
+
+
+def verify_row_is_absent(connection: sqlite3.Connection, table: str, key: tuple[str, str, int]) -> None:
+    """Check that no damage of the table's unique index hides `key`. The caller begins a transaction.
+
+    A search that a damaged key has misled ends beside that key, so both neighbors are compared with the
+    table. A damaged page hides consecutive entries, so the rows before the successor's are read too.
+    """
+    column, index = _UNIQUE_COLUMNS[table], f"main.{table} INDEXED BY sqlite_autoindex_{table}_1"
+    columns, client_condition = f"federation, client_id, {column}", "federation = ?1 AND client_id = ?2"
+    for operator, order in (("<", "DESC"), (">=", "ASC")):
+        condition = f"({columns}) {operator} (?1, ?2, ?3)"
+        neighbors = connection.execute(
+            f"SELECT EXISTS (SELECT 1 FROM main.{table} NOT INDEXED "
+            f"WHERE rowid = id AND ({columns}) = (a, b, c) AND {condition}) FROM ("
+            f"SELECT rowid AS id, federation AS a, client_id AS b, {column} AS c FROM {index} "
+            f"WHERE {condition} ORDER BY 2 {order}, 3 {order}, 4 {order} LIMIT 1)",
+            key,
+        )
+        if neighbors.fetchall() == [(0,)]:
+            raise InvalidRowError(f"table {table} and its unique index differ in a row")
+    query = (
+        f"SELECT rowid, {column} FROM {index} WHERE {client_condition} AND {column} >= ?3 ORDER BY 2 LIMIT 1"
+    )
+    successors = connection.execute(query, key).fetchall()
+    last_row_id, next_key = successors[0] if successors else (None, 2**63 - 1)
+    if next_key == key[2]:  # That proves no damage: a history page may have added the row since the lookup.
+        raise UnavailableError(f"only one of two searches in table {table} has found the row {key}")
+    if connection.execute(
+        f"WITH bound (id) AS (SELECT coalesce(?4, (SELECT max(rowid) FROM main.{table}))) "
+        f"SELECT 1 FROM bound CROSS JOIN main.{table} AS scanned NOT INDEXED "
+        f"WHERE scanned.rowid BETWEEN id - {MAX_SCANNED_ROWS:d} AND id "
+        f"AND {client_condition} AND {column} >= ?3 AND {column} < ?5 LIMIT 1",
+        (*key, last_row_id, next_key),
+    ).fetchall():
+        raise InvalidRowError(f"the unique index of table {table} lacks a row")
 
 
 def _create_key_query(table: str, index_clause: str = "") -> str:

@@ -1,6 +1,6 @@
 """Finds an old receipt or lineage. One that this node lacks has expired only if a quorum lacks it.
 
-A damaged index can hide a row, and nothing on the node tells that from an expiry.
+A damaged index can hide a row, and the node's own check of a miss reads only a part of the table.
 """
 
 import asyncio
@@ -57,9 +57,19 @@ class HistoryFinder:
             if not (
                 upload := (await self._find_row(runtime, model.client_id, "upload_id", upload_id)).upload
             ):
+                self._check_input_expiry(runtime, model, upload_id)
                 return None
             found[upload_id] = upload
         return [found[upload_id] for upload_id in upload_ids]
+
+    def _check_input_expiry(self, runtime: FederationRuntime, model: Model, upload_id: int) -> None:
+        """A receipt outlasts the lineages that list it. An import gives an expired input the id 0."""
+        is_retained = model.round_id > runtime.federation.retention.history_horizon
+        if self._context.peers.node_count == 1 and is_retained and upload_id:
+            raise UnavailableError(
+                f"ledger.sqlite lacks upload {upload_id}, an input of version {model.version}, and one node "
+                "has no peer: if this repeats, restore a backup"
+            )
 
     async def _find_row(
         self, runtime: FederationRuntime, client_id: str, key_column: KeyColumn, key: int
