@@ -7,6 +7,7 @@ import signal
 import ssl
 import sys
 import time
+from functools import partial
 from pathlib import Path
 
 import uvloop
@@ -15,6 +16,7 @@ from aiohttp import web
 from fedkin.cluster.config import load_config
 from fedkin.cluster.membership.membership import Membership
 from fedkin.cluster.network.peers import Peers
+from fedkin.cluster.quorum_check import QUORUM_CHANNEL_NAME, send_quorum_status
 from fedkin.ledger.log.interface import (
     RETRY_DELAY_S,
     Log,
@@ -90,6 +92,7 @@ async def serve_log(config_path: Path) -> None:
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
     peers = Peers(config)
     membership = Membership(config, peers)
+    peers.register_channel(QUORUM_CHANNEL_NAME, partial(send_quorum_status, lambda: membership.is_voting))
     await peers.start()
     try:
         runner = web.AppRunner(create_application(await membership.join(), membership))

@@ -8,7 +8,9 @@ import pytest
 
 from fedkin.cluster.membership import disk_marker
 from fedkin.cluster.membership.disk_marker import read_copy_id, write_marker
+from fedkin.testing.node_process import wait_until
 from tests.cluster.log_cluster import LogCluster
+from tests.cluster.test_histories import start_nodes
 
 
 @pytest.mark.parametrize(("file_system_type", "is_copy"), [(0x9123683E, False), (0xEF53, True)])
@@ -28,30 +30,44 @@ def test_file_system_type_is_that_of_stat(tmp_path):
     assert disk_marker._get_file_system_type(tmp_path) == int(expected, 16)
 
 
+def start_with_read_errors(cluster, index, name, monkeypatch, wait):
+    # With -D the node stays the child process, so that signals reach it.
+    command = ["strace", "-D", "-qq", "-o", os.devnull, "-e", "trace=read", "-e", "inject=read:error=EIO"]
+    command.append(f"-P{cluster.get_data_directory(index) / name}")
+    with monkeypatch.context() as patch:
+        patch.setattr(cluster, "_node_command", [*command, *cluster._node_command])
+        cluster.start_node(index, wait=wait)
+
+
 @pytest.mark.parametrize("name", ["disk-marker.1", "etcd/membership"])
 def test_node_with_an_unreadable_file_rejoins_with_a_new_member(name, monkeypatch):
     with LogCluster() as cluster:
         cluster.commit_entries(0)
         member_id = cluster.get_member_id(1)
         cluster.stop_node(1)
-        path = cluster.get_data_directory(1) / name
-        # With -D the node stays the child process, so that signals reach it.
-        options = [
-            "-D",
-            "-qq",
-            "-o",
-            os.devnull,
-            "-e",
-            "trace=read",
-            "-e",
-            "inject=read:error=EIO",
-            f"-P{path}",
-        ]
-        with monkeypatch.context() as patch:
-            patch.setattr(cluster, "_node_command", ["strace", *options, *cluster._node_command])
-            cluster.start_node(1)
+        start_with_read_errors(cluster, 1, name, monkeypatch, wait=True)
         assert cluster.get_member_id(1) != member_id
         cluster.stop_node(1)
         cluster.start_node(1)
         cluster.commit_entries(1)
+        cluster.assert_consistent()
+
+
+def test_node_keeps_an_unreadable_membership_state_while_the_others_have_no_quorum(monkeypatch):
+    with LogCluster() as cluster:
+        cluster.commit_entries(0)
+        for index in range(3):
+            cluster.stop_node(index)
+        cluster.wipe_node(0)
+        path = cluster.get_data_directory(1) / "etcd/membership"
+        content = path.read_bytes()
+        for index in (0, 2):
+            cluster.start_node(index, wait=False)
+        start_with_read_errors(cluster, 1, "etcd/membership", monkeypatch, wait=False)
+        wait_until(lambda: not cluster.is_node_running(1), "the node exits", 60)
+        assert "Input/output error" in cluster.get_log_tail(1)
+        assert path.read_bytes() == content
+        cluster.kill_node(1)
+        start_nodes(cluster, [1])
+        cluster.wait_until_ready()
         cluster.assert_consistent()

@@ -70,6 +70,20 @@ def test_node_moves_beside_a_lost_disk():
         cluster.assert_consistent()
 
 
+def test_late_moved_node_forms_a_quorum_with_one_that_has_restarted_since_its_move():
+    with LogCluster() as cluster:
+        cluster.commit_entries(0)
+        for index in range(3):
+            cluster.kill_node(index)
+        move_nodes(cluster, range(3))
+        start_nodes(cluster, [0, 2])
+        cluster.commit_entries(0)
+        cluster.wipe_node(0)
+        cluster.stop_node(2)
+        start_nodes(cluster, range(3))
+        cluster.assert_consistent()
+
+
 def test_members_that_release_0_3_0_abandoned_without_a_quorum_are_resumed():
     with LogCluster() as cluster:
         cluster.commit_entries(0)

@@ -39,7 +39,8 @@ async def run_relay(config, peer_urls, stream=None):
                 if head.startswith(b"GET /raft/stream"):
                     writer.write(stream)
                     continue
-                bodies.put_nowait(body)
+                if writer.get_extra_info("sockname")[1] == config.member.etcd_peer_port:
+                    bodies.put_nowait(body)
                 if head.startswith(b"GET /members"):
                     writer.write(json.dumps(members).encode() + b"\n")
 

@@ -14,6 +14,7 @@ import structlog
 from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.etcd.version import EtcdVersion
 from fedkin.cluster.network.frames import PROTOCOL_VERSION
+from fedkin.cluster.quorum_check import is_ledger_served_by_peers
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.file_lock import FileLock
 from fedkin.protocol.files import create_directory, remove_temporary_files, write_atomically
@@ -194,8 +195,13 @@ def _read_state(config: NodeConfig) -> MembershipState | None:
     except FileNotFoundError:
         pass
     except (OSError, msgspec.DecodeError) as error:
-        # A bad sector is handled as a wrong checksum is, if there are peers to recover from.
+        # A bad sector is handled as a wrong checksum is. The error may be temporary, so that needs a quorum.
         if not (isinstance(error, OSError) and error.errno == errno.EIO and config.node_count > 1):
             raise ConfigurationError(f"cannot read {path}: {error}") from error
+        if not is_ledger_served_by_peers(config):
+            raise ConfigurationError(
+                f"cannot read {path}: {error}. Start this node again once the file is readable, or the other "
+                "nodes have a quorum"
+            ) from error
         _logger.error("membership_state_corrupt", path=str(path), error=str(error))
     return None

@@ -151,9 +151,9 @@ class RaftTransport:
             await connection.post_snapshot(headers, message, database)
 
     async def relay_messages(self, version: EtcdVersion) -> None:
-        """Carry messages from the members that have moved to the local one, which has moved too.
+        """Carry messages to the local member from those that have moved and do not know its address.
 
-        Two members can talk if one knows the other's address. This returns once the local one knows all.
+        Two members can talk if one knows the other's address. This returns once that holds for all.
         """
         async with asyncio.TaskGroup() as tasks:
             for node_index in set(range(self._config.node_count)) - {self._config.node_index}:
@@ -176,21 +176,17 @@ class RaftTransport:
                 return
 
     async def _relay_stream(self, sender_index: int, version: str) -> None:
-        """Return if the local member knows the sender's address. Otherwise relay until an error is raised."""
+        """Return if either member knows the other's address. Otherwise relay until an error is raised."""
         local_index = self._config.node_index
-        async with self._open_connection(local_index) as connection:
-            cluster_id = (await connection.send_request("GET /members", {}))["X-Etcd-Cluster-ID"]
-            # The body is one line. etcd may close the connection only after its read timeout of 5 s.
-            async with asyncio.timeout(_SILENCE_TIMEOUT_S):
-                body = await connection.reader.readline()
-        listed = msgspec.json.decode(body, type=list[_ListedMember])
-        members = {each.name: each for each in listed if not each.peer_urls[0].startswith("unix")}
+        cluster_id, members = await self._list_members(local_index)
         local, sender = (members.get(get_member_name(index)) for index in (local_index, sender_index))
         if not (local and sender):
             raise ConnectionError("the local member has not loaded both members")
-        scheme, _, address = self._config.get_etcd_peer_url(sender_index).partition("://")
-        urls = [url for url in sender.peer_urls if url.lower().startswith(f"{scheme}:")]
-        if any(url.endswith((f"/{address}", f"@{address}")) for url in urls):
+        if self._has_current_url(sender, sender_index):
+            return
+        sender_cluster_id, members = await self._list_members(sender_index)
+        is_known = local.name in members and self._has_current_url(members[local.name], local_index)
+        if is_known and sender_cluster_id == cluster_id:
             return
         headers = {
             "X-Etcd-Cluster-ID": cluster_id,
@@ -202,6 +198,21 @@ class RaftTransport:
             while True:
                 for message in select_recent_messages(await source.read_messages(), local.id):
                     await sink.post_message(message, cluster_id, version)
+
+    async def _list_members(self, node_index: int) -> tuple[str, dict[str, _ListedMember]]:
+        """Return the cluster id of a member, and by name the members that it knows. It needs no quorum."""
+        async with self._open_connection(node_index) as connection:
+            cluster_id = (await connection.send_request("GET /members", {}))["X-Etcd-Cluster-ID"]
+            # The body is one line. etcd may close the connection only after its read timeout of 5 s.
+            async with asyncio.timeout(_SILENCE_TIMEOUT_S):
+                body = await connection.reader.readline()
+        listed = msgspec.json.decode(body, type=list[_ListedMember])
+        return cluster_id, {each.name: each for each in listed if not each.peer_urls[0].startswith("unix")}
+
+    def _has_current_url(self, member: _ListedMember, node_index: int) -> bool:
+        scheme, _, address = self._config.get_etcd_peer_url(node_index).partition("://")
+        urls = [url for url in member.peer_urls if url.lower().startswith(f"{scheme}:")]
+        return any(url.endswith((f"/{address}", f"@{address}")) for url in urls)
 
     @contextlib.asynccontextmanager
     async def _open_connection(self, node_index: int) -> AsyncIterator[_Connection]:

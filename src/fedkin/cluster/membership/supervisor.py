@@ -261,8 +261,8 @@ class EtcdSupervisor:
         return self._state.phase != "replace" and get_plain_url(self._state.etcd_peer_url) != self._peer_url
 
     async def _relay_messages(self, program: EtcdProgram) -> None:
-        """Runs until cancelled."""
-        if self._has_moved():
+        """Runs until cancelled. A member that has moved at an earlier start may need the relay too."""
+        if self._state.phase != "replace":
             await RaftTransport(self._config).relay_messages(program.version)
         await asyncio.Future()
 
