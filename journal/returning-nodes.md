@@ -51,8 +51,7 @@ the voter count is still N. Only then does it remove one retired voter and promo
 apart. If a node dies between those two steps, the next one removes its learner after 3 s, finds N - 1 voters and
 is promoted without a removal. The surplus retired member is removed by whoever comes next.
 
-One window remains. A node that is paused for 3 s between reading the member list and sending its removal, and
-resumes between another node's removal and promotion, leaves N - 2 voters until that promotion. Raft stays safe.
+Requests of a paused node can arrive late. [That has its own file](bugs/paused-replacement-removes-second-voter.md).
 
 `strict-reconfig-check` is off, because it refuses to add a member while any voter is unreachable, and the retired
 one always is. etcd also promotes a learner that has 90% of the log, so the node compares revisions itself.

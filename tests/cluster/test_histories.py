@@ -20,6 +20,7 @@ from fedkin.ledger.log.interface import LogTimeoutError, LogUnavailableError
 from fedkin.testing.local_cluster import NodeStartError
 from fedkin.testing.node_process import wait_until
 from tests.cluster.log_cluster import LogCluster
+from tests.transfer.test_credentials import replace_files
 
 BBOLT_PAGE_BYTES = 4096
 
@@ -108,19 +109,27 @@ def test_disk_from_the_time_of_the_copies_joins_their_history_late(is_copy):
         cluster.assert_consistent()
 
 
+def roll_back_last_second(cluster, *, is_copy=False):
+    """Stop all nodes. Only node 0 has the last entries: node 2 has missed them, and node 1 is rolled back."""
+    cluster.kill_node(2)
+    cluster.commit_entries(0)
+    cluster.pause_node(1)
+    snapshot_path = cluster.copy_disk(1)
+    cluster.resume_node(1)
+    cluster.commit_entries(0)
+    for index in (1, 0):
+        cluster.kill_node(index)
+    shutil.copy(cluster.get_data_directory(1) / "etcd" / "membership", snapshot_path / "etcd")
+    if is_copy:
+        cluster.restore_disk(1, snapshot_path)
+    else:
+        replace_files(snapshot_path, cluster.get_data_directory(1))
+
+
 def test_copy_with_the_current_disk_version_does_not_vote():
     """Node 2 lacks the last entries. So does the copy, which is from the last second of node 1."""
     with LogCluster() as cluster:
-        cluster.kill_node(2)
-        cluster.commit_entries(0)
-        cluster.pause_node(1)
-        copy_path = cluster.copy_disk(1)
-        cluster.resume_node(1)
-        cluster.commit_entries(0)
-        for index in (1, 0):
-            cluster.kill_node(index)
-        shutil.copy(cluster.get_data_directory(1) / "etcd" / "membership", copy_path / "etcd")
-        cluster.restore_disk(1, copy_path)
+        roll_back_last_second(cluster, is_copy=True)
         for index in (1, 2):
             cluster.start_node(index, wait=False)
         wait_until(

@@ -146,23 +146,27 @@ def test_cluster_restarts_after_a_replacement_whose_learner_had_a_url_of_its_own
         cluster.assert_consistent()
 
 
+def start_with_hanging_etcd(cluster, index, monkeypatch, tmp_path):
+    """Start a node on an empty disk, and return once it has added its learner."""
+    failing_etcd = tmp_path / "etcd"
+    failing_etcd.write_text(f'#!/bin/sh\n[ "$1" = --version ] && exec {find_etcd().path} "$1"\nsleep 600\n')
+    failing_etcd.chmod(0o700)
+    with monkeypatch.context() as patch:
+        patch.setenv("FEDKIN_ETCD", str(failing_etcd))
+        cluster.start_node(index, wait=False)
+    wait_until(
+        lambda: len(cluster.call_etcd(0, "Cluster/MemberList").members) == cluster.node_count + 1,
+        "the learner is added",
+    )
+
+
 def test_disk_that_returns_after_a_start_on_an_empty_directory_gets_a_new_member(monkeypatch, tmp_path):
     with LogCluster() as cluster:
         cluster.commit_entries(0)
         member_id = cluster.get_member_id(1)
         cluster.stop_node(1)
         volume = cluster.get_data_directory(1).rename(cluster.directory / "volume")
-        failing_etcd = tmp_path / "etcd"
-        failing_etcd.write_text(
-            f'#!/bin/sh\n[ "$1" = --version ] && exec {find_etcd().path} "$1"\nsleep 600\n'
-        )
-        failing_etcd.chmod(0o700)
-        with monkeypatch.context() as patch:
-            patch.setenv("FEDKIN_ETCD", str(failing_etcd))
-            cluster.start_node(1, wait=False)
-        wait_until(
-            lambda: len(cluster.call_etcd(0, "Cluster/MemberList").members) == 4, "the learner is added"
-        )
+        start_with_hanging_etcd(cluster, 1, monkeypatch, tmp_path)
         cluster.wipe_node(1)
         volume.replace(cluster.get_data_directory(1))
         cluster.start_node(1)
@@ -188,6 +192,33 @@ def test_late_removal_of_a_paused_node_names_the_member_that_its_successor_remov
     late_step = plan_promotion([*voters, EtcdMember(6, "node-5", "url-5", True)], 6, 5)
     voters[0] = EtcdMember(1, "node-1", "unix://retired-1:200", False)
     assert plan_promotion([*voters, EtcdMember(7, "node-1", "url-1", True)], 7, 5) == late_step
+
+
+def test_eviction_of_a_learner_first_removes_the_voter_that_its_url_names(monkeypatch, tmp_path):
+    """The learner's node may have paused before that removal. Another voter has an earlier retirement."""
+    with LogCluster(5) as cluster:
+        member_ids = list(map(cluster.get_member_id, range(5)))
+        cluster.wipe_node(4)
+        cluster.commit_entries(0)
+        start_with_hanging_etcd(cluster, 4, monkeypatch, tmp_path)
+        cluster.kill_node(4)
+        cluster.wipe_node(3)
+        cluster.commit_entries(0)
+
+        def try_retirement():
+            with suppress(EtcdError):
+                peer_urls = [get_retired_url(member_ids[3], 1)]
+                return bool(
+                    cluster.call_etcd(0, "Cluster/MemberUpdate", id=member_ids[3], peer_urls=peer_urls)
+                )
+
+        wait_until(try_retirement, "the member of node 3 is retired")
+        cluster.start_node(3)
+        remaining_ids = {each.id for each in cluster.call_etcd(3, "Cluster/MemberList").members}
+        assert member_ids[4] not in remaining_ids
+        assert len(remaining_ids) == 5
+        cluster.start_node(4)
+        cluster.assert_consistent()
 
 
 def test_etcd_of_a_replacement_cluster_rejects_the_certificates_of_the_replaced_one(tmp_path):

@@ -10,7 +10,14 @@ import pytest
 
 from fedkin.cluster.etcd.leadership import CommitDelays
 from fedkin.cluster.etcd.member_state import StateFile, write_bootstrap_marker
-from fedkin.cluster.membership.replacement import EtcdMember, get_retired_url, plan_addition, plan_promotion
+from fedkin.cluster.membership.replacement import (
+    EtcdMember,
+    Step,
+    get_retired_url,
+    plan_addition,
+    plan_eviction,
+    plan_promotion,
+)
 from fedkin.cluster.membership.witness import WITNESS_TIMEOUT_S, has_enough_witnesses
 from fedkin.cluster.provision import ClusterDirectory, create_member
 from fedkin.protocol.errors import ConfigurationError
@@ -24,6 +31,7 @@ class ReplacementModel:
         self.members = {i + 1: EtcdMember(i + 1, f"node-{i}", f"url-{i}", False) for i in range(node_count)}
         self.member_ids: dict[int, int | None] = {index: index + 1 for index in range(node_count)}
         self.pending_steps = {}
+        self._raft_indexes = itertools.count(1)
         self._new_ids = itertools.count(node_count + 1)
 
     def get_unjoined_nodes(self) -> list[int]:
@@ -34,32 +42,66 @@ class ReplacementModel:
         self.member_ids[index] = None
         self.pending_steps.pop(index, None)
 
-    def advance_node(self, index: int, *, may_remove_learner: bool) -> None:
+    def count_voters(self) -> int:
+        return sum(not member.is_learner for member in self.members.values())
+
+    def plan_step(self, index: int, *, may_remove_learner: bool = True) -> None:
         members, member_id = list(self.members.values()), self.member_ids[index]
-        if index not in self.pending_steps:
-            self.pending_steps[index] = (
-                plan_addition(members, f"node-{index}", f"url-{index}")
-                if member_id is None
-                else plan_promotion(members, member_id, self.node_count)
-            )
-            return
-        step = self.pending_steps.pop(index)
+        step = (
+            plan_addition(members, f"node-{index}", f"url-{index}")
+            if member_id is None
+            else plan_promotion(members, member_id, self.node_count)
+        )
+        is_timed_out = step.action == "wait" and step.member_id and may_remove_learner
+        if member_id is None and (step.action == "remove" or is_timed_out):
+            step = plan_eviction(members, self.node_count)
+        self.pending_steps[index] = step, next(self._raft_indexes)
+
+    def apply_step(self, index: int) -> Step:
+        step, raft_index = self.pending_steps.pop(index)
         member = self.members.get(step.member_id)
         if step.action == "restart":
             self.member_ids[index] = None
-        elif step.action == "add" and not any(member.is_learner for member in members):
+        elif step.action == "add" and not any(member.is_learner for member in self.members.values()):
             member_id = self.member_ids[index] = next(self._new_ids)
-            self.members[member_id] = EtcdMember(member_id, "", f"url-{index}", True)
+            self.members[member_id] = EtcdMember(member_id, "", f"url-{index}", True, step.member_id)
         elif member and step.action == "retire":
-            self.members[member.id] = replace(member, peer_url=get_retired_url(member.id))
+            self.members[member.id] = replace(member, peer_url=get_retired_url(member.id, raft_index))
         elif member and step.action == "promote":
             self.members[member.id] = replace(member, name=f"node-{index}", is_learner=False)
         elif member and step.action == "remove":
             del self.members[member.id]
-        elif member and step.action == "wait" and may_remove_learner and member.is_learner:
-            # The timeout of a learner outlasts every request that its node has sent.
-            del self.members[member.id]
-            self.pending_steps.pop(int(member.peer_url.removeprefix("url-")), None)
+        return step
+
+    def advance_node(self, index: int, *, may_remove_learner: bool) -> None:
+        """Any request may be delayed, except that an eviction does not arrive after the promotion."""
+        if index not in self.pending_steps:
+            return self.plan_step(index, may_remove_learner=may_remove_learner)
+        step, _ = self.pending_steps[index]
+        member = self.members.get(step.member_id)
+        if step.action == "remove" and member and member.name and not member.is_retired:
+            del self.pending_steps[index]
+        else:
+            self.apply_step(index)
+
+    def run_until(self, index: int, action: str) -> None:
+        """Leave the node's first step with `action` pending, as a pause before its request does."""
+        self.plan_step(index)
+        while self.pending_steps[index][0].action != action:
+            assert self.apply_step(index).action != "done"
+            self.plan_step(index)
+
+
+def test_two_paused_replacements_remove_one_voter():
+    """Node 0 pauses before it sends its retirement, and node 4 before it sends its removal."""
+    model = ReplacementModel(5)
+    for index, action in ((0, "retire"), (4, "remove")):
+        model.wipe_node(index)
+        model.run_until(index, action)
+    model.apply_step(0)
+    model.run_until(0, "promote")
+    model.apply_step(4)
+    assert model.count_voters() == 4
 
 
 @pytest.mark.parametrize("node_count", [3, 5, 9, 31])
@@ -72,8 +114,7 @@ def test_concurrent_replacements_keep_the_voter_count_and_finish(node_count):
             model.wipe_node(index)
         elif unjoined:
             model.advance_node(generator.choice(unjoined), may_remove_learner=generator.random() < 0.1)
-        voter_count = sum(not member.is_learner for member in model.members.values())
-        assert voter_count in (node_count - 1, node_count)
+        assert model.count_voters() in (node_count - 1, node_count)
     for _ in range(20 * node_count):
         for index in model.get_unjoined_nodes():
             model.advance_node(index, may_remove_learner=False)

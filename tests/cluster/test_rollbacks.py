@@ -11,9 +11,21 @@ from fedkin.protocol.errors import ConflictError
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.cluster.log_cluster import LogCluster
-from tests.cluster.test_histories import create_cold_copies, start_nodes
+from tests.cluster.test_histories import create_cold_copies, roll_back_last_second, start_nodes
 from tests.http.raw_client import create_parameters
 from tests.transfer.test_credentials import replace_files
+
+
+def roll_back_one_sync(cluster, client, snapshot_path):
+    """Sync on a one-node cluster, roll its file system back, and return the lost version."""
+    cluster.stop_node(0)
+    shutil.copytree(cluster.get_data_directory(0), snapshot_path)
+    cluster.start_node(0)
+    lost_version = client.sync(create_parameters(2, size=4)).version
+    cluster.stop_node(0)
+    replace_files(snapshot_path, cluster.get_data_directory(0))
+    cluster.start_node(0)
+    return lost_version
 
 
 def test_client_that_has_received_a_lost_version_gets_it_for_no_other_model(tmp_path):
@@ -21,13 +33,7 @@ def test_client_that_has_received_a_lost_version_gets_it_for_no_other_model(tmp_
         cluster.create_federation("chain", create_parameters(size=4))
         client, other_client = (cluster.create_client("chain", name, timeout_s=10) for name in "ab")
         client.sync(create_parameters(1, size=4))
-        cluster.stop_node(0)
-        shutil.copytree(cluster.get_data_directory(0), tmp_path / "snapshot")
-        cluster.start_node(0)
-        lost_version = client.sync(create_parameters(2, size=4)).version
-        cluster.stop_node(0)
-        replace_files(tmp_path / "snapshot", cluster.get_data_directory(0))
-        cluster.start_node(0)
+        lost_version = roll_back_one_sync(cluster, client, tmp_path / "snapshot")
 
         with pytest.raises(ConflictError, match="rolled back"):
             client.sync(create_parameters(3, size=4))
@@ -38,20 +44,6 @@ def test_client_that_has_received_a_lost_version_gets_it_for_no_other_model(tmp_
         cluster.admin.suspend_federation("chain")
         cluster.admin.resume_federation("chain", confirm="chain", trust_credentials=True)
         assert client.sync(create_parameters(3, size=4)).version > lost_version
-
-
-def roll_back_last_second(cluster):
-    """Stop all nodes. Only node 0 has the last entries: node 2 has missed them, and node 1 is rolled back."""
-    cluster.kill_node(2)
-    cluster.commit_entries(0)
-    cluster.pause_node(1)
-    snapshot_path = cluster.copy_disk(1)
-    cluster.resume_node(1)
-    cluster.commit_entries(0)
-    for index in (1, 0):
-        cluster.kill_node(index)
-    shutil.copy(cluster.get_data_directory(1) / "etcd" / "membership", snapshot_path / "etcd")
-    replace_files(snapshot_path, cluster.get_data_directory(1))
 
 
 def start_with_delayed_etcd(cluster, index, delay_command, monkeypatch):

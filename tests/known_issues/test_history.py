@@ -1,18 +1,17 @@
 """Open bugs of rollbacks and replacements. journal/bugs/ has the attempts."""
 
 import contextlib
-import shutil
 
 import pytest
 
 from fedkin import Client
-from fedkin.cluster.membership.replacement import EtcdMember, get_retired_url, plan_promotion
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.cluster.log_cluster import LogCluster
-from tests.cluster.test_rollbacks import roll_back_last_second
+from tests.cluster.test_histories import roll_back_last_second
+from tests.cluster.test_membership_rules import ReplacementModel
+from tests.cluster.test_rollbacks import roll_back_one_sync
 from tests.http.raw_client import create_parameters
-from tests.transfer.test_credentials import replace_files
 
 
 @pytest.mark.xfail(
@@ -22,17 +21,11 @@ def test_rollback_of_every_file_system_reuses_no_version(tmp_path):
     with LocalCluster(1) as cluster:
         cluster.create_federation("chain", create_parameters(size=4))
         client = cluster.create_client("chain", "store", timeout_s=60)
-        cluster.stop_node(0)
-        shutil.copytree(cluster.get_data_directory(0), tmp_path / "snapshot")
-        cluster.start_node(0)
-        version = client.sync(create_parameters(1, size=4)).version
-        cluster.stop_node(0)
-        replace_files(tmp_path / "snapshot", cluster.get_data_directory(0))
-        cluster.start_node(0)
+        version = roll_back_one_sync(cluster, client, tmp_path / "snapshot")
         is_suspended = cluster.admin.get_phase("chain").phase == "suspended"
         (credentials,) = cluster.create_credentials("chain", ["store"])
         with Client(credentials, tmp_path / "state", timeout_s=60) as client:
-            assert is_suspended or client.sync(create_parameters(2, size=4)).version > version
+            assert is_suspended or client.sync(create_parameters(3, size=4)).version > version
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the only node with the entries is down")
@@ -47,10 +40,14 @@ def test_file_system_rolled_back_to_its_last_second_does_not_vote():
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="etcd has no conditional removal of a member")
-def test_two_paused_replacements_remove_one_voter():
-    """Node 1 pauses before it sends its retirement, and node 5 before it sends its removal."""
-    voters = [EtcdMember(index, f"node-{index}", f"url-{index}", False) for index in range(1, 6)]
-    voters[4] = EtcdMember(5, "node-5", get_retired_url(5, 200), False)
-    late_step = plan_promotion([*voters, EtcdMember(6, "node-5", "url-5", True)], 6, 5)
-    voters[0] = EtcdMember(1, "node-1", get_retired_url(1, 100), False)
-    assert plan_promotion([*voters, EtcdMember(7, "node-1", "url-1", True)], 7, 5) == late_step
+def test_late_eviction_of_a_promoted_learner_leaves_enough_voters():
+    """Node 1 pauses before it evicts the slow learner of node 0. Node 2 fails once node 0 is ready."""
+    model = ReplacementModel(5)
+    for index, action in ((0, "promote"), (1, "remove")):
+        model.wipe_node(index)
+        model.run_until(index, action)
+    model.apply_step(0)
+    model.wipe_node(2)
+    model.run_until(2, "promote")
+    model.apply_step(1)
+    assert model.count_voters() == 4

@@ -1,13 +1,15 @@
 """Replaces the etcd member of a node whose data is lost, old or corrupt.
 
 The node retires its old member, adds a learner, catches up, removes one retired voter and promotes the
-learner. etcd admits one learner at a time, so the learner is the lock that serializes replacements. The voter
-count stays at N or N - 1, and a quorum therefore always spans f + 1 nodes. See journal/returning-nodes.md.
+learner. etcd admits one learner at a time, so the learner is the lock that serializes replacements. Its URL
+names that voter, which is removed before the learner ever is, so a delayed removal of it does nothing. The
+voter count stays at N or N - 1, and a quorum therefore spans f + 1 nodes. See journal/returning-nodes.md.
 """
 
 import asyncio
 import itertools
 import math
+import re
 import secrets
 import time
 from collections.abc import Awaitable, Callable, Sequence
@@ -47,6 +49,8 @@ class EtcdMember:
     name: str
     peer_url: str
     is_learner: bool
+    replaced_id: int | None = None
+    """The voter that a learner's URL names, or 0 if none was retired. None for an earlier release's URL."""
 
     @property
     def is_retired(self) -> bool:
@@ -68,14 +72,30 @@ class Step:
 
 
 def plan_addition(members: Sequence[EtcdMember], name: str, peer_url: str) -> Step:
-    """Return the next step of a node that has no usable member, up to the addition of its learner."""
+    """Return the next step of a node that has no usable member, up to the addition of its learner.
+
+    `add` has the id of the voter that the learner replaces. `remove` stands for `plan_eviction`.
+    """
     for member in members:
         if not member.is_retired and (member.name == name if member.name else member.peer_url == peer_url):
             return Step("remove" if member.is_learner else "retire", member.id)
     if learner := next((member for member in members if member.is_learner), None):
         return Step("wait", learner.id)
     # The member of a node that has moved away from `peer_url` keeps it until that node starts.
-    return Step("wait" if any(member.peer_url == peer_url for member in members) else "add")
+    if any(member.peer_url == peer_url for member in members):
+        return Step("wait")
+    return Step("add", _choose_retired_voter(members))
+
+
+def plan_eviction(members: Sequence[EtcdMember], node_count: int) -> Step:
+    """Return the next step towards the removal of the learner: first that of the voter which it replaces."""
+    voters = [member for member in members if not member.is_learner]
+    learner = next(member for member in members if member.is_learner)
+    replaced_id = _choose_retired_voter(voters) if learner.replaced_id is None else learner.replaced_id
+    is_pending = len(voters) >= node_count and any(
+        each.id == replaced_id and each.is_retired for each in voters
+    )
+    return Step("remove", replaced_id if is_pending else learner.id)
 
 
 def plan_promotion(members: Sequence[EtcdMember], member_id: int, node_count: int) -> Step:
@@ -88,12 +108,15 @@ def plan_promotion(members: Sequence[EtcdMember], member_id: int, node_count: in
     voters = [member for member in members if not member.is_learner]
     if len(voters) < node_count:
         return Step("promote", member_id)
-    # Every node chooses the same one until it is gone, so the late removal of a paused node does nothing.
-    # The member of an unstamped URL may be running, so it comes last.
-    retired = [member for member in voters if member.is_retired]
-    return Step(
-        "remove", min(retired, key=lambda each: (_get_retirement_index(each) or math.inf, each.id)).id
-    )
+    step = plan_eviction(members, node_count)
+    # After a delayed addition, another learner may have replaced that voter.
+    return Step("restart") if step.member_id == member_id else step
+
+
+def _choose_retired_voter(members: Sequence[EtcdMember]) -> int:
+    """Return the earliest one's id, or 0. The member of an unstamped URL may be running, so it is last."""
+    retired = [each for each in members if each.is_retired and not each.is_learner]
+    return min(((_get_retirement_index(each) or math.inf, each.id) for each in retired), default=(0, 0))[1]
 
 
 def get_retired_url(member_id: int, raft_index: int = 0) -> str:
@@ -113,6 +136,15 @@ def create_learner_url(peer_url: str) -> str:
     the addition of a learner with that member's URL, and panics at every start.
     """
     return peer_url.replace("://", f"://learner-{secrets.token_hex(4)}@", 1)
+
+
+def add_replaced_id(learner_url: str, member_id: int) -> str:
+    return learner_url.replace("@", f"-replaces-{member_id:x}@", 1)
+
+
+def parse_replaced_id(peer_url: str) -> int | None:
+    match = re.search(r"-replaces-([0-9a-f]+)@", peer_url)
+    return int(match[1], 16) if match else None
 
 
 def get_address(peer_url: str) -> str:
@@ -169,8 +201,9 @@ class MemberReplacement:
                 if step.action != "wait":
                     await self._check_not_superseded(members, last_peer_url)
                 if step.action == "add":
+                    learner_url = add_replaced_id(create_learner_url(peer_url), step.member_id)
                     added = await self._change_membership(
-                        "MemberAdd", peer_urls=[create_learner_url(peer_url)], is_learner=True
+                        "MemberAdd", peer_urls=[learner_url], is_learner=True
                     )
                     member, generation = added.member, await self._get_raft_index()
                     return Learner(member.id, added.header.cluster_id, member.peer_urls[0], generation)
@@ -180,7 +213,7 @@ class MemberReplacement:
                         if not learner_id:
                             _logger.warning("waiting_for_moved_node", previous_peer_url=peer_url)
                     if learner_id and time.monotonic() - wait_start_time > self._get_learner_timeout(members):
-                        await self._change_membership("MemberRemove", id=learner_id)
+                        await self._advance_eviction(members)
                     await asyncio.sleep(_RETRY_INTERVAL_S)
                 elif step.action == "retire":
                     # The old member must never run again, since the next promotion removes it.
@@ -188,16 +221,17 @@ class MemberReplacement:
                     retired_url = get_retired_url(step.member_id, await self._get_raft_index())
                     await self._change_membership("MemberUpdate", id=step.member_id, peer_urls=[retired_url])
                 else:
-                    await self._change_membership("MemberRemove", id=step.member_id)
+                    await self._advance_eviction(members)
             except EtcdError as error:
                 await self._handle_error(error)
 
     async def remove_learner(self) -> None:
         """Let other nodes replace their members until the next attempt, which removes it in any case."""
         with suppress(EtcdError):
-            step = plan_addition(await self._list_members(), self._name, self._peer_url)
-            if step.action == "remove":
-                await self._change_membership("MemberRemove", id=step.member_id)
+            members = await self._list_members()
+            while plan_addition(members, self._name, self._peer_url).action == "remove":
+                await self._advance_eviction(members)
+                members = await self._list_members()
 
     async def wait_until_caught_up(self) -> None:
         """etcd's own check admits a learner that still lacks a tenth of the log."""
@@ -279,6 +313,11 @@ class MemberReplacement:
             except EtcdError as error:
                 await self._handle_error(error)
 
+    async def _advance_eviction(self, members: Sequence[EtcdMember]) -> None:
+        await self._change_membership(
+            "MemberRemove", id=plan_eviction(members, self._config.node_count).member_id
+        )
+
     def _find_own_member(self, members: Sequence[EtcdMember]) -> EtcdMember | None:
         return next((each for each in members if each.name == self._name and not each.is_retired), None)
 
@@ -331,7 +370,13 @@ class MemberReplacement:
         await self._get_revision()
         response = await self._remote.call("Cluster/MemberList", self._timeouts.response_s)
         return [
-            EtcdMember(item.id, item.name, get_plain_url(item.peer_urls[0]), item.is_learner)
+            EtcdMember(
+                item.id,
+                item.name,
+                get_plain_url(url := item.peer_urls[0]),
+                item.is_learner,
+                parse_replaced_id(url),
+            )
             for item in response.members
         ]
 
