@@ -101,7 +101,6 @@ The backup file keeps its version. Its new fields have defaults and 0.3.0 skips 
 
 ## Leads that remain
 
-- `restore --replace` deletes and creates in one entry. If a pause lets the creation's chunks expire, only the deletion applies until the command is repeated. Read, not shown.
 - A node's memory stayed high after clients had reset responses of 280 MB. Pages are now far smaller. The growth was not traced.
 - `suspend` of 60,000 clients once answered 503 on a healthy node. That failure is now a 504, which the command repeats.
 - After an old retry, a client's status no longer has the sequence floor. The retry cannot be told from the client's next upload. Keeping the floor for ever would report

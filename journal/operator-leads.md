@@ -31,9 +31,9 @@ Independent testers (models) listed these from reading or from a single observat
 | Two overlapping backups delete each other's temporary file | By reading, the earlier one then fails at its rename, and no file is damaged |
 | `rotate` writes the admin file's endpoints unless the options are repeated | That is the documented default, and what a rotation after a move needs. Unchanged |
 | `cluster status` exits with 0 for a suspended federation | It prints the suspension. Scripts wait for that status before `resume`, so it is unchanged |
-| `restore --replace` applies only its deletion if the creation's chunks expire | Neither shown nor refuted. It needs a long pause between two commits, and repeating the command restores the federation |
+| `restore --replace` applies only its deletion if the creation's chunks expire | [Fixed](bugs/replace-deletes-without-import.md) |
 | A later rehearsal hides the deletion of a restored copy | [Fixed](bugs/resume-ignores-move-of-restored-branch.md) |
 | A node that appends to a local log does not renew its registration | By reading, true: a copy from the last backup passes as current if that machine is lost. So it does after a command, which is why the manual says to copy the log after each change |
-| A move or restore drops the marker of a caller without a log | By reading, true. It restarts the window of [the known issue](bugs/restore-undoes-unlogged-revocation.md) |
+| A move or restore drops the marker of a caller without a log | [Fixed](bugs/move-forgets-caller-without-log.md) |
 | Nodes append entries that the commands of 0.3.0 take for damaged lines | Not run. Their `resume` would refuse, which loses nothing |
-| A node's memory stays high after reset responses of hundreds of megabytes | Not traced. Pages no longer reach that size |
+| A node's memory stays high after reset responses of hundreds of megabytes | Pages no longer reach that size, and [a run with the largest responses](bugs/admin-leads.md) showed no growth |

@@ -13,8 +13,12 @@ exempt, or a replica's usual lag would refuse consecutive calls to two nodes.
 **Fix for a proxy that holds it.** The bytes equal those of a new request, so only the state can tell. Three states show that the same request has been applied and reversed: an erased client
 that is readmitted, a federation under a deleted name, and a token that the client has had. There the request needs preconditions. Entries of version 5 keep the last two facts.
 
-**Still open.** A held change of the settings, a held revocation, and a held request that was never repeated. Switching a setting back, and revoking a client twice, are ordinary uses, and a refused revocation is
-worse than a late one. Only preconditions on every call would end this, which would break every existing caller.
+**Still open.** A held change of the settings, a held revocation, and a held request that was never repeated.
+
+**Why no safe fix exists.** Let a caller set a value to A, to B, and to A again, each time without preconditions. In another run it sets A and B, and a proxy then delivers the first attempt of A. The cluster
+receives the same bytes at the same times in both, so it applies the third request in both or in neither. The API of 0.3.0 requires the first, and switching a setting back is far commoner than a held request. The same
+holds for a second revocation, whose refusal would leave a leaked token valid. The three cases above are refused only because their harm cannot be undone and their intended form is rare.
+Only a value that the sender chooses can separate the runs, and the preconditions are that value.
 
 **Cost.** The three cases get a 409 even if they are meant. Each client stores up to 8 prefixes of 12 characters.
 

@@ -17,7 +17,11 @@ So does one that finds that it has not run for 1.5 s while it saw a quorum: any 
 and no stale reads on a node that was paused.
 
 **Still open.** A node behind a partition hears nothing (`test_plain_http_revocation_has_ended_stale_reads_behind_a_partition`). The others cannot tell it from a dead node, and it cannot
-tell them from dead nodes. So either no node serves stale reads, or every plain revocation beside a dead node blocks for the rest of `max_stale_read_s`, beyond its caller's timeout. No third choice exists.
+tell them from dead nodes. So either no node serves stale reads, or every plain revocation beside a dead node blocks for the rest of `max_stale_read_s`, beyond its caller's timeout.
+
+**Attempt, undone.** The handler answered 504 instead of success while any lease was open, so that callers would repeat the request until it ended. With one of three nodes killed 2 s earlier (one run), a plain revocation
+got 28 such answers and succeeded after 57 s. `client revoke` of 0.3.0 gave up after 33 s with "may have been applied". Two testers' reproductions that revoke beside a paused node ended in their set-up. So every node
+failure would break programs that work today, and a failed command stops a list of revocations at its first client. What it prevents is rarer and smaller: the old token reads, marked as stale, a model from before its revocation, which it was entitled to until then.
 
 **Test.** `test_node_that_missed_a_change_serves_nothing_to_the_old_token_once_the_command_returns`, `test_command_does_not_wait_for_the_stale_reads_of_nodes_that_have_applied_the_change`,
 `test_plain_http_revocation_has_ended_stale_reads_when_it_returns`, `test_node_without_etcd_serves_no_stale_model_once_a_plain_http_revocation_returns`.

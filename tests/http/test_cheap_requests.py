@@ -53,6 +53,7 @@ def test_retry_that_names_its_digest_is_answered_before_its_body(cluster, client
     assert send_head("/uploads/1", receipt["digest"]).json == receipt
     response = send_head("/uploads/1?return=model", receipt["digest"])
     assert (response.status, response.headers["Fedkin-Round-Id"]) == (200, str(receipt["round_id"]))
+    assert "Server-Timing" in response.headers
     assert response.body == client.send("PUT", "/uploads/1?return=model", BODY).body
     response = client.send("PUT", "/uploads/1", create_body(2.0), {"Fedkin-Digest": "0" * 64})
     response.assert_error(409, "sequence_conflict")

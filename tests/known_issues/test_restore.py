@@ -26,20 +26,19 @@ def send_checked_request(client, method, path, body=b""):
     return response
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing that survives has seen the revocation")
-def test_restore_keeps_a_revocation_that_no_change_log_has_seen(cluster, tmp_path, monkeypatch):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing that survives has seen the request")
+@pytest.mark.parametrize("path", ["/clients/a/credential", "?confirm=chain"])
+def test_restore_keeps_a_revocation_that_no_change_log_has_seen(path, cluster, tmp_path, monkeypatch):
     monkeypatch.setattr("socket.gethostname", lambda: "workstation")  # No node reaches its log.
-    client, admin = (
-        RawClient.enroll(cluster, "chain", "a"),
-        RawClient(cluster, cluster.admin_token, "/v1/federations/chain"),
-    )
+    client = RawClient.enroll(cluster, "chain", "a")
     transfer.back_up_federation(cluster.admin, "chain", tmp_path / "backup")
-    send_checked_request(admin, "DELETE", "/clients/a/credential")
-    send_checked_request(admin, "DELETE", "?confirm=chain")  # Like the cluster's loss, this logs nothing.
-    transfer.restore_federation(cluster.admin, tmp_path / "backup")
-    with suppress(ConflictError):
-        cluster.admin.resume_federation("chain", confirm="chain")
-    assert client.send("GET", "/model").status != 200
+    send_checked_request(RawClient(cluster, cluster.admin_token, "/v1/federations/chain"), "DELETE", path)
+    cluster.kill_node(0)
+    with LocalCluster(1) as replacement:
+        transfer.restore_federation(replacement.admin, tmp_path / "backup")
+        with suppress(ConflictError):
+            replacement.admin.resume_federation("chain", confirm="chain")
+        assert RawClient(replacement, client.token, client.prefix).send("GET", "/model").status != 200
 
 
 @pytest.mark.xfail(
@@ -63,17 +62,6 @@ def test_delayed_copy_of_a_plain_http_change_of_settings_is_refused(cluster):
         send_checked_request(admin, "PATCH", "/settings", b'{"upload_retention_s": %d}' % retention_s)
     admin.send("PATCH", "/settings", b'{"upload_retention_s": 60}')  # The first attempt, which a proxy held.
     assert cluster.admin.get_federation("chain").settings.upload_retention_s == 86_400
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no change log has seen the deletion")
-def test_restore_needs_undelete_after_a_deletion_that_no_change_log_has_seen(cluster, tmp_path, monkeypatch):
-    monkeypatch.setattr("socket.gethostname", lambda: "workstation")  # No node reaches its log.
-    transfer.back_up_federation(cluster.admin, "chain", tmp_path / "backup")
-    send_checked_request(
-        RawClient(cluster, cluster.admin_token), "DELETE", "/v1/federations/chain?confirm=chain"
-    )
-    transfer.restore_federation(cluster.admin, tmp_path / "backup")
-    assert cluster.admin.find_missing_changes("chain").is_deleted
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a command may have followed the later backup")

@@ -3,7 +3,7 @@
 import pytest
 
 from fedkin.ledger.outcomes import Verdict
-from fedkin.ledger.records import DeletionRecord
+from fedkin.ledger.records import DeletionRecord, FederationRecord, InitialChunkRecord, create_attempt_id
 from tests.ledger.records import LedgerDriver
 from tests.ledger.test_history_gap import install_snapshot
 from tests.ledger.test_replica import add_syncs, copy_history_page, list_retained_ids, open_replica
@@ -56,3 +56,21 @@ async def test_rows_are_removed_in_steps_also_on_a_node_that_missed_the_deletion
         if receiver.history_gap and not count_rows(receiver):
             await copy_history_page(sender, receiver, tmp_path / "export")
     assert (receiver.history_gap, count_rows(receiver)) == (None, 0)
+
+
+@pytest.mark.parametrize("delay_s", [0, 60])
+def test_replacement_deletes_a_federation_only_if_it_creates_the_import(delay_s):
+    """With a delay, the node is paused between the initial parameters and the entry that uses them."""
+    driver = LedgerDriver(3)
+    old = driver.federation
+    attempt_id, definition = create_attempt_id(driver.cluster.position), old.definition
+    driver.apply(InitialChunkRecord(attempt_id, 0, definition.initial_payload))
+    driver.advance_time(delay_s)
+    driver.apply(DeletionRecord("f", creation_attempt_id=attempt_id))
+    driver.apply(
+        FederationRecord(
+            attempt_id, "f", definition.tensors, definition.initial_digest, old.settings, source_id="backup"
+        )
+    )
+    phases = [each.lifecycle.phase for each in driver.machine.state.federations.values()]
+    assert phases == ["active" if delay_s else "importing"]

@@ -137,3 +137,15 @@ def test_deleted_rehearsal_of_release_0_3_0_is_not_repeated(tmp_path):
         create_reported_entry(900, [0, 1, "1", 0], history_id="cluster-0-9.800"),
     ]
     assert compare_logs(tmp_path, [changes], create_client("1")) == ("1", False, True)
+
+
+@pytest.mark.parametrize(
+    ("later_times_s", "is_reported"), [([700, 800], True), ([700, 1200], True), ([700, 950, 1200], False)]
+)
+def test_entries_copied_from_another_log_do_not_date_a_damaged_line(later_times_s, is_reported, tmp_path):
+    """The backup is from the time 1000, and the line before the damaged one from 900."""
+    path = write_log(tmp_path / "log", [(time_s, "enroll", "1") for time_s in (900, *later_times_s)])
+    path.write_text(path.read_text().replace("\n", "\n{damaged\n", 1))
+    status = PhaseStatus("cluster", "suspended", 1, "source", None)
+    missing = find_missing_changes(read_change_log(path, "f", ""), status, [], 1000)
+    assert (f"line 2 of {path} is damaged" in missing.unknown_causes) == is_reported

@@ -1,5 +1,6 @@
 """No restore, move or rollback brings back a token, or gives a version out twice."""
 
+import itertools
 import shutil
 
 import pytest
@@ -199,11 +200,11 @@ def test_any_history_of_two_administrators_is_restored_from_any_backup(first, tm
                 paths.append(directory / f"{len(paths)}.backup")
                 run_command(first, "federation", "backup", name, paths[-1])
             elif action == "restore":
-                # By HTTP, as if the cluster were lost: the logs get no final state.
+                # By HTTP, so that the logs get no final state of the credentials.
                 query = f"confirm={name}&history_id={admin.get_phase(name).history_id}&is_logged=1"
                 RawClient(first, first.admin_token).send("DELETE", f"/v1/federations/{name}?{query}")
                 run_command(first, "federation", "restore", paths["abc".index(client_id) % len(paths)])
-                admin.resume_federation(name, confirm=name)
+                admin.resume_federation(name, confirm=name, undelete=True)
                 assert get_token_hashes(first, name) == expected
                 with_data = {each.client_id for each in admin.list_clients(name) if each.last_upload_time_s}
                 assert with_data == {"a", "b"} - erased_ids
@@ -289,3 +290,52 @@ def test_clients_get_retryable_errors_throughout_a_restore(first, name, tmp_path
         client.send("GET", "/model").assert_error(503, UploadRefusedError.code, "suspended")
         resume(cluster, name)
         assert client.send("GET", "/model").status == 200
+
+
+@pytest.mark.parametrize("end", ["move", "delete"])
+def test_nothing_hides_the_end_of_a_federation_from_before_a_rollback(end, second, name, tmp_path):
+    with LocalCluster(1) as cluster:
+        create_history(cluster, name)
+        cluster.stop_node(0)
+        shutil.copytree(cluster.get_data_directory(0), tmp_path / "snapshot")
+        cluster.start_node(0)
+        if end == "move":
+            transfer.move_federation(cluster.admin, second.admin, name, second.endpoints, None)
+        else:
+            cluster.admin.delete_federation(name, confirm=name)
+        round_id = cluster.admin.get_cluster_status().nodes[0].applied_position
+        cluster.stop_node(0)
+        replace_files(tmp_path / "snapshot", cluster.get_data_directory(0))
+        cluster.start_node(0)
+        while cluster.admin.get_phase(name).round_id <= round_id + 10:
+            cluster.admin.record_backup(name, 1.0)
+        assert "ROLLED BACK" in get_status(cluster, exit_code=5)
+        cluster.admin.revoke_client(name, "a")
+        assert {"move": "has moved since", "delete": "--undelete"}[end] in resume(cluster, name, exit_code=1)
+
+
+@pytest.mark.parametrize("read_name", ["get_phase", "list_clients"])
+@pytest.mark.parametrize("command", ["status", "enroll"])
+def test_command_that_overlaps_a_move_does_not_hide_it(
+    command, read_name, first, second, replacement, name, tmp_path
+):
+    """The whole move passes before one of the two reads from which the command's entry is made."""
+    create_history(first, name)
+    transfer.back_up_federation(first.admin, name, tmp_path / "backup")
+    with AdminClient.from_file(first.admin_path) as admin:
+        read, call_numbers = getattr(admin, read_name), itertools.count(1)
+
+        def move_and_read(*arguments, **options):
+            if next(call_numbers) == (2 if read_name == "get_phase" else 1):
+                transfer.move_federation(first.admin, second.admin, name, second.endpoints, None)
+            return read(*arguments, **options)
+
+        setattr(admin, read_name, move_and_read)
+        if command == "status":
+            admin.changes.check_federation(name)
+        else:
+            admin.enroll_clients(name, ["d"])
+    assert first.admin.get_phase(name).phase == "moved"
+    log_path = shutil.copy(first.admin.change_log_path, tmp_path / "source.jsonl")
+    transfer.restore_federation(replacement.admin, tmp_path / "backup")
+    assert "has moved since" in resume(replacement, name, "--change-log", log_path, exit_code=1)

@@ -11,7 +11,7 @@ import pytest
 from fedkin.client import transfer
 from fedkin.ledger import records
 from fedkin.ledger.outcomes import Verdict
-from fedkin.protocol.errors import ConflictError
+from fedkin.protocol.errors import ConflictError, NotFoundError
 from fedkin.protocol.messages import FederationSettings
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
@@ -289,3 +289,17 @@ def test_state_machine_applies_a_record_only_in_its_history(history_offset):
     ]
     expected = Verdict.PREDECESSOR_CHANGED if history_offset else Verdict.APPLIED
     assert [driver.apply(record).verdict for record in late_records] == [expected] * len(late_records)
+
+
+def test_repeated_deletion_succeeds_on_a_node_that_takes_no_preconditions(first, name):
+    class EarlierReleaseAdmin(StallingAdmin):
+        def _send_request(self, request, parse):
+            request.path = request.path.replace("history_id=deleted", "unknown_parameter=deleted")
+            return super()._send_request(request, parse)
+
+    create_history(first, name)
+    with EarlierReleaseAdmin(first, b"no request") as admin:
+        for _ in range(2):
+            admin.delete_federation(name, confirm=name)
+        with pytest.raises(NotFoundError, match="does not exist"):
+            admin.delete_federation("unknown", confirm="unknown")

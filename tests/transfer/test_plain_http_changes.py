@@ -9,6 +9,7 @@ import pytest
 
 from fedkin.client import transfer
 from fedkin.client.admin import AdminClient
+from fedkin.client.admin.change_log import read_change_log
 from fedkin.protocol.transfer import ChangeLogInfo
 from fedkin.testing import LocalCluster
 from tests.http.raw_client import RawClient, read_response
@@ -156,6 +157,79 @@ def test_deletion_needs_undelete_after_a_restore(first, name, tmp_path):
     assert "was deleted after its backup" in resume_federation(first, name, exit_code=1)
     resume_federation(first, name, "--undelete")
     get_status(first)
+
+
+def test_repeated_deletion_is_logged_if_the_first_attempt_was_not(second, name, tmp_path):
+    """The first attempt commits and appends nothing, as if its node had been killed in between."""
+    with LocalCluster(1) as cluster:
+        create_history(cluster, name)
+        transfer.back_up_federation(cluster.admin, name, tmp_path / "backup")
+        log_path = cluster.admin.change_log_path
+        log_path.rename(tmp_path / "log")
+        assert open_caller(cluster, name).send("DELETE", f"?confirm={name}").status == 204
+        (tmp_path / "log").rename(log_path)
+        cluster.stop_node(0)
+        cluster.start_node(0)
+        assert open_caller(cluster, name).send("DELETE", f"?confirm={name}").status == 204
+        cluster.kill_node(0)
+        transfer.restore_federation(second.admin, tmp_path / "backup")
+        assert "was deleted after its backup" in resume_federation(second, name, exit_code=1)
+
+
+def test_restore_needs_undelete_after_a_deletion_that_no_change_log_has_seen(
+    first, name, tmp_path, monkeypatch
+):
+    monkeypatch.setattr("socket.gethostname", lambda: "workstation")  # No node reaches its log.
+    create_history(first, name)
+    transfer.back_up_federation(first.admin, name, tmp_path / "backup")
+    for _ in range(2):  # The second deletion is that of a restore that never served.
+        query = f"?confirm={name}&history_id={first.admin.get_phase(name).history_id}"
+        assert open_caller(first, name).send("DELETE", query).status == 204
+        transfer.restore_federation(first.admin, tmp_path / "backup")
+        assert first.admin.find_missing_changes(name).is_deleted
+    resume_federation(first, name, "--undelete")
+    get_status(first)
+    transfer.restore_federation(first.admin, tmp_path / "backup", replaces=True)
+    resume_federation(first, name)
+
+
+@pytest.mark.parametrize("clock_offset_s", [0, 3600])
+def test_status_logs_a_deletion_that_no_node_could_log(
+    clock_offset_s, first, second, name, tmp_path, monkeypatch
+):
+    """With an offset, the workstation's entries seem to follow the deletion."""
+    read_clock = time.time
+    monkeypatch.setattr("socket.gethostname", lambda: "workstation")
+    monkeypatch.setattr("time.time", lambda: read_clock() + clock_offset_s)
+    create_history(first, name)
+    transfer.back_up_federation(first.admin, name, tmp_path / "backup")
+    assert open_caller(first, name).send("DELETE", f"?confirm={name}").status == 204
+    for _ in range(2):
+        get_status(first)
+        entries = read_change_log(first.admin.change_log_path, name, None).entries
+        assert [entry.event for entry in entries].count("delete") == 1
+    transfer.restore_federation(second.admin, tmp_path / "backup")
+    assert "was deleted after its backup" in resume_federation(second, name, exit_code=1)
+
+
+@pytest.mark.parametrize("transition", ["move", "restore"])
+def test_caller_without_a_log_stays_listed_in_another_cluster(
+    transition, first, second, name, tmp_path, monkeypatch
+):
+    monkeypatch.setattr("socket.gethostname", lambda: "workstation")
+    create_history(first, name)
+    assert open_caller(first, name).send("DELETE", "/clients/a/credential").status == 204
+    if transition == "move":
+        transfer.move_federation(first.admin, second.admin, name, second.endpoints, None)
+    else:
+        transfer.back_up_federation(first.admin, name, tmp_path / "old")
+        transfer.restore_federation(second.admin, tmp_path / "old")
+        resume_federation(second, name, "--trust-credentials")
+    transfer.back_up_federation(second.admin, name, tmp_path / "backup")
+    assert open_caller(second, name).send("DELETE", "/clients/b/credential").status == 204
+    with LocalCluster(1) as cluster:
+        transfer.restore_federation(cluster.admin, tmp_path / "backup")
+        assert "caller without a change log" in resume_federation(cluster, name, exit_code=1)
 
 
 @pytest.mark.parametrize("observer", ["status", "restore"])

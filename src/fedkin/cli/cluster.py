@@ -225,6 +225,10 @@ def _report_rollbacks(admin: AdminClient) -> bool:
             is_rolled_back = True
         except (ConfigurationError, NotFoundError) as error:
             click.echo(f"Warning: {error}", err=True)
+    try:
+        admin.changes.log_deletions()
+    except ConfigurationError as error:
+        click.echo(f"Warning: {error}", err=True)
     return is_rolled_back
 
 

@@ -10,6 +10,7 @@ from typing import Literal, TypeAlias
 import msgspec
 import numpy as np
 
+from fedkin.protocol.change_log import Entry as LogEntry
 from fedkin.protocol.errors import InvalidRequestError
 from fedkin.protocol.messages import FederationSettings, Location, Phase
 from fedkin.protocol.schema import TensorSpec
@@ -121,6 +122,10 @@ class DeletionRecord(_Record, frozen=True):
     expected_import_position: int = 0
     expected_phase: Phase | None = None
     history: HistoryKey | None = None
+    log_entry: LogEntry | None = None
+    """See `ClusterState.deletion_entries`."""
+    creation_attempt_id: bytes = b""
+    """Of the creation that replaces the federation. Both fail if its chunks have expired."""
 
 
 class SettingsRecord(_Record, frozen=True):

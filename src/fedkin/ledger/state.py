@@ -7,6 +7,7 @@ import msgspec
 
 from fedkin.ledger.records import Blend, HistoryKey, get_start_position
 from fedkin.protocol.admin import CredentialState
+from fedkin.protocol.change_log import Entry
 from fedkin.protocol.messages import ClientStatus, FederationSettings, Location, Phase, Receipt
 from fedkin.protocol.schema import TensorSpec
 from fedkin.protocol.transfer import Branch, ChangeLogInfo, ExportCursor, ExportSummary, HandOver
@@ -312,6 +313,8 @@ class ClusterState(msgspec.Struct):
     """The federations in `locations` whose destination is not known to serve them yet."""
     abandoned_imports: dict[str, str] = {}
     """The source ids of the imports that were deleted before they served, by federation."""
+    deletion_entries: dict[str, Entry] = {}
+    """By federation, the change log's entry for the last deletion of one that has served, oldest first."""
 
 
 @dataclass

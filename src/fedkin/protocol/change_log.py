@@ -21,6 +21,7 @@ credentials: those of a backup, of a suspended federation, or of a change that a
 
 class Entry(msgspec.Struct, frozen=True, tag_field="format_version", tag=3, omit_defaults=True):
     time_s: float
+    """A `state` is dated before it was read, so that it never follows the entry of a concurrent end."""
     federation: str
     origin_id: str
     event: Event

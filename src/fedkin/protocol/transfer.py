@@ -181,6 +181,8 @@ class PhaseStatus(Struct, frozen=True):
     accepts_is_logged: bool = False
     """Whether changes of credentials take the query parameters `is_logged` and `should_wait`, and deletions
     the first."""
+    phase_round_id: int | None = None
+    """Of the last change of the phase. None from a node before release 0.4.0."""
 
     @property
     def has_served(self) -> bool:

@@ -21,6 +21,7 @@ from fedkin.protocol.admin import (
     Shard,
     StaleReads,
 )
+from fedkin.protocol.change_log import Entry
 from fedkin.protocol.errors import (
     NotFoundError,
     OutcomeUnknownError,
@@ -113,6 +114,12 @@ class AdminApi:
 
     def register_change_log(self, name: str, change_log: ChangeLogInfo) -> None:
         self._fetch_response(create_json_request("POST", f"{get_path(name)}/change-logs", change_log))
+
+    def list_deletions(self) -> list[Entry]:
+        """Return the change log's entries for the last deleted federations."""
+        with suppress(NotFoundError):  # The cluster runs a release before 0.4.0.
+            return self._fetch_message(Request("GET", "/v1/cluster/deletions"), list[Entry])
+        return []
 
     def record_backup(self, name: str, time_s: float) -> None:
         self._fetch_response(create_json_request("POST", f"{get_path(name)}/backups", BackupNotice(time_s)))

@@ -5,6 +5,7 @@ cluster's own times order the credentials of a branch, so logs can be merged in 
 """
 
 import hashlib
+import math
 import os
 from collections.abc import Iterable
 from dataclasses import dataclass, field
@@ -46,7 +47,7 @@ class LogContent:
 
     entries: list[AnyEntry] = field(default_factory=list)
     damaged_lines: dict[str, float] = field(default_factory=dict)
-    """By description, the time of the next entry: the damaged one is not later."""
+    """By description, the time of a following entry: the damaged one is not later."""
     accepted_branch_ids: set[str] = field(default_factory=set)
     """The branches that the operator has named as the federation's successors. They are not stored."""
 
@@ -98,19 +99,22 @@ def read_change_log(path: Path, federation: str, origin_id: str | None) -> LogCo
         lines = []
     except OSError as error:
         raise ConfigurationError(f"cannot read {path}: {error}") from error
-    content, next_time_s = LogContent(), float("inf")
-    for number, line in reversed([item for item in enumerate(lines, 1) if item[1].strip()]):
+    content, undated_lines, previous_time_s = LogContent(), [], -math.inf
+    for number, line in (item for item in enumerate(lines, 1) if item[1].strip()):
         try:
             entry: AnyEntry = _DECODER.decode(line)
         except msgspec.DecodeError:
-            content.damaged_lines[f"line {number} of {path}"] = next_time_s
+            undated_lines.append(f"line {number} of {path}")
             continue
-        next_time_s = entry.time_s
+        # An entry that is older than its predecessor was copied, so it may be older than a damaged one too.
+        if not undated_lines or entry.time_s >= previous_time_s:
+            content.damaged_lines |= dict.fromkeys(undated_lines, entry.time_s)
+            undated_lines, previous_time_s = [], entry.time_s
         if entry.federation == federation and (
             isinstance(entry, Version1Entry) or origin_id in (None, entry.origin_id)
         ):
             content.entries.append(entry)
-    content.entries.reverse()
+    content.damaged_lines |= dict.fromkeys(undated_lines, math.inf)
     # The first entry identifies a log and its copies.
     log_id = ""
     for index, entry in enumerate(content.entries):

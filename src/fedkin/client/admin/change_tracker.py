@@ -1,10 +1,12 @@
 """Keeps an administrator's change log up to date with the cluster, and consults it after a restore."""
 
 import logging
+import math
 import socket
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from operator import attrgetter
 from pathlib import Path
 
 import msgspec
@@ -22,6 +24,7 @@ from fedkin.client.admin.change_log import (
 from fedkin.client.admin.missing_changes import (
     MissingChanges,
     describe_disputes,
+    find_logged_end,
     find_missing_changes,
     find_rollback,
     get_credential_times,
@@ -82,8 +85,10 @@ class ChangeTracker:
             self._log_overriding_changes(name, status)
         if status.phase not in ("active", "paused"):
             return
-        log = self.read_log(name, status)
-        status, clients = self._admin.get_phase(name), self._admin.list_clients(name)
+        log, time_s = self.read_log(name, status), time.time()
+        if (status := self._admin.get_phase(name)).phase not in ("active", "paused"):
+            return
+        clients = self._admin.list_clients(name)
         if cause := find_rollback(log, status, clients):
             raise RolledBackError(
                 f"federation {name!r} is older than the change log {self.path}: {cause}. "
@@ -93,7 +98,7 @@ class ChangeTracker:
         own_entries = log.list_branch_entries(status.branches)
         entry = _create_entry(name, "state", own_entries, status, clients, writer)
         entry, last = (
-            replace(entry, dismissed_times_ms=dismissed_times_ms or {}),
+            replace(entry, time_s=time_s, dismissed_times_ms=dismissed_times_ms or {}),
             find_last_event(own_entries),
         )
         is_idle = (
@@ -125,6 +130,13 @@ class ChangeTracker:
                 self.log_event(name, "move", status)
         elif status.has_served:
             self.log_event(name, event, status)
+
+    def log_deletions(self) -> None:
+        """Log the deletions that were made by plain HTTP or with another log."""
+        if self.path:
+            for entry in self._admin.list_deletions():
+                log = read_change_log(self.path, entry.federation, entry.origin_id)
+                self._append_to_log(_list_missing_deletions(log, [entry]))
 
     def log_event(self, name: str, event: Event, status: PhaseStatus) -> None:
         self._append_entry(_create_entry(name, event, [], status, [], None), status)
@@ -193,13 +205,16 @@ class ChangeTracker:
         """Compare a suspended federation with this log, and with the registered ones on this machine."""
         status, report = self._admin.get_phase(name), self._admin.get_restore_report(name)
         backup = report.time_s, report.round_id
-        read_paths = {self.path}
+        read_paths, deletions = {self.path}, self._admin.list_deletions()
         while True:
             log = self.read_log(name, status)
             logs = [*status.change_logs, *list_required_logs(log, status, *backup)]
             if not (paths := set(list_local_paths(logs)) - read_paths):
-                _check_accepted_branches(log)
-                return find_missing_changes(log, status, self._admin.list_clients(name), *backup)
+                if not (entries := _list_missing_deletions(log, deletions)):
+                    _check_accepted_branches(log)
+                    return find_missing_changes(log, status, self._admin.list_clients(name), *backup)
+                self._found.setdefault(name, LogContent()).add_content(LogContent(entries))
+                deletions = []
             for path in sorted(paths):
                 read_paths.add(path)
                 with suppress(ConfigurationError):  # It is then reported as missing.
@@ -215,13 +230,17 @@ class ChangeTracker:
         return None
 
     def _log_recent_changes(self, name: str, writer: ChangeLogInfo) -> None:
-        status = self._admin.get_phase(name)
-        own_entries = self.read_log(name, status).list_branch_entries(status.branches)
+        time_s, status = time.time(), self._admin.get_phase(name)
+        log = self.read_log(name, status)
+        own_entries = log.list_branch_entries(status.branches)
         entries = [entry for entry in own_entries if entry.history_id == status.history_id]
         min_time_ms = max((entry.credential_time_ms + 1 for entry in entries), default=0)
         clients = self._admin.list_clients(name, min_time_ms=min_time_ms)
-        event: Event = "restore" if status.phase == "suspended" else "state"
-        self._append_entry(_create_entry(name, event, own_entries, status, clients, writer), status)
+        is_serving = status.phase in ("active", "paused") and not find_logged_end(log, status)
+        entry = _create_entry(
+            name, "state" if is_serving else "restore", own_entries, status, clients, writer
+        )
+        self._append_entry(replace(entry, time_s=time_s), status)
 
     def _log_overriding_changes(self, name: str, status: PhaseStatus) -> None:
         """Log the credentials that were changed during the suspension, which no node may have logged."""
@@ -268,6 +287,20 @@ class ChangeTracker:
                     f"{message}. Correct that, and run 'fedkin cluster status'"
                 ) from error
             _logger.warning("%s", message)
+
+
+def _list_missing_deletions(log: LogContent, deletions: list[Entry]) -> list[AnyEntry]:
+    """Return those whose branch has no end in `log`. They follow its entries, whatever the node's clock."""
+    get_key = attrgetter("federation", "origin_id", "cluster_id", "branch_id")
+    entries: list[AnyEntry] = []
+    for deletion in deletions:
+        last = find_last_event(
+            each for each in log.list_current_entries() if get_key(each) == get_key(deletion)
+        )
+        if last and last.event != "delete":
+            time_s = max(deletion.time_s, math.nextafter(last.time_s, math.inf))
+            entries.append(replace(deletion, time_s=time_s))
+    return entries
 
 
 def _check_accepted_branches(log: LogContent) -> None:

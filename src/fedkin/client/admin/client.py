@@ -99,7 +99,13 @@ class AdminClient(AdminApi):
         else:  # The request only confirms a deletion, so it names a history that no federation has.
             path = add_query(get_path(name), confirm=confirm, history_id="deleted")
         with self.changes.track_end(name, "delete", status):
-            self._fetch_response(Request("DELETE", path))
+            try:
+                self._fetch_response(Request("DELETE", path))
+            except InvalidRequestError as error:
+                if "is unknown" not in str(error):
+                    raise
+                # The node runs a release before 0.4.0, which takes no preconditions.
+                self._fetch_response(Request("DELETE", add_query(get_path(name), confirm=confirm)))
         self.wait_for_stale_reads()
 
     def enroll_clients(self, federation: str, client_ids: Iterable[str]) -> list[Credentials]:

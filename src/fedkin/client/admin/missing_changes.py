@@ -58,11 +58,25 @@ def find_rollback(log: LogContent, status: PhaseStatus, clients: Iterable[Client
     """Return the evidence that a serving federation is older than `log`, which must be read before it."""
     if client_ids := list_changed_ids(list_rollback_entries(log, status), clients):
         return f"it lacks credential changes of {len(client_ids):,} clients, such as {client_ids[0]}"
+    if end := find_logged_end(log, status):
+        return end
     entries = [entry for entry in log.list_current_entries() if entry.history_id == status.history_id]
-    if any(entry.event in ("delete", "replace") for entry in entries):
-        return "it was deleted"
     if (round_id := max((entry.round_id for entry in entries), default=0)) > status.round_id:
         return f"it is at round {status.round_id}, but has been at round {round_id}"
+    return None
+
+
+def find_logged_end(log: LogContent, status: PhaseStatus) -> str | None:
+    """Describe the entry according to which a serving federation has ended."""
+    for entry in log.list_current_entries():
+        if entry.history_id != status.history_id:
+            continue
+        if entry.event in ("delete", "replace"):
+            return "it was deleted"
+        # A cancellation changes the phase in a later round than the logged hand-over.
+        phase_round_id = status.phase_round_id
+        if entry.event == "move" and phase_round_id is not None and phase_round_id <= entry.round_id:
+            return "it was moved to another cluster"
     return None
 
 

@@ -22,11 +22,12 @@ from fedkin.ledger.state import (
     LedgerState,
 )
 from fedkin.protocol.schema import TensorSpec, compute_digest
-from fedkin.protocol.transfer import ChangeLogInfo
+from fedkin.protocol.transfer import UNLOGGED_PATH, ChangeLogInfo
 
 _CHANGE_LOG_LIFETIME_MS = 90 * 86_400_000
 """A restore does not ask for a change log that has been unused for this long."""
 _MAX_CHANGE_LOG_COUNT = 64
+_MAX_DELETION_ENTRY_COUNT = 256
 _MAX_PENDING_BYTES = 512 * 2**20
 """The chunks of all unfinished creations are in one row of the checkpoint. SQLite refuses a row of 1 GB."""
 
@@ -132,12 +133,12 @@ def apply_change_log(
     log, known_logs = record.change_log, federation.lifecycle.change_logs
     if log in known_logs:
         return Verdict.DUPLICATE
-    # The logs of the cluster before a move or a restore get no further changes.
+    # The logs of the cluster before a move or a restore get no further changes, but its callers follow.
     others = [
         each
         for each in known_logs
         if each.get_key() != log.get_key()
-        and each.cluster_id == log.cluster_id
+        and (each.cluster_id == log.cluster_id or (format_version >= 6 and each.path == UNLOGGED_PATH))
         and each.time_ms > log.time_ms - _CHANGE_LOG_LIFETIME_MS
     ]
     if format_version >= 4 and len(others) >= _MAX_CHANGE_LOG_COUNT:
@@ -162,6 +163,8 @@ def apply_deletion(state: LedgerState, record: DeletionRecord) -> Verdict:
         return Verdict.UNKNOWN_TARGET
     if record.expected_phase not in (None, federation.lifecycle.phase):
         return Verdict.PREDECESSOR_CHANGED
+    if record.creation_attempt_id and record.creation_attempt_id not in state.cluster.initial_chunks:
+        return Verdict.ATTEMPT_EXPIRED
     del state.federations[record.federation]
     cluster = state.cluster
     if location := federation.lifecycle.suspended_location:
@@ -170,6 +173,10 @@ def apply_deletion(state: LedgerState, record: DeletionRecord) -> Verdict:
     if record.expected_phase == "importing" and progress and not progress.is_copied:
         cluster.abandoned_imports[record.federation] = progress.source_id
     cluster.deleted_federations.append(record.federation)
+    if record.log_entry:
+        entry = msgspec.structs.replace(record.log_entry, change_logs=federation.lifecycle.change_logs)
+        others = [item for item in cluster.deletion_entries.items() if item[0] != record.federation]
+        cluster.deletion_entries = dict([*others, (record.federation, entry)][-_MAX_DELETION_ENTRY_COUNT:])
     cluster.upload_counts.pop(record.federation, None)
     cluster.expiry_scans.pop(record.federation, None)
     return Verdict.APPLIED

@@ -17,6 +17,7 @@ from fedkin.protocol.admin import (
     Shard,
     StaleReads,
 )
+from fedkin.protocol.change_log import Entry
 from fedkin.protocol.errors import InvalidRequestError
 from fedkin.protocol.messages import ClusterStatus, FederationInfo, FederationSettings, FragmentReport
 from fedkin.protocol.names import validate_name
@@ -79,10 +80,10 @@ class AdminRoutes:
         if request.parameters.get("confirm") != name:
             raise InvalidRequestError(f"confirm must be the federation's name, {name!r}")
         is_logged = _is_logged(request)
-        federation = await self._node.admin.delete_federation(name, _get_change_precondition(request))
+        await self._node.admin.delete_federation(name, _get_change_precondition(request))
         _logger.info("federation_deleted", federation=name)
-        if federation and not is_logged:
-            await self._unlogged_changes.log_deletion(federation)
+        if not is_logged:
+            await self._unlogged_changes.log_deletion(name)
         await self._node.stale_reads.notify_nodes()
         return Response(b"", status=204)
 
@@ -246,6 +247,11 @@ class AdminRoutes:
     async def get_cluster_status(self, request: Request) -> Response:
         """Get each node's state and the number of further nodes that can be lost."""
         return create_json_response(await self._node.get_cluster_status())
+
+    @route("GET", "/v1/cluster/deletions", "admin", list[Entry])
+    async def list_deletions(self, request: Request) -> Response:
+        """Get the change log's entries for the last 256 deleted federations."""
+        return create_json_response(await self._node.admin.list_deletions())
 
     @route("GET", "/v1/cluster/stale-reads", "admin", StaleReads)
     async def find_stale_reads(self, request: Request) -> Response:

@@ -52,20 +52,20 @@ class ClientRoutes:
             )
         caller, service = request.caller, self._node.service
         if receipt := self._find_named_receipt(request, sequence):
-            deadline = time.monotonic() + UPLOAD_TIMEOUT_S - caller.waited_s
+            start_time = time.monotonic()
+            deadline = start_time + UPLOAD_TIMEOUT_S - caller.waited_s
             is_queue_long = self._admission.get_queue_delay_s("read") > MAX_RETRY_QUEUE_DELAY_S
             returns_payload = return_value == "model" and not is_queue_long
             # Only a linearizable read shows a revocation that this node has missed.
             await service.get_client_status(_admit_read(request, returns_payload=returns_payload))
             if return_value == "receipt":
-                return self._create_receipt_response(receipt)
+                return _add_server_timing(self._create_receipt_response(receipt), start_time)
             if is_queue_long:
                 raise ModelPendingError(
                     f"the upload is saved in round {receipt.round_id}; read its model", receipt
                 )
-            return self._create_model_response(
-                caller, await service.read_synced_model(caller, receipt, deadline)
-            )
+            model = await service.read_synced_model(caller, receipt, deadline)
+            return _add_server_timing(self._create_model_response(caller, model), start_time)
         with self._charge_quota(caller, sequence):
             try:
                 body = await request.receive_buffer(_get_client_key(caller), caller.schema.max_body_bytes)
@@ -82,8 +82,7 @@ class ClientRoutes:
                 )
         duration_s = time.monotonic() - start_time
         (metrics.SYNC_DURATION if return_value == "model" else metrics.UPLOAD_DURATION).observe(duration_s)
-        response.headers.append(("server-timing", f"total;dur={duration_s * 1000:.1f}"))
-        return response
+        return _add_server_timing(response, start_time)
 
     @route("GET", CLIENT_PATH + "/model", "client_or_admin", bytes, query=("min_version",))
     async def get_model(self, request: Request) -> Response:
@@ -234,3 +233,8 @@ def _get_client_key(caller: Caller) -> Hashable | None:
 
 def _create_tensor_response(header: bytes, payload: Buffer) -> Response:
     return Response(header, SAFETENSORS_TYPE, payload=view_bytes(payload))
+
+
+def _add_server_timing(response: Response, start_time: float) -> Response:
+    response.headers.append(("server-timing", f"total;dur={(time.monotonic() - start_time) * 1000:.1f}"))
+    return response

@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+import time
 from collections.abc import Callable, Sequence
 
 import msgspec
@@ -17,6 +18,7 @@ from fedkin.ledger.records import (
     create_attempt_id,
 )
 from fedkin.ledger.state import Federation
+from fedkin.protocol.change_log import Entry
 from fedkin.protocol.errors import ConflictError, InvalidRequestError, UnavailableError
 from fedkin.protocol.int8 import create_schema
 from fedkin.protocol.messages import MAX_CATALOG_FINGERPRINT_COUNT, FederationInfo, FederationSettings
@@ -29,10 +31,10 @@ from fedkin.protocol.schema import (
     compute_digest,
     load_parameters,
 )
-from fedkin.protocol.transfer import Branch
+from fedkin.protocol.transfer import Branch, PhaseStatus
 from fedkin.server.operations.preconditions import Precondition, check_generation, create_repetition_error
 from fedkin.server.state.context import NodeContext
-from fedkin.server.state.phases import check_not_moved, get_time_ms
+from fedkin.server.state.phases import check_not_moved, create_phase_status, get_time_ms
 
 MAX_FEDERATION_COUNT = 256
 _CHUNK_BYTES = 512 * 2**10
@@ -97,14 +99,17 @@ class AdminService:
             list(branches),
             len(tensor_list),
         )
-        *_, outcome = await context.ledger.commit_all([*deletions, record])
+        deletions = [msgspec.structs.replace(each, creation_attempt_id=attempt_id) for each in deletions]
+        *deletion_outcomes, outcome = await context.ledger.commit_all([*deletions, record])
+        if any(each.verdict is Verdict.ATTEMPT_EXPIRED for each in deletion_outcomes):
+            raise UnavailableError(f"the replacement of federation {name!r} has expired, and changed nothing")
         if outcome.verdict is Verdict.LIMIT_REACHED:
             raise _create_federation_limit_error()
         if name not in context.state.federations:
             raise UnavailableError(f"the ledger rejected the federation: {outcome.verdict.value}")
 
-    async def delete_federation(self, name: str, precondition: Precondition) -> Federation | None:
-        """Delete a federation with all of its data. Return it, or None if it was deleted already."""
+    async def delete_federation(self, name: str, precondition: Precondition) -> None:
+        """Delete a federation with all of its data, unless it was deleted already."""
         await self.wait_until_current()
         if name not in self._context.state.cluster.deleted_federations:
             federation = self._context.registry.get_runtime(name).federation
@@ -116,9 +121,13 @@ class AdminService:
             check_generation(
                 f"the phase of federation {name!r}", federation.lifecycle.generation, precondition.generation
             )
-            await self.commit_record(create_deletion_record(federation))
-            return federation
-        return None
+            status = create_phase_status(self._context.config, self._context.state, federation)
+            log_entry = _create_deletion_entry(name, status) if status.has_served else None
+            await self.commit_record(create_deletion_record(federation, log_entry))
+
+    async def list_deletions(self) -> list[Entry]:
+        await self.wait_until_current()
+        return list(self._context.state.cluster.deletion_entries.values())
 
     async def list_federations(self) -> list[FederationInfo]:
         await self.wait_until_current()
@@ -184,9 +193,27 @@ class AdminService:
                 raise UnavailableError(f"the ledger rejected the change: {outcome.verdict.value}")
 
 
-def create_deletion_record(federation: Federation) -> DeletionRecord:
+def create_deletion_record(federation: Federation, log_entry: Entry | None = None) -> DeletionRecord:
     lifecycle = federation.lifecycle
-    return DeletionRecord(federation.name, lifecycle.import_position, lifecycle.phase, lifecycle.history_key)
+    return DeletionRecord(
+        federation.name, lifecycle.import_position, lifecycle.phase, lifecycle.history_key, log_entry
+    )
+
+
+def _create_deletion_entry(name: str, status: PhaseStatus) -> Entry:
+    """The state machine adds `change_logs`, which can grow until the commit."""
+    return Entry(
+        time.time(),
+        name,
+        status.origin_id,
+        "delete",
+        {},
+        status.history_id,
+        status.round_id,
+        settings=status.settings,
+        branches=status.branches,
+        counter_floor=status.counter_floor,
+    )
 
 
 def _create_federation_limit_error() -> InvalidRequestError:

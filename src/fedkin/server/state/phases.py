@@ -5,7 +5,7 @@ import time
 from fedkin.cluster.config import NodeConfig
 from fedkin.ledger.state import Federation, LedgerState
 from fedkin.protocol.errors import FederationMovedError, OverloadedError, UploadRefusedError
-from fedkin.protocol.transfer import Branch, get_cluster_id, is_move_source
+from fedkin.protocol.transfer import Branch, PhaseStatus, get_cluster_id, is_move_source
 
 
 def get_time_ms() -> int:
@@ -75,3 +75,28 @@ def check_active(federation: Federation) -> None:
     if phase != "active":
         # Clients wait out an overload for ten times their timeout, which is longer than any pause.
         raise OverloadedError(f"federation {federation.name!r} is being moved or imported")
+
+
+def create_phase_status(config: NodeConfig, state: LedgerState, federation: Federation) -> PhaseStatus:
+    cluster_id, lifecycle = config.cluster_id, federation.lifecycle
+    return PhaseStatus(
+        cluster_id,
+        lifecycle.phase,
+        lifecycle.generation,
+        lifecycle.imported.source_id if lifecycle.imported else None,
+        state.cluster.locations.get(federation.name),
+        federation.name in state.cluster.pending_moves,
+        bool(lifecycle.imported and lifecycle.imported.is_complete),
+        lifecycle.origin_id,
+        get_history_id(cluster_id, state, federation),
+        federation.get_round_id(state.cluster.position),
+        lifecycle.credential_time_ms,
+        lifecycle.change_logs,
+        federation.settings,
+        federation.settings_generation,
+        list_branches(config, federation),
+        lifecycle.hand_over,
+        lifecycle.counter_floor,
+        accepts_is_logged=True,
+        phase_round_id=federation.get_round_id(lifecycle.changed_position),
+    )

@@ -11,32 +11,12 @@ from fedkin.protocol.errors import ConflictError, InvalidRequestError, Unavailab
 from fedkin.protocol.transfer import Branch, ChangeLogInfo, PhaseChange, PhaseStatus, get_cluster_id
 from fedkin.server.node import Node
 from fedkin.server.operations.preconditions import Precondition, report_partial_change
-from fedkin.server.state.context import NodeContext
-from fedkin.server.state.phases import compute_counter_floor, get_history_id, list_branches
-
-
-def create_phase_status(context: NodeContext, federation: Federation) -> PhaseStatus:
-    cluster_id, state, lifecycle = context.config.cluster_id, context.state, federation.lifecycle
-    return PhaseStatus(
-        cluster_id,
-        lifecycle.phase,
-        lifecycle.generation,
-        lifecycle.imported.source_id if lifecycle.imported else None,
-        state.cluster.locations.get(federation.name),
-        federation.name in state.cluster.pending_moves,
-        bool(lifecycle.imported and lifecycle.imported.is_complete),
-        lifecycle.origin_id,
-        get_history_id(cluster_id, state, federation),
-        federation.get_round_id(state.cluster.position),
-        lifecycle.credential_time_ms,
-        lifecycle.change_logs,
-        federation.settings,
-        federation.settings_generation,
-        list_branches(context.config, federation),
-        lifecycle.hand_over,
-        lifecycle.counter_floor,
-        accepts_is_logged=True,
-    )
+from fedkin.server.state.phases import (
+    compute_counter_floor,
+    create_phase_status,
+    get_history_id,
+    list_branches,
+)
 
 
 class LifecycleService:
@@ -50,7 +30,8 @@ class LifecycleService:
         location, is_pending = state.cluster.locations.get(name), name in state.cluster.pending_moves
         if location and name not in state.federations:
             return PhaseStatus(cluster_id, "moved", 0, None, location, is_pending)
-        return create_phase_status(self._context, self._context.registry.get_runtime(name).federation)
+        federation = self._context.registry.get_runtime(name).federation
+        return create_phase_status(self._context.config, state, federation)
 
     async def change_phase(self, name: str, change: PhaseChange, precondition: Precondition) -> PhaseStatus:
         """Raises `ConflictError` if another change came first, or if the current phase does not permit it."""

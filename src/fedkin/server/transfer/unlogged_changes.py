@@ -7,16 +7,14 @@ from pathlib import Path
 
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import ChangeLogRecord
-from fedkin.ledger.state import Federation
 from fedkin.protocol.admin import CredentialState
 from fedkin.protocol.change_log import Entry, append_entries, list_local_paths
 from fedkin.protocol.errors import OutcomeUnknownError
-from fedkin.protocol.transfer import UNLOGGED_PATH, ChangeLogInfo, PhaseStatus
+from fedkin.protocol.transfer import UNLOGGED_PATH, ChangeLogInfo
 from fedkin.server.operations.preconditions import report_partial_change
 from fedkin.server.state.context import NodeContext
-from fedkin.server.state.phases import get_time_ms
+from fedkin.server.state.phases import create_phase_status, get_time_ms
 from fedkin.server.timeouts import TRANSFER_TIMEOUT_S
-from fedkin.server.transfer.lifecycle import create_phase_status
 
 
 class UnloggedChanges:
@@ -32,7 +30,7 @@ class UnloggedChanges:
         """
         if not (federation := self._context.state.federations.get(name)):
             return
-        status = create_phase_status(self._context, federation)
+        status = create_phase_status(self._context.config, self._context.state, federation)
         clients = filter(None, map(federation.clients.get, client_ids))
         logged = self._logged_states.setdefault((name, status.history_id), {})
         credentials = {
@@ -51,7 +49,7 @@ class UnloggedChanges:
             status.history_id,
             branches=status.branches,
         )
-        if await self._append_to_logs(status, entry):
+        if await self._append_to_logs(status.change_logs, entry):
             logged.update(credentials)
             return
         # A suspended federation lists the logs that its restore still needs.
@@ -65,30 +63,17 @@ class UnloggedChanges:
                     f"the change is applied, but not logged ({verdict.value}): repeat it"
                 )
 
-    async def log_deletion(self, federation: Federation) -> None:
+    async def log_deletion(self, name: str) -> None:
         """Append the end of a deleted federation to its change logs on this machine."""
-        if (status := create_phase_status(self._context, federation)).has_served:
-            entry = Entry(
-                time.time(),
-                federation.name,
-                status.origin_id,
-                "delete",
-                {},
-                status.history_id,
-                status.round_id,
-                settings=status.settings,
-                change_logs=status.change_logs,
-                branches=status.branches,
-                counter_floor=status.counter_floor,
-            )
-            await self._append_to_logs(status, entry)
+        if entry := self._context.state.cluster.deletion_entries.get(name):
+            await self._append_to_logs(entry.change_logs, entry)
 
-    async def _append_to_logs(self, status: PhaseStatus, entry: Entry) -> bool:
+    async def _append_to_logs(self, change_logs: list[ChangeLogInfo], entry: Entry) -> bool:
         """Return whether a log has the entry."""
         logs = [
             each
-            for each in status.change_logs
-            if (each.cluster_id, each.host) == (status.cluster_id, socket.gethostname())
+            for each in change_logs
+            if (each.cluster_id, each.host) == (self._context.config.cluster_id, socket.gethostname())
         ]
         if not logs:
             return False
