@@ -84,6 +84,24 @@ def test_late_moved_node_forms_a_quorum_with_one_that_has_restarted_since_its_mo
         cluster.assert_consistent()
 
 
+@pytest.mark.parametrize("moved_indexes", [[2], [0, 1, 2]])
+def test_moved_node_that_has_missed_a_replacement_forms_a_quorum_with_the_new_member(moved_indexes):
+    with LogCluster(5) as cluster:
+        cluster.commit_entries(0)
+        cluster.stop_node(2)
+        for index in (0, 1):
+            cluster.wipe_node(index)
+            cluster.start_node(index)
+        cluster.commit_entries(0)
+        for index in range(5):
+            cluster.kill_node(index)
+        for index in (3, 4):
+            cluster.wipe_node(index)
+        move_nodes(cluster, moved_indexes)
+        start_nodes(cluster, range(5))
+        cluster.assert_consistent()
+
+
 def test_members_that_release_0_3_0_abandoned_without_a_quorum_are_resumed():
     with LogCluster() as cluster:
         cluster.commit_entries(0)

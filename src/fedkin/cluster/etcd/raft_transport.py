@@ -67,6 +67,10 @@ def select_recent_messages(messages: Sequence[bytes], receiver_id: int) -> list[
     return selected[::-1]
 
 
+def _create_headers(cluster_id: str, version: str) -> dict[str, str]:
+    return {"X-Etcd-Cluster-ID": cluster_id, "X-Server-Version": version}
+
+
 def _encode_head(request: str, headers: Mapping[str, str], size_bytes: int) -> bytes:
     lines = [f"{request} HTTP/1.0", f"Content-Length: {size_bytes}", *map(": ".join, headers.items())]
     return "\r\n".join([*lines, "", ""]).encode()
@@ -114,9 +118,8 @@ class _Connection:
             raise ConnectionRefusedError(f"{request} got {status_line.decode(errors='replace')!r}")
         return email.message_from_bytes(head)
 
-    async def post_message(self, message: bytes, cluster_id: str, version: str) -> None:
-        headers = {"X-Etcd-Cluster-ID": cluster_id, "X-Server-Version": version, "Connection": "keep-alive"}
-        await self.send_request("POST /raft", headers, message)
+    async def post_message(self, message: bytes, headers: Mapping[str, str]) -> None:
+        await self.send_request("POST /raft", {**headers, "Connection": "keep-alive"}, message)
 
 
 class RaftTransport:
@@ -127,7 +130,7 @@ class RaftTransport:
     async def post_message(self, node_index: int, message: bytes, cluster_id: str, version: str) -> None:
         """Raises `OSError`."""
         async with self._open_connection(node_index) as connection:
-            await connection.post_message(message, cluster_id, version)
+            await connection.post_message(message, _create_headers(cluster_id, version))
 
     async def probe_local_member(self) -> bool:
         """Return whether it answers, for which it needs no quorum."""
@@ -146,7 +149,7 @@ class RaftTransport:
         version: EtcdVersion,
     ) -> None:
         """Raises `OSError`."""
-        headers = {"X-Etcd-Cluster-ID": cluster_id, "X-Server-Version": "{}.{}.{}".format(*version)}
+        headers = _create_headers(cluster_id, "{}.{}.{}".format(*version))
         async with self._open_connection(node_index) as connection:
             await connection.post_snapshot(headers, message, database)
 
@@ -178,41 +181,54 @@ class RaftTransport:
     async def _relay_stream(self, sender_index: int, version: str) -> None:
         """Return if either member knows the other's address. Otherwise relay until an error is raised."""
         local_index = self._config.node_index
-        cluster_id, members = await self._list_members(local_index)
-        local, sender = (members.get(get_member_name(index)) for index in (local_index, sender_index))
-        if not (local and sender):
-            raise ConnectionError("the local member has not loaded both members")
-        if self._has_current_url(sender, sender_index):
+        cluster_id, local_members = await self._list_members(local_index)
+        if not (local := local_members.get(local_index)):
+            raise ConnectionError("the local member has not loaded the member list")
+        if all(self._has_current_url(local_members, index) for index in (local_index, sender_index)):
             return
-        sender_cluster_id, members = await self._list_members(sender_index)
-        is_known = local.name in members and self._has_current_url(members[local.name], local_index)
-        if is_known and sender_cluster_id == cluster_id:
+        # A member that has missed a replacement lists a member id that no longer exists.
+        sender_cluster_id, sender_members = await self._list_members(sender_index)
+        if not (sender := sender_members.get(sender_index)) or sender_cluster_id != cluster_id:
+            raise ConnectionError(f"node {sender_index} has no member in this cluster")
+        if any(
+            self._has_current_url(members, index) and members[index].id == member_id
+            for members, index, member_id in (
+                (local_members, sender_index, sender.id),
+                (sender_members, local_index, local.id),
+            )
+        ):
             return
-        headers = {
-            "X-Etcd-Cluster-ID": cluster_id,
-            "X-Server-Version": version,
-            "X-Raft-To": f"{sender.id:x}",
+        headers = _create_headers(cluster_id, version)
+        # With these, a member can answer a sender that it does not list yet.
+        sender_headers = headers | {
+            "X-Server-From": f"{sender.id:x}",
+            "X-PeerURLs": self._config.get_etcd_peer_url(sender_index),
         }
         async with self._open_connection(sender_index) as source, self._open_connection(local_index) as sink:
-            await source.send_request(f"GET /raft/stream/message/{local.id:x}", headers)
+            request = f"GET /raft/stream/message/{local.id:x}"
+            await source.send_request(request, headers | {"X-Raft-To": f"{sender.id:x}"})
             while True:
                 for message in select_recent_messages(await source.read_messages(), local.id):
-                    await sink.post_message(message, cluster_id, version)
+                    await sink.post_message(message, sender_headers)
 
-    async def _list_members(self, node_index: int) -> tuple[str, dict[str, _ListedMember]]:
-        """Return the cluster id of a member, and by name the members that it knows. It needs no quorum."""
+    async def _list_members(self, node_index: int) -> tuple[str, dict[int, _ListedMember]]:
+        """Return the cluster id of a member, and by node index the members that it lists."""
         async with self._open_connection(node_index) as connection:
             cluster_id = (await connection.send_request("GET /members", {}))["X-Etcd-Cluster-ID"]
             # The body is one line. etcd may close the connection only after its read timeout of 5 s.
             async with asyncio.timeout(_SILENCE_TIMEOUT_S):
                 body = await connection.reader.readline()
         listed = msgspec.json.decode(body, type=list[_ListedMember])
-        return cluster_id, {each.name: each for each in listed if not each.peer_urls[0].startswith("unix")}
+        members = {each.name: each for each in listed if not each.peer_urls[0].startswith("unix")}
+        names = map(get_member_name, range(self._config.node_count))
+        return cluster_id, {index: members[name] for index, name in enumerate(names) if name in members}
 
-    def _has_current_url(self, member: _ListedMember, node_index: int) -> bool:
+    def _has_current_url(self, members: Mapping[int, _ListedMember], node_index: int) -> bool:
         scheme, _, address = self._config.get_etcd_peer_url(node_index).partition("://")
-        urls = [url for url in member.peer_urls if url.lower().startswith(f"{scheme}:")]
-        return any(url.endswith((f"/{address}", f"@{address}")) for url in urls)
+        return node_index in members and any(
+            url.lower().startswith(f"{scheme}:") and url.endswith((f"/{address}", f"@{address}"))
+            for url in members[node_index].peer_urls
+        )
 
     @contextlib.asynccontextmanager
     async def _open_connection(self, node_index: int) -> AsyncIterator[_Connection]:
