@@ -16,3 +16,5 @@ From independent testers (models) who read the storage, the holders and the main
 | Each federation maps all of `cache_bytes` | [Fixed](slice-cache-exhausts-address-space.md) |
 | A lost upload of a client that an import lacks yet stops the node | No longer so, by reading: `exclude_uploads` skips an unknown client |
 | No node stands in for a sole holder without etcd | [Fixed](holder-without-etcd-blocks-models.md) |
+| A trickle of expiries delays the release of pinned inputs by 60 to 90 s | Seen twice, and left: each trickle lets syncs succeed, which release inputs too, and the release starts once none does |
+| The event loop's errors are not JSON | [Fixed](plain-text-in-json-log.md) |

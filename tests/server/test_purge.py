@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import errno
+from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -63,6 +65,14 @@ async def wait_for_condition(is_met):
     async with asyncio.timeout(30):
         while not is_met():
             await asyncio.sleep(0.001)
+
+
+def test_node_with_an_unreadable_purged_count_starts_and_purges_again(tmp_path, monkeypatch):
+    (tmp_path / "purged-count.1").write_bytes(b"1")
+    monkeypatch.setattr(Path, "read_bytes", Mock(side_effect=OSError(errno.EIO, "Input/output error")))
+    node = PurgingNode(tmp_path)
+    node.cluster.erasure_count = 1
+    assert node.get_state() == "pending"
 
 
 async def test_purge_finishes_only_after_a_pass_that_began_after_the_last_erasure(node):

@@ -66,16 +66,18 @@ async def _serve_node(config: NodeConfig) -> None:
 def _configure_logging(config: NodeConfig, log_writer: LogWriter) -> None:
     """Write one JSON object for each event."""
     file = cast(TextIO, log_writer)
-    logging.basicConfig(stream=file, format="%(message)s")  # asyncio reports errors through `logging`.
+    processors: list[structlog.typing.Processor] = [
+        structlog.contextvars.merge_contextvars,
+        structlog.processors.add_log_level,
+        structlog.processors.TimeStamper(fmt="iso"),
+        structlog.processors.format_exc_info,
+    ]
+    renderer, handler = structlog.processors.JSONRenderer(), logging.StreamHandler(file)
+    handler.setFormatter(structlog.stdlib.ProcessorFormatter(renderer, foreign_pre_chain=processors))
+    logging.basicConfig(handlers=[handler])  # asyncio reports errors through `logging`.
     structlog.contextvars.bind_contextvars(node_index=config.node_index)
     structlog.configure(
-        processors=[
-            structlog.contextvars.merge_contextvars,
-            structlog.processors.add_log_level,
-            structlog.processors.TimeStamper(fmt="iso"),
-            structlog.processors.format_exc_info,
-            structlog.processors.JSONRenderer(),
-        ],
+        processors=[*processors, renderer],
         wrapper_class=structlog.make_filtering_bound_logger(logging.INFO),
         logger_factory=structlog.WriteLoggerFactory(file),
         cache_logger_on_first_use=True,

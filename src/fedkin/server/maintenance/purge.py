@@ -4,6 +4,7 @@ import asyncio
 import shutil
 import sqlite3
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from pathlib import Path
 
 import structlog
@@ -29,8 +30,9 @@ class Purge:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
         self._path = context.config.data_path / _COUNT_FILE_NAME
-        content = self._path.read_bytes() if self._path.exists() else b""
-        self.purged_count = int(content) if content.isdigit() else 0
+        self.purged_count = 0  # Without a readable count, the purge is repeated.
+        with suppress(OSError, ValueError):
+            self.purged_count = int(self._path.read_bytes())
         self.has_failed = False
 
     def classify_progress(self, purged_count: int, has_failed: bool) -> PurgeState:
