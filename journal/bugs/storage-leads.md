@@ -18,3 +18,4 @@ From independent testers (models) who read the storage, the holders and the main
 | No node stands in for a sole holder without etcd | [Fixed](holder-without-etcd-blocks-models.md) |
 | A trickle of expiries delays the release of pinned inputs by 60 to 90 s | Seen twice, and left: each trickle lets syncs succeed, which release inputs too, and the release starts once none does |
 | The event loop's errors are not JSON | [Fixed](plain-text-in-json-log.md) |
+| No node stands in for three holders whose links drop large packets | No longer so. On seven nodes with such a rule on the holders' peer ports for 45 s, all 21 syncs succeeded within 1.3 s, and the status called the three slow (one run) |
