@@ -1,13 +1,17 @@
 """Power cuts and read errors in the files from which a starting node decides whether its member may vote."""
 
+import fcntl
+import math
 import os
 import shutil
+import struct
 import subprocess
+from types import SimpleNamespace
 
 import pytest
 
 from fedkin.cluster.membership import disk_marker
-from fedkin.cluster.membership.disk_marker import read_copy_id, write_marker
+from fedkin.cluster.membership.disk_marker import get_copy_time_s, read_copy_id, write_marker
 from fedkin.testing.node_process import wait_until
 from tests.cluster.log_cluster import LogCluster
 from tests.cluster.test_histories import start_nodes
@@ -71,3 +75,28 @@ def test_node_keeps_an_unreadable_membership_state_while_the_others_have_no_quor
         start_nodes(cluster, [1])
         cluster.wait_until_ready()
         cluster.assert_consistent()
+
+
+@pytest.fixture
+def without_birth_times(monkeypatch):
+    """As on ext4 with 128-byte inodes, which also gives a new marker the inode number of an earlier one."""
+    fields = SimpleNamespace(size=256, unpack=lambda data: (13, 0, 0))
+    monkeypatch.setattr(disk_marker, "_STATX_FIELDS", fields)
+    monkeypatch.setattr(disk_marker, "_get_file_system_type", lambda path: 0xEF53)
+    # The real inode number stands for the generation, which not every file system of a test run has.
+    monkeypatch.setattr(fcntl, "ioctl", lambda file, *_: struct.pack("@L", os.fstat(file.fileno()).st_ino))
+
+
+def test_restore_in_place_is_recognized_without_birth_times(without_birth_times, tmp_path):
+    write_marker(tmp_path)
+    content = (path := tmp_path / "disk-marker.1").read_bytes()
+    write_marker(tmp_path)
+    assert not read_copy_id(tmp_path)
+    path.write_bytes(content)
+    assert (copy_id := read_copy_id(tmp_path))
+    assert get_copy_time_s(copy_id) == math.inf
+
+
+def test_earlier_marker_without_a_birth_time_shows_no_copy(without_birth_times, tmp_path):
+    (tmp_path / "disk-marker.1").write_bytes(b"13 0.000000000\n")
+    assert not read_copy_id(tmp_path)

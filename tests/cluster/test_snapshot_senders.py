@@ -1,9 +1,10 @@
-"""A sender whose disk hangs gives up its export, so that the requester asks the next node."""
+"""A hanging or full disk delays the copy of the ledger, and does not end it."""
 
 import asyncio
 import os
+import sqlite3
 import threading
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -31,3 +32,13 @@ async def test_export_fails_while_the_disk_hangs_but_not_while_it_is_slow(tmp_pa
     finally:
         is_export_done.set()
         is_disk_thawed.set()
+
+
+async def test_history_gap_is_closed_later_if_the_disk_is_full(tmp_path):
+    error = sqlite3.OperationalError("database or disk is full")
+    error.sqlite_errorcode = sqlite3.SQLITE_FULL
+    replica = Mock(close_history_gap=AsyncMock(side_effect=[error, asyncio.CancelledError]))
+    exchange = SnapshotExchange(Mock(node_index=0, node_count=1), replica, tmp_path / "snapshots")
+    with pytest.raises(asyncio.CancelledError):
+        await exchange.copy_history()
+    assert replica.close_history_gap.await_count == 2

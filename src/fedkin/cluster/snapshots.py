@@ -15,6 +15,7 @@ import msgspec
 import structlog
 
 from fedkin.cluster.network.peers import PeerError, Peers, PeerStatus
+from fedkin.ledger.database.damage import is_disk_full
 from fedkin.ledger.database.history import HistoryGap
 from fedkin.ledger.replica import Replica
 from fedkin.protocol.errors import ConfigurationError
@@ -144,7 +145,13 @@ class SnapshotExchange:
                 request = CreateHistoryPage(self._peers.node_index, remaining_gap, is_partial=True)
                 if not await self._transfer_export(request, [sender], install_page):
                     return
-        await self._replica.close_history_gap()
+        try:
+            await self._replica.close_history_gap()
+        except sqlite3.OperationalError as error:
+            if not is_disk_full(error):
+                raise
+            _logger.warning("snapshot_failed", cause=str(error))
+            return
         _logger.error("history_may_be_lost", position=gap.last_position, cause="every node had a gap")
 
     def _get_peer_statuses(self) -> dict[int, PeerStatus]:

@@ -7,9 +7,12 @@ a whole file system or virtual machine keeps both values, and is not detected.
 
 import ctypes
 import errno
+import fcntl
+import math
 import os
 import struct
 import time
+from contextlib import suppress
 from pathlib import Path
 
 from fedkin.protocol.errors import ConfigurationError
@@ -23,6 +26,8 @@ _STATX_FIELDS = struct.Struct("=32xQ40xqI164x")
 """stx_ino and stx_btime of `struct statx`. A file system without birth times leaves them 0."""
 _STATFS_FIELDS = struct.Struct("@L248x")
 """f_type of `struct statfs`, in a buffer that is larger than that struct."""
+_GENERATION_FIELD = struct.Struct("@L")
+_FS_IOC_GETVERSION = 0x80007601 | _GENERATION_FIELD.size << 16
 _BTRFS_SUPER_MAGIC = 0x9123683E
 
 
@@ -40,12 +45,15 @@ def read_copy_id(data_path: Path) -> str:
     has_same_inode = content.partition(b" ")[0] == identity.partition(b" ")[0]
     if content == identity or (has_same_inode and _get_file_system_type(path) == _BTRFS_SUPER_MAGIC):
         return ""
+    if has_same_inode and content.endswith(b" 0.000000000\n") and b" 0." in identity:
+        return ""  # Releases before 0.4.0 store no generation.
     return identity.decode().strip()
 
 
 def get_copy_time_s(copy_id: str) -> float:
-    """Return the Unix time at which the copy was made, or 0 if its file system has no birth times."""
-    return float(copy_id.partition(" ")[2])
+    """Return the Unix time at which the copy was made, or infinity if its file system has no birth times."""
+    birth_time_s = float(copy_id.partition(" ")[2])
+    return birth_time_s if birth_time_s >= 1 else math.inf
 
 
 def write_marker(data_path: Path) -> None:
@@ -87,4 +95,14 @@ def _read_identity(path: Path) -> bytes:
     if ctypes.CDLL(None, use_errno=True).statx(_AT_FDCWD, bytes(path), 0, _STATX_INO_AND_BTIME, result):
         error_number = ctypes.get_errno()
         raise OSError(error_number, os.strerror(error_number), str(path))
-    return b"%d %d.%09d\n" % _STATX_FIELDS.unpack(result.raw)
+    inode, seconds, nanoseconds = _STATX_FIELDS.unpack(result.raw)
+    return b"%d %d.%09d\n" % (inode, seconds, nanoseconds if seconds else _read_generation(path))
+
+
+def _read_generation(path: Path) -> int:
+    """It differs between inodes of one number, and stands in for a missing birth time. 0 if it is unknown."""
+    with path.open("rb") as file, suppress(OSError):
+        return int(
+            _GENERATION_FIELD.unpack(fcntl.ioctl(file, _FS_IOC_GETVERSION, bytes(_GENERATION_FIELD.size)))[0]
+        )
+    return 0

@@ -2,6 +2,7 @@
 
 import asyncio
 import sqlite3
+import zlib
 from collections.abc import AsyncGenerator, Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -10,8 +11,10 @@ from typing import TypeVar
 from fedkin.ledger.log.interface import LogTimeoutError, LogTrimmedError, LogUnavailableError
 from fedkin.protocol.errors import ConfigurationError
 
-_FORMAT_VERSION = 1
+_FORMAT_VERSION = 2
+"""Entries that version 1 has written have no checksum."""
 _READ_BATCH_SIZE = 64
+_DAMAGE_ADVICE = "etcd/log.sqlite is damaged, and one node has no peer: restore a backup"
 
 T = TypeVar("T")
 
@@ -22,19 +25,25 @@ class EmbeddedLog:
     def __init__(self, path: Path) -> None:
         self._database = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
         (format_version,) = self._database.execute("PRAGMA user_version").fetchone()
-        if format_version not in (0, _FORMAT_VERSION):
+        if format_version not in range(_FORMAT_VERSION + 1):
             self._database.close()
             raise ConfigurationError(
                 f"{path} has format version {format_version}, expected {_FORMAT_VERSION}"
             )
-        self._database.executescript(f"""
+        self._database.executescript("""
             PRAGMA locking_mode = EXCLUSIVE;
             PRAGMA journal_mode = WAL;
             PRAGMA synchronous = FULL;
             PRAGMA temp_store = MEMORY;
-            CREATE TABLE IF NOT EXISTS entries (position INTEGER PRIMARY KEY, entry BLOB NOT NULL);
-            PRAGMA user_version = {_FORMAT_VERSION};
         """)
+        if format_version < _FORMAT_VERSION:
+            self._database.executescript(f"""
+                BEGIN;
+                CREATE TABLE IF NOT EXISTS entries (position INTEGER PRIMARY KEY, entry BLOB NOT NULL);
+                ALTER TABLE entries ADD COLUMN checksum INTEGER;
+                PRAGMA user_version = {_FORMAT_VERSION};
+                COMMIT;
+            """)
         (last_position,) = self._database.execute("SELECT max(position) FROM entries").fetchone()
         self._last_position: int = last_position or 0
         self._last_entry: bytes | None = None
@@ -65,7 +74,7 @@ class EmbeddedLog:
         if after_position > self._last_position:
             raise ConfigurationError(
                 f"the log ends at position {self._last_position}, before the ledger's position "
-                f"{after_position}. etcd/log.sqlite is damaged, and one node has no peer: restore a backup"
+                f"{after_position}. {_DAMAGE_ADVICE}"
             )
         while True:
             while self._last_position <= after_position:
@@ -108,7 +117,8 @@ class EmbeddedLog:
         return asyncio.get_running_loop().run_in_executor(self._executor, function)
 
     def _insert_entry(self, entry: bytes) -> int:
-        position = self._database.execute("INSERT INTO entries (entry) VALUES (?)", (entry,)).lastrowid
+        statement = "INSERT INTO entries (entry, checksum) VALUES (?, ?)"
+        position = self._database.execute(statement, (entry, zlib.crc32(entry))).lastrowid
         assert position is not None
         return position
 
@@ -122,6 +132,15 @@ class EmbeddedLog:
     async def _read_entries(self, after_position: int) -> list[tuple[int, bytes]]:
         if self._last_entry is not None and self._last_position == after_position + 1:
             return [(self._last_position, self._last_entry)]
-        query = "SELECT position, entry FROM entries WHERE position > ? AND position <= ? ORDER BY 1 LIMIT ?"
+        query = (
+            "SELECT position, CAST(entry AS BLOB), checksum FROM entries "
+            "WHERE position > ? AND position <= ? ORDER BY 1 LIMIT ?"
+        )
         parameters = (after_position, self._last_position, _READ_BATCH_SIZE)
-        return await self._run_on_thread(lambda: self._database.execute(query, parameters).fetchall())
+        rows = await self._run_on_thread(lambda: self._database.execute(query, parameters).fetchall())
+        for position, entry, checksum in rows:
+            if checksum not in (None, zlib.crc32(entry)):
+                raise ConfigurationError(
+                    f"the log's entry at position {position} differs from its checksum. {_DAMAGE_ADVICE}"
+                )
+        return [(position, entry) for position, entry, _ in rows]

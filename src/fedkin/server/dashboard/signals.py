@@ -12,8 +12,7 @@ from msgspec import Struct
 from prometheus_client import Gauge
 
 from fedkin.attention.signals import Signals, summarize_signals
-from fedkin.ledger.replica import HistoryIncompleteError
-from fedkin.protocol.errors import NotFoundError
+from fedkin.protocol.errors import NotFoundError, UnavailableError
 from fedkin.server.dashboard.cache import LIFETIME_FACTOR, MAX_LIFETIME_S, AdaptiveCache
 from fedkin.server.dashboard.client_history import HistoryReader
 from fedkin.server.state.context import NodeContext
@@ -60,7 +59,7 @@ class SignalView:
                 start_time = time.monotonic()
                 try:
                     await self.get_fleet_signals(federation)
-                except (HistoryIncompleteError, NotFoundError):
+                except (UnavailableError, NotFoundError):
                     continue
                 except Exception:
                     # Every node has the same models, so raising would stop all nodes over a metric.
