@@ -14,6 +14,7 @@ from fedkin.ledger.database.damage import DamagedDatabaseError, get_marker_path
 from fedkin.ledger.ledger import Ledger
 from fedkin.ledger.placement.durability import get_fault_tolerance
 from fedkin.ledger.replica import Replica
+from fedkin.protocol.concurrency import start_calls
 from fedkin.protocol.errors import UnavailableError
 
 _CHECK_INTERVAL_S = 1.0
@@ -112,18 +113,13 @@ class ReplicaCheck:
                 self._differing_indexes.add(index)
             return reply.digest
 
-        calls = [asyncio.create_task(get_digest(index)) for index in indexes]
-        try:
-            for call in asyncio.as_completed(calls):
+        async with start_calls(map(get_digest, indexes)) as calls:
+            for call in calls:
                 with suppress(PeerError):
                     digest = await call
                     digests += [] if digest is None else [digest]
                 if classify_digest(own_digest, digests, peers.node_count) == "confirmed":
                     break
-        finally:
-            for call in calls:
-                call.cancel()
-            await asyncio.gather(*calls, return_exceptions=True)
         return digests
 
     async def _handle_request(

@@ -20,6 +20,7 @@ from fedkin.cluster.network.peers import PeerError, Peers, PeerStatus
 from fedkin.ledger.etcd.connection import EtcdConnection, EtcdError
 from fedkin.ledger.etcd.messages import RaftMessage
 from fedkin.ledger.placement.durability import get_quorum_size
+from fedkin.protocol.concurrency import start_calls
 
 _TIMEOUT_NOW = 14
 """The type of the message with which a leader hands over. Its receiver stands for election at once."""
@@ -74,22 +75,15 @@ class EarlyElection:
         return bool((status := self._get_peer_status(node_index)) and status.is_partitioned)
 
     async def reaches_quorum(self) -> bool:
-        calls = [
-            asyncio.create_task(each.call("Maintenance/Status", self._timeout_s))
-            for each in self._connections
-        ]
         missing_count = get_quorum_size(self._config.node_count)
-        try:
-            for call in asyncio.as_completed(calls, timeout=self._timeout_s / 2):
+        requests = (each.call("Maintenance/Status", self._timeout_s) for each in self._connections)
+        async with start_calls(requests, self._timeout_s / 2) as calls:
+            for call in calls:
                 with contextlib.suppress(EtcdError, TimeoutError):
                     await call
                     if not (missing_count := missing_count - 1):
                         return True
             return False
-        finally:
-            for call in calls:
-                call.cancel()
-            await asyncio.gather(*calls, return_exceptions=True)
 
     async def can_lead(self, node_index: int) -> bool:
         """Heartbeats show a node that opens no connections too late. A member whose node is down may lead."""

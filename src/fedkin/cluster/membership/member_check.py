@@ -11,6 +11,7 @@ from contextlib import suppress
 from fedkin.ledger.etcd.connection import EtcdConnection, EtcdError
 from fedkin.ledger.etcd.log import is_same_log
 from fedkin.ledger.placement.durability import get_fault_tolerance
+from fedkin.protocol.concurrency import start_calls
 
 _RETRY_INTERVAL_S = 0.1
 
@@ -24,9 +25,10 @@ async def verify_member(connections: Sequence[EtcdConnection], local_index: int)
 
     while True:
         remotes: dict[bool, list[EtcdConnection]] = {True: [], False: []}
-        tasks = [asyncio.create_task(compare_with_local(each)) for each in connections if each is not local]
-        try:
-            for task in asyncio.as_completed(tasks):
+        async with start_calls(
+            compare_with_local(each) for each in connections if each is not local
+        ) as tasks:
+            for task in tasks:
                 with suppress(EtcdError):
                     remote, is_same = await task
                     remotes[is_same].append(remote)
@@ -34,10 +36,6 @@ async def verify_member(connections: Sequence[EtcdConnection], local_index: int)
                         return True
                     if len(remotes[False]) > minority and await _count_agreeing(remotes[False]) > minority:
                         return False
-        finally:
-            for task in tasks:
-                task.cancel()
-            await asyncio.gather(*tasks, return_exceptions=True)
         await asyncio.sleep(_RETRY_INTERVAL_S)
 
 

@@ -3,7 +3,6 @@
 A damaged index can hide a row, and the node's own check of a miss reads only a part of the table.
 """
 
-import asyncio
 from typing import Literal
 
 import msgspec
@@ -13,6 +12,7 @@ from fedkin.ledger import lookups
 from fedkin.ledger.placement.durability import get_quorum_size
 from fedkin.ledger.records import HistoryKey
 from fedkin.ledger.state import Model, Upload
+from fedkin.protocol.concurrency import start_calls
 from fedkin.protocol.errors import UnavailableError
 from fedkin.protocol.schema import Bytes
 from fedkin.server.state.context import NodeContext
@@ -101,20 +101,13 @@ class HistoryFinder:
         """Return the first peer's row, or an empty reply once a quorum has none."""
         peers = self._context.peers
         remaining_count = get_quorum_size(peers.node_count) - 1
-        calls = [
-            asyncio.create_task(self._ask_peer(index, request))
-            for index in peers.get_serving_nodes()
-            if index != peers.node_index
-        ]
-        try:
-            for call in asyncio.as_completed(calls):
+        indexes = peers.get_serving_nodes().keys() - {peers.node_index}
+        async with start_calls(self._ask_peer(index, request) for index in indexes) as calls:
+            for call in calls:
                 if (reply := await call) and (reply.upload or reply.model):
                     return reply
                 if reply and not (remaining_count := remaining_count - 1):
                     break
-        finally:
-            for task in calls:
-                task.cancel()
         if remaining_count:
             raise UnavailableError(
                 f"no quorum has confirmed that the record with {request.key_column} {request.key} has expired"

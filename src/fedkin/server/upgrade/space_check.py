@@ -14,7 +14,7 @@ from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.etcd.member_state import read_protocol_version
 from fedkin.cluster.network.channel import Channel, ChannelGroup
 from fedkin.cluster.network.endpoint import HANDSHAKE_TIMEOUT_S, Endpoint
-from fedkin.cluster.network.frames import FrameKind, encode_frame, receive_frame, send_buffers
+from fedkin.cluster.network.integer_replies import request_integer, send_integer
 from fedkin.cluster.upgrade_check import accept_waiting_peers
 from fedkin.ledger.placement.durability import get_quorum_size
 from fedkin.server.upgrade.old_segments import OldSegments
@@ -28,7 +28,7 @@ _logger = structlog.get_logger()
 
 
 def send_estimate(segments: OldSegments, channel: Channel) -> None:
-    send_buffers(channel, encode_frame(FrameKind.REPLY, segments.estimate_required_bytes(), b""))
+    send_integer(channel, segments.estimate_required_bytes())
 
 
 async def check_upgrade_space(config: NodeConfig) -> None:
@@ -62,12 +62,11 @@ async def _collect_estimates(config: NodeConfig, endpoint: Endpoint) -> list[int
 
 
 async def _request_estimate(endpoint: Endpoint, node_index: int) -> int | None:
-    def receive_estimate() -> int:
-        return receive_frame(endpoint.open_channel(node_index, SPACE_CHANNEL_NAME, group)).call_id
-
     with closing(ChannelGroup()) as group:
         try:
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
-                return await asyncio.to_thread(receive_estimate)
-        except OSError:
+                return await asyncio.to_thread(
+                    request_integer, endpoint, node_index, SPACE_CHANNEL_NAME, group
+                )
+        except TimeoutError:
             return None
