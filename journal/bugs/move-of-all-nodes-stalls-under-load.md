@@ -15,7 +15,7 @@ With all nine on one core and etcd's log at level `info`, it showed again: a lea
 
 **Rejected.** Pipelined requests: if the explanation of the 5 s is right, a request that is already buffered would wait for that timeout.
 
-**Tests.** `tests/cluster/test_raft_transport.py` and `test_numba_is_initialized_before_the_lock_is_taken`. The delay by index and the skipped release have no test of their own.
+**Tests.** `tests/cluster/test_raft_transport.py` and `test_numba_is_initialized_before_the_lock_is_taken`. The delay by index and the skipped release are in `tests/cluster/test_address_updates.py`.
 
 ## Two failures of `test_any_number_of_nodes_moves_at_once`
 

@@ -18,7 +18,7 @@ from fedkin.ledger.database import Database
 from fedkin.ledger.database.damage import DamagedDatabaseError, decode_row, encode_row
 from fedkin.ledger.database.tables import ClusterRow
 from fedkin.ledger.ledger import Ledger
-from fedkin.ledger.records import IncarnationRecord, encode_entry
+from fedkin.ledger.records import IncarnationRecord, encode_entry, encode_record
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.server.node import Node
 from fedkin.testing import LocalCluster
@@ -94,6 +94,33 @@ def test_node_that_assigns_other_upload_ids_stops_and_is_rebuilt():
         add_to_last_upload_id(cluster, 2)
         cluster.start_node(2, wait=False)
         assert_rebuilt_after_exit(cluster, 2)
+
+
+@pytest.mark.parametrize("difference", [None, "token", "version", "round_id", "phase"])
+async def test_first_entry_after_an_upgrade_compares_the_earlier_state(tmp_path, difference):
+    """The second replica has restarted, and may have diverged under an earlier release."""
+    original = open_replica(tmp_path / "ledger")
+    add_syncs(LedgerDriver(3, original.machine), (1, 2))
+    await original.write_checkpoint()
+    restarted = open_replica(tmp_path / "ledger")
+    federation = restarted.state.federations["f"]
+    client = federation.clients["a"]
+    if difference == "token":
+        client.token_hash = None
+    elif difference == "version":
+        client.model = msgspec.structs.replace(client.model, version=1)
+    elif difference == "round_id":
+        client.upload = msgspec.structs.replace(client.upload, round_id=1)
+    elif difference == "phase":
+        federation.lifecycle.phase = "suspended"
+    digests, record = [], msgspec.Raw(encode_record(IncarnationRecord(0, 0, 1)))
+    for replica in (original, restarted):
+        ledger, cluster = Ledger(Mock(), replica, Mock(), Mock()), replica.state.cluster
+        for format_version in (5, 6, 5):
+            ledger._apply_entry(cluster.position + 1, msgspec.msgpack.encode((format_version, b"", [record])))
+            digests.append(cluster.digest)
+    assert digests[0] == digests[3]
+    assert (digests[1:3] == digests[4:]) == (digests[2] == digests[5]) == (difference is None)
 
 
 def test_ledger_of_another_cluster_is_never_served():

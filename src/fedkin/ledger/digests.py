@@ -8,11 +8,15 @@ import msgspec
 
 from fedkin.ledger.outcomes import Outcome, Verdict
 from fedkin.ledger.records import Entry
-from fedkin.ledger.state import ClusterState
+from fedkin.ledger.state import ClusterState, LedgerState
 
 _FIRST_FORMAT_VERSION = 4
 """No release without digests can apply such an entry, so every node begins at the same position."""
+_FIRST_STATE_FORMAT_VERSION = 6
+"""The first such entry also covers the state, in which an earlier release may have left a difference."""
 _DIGEST_BYTES = 16
+_STATE_DIGEST_BYTES = 32
+"""This size shows that a digest covers the state already."""
 _MAX_RECENT_COUNT = 16_384
 
 
@@ -22,12 +26,15 @@ class RecentDigests:
     def __init__(self) -> None:
         self._by_position: OrderedDict[int, bytes] = OrderedDict()
 
-    def add_entry(self, cluster: ClusterState, entry: Entry, outcomes: Sequence[Outcome]) -> None:
-        """Advance `cluster.digest` past `entry`, which was just applied.
+    def add_entry(self, state: LedgerState, entry: Entry, outcomes: Sequence[Outcome]) -> None:
+        """Advance `state.cluster.digest` past `entry`, which was just applied.
 
         It covers what clients can observe and later entries depend on. A change to this list needs a new
         version of the log entries.
         """
+        cluster = state.cluster
+        if entry.format_version >= _FIRST_STATE_FORMAT_VERSION and len(cluster.digest) < _STATE_DIGEST_BYTES:
+            cluster.digest = _compute_state_digest(state)
         if entry.format_version >= _FIRST_FORMAT_VERSION:
             results = [
                 (
@@ -39,10 +46,24 @@ class RecentDigests:
             ]
             counters = (cluster.position, cluster.last_upload_id, cluster.attempt_horizon)
             data = msgspec.msgpack.encode((cluster.digest, entry.batch_id, counters, results))
-            cluster.digest = blake3.blake3(data).digest(_DIGEST_BYTES)
+            cluster.digest = blake3.blake3(data).digest(len(cluster.digest) or _DIGEST_BYTES)
         self._by_position[cluster.position] = cluster.digest
         if len(self._by_position) > _MAX_RECENT_COUNT:
             self._by_position.popitem(last=False)
 
     def get_digest(self, cluster: ClusterState, position: int) -> bytes | None:
         return cluster.digest if position == cluster.position else self._by_position.get(position)
+
+
+def _compute_state_digest(state: LedgerState) -> bytes:
+    """It has only values that clients see, and that neither a restart nor a migration changes."""
+    hasher = blake3.blake3(state.cluster.digest)
+    for name, federation in sorted(state.federations.items()):
+        if (phase := federation.lifecycle.phase) != "importing":
+            hasher.update(msgspec.msgpack.encode((name, phase, federation.settings_generation)))
+            for client in federation.clients_by_index:
+                receipt = (upload := client.upload) and (upload.sequence, upload.round_id, upload.digest)
+                hasher.update(
+                    msgspec.msgpack.encode((client.client_id, client.token_hash, client.version, receipt))
+                )
+    return hasher.digest(_STATE_DIGEST_BYTES)

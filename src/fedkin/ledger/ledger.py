@@ -130,7 +130,7 @@ class Ledger:
             if outcome.needs_reset:
                 self._listener.handle_reset()
             outcomes.append(outcome)
-        self.recent_digests.add_entry(self._replica.state.cluster, entry, outcomes)
+        self.recent_digests.add_entry(self._replica.state, entry, outcomes)
         self._listener.handle_entry_end()
         self.appender.resolve_batch(entry.batch_id, outcomes)
         self._notify_position()

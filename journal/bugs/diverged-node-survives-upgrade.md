@@ -1,0 +1,20 @@
+# A node that had diverged under 0.3.0 passed the comparison after the upgrade
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**Symptom.** Under 0.3.0, a node [returned to a majority on copies](surviving-node-diverges-after-copies.md) and skipped a resumption and a revocation. After the upgrade it was `ready`,
+accepted the revoked token and served an old version.
+
+**Cause.** The [running digest](histories.md) began empty, and covered only the outcomes of later entries.
+
+**Fix.** The first entry of version 6 also hashes the state: each federation's phase and settings generation, and each client's token hash, version and latest receipt. Every node applies that entry
+at the same position, since no earlier release can. The digest is 32 bytes from then on, which shows that this has happened, so the state needs no new field.
+
+The list is short on purpose. Nodes reach that position by different releases, migrations and restarts, and a field that depends on those would make all of them differ, and none serve.
+Unfinished imports are left out, because a migration can change them.
+
+**Limits.** That entry follows within a second of the upgrade, and the comparison within another, so the node can still answer wrongly for that long. Old receipts and lineages are not compared.
+
+**Cost.** The event loop hashes all clients once: CLIENTCOST.
+
+**Test.** `test_first_entry_after_an_upgrade_compares_the_earlier_state`.
