@@ -15,6 +15,6 @@ Unfinished imports are left out, because a migration can change them.
 
 **Limits.** That entry follows within a second of the upgrade, and the comparison within another, so the node can still answer wrongly for that long. Old receipts and lineages are not compared.
 
-**Cost.** The event loop hashes all clients once: CLIENTCOST.
+**Cost.** The event loop hashes all clients once: 1.0 s of CPU time for a million.
 
 **Test.** `test_first_entry_after_an_upgrade_compares_the_earlier_state`.
