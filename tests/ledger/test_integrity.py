@@ -1,6 +1,8 @@
 """Damage that no row's checksum shows deletes no fragment, reaches no peer, and replaces the file."""
 
 import contextlib
+import errno
+import os
 import resource
 import shutil
 import sqlite3
@@ -8,6 +10,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import msgspec
 import numpy as np
@@ -165,3 +168,25 @@ def test_start_on_a_full_disk_names_the_cause(tmp_path):
             open_replica(path)
     finally:
         resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+
+
+@pytest.mark.parametrize("error_number", [errno.EDQUOT, errno.EIO])
+async def test_checkpoint_is_repeated_after_a_write_error_only_if_the_quota_is_exhausted(
+    tmp_path, monkeypatch, error_number
+):
+    """SQLite reports a limit on the file size as it does both errors."""
+    replica = open_replica(tmp_path / "ledger")
+    add_syncs(LedgerDriver(3, replica.machine), [1])
+    monkeypatch.setattr(os, "posix_fallocate", Mock(side_effect=OSError(error_number, "refused")))
+    monkeypatch.setattr(replica_module, "_logger", Mock())  # The limit also applies to the captured output.
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (1024, limits[1]))
+    try:
+        with (
+            pytest.raises(sqlite3.OperationalError) if error_number == errno.EIO else contextlib.nullcontext()
+        ):
+            assert not await replica.write_checkpoint()
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    assert await replica.write_checkpoint()
+    assert open_replica(tmp_path / "ledger").state == replica.state

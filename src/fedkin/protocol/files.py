@@ -5,12 +5,14 @@ import functools
 import glob
 import os
 import secrets
+import tempfile
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import BinaryIO
 
+NO_SPACE_ERRORS = (errno.ENOSPC, errno.EDQUOT)
 DESCRIPTOR_TIMEOUT_S = 10.0
 _DESCRIPTOR_RETRY_DELAY_S = 0.005
 
@@ -71,6 +73,16 @@ def remove_temporary_files(directory: Path, name: str | None = None) -> None:
     """
     for path in directory.glob(f".{glob.escape(name) if name else '*'}.????????.tmp"):
         path.unlink()
+
+
+def can_allocate(directory: Path, size_bytes: int) -> bool:
+    """Whether the file system accepts a new file of this size. `statvfs` does not show every quota."""
+    try:
+        with tempfile.TemporaryFile(dir=directory) as file:
+            os.posix_fallocate(file.fileno(), 0, size_bytes)
+    except OSError as error:
+        return error.errno not in NO_SPACE_ERRORS
+    return True
 
 
 def sync_directory(directory: Path) -> None:

@@ -3,13 +3,13 @@
 import contextlib
 import errno
 import os
-import tempfile
 import time
 from pathlib import Path
 
 import numpy as np
 
 from fedkin.compiled.memory import BLOCK_BYTES
+from fedkin.protocol.files import NO_SPACE_ERRORS
 from fedkin.storage.errors import DiskFullError
 from fedkin.storage.records import RecordBatch
 from fedkin.storage.segments import Entries, Segment, open_direct
@@ -17,7 +17,6 @@ from fedkin.storage.segments import Entries, Segment, open_direct
 MAX_SEGMENT_BYTES = 128 * 2**20
 MAX_UNSYNCED_BYTES = 8704 * 2**10
 """A larger batch is synced in parts, so that a slow disk shows progress and a hanging one does not."""
-NO_SPACE_ERRORS = (errno.ENOSPC, errno.EDQUOT)
 
 
 class DiskSpace:
@@ -47,15 +46,6 @@ class DiskSpace:
         if statistics.f_files and not statistics.f_favail:  # No inode is left for the next segment.
             usable_bytes = min(usable_bytes, self.size_bytes)
         self._capacity_bytes = min(usable_bytes, self.max_bytes or usable_bytes)
-
-    def can_allocate(self, size_bytes: int) -> bool:
-        """Whether the file system accepts a new file of this size. `statvfs` does not show every quota."""
-        try:
-            with tempfile.TemporaryFile(dir=self.directory) as file:
-                os.posix_fallocate(file.fileno(), 0, size_bytes)
-        except OSError as error:
-            return error.errno not in NO_SPACE_ERRORS
-        return True
 
     def choose_segment_bytes(self) -> int:
         """Return a segment size whose compaction needs only a small part of the capacity."""

@@ -9,8 +9,8 @@ import numpy as np
 import structlog
 
 from fedkin.compiled.memory import BLOCK_BYTES, Integers
-from fedkin.protocol.files import create_directory, sync_directory
-from fedkin.storage.appender import NO_SPACE_ERRORS, DiskSpace, SegmentAppender
+from fedkin.protocol.files import NO_SPACE_ERRORS, can_allocate, create_directory, sync_directory
+from fedkin.storage.appender import DiskSpace, SegmentAppender
 from fedkin.storage.errors import DiskFullError, StoreClosedError
 from fedkin.storage.index import FragmentIndex
 from fedkin.storage.key_table import Keys
@@ -99,7 +99,7 @@ class FragmentStore:
         """Update `is_full`. A full node is sent no write that could show that it has space again."""
         self.space.measure_capacity()
         if self._has_space_error:
-            self._has_space_error = not self.space.can_allocate(self._get_required_bytes())
+            self._has_space_error = not can_allocate(self.space.directory, self._get_required_bytes())
 
     def get_sizes(self, keys: Keys) -> Integers:
         """Return the size of each key's fragment, or 0."""

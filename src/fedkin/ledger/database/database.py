@@ -41,9 +41,11 @@ from fedkin.ledger.state import (
 )
 from fedkin.protocol.admin import Shard
 from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.files import can_allocate
 
 MAX_ROUTINE_CHECK_BYTES = 256 * 2**20
 """A file up to this size is checked at every start. A larger one would delay each recovery from a crash."""
+_SPACE_PROBE_BYTES = 2**20
 _OPEN_TIMEOUT_S = 60.0
 _OPEN_RETRY_DELAY_S = 0.05
 
@@ -306,6 +308,9 @@ class Database:
                 self._writer.execute("BEGIN IMMEDIATE")
                 yield self._writer
         except sqlite3.OperationalError as error:
+            is_write_error = getattr(error, "sqlite_errorcode", 0) == sqlite3.SQLITE_IOERR_WRITE
+            if is_write_error and not can_allocate(self._path.parent, _SPACE_PROBE_BYTES):
+                error.sqlite_errorcode = sqlite3.SQLITE_FULL  # SQLite reports only ENOSPC so, not EDQUOT.
             if is_disk_full(error):  # The log may never reach the size at which SQLite does this itself.
                 self._checkpoint_wal("PASSIVE")
             raise
