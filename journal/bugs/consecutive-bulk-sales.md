@@ -10,3 +10,8 @@
 Waiting for the next day would be more exact, but a backtest must not see its future. Two days of four to eight times the mean still count once.
 
 **Test.** `test_bulk_sales_on_consecutive_days_are_both_left_out`.
+
+## Four to eight times the mean
+
+I built the same rule from four times the mean. It changed 12 of about 300 bulk sales on Favorita and M5, and lowered the error after them from 10,606 to 6,775 units, but it also lists the second day of every real rise as a bulk sale, which
+`test_lasting_rise_is_followed` forbids. Up to that day the two cases have the same sales, so no rule that ignores later days passes both tests. Using later days would let held-out days and the last 14 days into training. I undid the change.

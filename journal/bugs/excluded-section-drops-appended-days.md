@@ -12,3 +12,5 @@ and under a title such as `Store: South` none does. `--count-unknown 'section ti
 **Cost.** These exports still cannot be read (`test_days_appended_below_an_excluded_section_count`, an expected failure). Voids on a day without any sale are refused too.
 
 **Test.** `test_excluded_section_with_days_of_its_own_is_refused`.
+
+The refusal was later [widened](second-shift-dropped-with-voids.md).

@@ -25,3 +25,8 @@ Each cell has the figures before and after, for bundles / price cuts.
 A store with under about ten bundle rows in all has no significant excess.
 
 **Test.** `test_one_day_multibuy_of_a_slow_product_keeps_its_lift`, `test_bundles_beside_single_units_and_price_cuts_keep_their_lift`.
+
+## Promotions with a limit
+
+A one-day promotion that makes purchases twelve times as frequent, with a limit of two units, gets a quarter of its lift (`test_one_day_promotion_with_a_limit_keeps_its_lift`, an expected failure). Its rows are mostly pairs and some single units,
+on a few scattered days. An offer of pairs that runs on five times as many days and adds no purchases gives such rows too. Only the number of promoted days without a sale differs, and the export leaves those out.

@@ -28,7 +28,7 @@ A shared product season is clipped to the range between 0 and the product's own 
 not observed have no such bound (`test_product_seasons_cannot_multiply_the_coming_week_of_a_mature_store`, `test_mature_store_keeps_the_shared_peaks_of_its_own_and_of_new_products`).
 I chose a bound over a weighted mean with the own season, because the store's forecast already regresses on its earlier years. A slow product has a wide bound: 0.8 at two units a week and one year.
 With 12 Favorita stores that average their uploads for four rounds, the error of totals in three windows was 5.56, 9.06 and 8.71% without the bound, and 5.56, 9.01 and 8.71% with it.
-The tables of product effects, promotions and launches have no such bound, and I did not try to poison them.
+The tables of product effects, promotions and launches were [bounded later](poisoned-offer-and-launch-tables.md).
 
 ## Why a first-year store cannot be protected
 

@@ -591,6 +591,13 @@ def test_export_that_is_out_of_date_is_refused_unless_the_store_was_closed(store
     assert store.read_forecast()["date"].min() == add_days(0)
 
 
+def test_export_with_sales_of_the_reopening_day_is_current(store):
+    pl.concat([create_recent_sales(60, -40), create_recent_sales(1, 0)]).write_csv("sales.csv")
+    store.run_command()
+    assert store.read_forecast()["date"].min() == add_days(0)
+    assert any("are taken as closed" in warning for warning in store.read_report()["warnings"])
+
+
 def test_lost_state_directory_shows_no_further_products(store):
     def list_changed_rows(sequence):
         levels = store.federation.get_upload(sequence)["demand2.relative_levels"]

@@ -9,6 +9,8 @@ import os
 import re
 import zipfile
 
+import numpy as np
+import polars as pl
 import pytest
 
 from fedkin import ConfigurationError
@@ -322,6 +324,8 @@ def test_section_of_another_store_continues_on_a_closed_day(write_export, title,
         ("Voids", "Date,SKU,Qty|21,A,5"),
         ("Peruutukset", "20,A,1|21,A,5"),
         ("South", format_daily_reports((19, 20, 21), 30)),
+        ("Store: South", "19,A,30|20,A,30|21,A,5|22,A,5"),
+        ("Store: South", "19,A,30|20,A,30|Date,SKU,Qty|21,A,5|Store: South|21,A,30"),
     ],
 )
 def test_excluded_section_with_days_of_its_own_is_refused(write_export, title, text):
@@ -342,3 +346,68 @@ def test_rounded_weight_of_a_package_is_no_portion(tmp_path, other_weight, is_va
             read_sales(path)
     else:
         assert read_sales(path).rows["units"].sum() == sum(units)
+
+
+def test_filter_for_the_untitled_section_drops_no_appended_days(write_export):
+    result = inspect_file(write_export(f"{SALES}|Voids|20,A,1|21,A,5"), "--where 'section title='")
+    assert result.exit_code == 1 and "appended" in result.output
+
+
+def test_summary_line_above_the_next_product_is_no_section(write_export):
+    text = f"{SALES}|Returns,,3|18,B,2|19,B,2|Returns,,1|18,C,1|Returns,,0"
+    assert read_total(write_export(text)) == 20
+
+
+@pytest.mark.parametrize("text", ["Voids,,5|18,B,1|18,A,4", "Voids|18,B,5"])
+def test_voids_that_begin_with_a_new_product_are_a_section(write_export, text):
+    assert set(check_answers(write_export(f"{SALES}|{text}"))) == {10, 15, 20}
+
+
+ORDINARY_COLUMNS = {
+    "Salesperson": lambda row, units: "Ben" if row % 7 == 0 else "Anna",
+    "Served By": lambda row, units: "Ben" if row % 7 == 0 else "Anna",
+    "Osasto": lambda row, units: "" if row % 47 == 0 else ("Dairy", "Bakery", "Produce")[row % 6 // 2],
+    "Weight": lambda row, units: round((0.125 + 0.05 * (row % 6)) * units, 1),
+}
+
+
+@pytest.mark.parametrize("header", ORDINARY_COLUMNS)
+def test_ordinary_column_needs_no_question(write_export, header):
+    units = np.random.default_rng(0).choice([1, 1, 2, 3], 720).tolist()
+    lines = (
+        f"{10 + row // 36},P{row % 6},{count},{ORDINARY_COLUMNS[header](row, count)}"
+        for row, count in enumerate(units)
+    )
+    assert read_total(write_export("|".join([f"Date,SKU,Qty,{header}", *lines]))) == sum(units)
+
+
+def test_single_line_with_two_weighings_keeps_weighed_and_packaged_products_apart(write_export):
+    lines = (
+        f"{10 + row // 2},ham,{1 + (row == 9)},{0.2 + 0.1 * (row % 3):.1f}|{10 + row // 2},tea,1,0.5"
+        for row in range(30)
+    )
+    rows = read_sales(write_export("|".join(["Date,SKU,Qty,Weight", *lines]))).rows
+    assert dict(rows.group_by("product").agg(pl.sum("units")).rows()) == pytest.approx({"ham": 9, "tea": 30})
+
+
+def test_second_report_of_a_day_below_excluded_voids_is_refused(write_export):
+    reports = (
+        "|".join(["Date,SKU,Qty", *(f"{day},P{index},5" for index in range(4)), f"Voids|{day},P0,1"])
+        for day in sorted([*range(10, 20)] * 2)
+    )
+    result = inspect_file(write_export("|".join(reports)), "--where 'section title!=Voids'")
+    assert result.exit_code == 1 and "appended" in result.output
+
+
+def test_kept_section_does_not_end_at_the_title_of_its_next_page(write_export):
+    text = "Date,SKU,Qty|Store: North|18,A,5|{}|19,A,5|20,A,5|Store: South|18,A,9|19,A,9|20,A,9"
+    options = "--where 'section title=Store: North'"
+    assert read_total(write_export(text.format("Store: North (continued)")), options) == 15
+    result = inspect_file(write_export(text.format("Item Sales Report")), options)
+    assert result.exit_code == 1 and "Item Sales Report" in result.output
+
+
+@pytest.mark.parametrize(("price", "expected_total"), [(-0.5, 3), (-3, 2), (-2, 2)])
+def test_coupon_under_the_code_of_its_product_is_no_return(write_export, price, expected_total):
+    text = f"Date,SKU,Qty,Price|18,A,1,3.00|18,A,1,3.00|18,A,1,{price:.2f}|19,A,1,3.00"
+    assert read_total(write_export(text)) == expected_total

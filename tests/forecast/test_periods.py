@@ -465,3 +465,47 @@ def test_running_sales_relist_a_product_after_a_few_units_yesterday(load_store, 
     rows += create_rows(map(add_days, range(-200, -60)), 40, products="a")
     rows += [(add_days(-1), "a", 3), (TODAY, "a", running_units)]
     assert get_orders(load_store(rows))["a"]["mean_units"] == pytest.approx(expected, rel=0.2)
+
+
+def test_order_follows_a_rise_that_has_lasted_two_weeks(load_store):
+    rows = create_rows(list(map(add_days, range(-120, -14))), 5, products=PRODUCTS[:1])
+    rows += create_rows(list(map(add_days, range(-14, 0))), 70, products=PRODUCTS[:1])
+    rows += create_rows(list(map(add_days, range(-120, 0))), 20, products=PRODUCTS[1:])
+    assert get_orders(load_store(rows))[PRODUCTS[0]]["mean_units"] > 7 * 70 / 2
+
+
+@pytest.mark.parametrize(
+    ("earlier_units", "latest_units", "min_order", "max_order"),
+    [
+        (5, [70] * 21, 400, 560),
+        (70, [5] * 14, 25, 50),
+        (5, [70] * 7, 35, 140),
+        (5, [70] * 21 + [5] * 2, 35, 280),
+        (5, [25] * 6 + [60, 90, 140, 180, 90] + [30] * 4, 35, 250),
+    ],
+    ids=["rise", "fall", "one week", "rise that has ended", "holiday peak"],
+)
+def test_order_follows_only_a_lasting_shift(load_store, earlier_units, latest_units, min_order, max_order):
+    units = np.random.default_rng(0).poisson([earlier_units] * (120 - len(latest_units)) + latest_units)
+    rows = [(add_days(day - 120), "a", count) for day, count in enumerate(units)]
+    rows += create_rows(map(add_days, range(-120, 0)), 20, products=PRODUCTS[1:])
+    assert min_order < get_orders(load_store(rows))["a"]["mean_units"] < max_order
+
+
+@pytest.mark.parametrize(("day_count", "age_days"), [(200, 3), (200, 10), (10, 5), (800, 368)])
+def test_stated_stock_before_a_launch_is_no_demand(load_store, day_count, age_days):
+    days = range(-day_count, 0)
+    rows = create_rows(map(add_days, days), 10, 0, products=PRODUCTS[:-1])
+    rows += [(add_days(day), "h", 10 * (day >= -age_days), 0) for day in days]
+    store = load_store(rows, "date,product,units,stockout")
+    assert np.isnan(store.history.units[:-age_days, -1]).all()
+    assert get_orders(store)["h"]["mean_units"] == pytest.approx(70, rel=0.2)
+
+
+def test_held_out_sales_decide_no_sold_out_day_before_them():
+    def mask_units(held_out_units):
+        units, days = np.array([10] * 19 + [15] + [10] * 10 + [held_out_units] * 10), np.arange(40)
+        history = SalesHistory.from_rows(np.datetime64(TODAY) + days, 0 * days, units, in_stock=days != 19)
+        return history.mask_as_of(30).units[:30]
+
+    np.testing.assert_array_equal(mask_units(10), mask_units(100))

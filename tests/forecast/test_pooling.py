@@ -25,8 +25,10 @@ from fedkin.forecast.model import (
 from fedkin.forecast.pooling.product_seasons import create_design
 from fedkin.forecast.pooling.tables import (
     LAUNCH_COURSE_NAME,
+    PRODUCT_EFFECTS_NAME,
     PRODUCT_SEASONS_NAME,
     PROFILE_NAME,
+    PROMOTION_KINDS_NAME,
     STORE_SEASON_NAME,
     TABLE_NAMES,
     decode_evidence,
@@ -376,3 +378,44 @@ def test_mature_store_keeps_the_shared_peaks_of_its_own_and_of_new_products():
     blend = blend_tables(histories)
     histories[0].units[:600, 1] = np.nan
     assert forecast_demand(blend, FeatureTable(histories[0]), 7)[:, :2].mean(axis=0).min() > 35
+
+
+def compute_poisoned_ratio(name, day_count, log_index, has_promotions=True):
+    """Return the factor by which one table changes the first product's coming week, which is promoted."""
+    days = np.arange(day_count + 7)[:, None].repeat(8, axis=1)
+    promotions = (days >= day_count) | (has_promotions & (days % 28 < 5))
+    kinds = promotions * np.where((days >= day_count) | (days % 56 < 28), 2, 1)
+    history = dataclasses.replace(
+        create_history(20 * 1.3 ** promotions[:day_count], 0),
+        prices=(3 * 0.8**promotions).astype(np.float32),
+        promotions=promotions.astype(np.float32),
+        promotion_kinds=kinds.astype(np.uint8),
+    )
+    rows = INITIAL_PARAMETERS[name].copy()
+    if name == PRODUCT_EFFECTS_NAME:
+        rows[0, :2] = (-log_index, 1), (log_index, 1)
+    elif name == PROMOTION_KINDS_NAME:
+        rows[1:3] = (-log_index, 1), (log_index, 1)
+    else:
+        history.units[:-14, 0] = np.nan
+        rows[:] = -log_index, -log_index, *[log_index] * (len(rows) - 3), 1
+    honest, poisoned = (
+        forecast_demand(parameters, FeatureTable(history), 7)[:, 0].sum()
+        for parameters in (INITIAL_PARAMETERS, INITIAL_PARAMETERS | {name: 1e-3 * rows})
+    )
+    return poisoned / honest
+
+
+@pytest.mark.parametrize("log_index", [-3, 3])
+@pytest.mark.parametrize(
+    ("name", "max_ratio"),
+    [(PRODUCT_EFFECTS_NAME, 2.6 * 0.8**-1.5), (PROMOTION_KINDS_NAME, 2.6), (LAUNCH_COURSE_NAME, 2.6)],
+)
+def test_table_has_a_bounded_influence_on_a_first_promotion_or_launch(name, max_ratio, log_index):
+    assert 1 / max_ratio < compute_poisoned_ratio(name, 400, log_index, has_promotions=False) < max_ratio
+
+
+@pytest.mark.parametrize("log_index", [-3, 3])
+@pytest.mark.parametrize("name", [PRODUCT_EFFECTS_NAME, PROMOTION_KINDS_NAME])
+def test_own_promotions_limit_the_influence_of_a_table(name, log_index):
+    assert 1 / 1.35 < compute_poisoned_ratio(name, 400, log_index) < 1.35

@@ -4,9 +4,11 @@ import numpy as np
 import pytest
 
 from fedkin.forecast.features import FeatureTable
+from fedkin.forecast.history import SalesHistory
 from fedkin.forecast.model import forecast_demand
+from fedkin.forecast.pooling.tables import PROMOTION_KINDS_NAME
 from tests.forecast.test_periods import add_days, compute_bundle_lift_ratios, create_rows, load_store
-from tests.forecast.test_pooling import blend_tables, create_history
+from tests.forecast.test_pooling import blend_tables, compute_poisoned_ratio, create_history
 
 __all__ = ["load_store"]
 
@@ -33,3 +35,29 @@ def test_young_store_learns_all_of_a_sixfold_peak():
 @mark_open("Pairs are no more frequent than the price cuts explain")
 def test_one_day_pairs_beside_strong_price_cuts_keep_their_lift():
     np.testing.assert_allclose(compute_bundle_lift_ratios(2, 150, 12), 1, atol=0.25)
+
+
+@mark_open("One earlier year cannot tell a single event from a season")
+@pytest.mark.parametrize("weak_days", [slice(36, 57), slice(15, 36)], ids=["coming weeks", "past weeks"])
+def test_single_dip_of_the_previous_year_is_no_season(weak_days):
+    means = np.full((400, 8), 20)
+    means[weak_days] = 6
+    histories = [create_history(means, 0), *(create_history(np.full((400, 8), 20), seed) for seed in (1, 2))]
+    forecast = forecast_demand(blend_tables(histories), FeatureTable(histories[0]), 7)
+    assert forecast.mean() == pytest.approx(20, rel=0.2)
+
+
+@mark_open("Days at a limit of two units look like pairs, which add no purchases")
+def test_one_day_promotion_with_a_limit_keeps_its_lift():
+    generator = np.random.default_rng(0)
+    promotions = generator.random((252, 300)) < 0.05
+    units = generator.poisson(0.2 * 12**promotions).clip(max=2)
+    days, columns = np.nonzero(units)
+    dates = np.datetime64("2025-01-06") + days
+    history = SalesHistory.from_rows(dates, columns, units[days, columns], None, promotions[days, columns])
+    assert np.nanmean(history.units[history.promotions > 0]) > 0.75 * units[promotions].mean()
+
+
+@mark_open("A store without such promotions cannot check the table")
+def test_one_store_cannot_double_the_first_promotion_of_another():
+    assert compute_poisoned_ratio(PROMOTION_KINDS_NAME, 400, 3, has_promotions=False) < 1.3

@@ -9,6 +9,7 @@ import pytest
 from click.testing import CliRunner
 
 from fedkin.cli import main
+from fedkin.forecast.model import forecast_demand
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.simulation.retail import STORE_TYPES, create_retail_task, get_store_type
 from fedkin.simulation.sales_file import create_sales_task
@@ -139,3 +140,17 @@ def test_held_out_sale_changes_no_training_day(tmp_path, sale_day_count):
         return create_sales_task(path, 0).get_store(0).table.history.units
 
     np.testing.assert_array_equal(read_training_units(0), read_training_units(5))
+
+
+def test_product_that_is_missing_at_the_origin_is_not_expected_to_sell_as_usual(tmp_path):
+    rows = [
+        f"{np.datetime64('2025-01-06') + day},{store},{product},{units}"
+        for day in range(180)
+        for store in ("north", "south")
+        for product, units in (("bread", 10), ("milk", 20 * (day < 100 or day == 179)))
+    ]
+    (path := tmp_path / "sales.csv").write_text("\n".join(["date,store,product,units", *rows, ""]))
+    task = create_sales_task(path, 0)
+    table, units = task.get_store(0).backtests[0]
+    assert (units[:, 1] == 0).all()
+    assert forecast_demand(task.initial_parameters, table, len(units))[:, 1].mean() < 5

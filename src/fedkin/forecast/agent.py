@@ -214,6 +214,11 @@ class Cycle:
 
     def _check_export_age(self) -> None:
         plan, max_days = self._plan, MAX_UNCHANGED_DAYS[self.data.history.period_days]
+        sale_dates = self._export_summary.last_sale_dates.values()
+        if self._exported_on >= plan.today and any(
+            abs((date - plan.today).days) < self.data.history.period_days for date in sale_dates
+        ):
+            return  # The store has reopened: the running period has sales.
         is_unchanged = (plan.today - self._exported_on).days > max_days
         day_count = self.data.count_unexplained_days(plan.today)
         if day_count > (max_days if is_unchanged else MAX_UNEXPLAINED_DAYS):

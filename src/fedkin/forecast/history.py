@@ -26,6 +26,7 @@ _MIN_MARKDOWN_RATIO = 0.85
 _MISSING_MIN_DAYS = 14
 _MISSING_MIN_EXPECTED_SALE_COUNT = 8
 _MIN_CONTRADICTING_SALE_COUNT, _MIN_CONTRADICTING_DAYS = 7, 42
+_MIN_LAUNCH_SURPRISAL, _MAX_PURCHASE_UNITS = 4.0, 3
 _SELLING_DAYS = 42
 _MAX_STRAY_SHARE, _MAX_STRAY_UNITS, _STRAY_REFERENCE_COUNT = 0.05, 5, 28
 _PRICE_LIST_MIN_DORMANT_COUNT, _PRICE_LIST_MIN_SHARE = 3, 0.9
@@ -181,13 +182,19 @@ class SalesHistory:
         )
 
     def mask_as_of(self, origin: int) -> Self:
-        """Decide without later sales which zeros after a product's last sale before `origin` are observed."""
+        """Decide without later sales which trailing or stocked zeros before `origin` are observed.
+
+        Zeros after a last sale are, since the forecast of expected sales needs the length of their run.
+        """
         sales = np.nan_to_num(self.units[:origin]).astype(np.float64)
         stock = None if self.stock is None else self.stock[:origin]
-        masked = _mask_unobserved(sales, stock, np.zeros(sales.shape[1], np.bool_), self.period_days)
+        is_unsold = np.zeros(sales.shape[1], np.bool_)
+        masked = _mask_unobserved(sales, stock, is_unsold, self.period_days, keeps_trailing_zeros=True)
         is_trailing = ~np.logical_or.accumulate(sales[::-1] > 0, axis=0)[::-1]
         units = self.units.copy()
         np.copyto(units[:origin], masked, where=is_trailing)
+        if stock is not None:  # Later sales have decided which sold-out periods kept their units.
+            np.copyto(units[:origin], np.where(stock > 0, masked, np.nan), where=stock != 0)
         # Like the periods before a launch, a product without any sale is not scored.
         units[:, ~(units > 0).any(axis=0)] = np.nan
         return dataclasses.replace(self, units=units)
@@ -295,7 +302,12 @@ def _select_listing_plans(
 
 
 def _mask_unobserved(
-    units: NDArray[np.float64], stock: NDArray[np.int8] | None, is_unsold: NDArray[np.bool_], period_days: int
+    units: NDArray[np.float64],
+    stock: NDArray[np.int8] | None,
+    is_unsold: NDArray[np.bool_],
+    period_days: int,
+    *,
+    keeps_trailing_zeros: bool = False,
 ) -> Floats:
     """Set to NaN closed and out-of-stock periods, and those before a first or after a final sale.
 
@@ -303,7 +315,7 @@ def _mask_unobserved(
     earlier sale frequency. Slow sellers therefore keep their zeros.
     """
     has_sale = units > 0
-    is_open = has_sale.any(axis=1, keepdims=True)
+    is_open = np.asarray(has_sale.any(axis=1, keepdims=True))
     is_launched = np.logical_or.accumulate(has_sale, axis=0)
     is_trailing = ~np.logical_or.accumulate(has_sale[::-1], axis=0)[::-1]
     # The first sale only starts the span, and a further week keeps a few adjacent sales from looking regular.
@@ -313,11 +325,26 @@ def _mask_unobserved(
     is_missing = (trailing_count * period_days >= _MISSING_MIN_DAYS) & (
         trailing_count * sale_frequency >= _MISSING_MIN_EXPECTED_SALE_COUNT
     )
-    is_observed = is_open & (is_launched | is_unsold) & ~(is_trailing & is_missing)
+    is_observed = (
+        is_open & (is_launched | is_unsold) & ~(is_trailing & is_missing & (not keeps_trailing_zeros))
+    )
     if stock is not None:
-        is_observed |= is_open & has_sale.any(axis=0) & (stock > 0)
+        is_listed = is_launched | ~_detect_launches(units, is_open, is_launched)
+        is_observed |= is_open & has_sale.any(axis=0) & (stock > 0) & is_listed
         # Sales of a period in which the product sold out are a lower bound, which is useful only if high.
         is_complete = is_observed & (stock >= 0)
         usual_units = (units * is_complete).sum(axis=0) / is_complete.sum(axis=0).clip(1)
         is_observed &= (stock >= 0) | (units > usual_units)
     return np.where(is_observed, units, np.nan).astype(np.float32)
+
+
+def _detect_launches(
+    units: NDArray[np.float64], is_open: NDArray[np.bool_], is_launched: NDArray[np.bool_]
+) -> NDArray[np.bool_]:
+    """Return by product whether a constant demand would hardly put all purchases after so many zeros.
+
+    A stock column can hold its default, or today's quantity, in the rows before a launch.
+    """
+    purchase_counts = np.maximum((units > 0).sum(axis=0), units.sum(axis=0) / _MAX_PURCHASE_UNITS)
+    span_ratios = max(1, is_open.sum()) / (is_open & is_launched).sum(axis=0).clip(1)
+    return np.asarray((purchase_counts - 1) * np.log(span_ratios) >= _MIN_LAUNCH_SURPRISAL)

@@ -8,6 +8,7 @@ import numpy as np
 from fedkin.forecast.closures import find_trading_periods
 from fedkin.forecast.history import Floats
 from fedkin.forecast.level_prior import pool_levels
+from fedkin.forecast.level_shifts import compute_shift_factors
 from fedkin.forecast.local_effects import LocalEffects, fit_local_effects
 from fedkin.forecast.priors import Priors
 from fedkin.forecast.seasons import fit_seasons
@@ -74,6 +75,7 @@ class RecentSales:
         self.usual_log_indexes = np.vecdot(level_weights, window.log_indexes) / level_weights.sum(axis=1)
         self.seasons = fit_seasons(reader, origin, start, self.periods, window, self.compute_factors)
         self.factors = self.compute_factors(window) * self.seasons.recent
+        self.factors *= compute_shift_factors(window, self.factors, reader.period_days)
         variances = self.effects.variances * self.seasons.unexplained_shares
         self.is_observed = ~np.isnan(reader.units[self.periods.clip(0)].T) & (self.periods >= 0)
         """`window.is_used` with the inferred stock-outs."""

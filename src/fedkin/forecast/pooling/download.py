@@ -5,16 +5,17 @@ import polars as pl
 
 from fedkin.forecast.features import FeatureTable
 from fedkin.forecast.history import Floats, SalesHistory
-from fedkin.forecast.local_effects import COVARIATE_COUNT
-from fedkin.forecast.pooling.launch_course import find_launch_periods
+from fedkin.forecast.local_effects import COVARIATE_COUNT, MAX_SHARED_EFFECTS
+from fedkin.forecast.pooling.launch_course import decode_launch_course, find_launch_periods
 from fedkin.forecast.pooling.own_season import correct_store_season, limit_product_seasons
 from fedkin.forecast.pooling.product_seasons import PRIOR_SLOPES, create_design, split_seasons
-from fedkin.forecast.pooling.promotion_kinds import center_promotion_lifts
+from fedkin.forecast.pooling.promotion_kinds import limit_promotion_lifts
 from fedkin.forecast.pooling.store_season import list_effect_indexes
 from fedkin.forecast.pooling.tables import (
     LAUNCH_COURSE_NAME,
     MAX_LOG_INDEX,
     MAX_LOG_LEVEL,
+    MAX_UNCONFIRMED_RATIO,
     PRODUCT_EFFECTS_NAME,
     PRODUCT_SEASONS_NAME,
     PROMOTION_KINDS_NAME,
@@ -32,11 +33,9 @@ _STORE_SEASON_SHARE = 0.8
 _MAX_EFFECT = 3.0
 # Levels differ so much between products that even a coarsely rounded one is better than none.
 _MIN_LEVEL_SHARE = 0.3
-_MAX_WEEKLY_RATIO = 2.5
-"""By this factor other stores' evidence may move a whole store's coming week from the four before it."""
 _REFERENCE_WEEK_COUNT = 4
 _SEASON_SCALES = (1.0, 0.9, 0.8, 0.7, 0.6)
-"""A real peak may exceed `_MAX_WEEKLY_RATIO`. A table that exceeds it at the last scale is ignored."""
+"""A real peak may exceed `MAX_UNCONFIRMED_RATIO`. A table that exceeds it at the last scale is ignored."""
 _STORE_SEASON_SCALES = (*_SEASON_SCALES, 0.55, 0.5, 0.45, 0.4)
 """The last leaves out only a peak of about `MAX_LOG_INDEX`, which is beyond what the table can hold."""
 
@@ -53,6 +52,7 @@ def decode_priors(parameters: Parameters, table: FeatureTable, prior_lift: float
     seasons, _ = decode_evidence(parameters[PRODUCT_SEASONS_NAME][product_indexes], MAX_LOG_INDEX)
     slopes, known_slope_share = decode_evidence(parameters[SEASON_SLOPES_NAME], 2)
     effects = decode_evidence(parameters[PRODUCT_EFFECTS_NAME][product_indexes], _MAX_EFFECT)[0][..., 0]
+    effects = np.pad(effects, ((0, 0), (0, COVARIATE_COUNT - effects.shape[1])))
     levels, known_level_shares = decode_evidence(parameters[RELATIVE_LEVELS_NAME][product_indexes], 1)
     lifts, known_lift_shares = decode_evidence(parameters[PROMOTION_KINDS_NAME], MAX_LOG_INDEX)
     season_design = create_design(reader, periods)
@@ -65,14 +65,14 @@ def decode_priors(parameters: Parameters, table: FeatureTable, prior_lift: float
         date_share=1 - _STORE_SEASON_SHARE * (season_share if own_indexes is None else 1),
         season_design=season_design,
         seasons=seasons,
-        effects=np.pad(effects, ((0, 0), (0, COVARIATE_COUNT - effects.shape[1]))),
+        effects=effects.clip(-MAX_SHARED_EFFECTS, MAX_SHARED_EFFECTS),
         relative_levels=MAX_LOG_LEVEL
         * (levels[:, 0] / known_level_shares.clip(_MIN_LEVEL_SHARE)).clip(-1, 1),
         has_relative_level=known_level_shares > _MIN_LEVEL_SHARE,
-        promotion_lifts=center_promotion_lifts(
+        promotion_lifts=limit_promotion_lifts(
             lifts[:, 0], known_lift_shares, reader, table.history.period_count, prior_lift
         ),
-        launch_course=decode_evidence(parameters[LAUNCH_COURSE_NAME], MAX_LOG_INDEX)[0],
+        launch_course=decode_launch_course(parameters[LAUNCH_COURSE_NAME]),
         launch_periods=find_launch_periods(table.history),
     )
 
@@ -96,7 +96,7 @@ def _is_plausible(store_log_indexes: Floats, history: SalesHistory) -> bool:
     for period in range(history.period_count, len(shared_jumps)):
         # A movable holiday may have been up to five weeks earlier or later.
         start, stop = (max(period - year_length + weeks * week_length, 0) for weeks in (-5, 6))
-        if shared_jumps[period] > np.log(_MAX_WEEKLY_RATIO) + own_jumps[start:stop].max(initial=0):
+        if shared_jumps[period] > np.log(MAX_UNCONFIRMED_RATIO) + own_jumps[start:stop].max(initial=0):
             return False
     return True
 

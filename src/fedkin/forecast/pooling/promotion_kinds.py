@@ -4,6 +4,7 @@ import numpy as np
 
 from fedkin.forecast.history import PROMOTION_KIND_COUNT, Floats
 from fedkin.forecast.local_effects import PROMOTION
+from fedkin.forecast.pooling.tables import MAX_UNCONFIRMED_RATIO
 from fedkin.forecast.recent_sales import RecentSales
 from fedkin.forecast.windows import WindowReader
 
@@ -45,6 +46,25 @@ def estimate_promotion_lifts(recent: RecentSales, noise: Floats) -> tuple[Floats
     estimates = usual_lift + (estimates - usual_lift) / (1 + errors / _KIND_DEVIATION**2)
     precisions = (product_counts > 0) / (1 + errors / _STORE_DEVIATION**2)
     return estimates[:, None].astype(np.float32), precisions.astype(np.float32)
+
+
+def limit_promotion_lifts(
+    lifts: Floats, known_shares: Floats, reader: WindowReader, origin: int, prior_lift: float
+) -> Floats:
+    """Return `center_promotion_lifts` of the shared `lifts`, within a tolerance of the store's own.
+
+    The tolerance is `MAX_UNCONFIRMED_RATIO` for a kind that it has not run, and narrows with its sales.
+    """
+    shared_lifts = center_promotion_lifts(lifts, known_shares, reader, origin, prior_lift)
+    own_lifts = precisions = np.zeros(PROMOTION_KIND_COUNT, np.float32)
+    if shared_lifts.any() and reader.promotion_kinds[:origin].any():
+        estimates, precisions = estimate_promotion_lifts(RecentSales(reader, origin, 0), own_lifts)
+        is_known = (precisions > 0).astype(np.float32)
+        own_lifts = center_promotion_lifts(estimates[:, 0] * is_known, is_known, reader, origin, prior_lift)
+    tolerances = precisions * _STORE_DEVIATION + (1 - precisions) * np.log(MAX_UNCONFIRMED_RATIO)
+    # The bounds include 0, so that they only ever reduce the influence of the table.
+    lower_bounds, upper_bounds = (own_lifts - tolerances).clip(max=0), (own_lifts + tolerances).clip(0)
+    return np.asarray(shared_lifts.clip(lower_bounds, upper_bounds), np.float32)
 
 
 def center_promotion_lifts(

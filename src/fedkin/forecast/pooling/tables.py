@@ -41,6 +41,8 @@ SEASON_COMPONENT_COUNT = 4
 PROFILE_EFFECT_COUNT, PROFILE_WEEK_COUNT = MONTH.start, 16
 PROFILE_SIZE = PROFILE_EFFECT_COUNT + PROFILE_WEEK_COUNT
 MAX_LOG_INDEX = 3.0
+MAX_UNCONFIRMED_RATIO = 2.5
+"""By this factor a table may move a forecast beyond what the store's own sales confirm."""
 MAX_LOG_LEVEL = 5.0
 """The table holds relative levels divided by this."""
 

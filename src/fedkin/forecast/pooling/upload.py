@@ -5,6 +5,7 @@ from weakref import WeakKeyDictionary
 from fedkin.forecast.features import FeatureTable
 from fedkin.forecast.history import Indexes
 from fedkin.forecast.pooling.estimates import OwnEstimates, estimate_tables
+from fedkin.forecast.pooling.launch_course import decode_launch_course
 from fedkin.forecast.pooling.product_seasons import fit_season_slopes
 from fedkin.forecast.pooling.tables import (
     LAUNCH_COURSE_NAME,
@@ -62,7 +63,7 @@ def write_evidence(
     levels, product_indexes = own.levels.log_ratios, table.history.product_indexes
     if PROFILE_NAME in parameters:
         # The receiver applies the course to its own launch, so the level must be the later one.
-        course = decode_evidence(parameters[LAUNCH_COURSE_NAME], MAX_LOG_INDEX)[0]
+        course = decode_launch_course(parameters[LAUNCH_COURSE_NAME])
         levels = levels - own.levels.launch_shares @ course / MAX_LOG_LEVEL
     tables = own.tables | {RELATIVE_LEVELS_NAME: (levels[:, None], own.levels.precisions)}
     if own.recent_weeks:

@@ -32,6 +32,7 @@ _MIN_AGREEING_ROW_COUNT = 30
 """Fewer rows can have the value of their day's first row by chance."""
 # A product has an attribute's value for so many days, and this fraction of the products has only one value.
 _MIN_ATTRIBUTE_DAY_COUNT, _MIN_CONSTANT_PRODUCT_FRACTION = 7, 0.75
+_MAX_EMPTY_FRACTION = 0.1
 
 
 @dataclass(frozen=True)
@@ -142,7 +143,16 @@ def _find_labels(
             doubtful = [label for label in doubtful if label.kind]
     elif doubtful and not column.purpose and _is_changing_attribute(evidence.rows, column.name):
         doubtful = [label for label in doubtful if label.kind]
+    elif doubtful and not column.purpose and _is_incomplete_attribute(evidence, column.name, labels):
+        doubtful = [label for label in doubtful if label.kind or not label.text]
     return labels, doubtful
+
+
+def _is_incomplete_attribute(evidence: LabelEvidence, name: str, labels: Sequence[Label]) -> bool:
+    """Return whether each product has one value, apart from a few empty cells."""
+    empty_count = sum(label.row_count for label in labels if not label.text)
+    is_rare = 0 < empty_count <= _MAX_EMPTY_FRACTION * evidence.row_count
+    return is_rare and _describes_product(evidence.rows.drop_nulls(name), name)
 
 
 def _is_product_type(rows: pl.DataFrame, name: str, header: str) -> bool:

@@ -29,6 +29,8 @@ _ATTRIBUTE_PATTERN = re.compile(
     r"cashier|clerk|employee|staff|server|seller|user|operator|regist|till|terminal|device|lane|kass|caiss|caj[ae]"
     r"|pay|tender|zahl|paiement|pago|channel|source|dining|customer|member|loyalty|kunde|client|name|categor"
     r"|depart|brand|vendor|supplier|size|colou?r|variant|modifier|discount|tax|vat|currency|countr|city|day|weather"
+    r"|sales.?(person|m[ae]n|rep\b|repres|assist|agent)|(served|sold|rung|created|entered).?by|wait(er|ress)"
+    r"|associate|bedien|dept|gender|entry.?method|revenue.?cent|^service$"
     r"|(order|service).?(type|mode)|fulfil+ment(.?(type|method))?$|shift|meal|origin|price",
     re.IGNORECASE,
 )

@@ -25,6 +25,7 @@ from fedkin.protocol.errors import ConfigurationError
 _WEIGHT_TOLERANCE, _MIN_CHANGE_FRACTION = 0.02, 0.25
 _MIN_PORTION_COUNT, _MIN_PORTION_FRACTION = 3, 0.01
 """So many single rows with another weight, over half of a product's rows, are portions of other sizes."""
+_MIN_SINGLE_WEIGHING_FRACTION = 0.95
 _KILOGRAMS_PER_POUND = 0.45359237
 _SAME_PRICE_TOLERANCE = 0.2
 _MAX_SAME_UNIT_RATIO = 2.5
@@ -35,7 +36,7 @@ _CONVERTED, _ACCEPTED = "(converted)", "(accepted)"
 def apply_weights(
     rows: pl.DataFrame, headers: dict[str, str], options: SalesOptions, warnings: list[str]
 ) -> pl.DataFrame:
-    """Count a weighed product by weight. Its units are then the number of weighings, always 1."""
+    """Count a weighed product by weight. Its units are then the number of weighings, nearly always 1."""
     if "weight" not in headers:
         return rows
     weight, units = pl.col("weight").abs(), pl.col("units")
@@ -45,9 +46,9 @@ def apply_weights(
         """The weight of a package is rounded, and changes once in a while."""
         values = values.filter(has_weight)
         is_change = values.diff().abs() > _WEIGHT_TOLERANCE * values
-        is_portion = is_change & (values.diff().abs() > rounding_error)
+        is_change &= values.diff().abs() > rounding_error
         # An old and a new package alternate too, but only for a while.
-        indexes = (is_portion & is_portion.shift(-1)).arg_true()
+        indexes = (is_change & is_change.shift(-1)).arg_true()
         has_portions = (indexes.len() >= (_MIN_PORTION_FRACTION * values.len()).clip(_MIN_PORTION_COUNT)) & (
             indexes.max() - indexes.min() > values.len() / 2
         )
@@ -58,7 +59,8 @@ def apply_weights(
     rounding_error = (step_per_unit + step_per_unit.shift()) / 2 * (step_per_unit.diff() != 0)
     # A fixed weight is stated for the row or for one unit.
     is_varying = (is_changing(weight) & is_changing(weight / units.abs(), rounding_error)).fill_null(False)
-    is_weighed = is_varying & (units.abs().filter(has_weight) == 1).all().over("product")
+    single_fraction = (units.abs().filter(has_weight) == 1).mean().over("product")
+    is_weighed = is_varying & (single_fraction >= _MIN_SINGLE_WEIGHING_FRACTION)
     if "weight" in options.headers:
         is_weighed = pl.lit(True)
     weighed_count, unused_count = rows.select(

@@ -92,7 +92,7 @@ class _SalesFile:
         warnings: list[str] = []
         table = self._load_table(options)
         columns = choose_columns(table, options, self._accepts_money)
-        titles = find_section_titles(table, columns.indexes.get("date"))
+        titles = find_section_titles(table, columns.indexes.get("date"), columns.indexes.get("product"))
         table = add_section_column(table, titles, options)
         table = table.drop_empty_rows([*columns.indexes.values(), *table.header.pivot_indexes])
         table = add_repeated_row_column(table, columns.indexes, options)
@@ -113,7 +113,7 @@ class _SalesFile:
         label_columns = list_label_columns(rows, columns, table.header.cells)
         has_kind_column = "voided" in headers or any(each.purpose for each in label_columns)
         breakdowns = check_label_columns(rows, label_columns, has_kind_column, options, warnings)
-        rows = classify_rows(rows, columns, label_columns, table.header.cells, options)
+        rows = classify_rows(rows, columns, label_columns, table.header.cells, options, warnings)
         rows = rows.drop(pl.selectors.digit())
         rows = subtract_returned_units(rows, headers, options, warnings)
         rows, void = remove_void_rows(rows)

@@ -14,6 +14,7 @@ from fedkin.forecast.sales.reversals import get_link_keys, pair_rows, separate_r
 from fedkin.forecast.sales.text_columns import create_constant_column, list_distinct
 
 _MIN_REPEATED_FRACTION = 0.9
+_MAX_COUPON_RATIO = 0.5
 
 
 def classify_rows(
@@ -22,6 +23,7 @@ def classify_rows(
     label_columns: Sequence[LabelColumn],
     headers: Sequence[str],
     options: SalesOptions,
+    warnings: list[str],
 ) -> pl.DataFrame:
     """Add `is_void`, `is_refunded`, their `kind_text` and `is_return`, and give returns negative units."""
     void_events = []
@@ -48,6 +50,16 @@ def classify_rows(
     )
     units, is_subtracted = pl.col("units"), pl.col("is_subtracted")
     is_negative = is_return | is_subtracted | (pl.col("price_ratio") < 0).fill_null(False)
+    is_coupon = (
+        _find_coupons(rows)
+        & rows.with_columns(is_other=is_return | is_subtracted | is_void | is_refunded)["is_other"].not_()
+    )
+    if is_coupon.any():
+        warnings.append(
+            f"{is_coupon.sum()} rows, such as row {rows['row'].filter(is_coupon)[0]}, have a negative "
+            "amount far below their product's prices. They count as coupons, with 0 units"
+        )
+        rows = rows.with_columns(units=pl.when(is_coupon).then(0).otherwise(units))
     if cells["void"] or cells["refunded"]:
         is_sale = rows.with_columns(is_sale=(units > 0) & ~is_void & ~is_negative)["is_sale"]
         rows = separate_repeated_receipts(rows, is_sale)
@@ -61,6 +73,16 @@ def classify_rows(
         is_return=is_return,
         kind_text=texts[0] if len(texts) == 1 else pl.coalesce(each.cast(pl.String) for each in texts),
     )
+
+
+def _find_coupons(rows: pl.DataFrame) -> pl.Series:
+    """A refund repeats a price of its product. A much smaller one beside a sale returns no unit."""
+    ratio = pl.col("price_ratio")
+    is_coupon = (pl.col("units") > 0) & ratio.is_between(-_MAX_COUPON_RATIO, 0, closed="none")
+    if rows.select(is_coupon.any()).item():
+        is_coupon &= -ratio < _MAX_COUPON_RATIO * ratio.filter(ratio > 0).min().over("product")
+        is_coupon &= ((ratio > 0) & (pl.col("units") > 0)).any().over("store", "date", "product")
+    return rows.select(is_coupon.fill_null(False)).to_series()
 
 
 def _keep_cells(cells: pl.Series, mask: pl.Series) -> pl.Series:

@@ -21,20 +21,25 @@ from fedkin.protocol.errors import ConfigurationError
 
 _MAX_LISTED_TITLE_COUNT = 4
 _PAGE_PATTERN = r"(?i)^(page|seite|p[aá]gina|sida|side|sivu|strona)\W*\d"
+_CONTINUATION_PATTERN = r"(?i)[\s,(-]+(continued|cont'?d?\.?)\)?$"
 _LABELED_TITLE_PATTERN = r":\s*[^\W\d_]"
 """A report that follows a section such as 'Store: South' has a title of its own."""
 _NON_SALE_KINDS = ("void", "other", "return", "refunded")
+# Sections of voids or the like with this many rows, and this fraction of the other rows, may hold sales.
+_MIN_APPENDED_ROW_COUNT, _MIN_APPENDED_FRACTION = 20, 0.25
 _MAX_CANDIDATE_COUNT = 1000
 """More distinct texts in sparse rows are notes or names, and no titles."""
 
 
-def find_section_titles(table: Table, date_index: int | None) -> pl.DataFrame:
+def find_section_titles(table: Table, date_index: int | None, product_index: int | None) -> pl.DataFrame:
     """Return the first `row` and the `title` of each section. An appended report has the title null."""
-    titles = _find_title_rows(table)
+    titles = _find_title_rows(table).with_columns(pl.col("title").str.replace(_CONTINUATION_PATTERN, ""))
     title_rows, titles = titles["row"], titles.filter(~pl.col("title").str.contains(_PAGE_PATTERN))
     if date_index is None or not isinstance((dates := table.get_column(date_index)).dtype, pl.Enum):
         return titles
     candidates = _find_non_sale_words(table, dates).filter(~pl.col("row").is_in(title_rows.implode()))
+    if product_index is not None and not candidates.is_empty():
+        candidates = _remove_product_summaries(candidates, table, table.get_column(product_index))
     if titles.is_empty() and candidates.is_empty():
         return titles
     has_date = match_pattern(dates, r"\d") & ~table.cells["row"].is_in(title_rows.implode())
@@ -56,6 +61,25 @@ def find_section_titles(table: Table, date_index: int | None) -> pl.DataFrame:
     titles = pl.concat([titles, candidates.filter(~pl.col("is_new_day")).select("row", "title")]).sort("row")
     starts = _find_appended_reports(rows, titles)
     return pl.concat([titles, starts.select("row", title=pl.lit(None, pl.String))]).sort("row")
+
+
+def _remove_product_summaries(candidates: pl.DataFrame, table: Table, products: pl.Series) -> pl.DataFrame:
+    """Drop each word with a total that only new products follow. Voids would repeat earlier products."""
+    sections = _find_sections(table.cells, candidates)
+    rows = pl.DataFrame({"row": table.cells["row"], "section": sections, "product": products})
+    repeating_sections = (
+        rows.filter(~pl.col("row").is_in(candidates["row"].implode()))
+        .drop_nulls("product")
+        .unique(["section", "product"])
+        .with_columns(is_repeated=pl.col("section") > pl.col("section").min().over("product"))
+        .group_by("section")
+        .agg(pl.col("is_repeated").any())
+    )
+    new_sections = repeating_sections.filter(~pl.col("is_repeated"))["section"]
+    is_summary = pl.col("has_total") & (pl.int_range(pl.len()) + 1).is_in(
+        new_sections.cast(pl.Int64).implode()
+    )
+    return candidates.filter(~is_summary)
 
 
 def _find_appended_reports(rows: pl.DataFrame, titles: pl.DataFrame) -> pl.DataFrame:
@@ -93,7 +117,11 @@ def _find_non_sale_words(table: Table, dates: pl.Series) -> pl.DataFrame:
     filled_count = pl.sum_horizontal(pl.exclude("row").is_not_null().cast(pl.UInt16))
     words = cells.filter(
         ~match_pattern(dates, r"\d"), filled_count <= 1 + dates.is_not_null().cast(pl.UInt16)
-    ).select("row", title=pl.coalesce(pl.col(dates.name).cast(pl.String), pl.exclude("row").cast(pl.String)))
+    ).select(
+        "row",
+        title=pl.coalesce(pl.col(dates.name).cast(pl.String), pl.exclude("row").cast(pl.String)),
+        has_total=filled_count == 2,
+    )
     texts = words["title"].drop_nulls().value_counts(sort=True)["title"].head(_MAX_CANDIDATE_COUNT)
     return words.filter(
         pl.col("title").is_in([text for text in texts if _find_title_kind(text) in _NON_SALE_KINDS])
@@ -140,34 +168,60 @@ def check_excluded_sections(rows: pl.DataFrame, titles: pl.DataFrame, options: S
     """Refuse if a section that a filter drops or negates has a day of its own, as appended sales would.
 
     `rows` comes from `arrange_cells`. Under an unknown title, which can be a store with other opening days,
-    only the day of the section's last row counts.
+    only the day of the section's last row counts. A title such as 'Store: South' is a store, so the day
+    before must be its own too, or the title must recur within that day.
     """
-    filters = [each for each in map(RowFilter.from_text, options.filters) if each.is_negated]
+    row_filters = [
+        each for each in map(RowFilter.from_text, options.filters) if each.header == SECTION_HEADER
+    ]
+    filters = [each for each in row_filters if each.is_negated]
     filters += [each for each in map(RowFilter.from_text, options.return_filters) if not each.is_negated]
     values = {each.value.lower() for each in filters if each.header == SECTION_HEADER}
+    if kept_values := {each.value.lower() for each in row_filters if not each.is_negated}:
+        values |= {title.lower() for title in list_distinct(titles["title"])} - kept_values
     if not values or SECTION_HEADER in options.accepted_headers:
         return
     sales = rows.select("row", "date", "product", "units").drop_nulls()
     days = (
         sales.with_columns(section=_find_sections(sales, titles))
         .group_by("section", day=edit_texts(sales["date"], _remove_times))
-        .agg(pl.max("row"))
+        .agg(pl.max("row"), row_count=pl.len())
         .sort("row")
     )
     days = days.with_columns(title=_list_titles(titles).gather(days["section"]).cast(pl.String))
     is_excluded = pl.col("title").str.to_lowercase().is_in(list(values)).fill_null(False)
-    days = days.with_columns(is_last=pl.col("section").is_last_distinct())
-    for day in days.filter(is_excluded.all().over("day")).iter_rows(named=True):
+    days = days.with_columns(is_own=is_excluded.all().over("day")).with_columns(
+        is_last=pl.col("section").is_last_distinct(),
+        is_recurring=pl.col("is_own").shift().over("section") | (pl.len().over("title", "day") > 1),
+    )
+    for day in days.filter("is_own").iter_rows(named=True):
         is_doubtful = _find_title_kind(day["title"]) in _NON_SALE_KINDS or (
-            day["is_last"] and not re.search(_LABELED_TITLE_PATTERN, day["title"])
+            day["is_last"] and (day["is_recurring"] or not re.search(_LABELED_TITLE_PATTERN, day["title"]))
         )
         if is_doubtful and is_date(day["day"], allows_time=True):
-            answer = SalesOptions(accepted_headers=(SECTION_HEADER,))
-            raise ConfigurationError(
+            raise _create_section_error(
                 f"row {day['row']} under {day['title']!r} has the date {day['day']!r}, which no other "
-                "section has, so it may be a sale of an appended report. Export the sales without that "
-                f"section. If all rows under that title belong to it, also pass {answer.format_arguments()}"
+                "section has, so it may be a sale of an appended report"
             )
+    # A second report of the same day, as for another shift, has no day of its own.
+    kept_count = int(days.filter(~is_excluded)["row_count"].sum())
+    for title, count in (
+        days.filter(is_excluded).group_by("title").agg(pl.sum("row_count")).sort("title").rows()
+    ):
+        is_large = count >= max(_MIN_APPENDED_ROW_COUNT, _MIN_APPENDED_FRACTION * kept_count)
+        if is_large and _find_title_kind(title) in _NON_SALE_KINDS:
+            raise _create_section_error(
+                f"{count} rows are under {title!r} and {kept_count} in the other sections, so some may be "
+                "sales of an appended report"
+            )
+
+
+def _create_section_error(cause: str) -> ConfigurationError:
+    answer = SalesOptions(accepted_headers=(SECTION_HEADER,))
+    return ConfigurationError(
+        f"{cause}. Export the sales without that section. If all rows under that title belong to it, also "
+        f"pass {answer.format_arguments()}"
+    )
 
 
 def _remove_times(dates: pl.Series) -> pl.Series:
