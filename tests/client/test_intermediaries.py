@@ -1,6 +1,7 @@
 """Requests through load balancers and proxies that behave as the RFCs allow."""
 
 import asyncio
+import contextlib
 import email.utils
 import socket
 import ssl
@@ -12,7 +13,9 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from fedkin import AsyncClient, OutcomeUnknownError, UnavailableError, UploadRefusedError
+from fedkin.client.http.connections import ConnectionPool
 from fedkin.client.http.endpoints import create_endpoint, parse_url
+from fedkin.client.http.monitor import probe_endpoint
 from fedkin.client.http.transport import Request, Transport
 from fedkin.cluster.network.tls import create_authority
 from fedkin.testing import LocalCluster
@@ -243,3 +246,24 @@ async def test_tls_body_without_a_length_is_complete_only_after_the_closure_aler
         else:
             with pytest.raises(UnavailableError, match="closed the connection"):
                 await response
+
+
+async def test_silent_read_behind_one_of_two_load_balancers_is_repeated(monkeypatch):
+    """The probes of the first balancer succeed, but it has given the read to a frozen node."""
+    monkeypatch.setattr("fedkin.client.http.call.STALL_TIMEOUT_S", 3600)
+
+    async def handle_connection(reader, writer):
+        while b"/servingz" in await reader.readuntil(b"\r\n\r\n"):
+            writer.write(create_response(200, headers="Fedkin-Node: http://127.0.0.1:1\r\n"))
+        await reader.read()
+
+    async with serve_connections(handle_connection) as url, run_server(lambda head: OK) as (other_url, _):
+        assert (await send_request([url, other_url], Request("GET", "/model"), 5)).endpoint == other_url
+
+
+async def test_probe_tells_a_node_from_a_proxy(federation):
+    urls = [federation.cluster.endpoints[0], federation.create_proxy().endpoint]
+    async with contextlib.aclosing(ConnectionPool()) as pool:
+        for endpoint in Transport(urls, "token", None)._endpoints:
+            assert await probe_endpoint(pool, endpoint)
+            assert endpoint.may_be_proxy == (endpoint.url == urls[1])

@@ -115,3 +115,19 @@ def test_statistics_outside_the_parameters_or_beside_a_count_get_the_prefix():
     statistics = {"mean": jnp.zeros(4), "var": jnp.ones(4)}
     for tree in {"params": jnp.ones(4), "state": statistics}, {"state": statistics | {"count": 0.0}}:
         assert "batch_stats.state.var" in export_parameters(tree)
+
+
+def test_variance_is_exact_in_an_int8_federation_of_an_earlier_export(single_node, create_federation):
+    tree = {name: np.ones(32, np.float32) for name in ("scale", "mean", "var")}
+    adapter = JaxAdapter(create_federation(single_node, tree, encoding="int8").create_client(), tree)
+    np.testing.assert_array_equal(adapter.sync(tree | {"var": tree["var"] / 400})["var"], tree["var"] / 400)
+
+
+def test_only_small_variances_of_an_earlier_export_are_the_client_s_own(single_node, create_federation):
+    tree = {name: np.ones(32, np.float32) for name in ("scale", "mean", "var")}
+    federation = create_federation(single_node, tree, encoding="int8", weighting_rule="fedaghn")
+    for client_id, variances in (("b", [0.002, 0.9]), ("a", [0.001, 0.3])):
+        trained = tree | {"var": np.repeat(np.float32(variances), 16)}
+        blend = JaxAdapter(federation.create_client(client_id), tree).sync(trained)
+    assert (blend["var"][:16] == np.float32(0.001)).all() and (blend["var"][16:] > 0.32).all()
+    assert_tree(JaxAdapter(federation.create_client(), tree).get_parameters(), blend)

@@ -76,12 +76,14 @@ async def test_each_parameter_set_is_applied_at_most_once(single_node, create_fe
     federation = create_federation(single_node, create_parameters(0), encoding=encoding)
     generator, proxy = random.Random(0), federation.create_proxy()
     new_indexes, interrupted, delivered, refused = itertools.count(1), [], set(), set()
+    retry_count = 0
     async with AsyncClient(federation.get_credentials(), federation.directory, timeout_s=120) as client:
         for _ in range(STEP_COUNT):
             if generator.random() < 0.15:
                 await client.get_model()
             is_retry = generator.random() < 0.5 and bool(interrupted)
             index = interrupted.pop(generator.randrange(len(interrupted))) if is_retry else next(new_indexes)
+            retry_count += is_retry
             try:
                 is_delivered = await sync_with_fault(federation, proxy, generator, index)
             except UploadRefusedError:
@@ -96,4 +98,4 @@ async def test_each_parameter_set_is_applied_at_most_once(single_node, create_fe
         with contextlib.suppress(NotFoundError):
             applied.append(round(float(federation.get_upload(sequence)["weights"].mean())))
     assert sorted(applied) == sorted({*delivered, *interrupted}) and refused.isdisjoint(applied)
-    assert interrupted
+    assert retry_count + len(interrupted) >= 10

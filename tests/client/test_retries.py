@@ -267,3 +267,47 @@ def test_read_does_not_apply_a_pending_upload_that_another_copy_has_superseded(f
     with pytest.raises(SequenceConflictError, match="upload 1 was never applied"):
         client.get_model()
     assert (client.get_model().digest, federation.get_status().highest_sequence) == (expected.digest, 2)
+
+
+async def test_retry_is_recognized_by_the_values_that_were_encoded(
+    single_node, create_federation, monkeypatch
+):
+    """The caller changes its arrays while the call writes its files."""
+    federation = create_federation(single_node, encoding="int8")
+    parameters = create_parameters(1)
+
+    async def change_parameters(*arguments):
+        parameters["weights"][:] = 2
+
+    async with AsyncClient(federation.get_credentials(), federation.directory) as client:
+        with monkeypatch.context() as patch:
+            patch.setattr("fedkin.client.sync.own_rows.OwnRows.stage_upload", change_parameters)
+            patch.setattr(client.directory, "set_delivered", lambda receipt: None)
+            await client.sync(parameters)
+        assert (await client.sync(create_parameters(1))).receipt.sequence == 1
+        assert (await client.sync(parameters)).receipt.sequence == 2
+
+
+def test_retry_whose_parameters_change_during_the_call_is_reported(federation, monkeypatch):
+    lose_outcome(federation, create_parameters(1))
+    client, parameters = federation.create_client(), create_parameters(1)
+    with pytest.raises(OutcomeUnknownError, match="changed during"):
+        client.sync_and_apply(parameters, lambda model: model, lambda *_: parameters["weights"].fill(2))
+    assert_applied_once(federation, client.sync(create_parameters(1)), 1)
+
+
+async def test_running_client_notices_a_rollback_of_its_directory(tmp_path):
+    """Renaming the directory stands in for a snapshot, since both keep the inodes and change times."""
+    directory = state.StateDirectory(tmp_path / "state", "f", "a")
+    async with directory.lock(5):
+        await directory.update(version=1)
+        directory.confirm()
+    shutil.move(tmp_path / "state", tmp_path / "snapshot")
+    shutil.copytree(tmp_path / "snapshot", tmp_path / "state")
+    async with directory.lock(5):
+        await directory.update(version=3)
+    shutil.rmtree(tmp_path / "state")
+    shutil.move(tmp_path / "snapshot", tmp_path / "state")
+    for each in (directory, directory, state.StateDirectory(tmp_path / "state", "f", "a")):
+        async with each.lock(5):
+            assert not each.is_confirmed

@@ -151,3 +151,22 @@ def test_federation_with_the_names_of_a_peft_checkpoint_is_accepted(peft, create
     assert adapter.compute_proximal_loss() > 0
     expected = {name: item.tolist() for name, item in peft.get_peft_model_state_dict(module).items()}
     assert {name: item.tolist() for name, item in adapter.sync().parameters.items()} == expected
+
+
+@pytest.mark.parametrize("config_name", ["PromptTuningConfig", "PrefixTuningConfig"])
+def test_federation_of_a_peft_checkpoint_with_a_prompt_is_accepted(
+    peft, create_torch_federation, config_name
+):
+    import transformers
+
+    backbone = transformers.GPT2LMHeadModel(
+        transformers.GPT2Config(vocab_size=16, n_embd=8, n_layer=1, n_head=1)
+    )
+    module = peft.get_peft_model(
+        backbone, getattr(peft, config_name)(task_type="CAUSAL_LM", num_virtual_tokens=3)
+    )
+    federation = create_torch_federation(convert_to_parameters(peft.get_peft_model_state_dict(module)))
+    adapter = TorchAdapter(federation.create_client(), module)
+    module.prompt_encoder.default.embedding.weight.data += 1
+    expected = {name: item.tolist() for name, item in peft.get_peft_model_state_dict(module).items()}
+    assert {name: item.tolist() for name, item in adapter.sync().parameters.items()} == expected

@@ -5,12 +5,10 @@ import shutil
 import subprocess
 import sys
 
-import numpy as np
 import pytest
 
 from fedkin import ConfigurationError
 from fedkin.client.credentials import save_credentials
-from fedkin.client.jax import JaxAdapter
 from fedkin.client.sync.state import StateDirectory
 from fedkin.ledger.sequences import add_sequence, contains_sequence
 from fedkin.testing import LocalCluster
@@ -50,13 +48,6 @@ def test_old_gap_in_the_sequences_stays_unused():
     assert not contains_sequence(boundaries, 2)
 
 
-@expect_failure("an existing federation keeps its tensor names, and with them its encoding")
-def test_variance_is_exact_in_an_int8_federation_of_an_earlier_export(single_node, create_federation):
-    tree = {name: np.ones(32, np.float32) for name in ("scale", "mean", "var")}
-    adapter = JaxAdapter(create_federation(single_node, tree, encoding="int8").create_client(), tree)
-    np.testing.assert_array_equal(adapter.sync(tree | {"var": tree["var"] / 400})["var"], tree["var"] / 400)
-
-
 @expect_failure("it is hardly closer to the last sync than to the first start, like a partly random module")
 def test_early_checkpoint_from_named_parameters_is_kept_or_refused(single_node, create_federation):
     torch = pytest.importorskip("torch")
@@ -88,7 +79,7 @@ async def test_rolled_back_state_directory_states_no_version_floor(tmp_path):
         await directory.update(version=3)
     shutil.rmtree(tmp_path / "state")
     shutil.move(tmp_path / "snapshot", tmp_path / "state")
-    async with directory.lock(5):
+    async with (directory := StateDirectory(tmp_path / "state", "f", "a")).lock(5):
         assert not directory.is_confirmed
 
 

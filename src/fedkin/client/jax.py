@@ -17,6 +17,7 @@ from fedkin.client.model import Model
 from fedkin.client.parameters import describe_tensors
 from fedkin.client.sync.staged_file import StagedFile
 from fedkin.protocol.errors import ConfigurationError, InvalidUploadError
+from fedkin.protocol.int8 import Int8Schema
 from fedkin.protocol.schema import Parameters, Schema, load_parameters
 
 Tree = TypeVar("Tree")
@@ -25,6 +26,8 @@ LOCAL_FILE_NAME = "local-leaves-1.safetensors"
 """The number is the format version."""
 _STATISTICS_PREFIX = "batch_stats."
 _VARIANCE_NAME = re.compile(r"(.*[./]|)var(\.value|)")
+_MIN_VARIANCE_FRACTION = 1 / 8
+"""Of a tensor's largest change from its initial values. A step of `int8` is at most 1/64 of that change."""
 _NAME_SEPARATOR = re.compile(r"[./]")
 
 _logger = logging.getLogger("fedkin.client")
@@ -98,6 +101,7 @@ class JaxAdapter(Generic[Tree]):
         if not hasattr(self, "model") and (not specs or specs.keys() & local_arrays.keys()):
             self.get_parameters()
             specs = {spec.name: spec for spec in self._client.directory.state.tensors}
+        saved_arrays = local_arrays | {name: arrays[name] for name in self._list_rounded_variances(specs)}
         # A federation may have a counter. It gets the value that the cluster already has.
         uploaded = {name: self.model.cloud_parameters[name] for name in local_arrays if name in specs}
         for name, array in arrays.items():
@@ -109,8 +113,8 @@ class JaxAdapter(Generic[Tree]):
             uploaded[cloud_name] = array.astype(np.float64) if is_narrowed else array
 
         def stage_file(sequence: int, acknowledged_sequence: int) -> None:
-            schema = Schema(describe_tensors(local_arrays))
-            content = schema.header + schema.pack(local_arrays).tobytes()
+            schema = Schema(describe_tensors(saved_arrays))
+            content = schema.header + schema.pack(saved_arrays).tobytes()
             self._local_file.stage(sequence, acknowledged_sequence, lambda file: file.write(content))
 
         def convert_model(model: Model) -> Tree:
@@ -119,11 +123,30 @@ class JaxAdapter(Generic[Tree]):
             result: Tree = jax.tree.unflatten(treedef, [leaves[name] for name in names])
             return result
 
-        return self._client.sync_and_apply(uploaded, convert_model, stage_file if local_arrays else None)
+        return self._client.sync_and_apply(uploaded, convert_model, stage_file if saved_arrays else None)
 
     def _get_cloud_name(self, name: str, cloud_names: Container[str]) -> str:
         """A federation that an earlier release has exported may have the prefix on other pairs."""
         return _STATISTICS_PREFIX * (name in self._prefixable_names and name not in cloud_names) + name
+
+    def _list_rounded_variances(self, cloud_names: Container[str]) -> list[str]:
+        """An `int8` federation that an earlier release has exported takes them for trained tensors."""
+        return [
+            name
+            for name in self._statistic_names
+            if name in cloud_names
+            and _VARIANCE_NAME.fullmatch(name)
+            and self._client.directory.state.initial_digest
+        ]
+
+    def _replace_small_variances(self, name: str, blend: NDArray[Any], own: NDArray[Any]) -> NDArray[Any]:
+        """Return the client's `own` values where the rounding error is a large part of `blend`."""
+        schema = self._client.directory.load_schema()
+        if not isinstance(schema, Int8Schema) or own.shape != blend.shape:
+            return blend
+        change = np.subtract(blend, schema.declared.unpack(schema.initial_payload)[name], dtype=np.float64)
+        threshold = _MIN_VARIANCE_FRACTION * np.abs(change).max(initial=0)
+        return np.where(blend < threshold, own.astype(blend.dtype), blend)
 
     def _convert_model(self, model: Model, local_arrays: Parameters) -> Tree:
         cloud_arrays = dict(model.parameters)
@@ -147,13 +170,16 @@ class JaxAdapter(Generic[Tree]):
         self.model = model
         received = {name: array for name, array in arrays.items() if array is not None}
         values = self._initial_local_arrays | received | local_arrays
+        for name in local_arrays.keys() & self._list_rounded_variances(model.parameters):
+            values[name] = self._replace_small_variances(name, received[name], local_arrays[name])
         tree: Tree = jax.tree.unflatten(
             self._treedef, [self._convert_to_leaf(name, values[name]) for name in self._descriptions]
         )
         return tree
 
     def _read_local_arrays(self, model: Model) -> Parameters:
-        if not self._initial_local_arrays:
+        names = {*self._initial_local_arrays, *self._list_rounded_variances(model.parameters)}
+        if not names:
             return {}
         path = self._local_file.path
         try:
@@ -163,7 +189,7 @@ class JaxAdapter(Generic[Tree]):
             raise ConfigurationError(
                 f"cannot read {path} (delete it to start with the template's counters and keys): {error}"
             ) from error
-        return {name: array for name, array in saved.items() if name in self._initial_local_arrays}
+        return {name: array for name, array in saved.items() if name in names}
 
     def _convert_to_leaf(self, name: str, array: NDArray[Any]) -> Any:
         """Unless `jax_enable_x64` is set, a JAX array would narrow 64 bits, so they stay a NumPy array."""

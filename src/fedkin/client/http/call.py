@@ -305,7 +305,7 @@ class Call(Generic[T]):
         return (
             not attempt.is_accepted
             and self._reconnect_count < MAX_RECONNECT_COUNT
-            and (bool(self._request.body) or len(self._endpoints) == 1)
+            and (bool(self._request.body) or len(self._endpoints) == 1 or attempt.endpoint.may_be_proxy)
             and time.monotonic() - attempt.started_at > ACCEPT_TIMEOUT_S + 4 * attempt.response_time_s
         )
 

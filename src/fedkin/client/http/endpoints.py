@@ -50,6 +50,8 @@ class Endpoint:
     """The shortest queue in the cluster, according to the last probe of this endpoint."""
     is_node: bool = False
     """Whether the last error response named this URL as its node's own. Otherwise it may be a proxy's."""
+    may_be_proxy: bool = False
+    """Whether the last successful probe was answered without naming this URL as the node's own."""
     supports_expect: bool = True
     """False after the status 417."""
     fallback_tls: ssl.SSLContext | None = None

@@ -45,6 +45,8 @@ async def probe_endpoint(pool: ConnectionPool, endpoint: Endpoint) -> bool | Non
         return True
     except (UnavailableError, OSError):
         return None
+    if response.status == 200:
+        endpoint.may_be_proxy = response.headers.get("fedkin-node") != endpoint.url
     with suppress(ValueError):
         endpoint.queue_delay_s = float(response.headers.get("fedkin-queue-delay", 0))
     return response.status < 500

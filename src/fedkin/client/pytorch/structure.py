@@ -160,6 +160,10 @@ class ModuleStructure:
                     save_embedding_layers=False,
                 )
                 yield from ((name, keys[id(tensor)]) for name, tensor in saved.items() if id(tensor) in keys)
+                if "prompt_embeddings" in saved:  # The output of the encoder, which may be only a table.
+                    tables = list(layer.prompt_encoder[layer.active_adapter].parameters())
+                    if len(tables) == 1:
+                        yield "prompt_embeddings", keys[id(tables[0])]
 
     def _remove_wrappers(self, key: str) -> str:
         parts = key.split(".")

@@ -122,8 +122,11 @@ class StateDirectory:
         async with self._task_lock:
             file_lock = await self._acquire_file_lock(timeout_s)
             try:
-                self.state = self._read_state()
-                self.is_confirmed = self._has_valid_stamp()
+                state = self._read_state()
+                if state.generation < self.state.generation:  # A rollback, which keeps the stamp valid.
+                    with self.translate_os_errors():
+                        (self.path / STAMP_NAME).unlink(missing_ok=True)
+                self.state, self.is_confirmed = state, self._has_valid_stamp()
                 yield
             finally:
                 # A cancelled operation must not leave its write racing with the next holder's.

@@ -104,15 +104,16 @@ class Uploader:
         if stage_files and (entry is None or entry == state.uploads[-1]):
             await directory.run_write(lambda: stage_files(sequence, state.acknowledged_sequence))
         if entry:
-            payload = _encode_again(schema, parameters, state.client_id, entry)
-            assert payload is not None
+            if (payload := _encode_again(schema, parameters, state.client_id, entry)) is None:
+                raise OutcomeUnknownError(f"parameters changed during the retry of upload {entry.sequence}")
             return await self._send_until_unused(entry, payload, returns_model, is_retry=True)
         payload = schema.encode(parameters, state.client_id, sequence)
         digest = compute_digest(payload)
-        await self._own_rows.stage_upload(parameters, sequence, digest)
+        # Before any `await`, during which the caller may change its arrays.
         parameter_digest = (
             digest if schema is schema.declared else _compute_parameter_digest(schema, parameters)
         )
+        await self._own_rows.stage_upload(parameters, sequence, digest)
         entry = await directory.add_pending_upload(payload, digest, parameter_digest, sequence)
         return await self._send_until_unused(entry, payload, returns_model, is_retry=False)
 

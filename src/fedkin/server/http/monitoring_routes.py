@@ -48,6 +48,8 @@ class MonitoringRoutes:
                 ("fedkin-queue-delay", f"{delay_s:.2f}"),
                 ("fedkin-cluster-id", self._node.config.cluster_id),
             ]
+            if not (config := self._node.config).public_endpoint:
+                headers.append(("fedkin-node", config.get_endpoint(config.node_index)))
             return Response(b"serving\n", TEXT_TYPE, headers=headers)
         return Response(b"not serving\n", TEXT_TYPE, 503)
 
