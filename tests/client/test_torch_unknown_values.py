@@ -4,7 +4,7 @@ import threading
 
 import pytest
 
-from fedkin import ConfigurationError
+from fedkin import ConfigurationError, OutcomeUnknownError, UploadRefusedError
 from tests.client.test_torch_restarts import (
     create_module_with_constant,
     federation,
@@ -212,3 +212,39 @@ def test_frozen_statistics_that_never_changed_are_the_program_s(single_node, cre
     TorchAdapter(federation.create_client(), create_frozen_module()).sync()
     (module := create_frozen_module())[0][1].running_mean += 1
     assert restart(federation, module)[0][1].running_mean[0] == 1
+
+
+@pytest.mark.parametrize("has_synced", [False, True])
+def test_second_adapter_of_a_trained_module_is_refused_until_keep_module_decides(federation, has_synced):
+    adapter = TorchAdapter(federation.create_client(), module := Network())
+    if has_synced:
+        train_module(module)
+        adapter.sync()
+    synced_body = copy_state(restart(federation, module).body[0])
+    train_module(module)
+    expected = copy_state(module)
+    with pytest.raises(ConfigurationError, match=r"body\.0\.weight.*keep_module=True.*keep_module=False"):
+        restart(federation, module)
+    assert_state(restart(federation, module, keep_module=True), expected)
+    assert_state(restart(federation, module, keep_module=False).body[0], synced_body)
+
+
+def test_second_adapter_loads_a_later_sync_of_another_module(federation):
+    train_and_sync(client := federation.create_client(), module := Network())
+    train_and_sync(client, other := Network())
+    assert_state(restart(federation, module), copy_state(other))
+
+
+@pytest.mark.parametrize("is_applied", [False, True])
+def test_second_adapter_after_a_failed_sync_has_the_training_without_an_argument(federation, is_applied):
+    proxy = federation.create_proxy()
+    client = federation.create_client(proxies=[proxy])
+    adapter = train_and_sync(client, module := Network())
+    train_module(module)
+    expected = copy_state(module)
+    client.transport.timeout_s = 2
+    proxy.upload_faults, proxy.refuses_after_fault = ["lose_response"], True
+    proxy.is_refusing = not is_applied
+    with pytest.raises(OutcomeUnknownError if is_applied else UploadRefusedError):
+        adapter.sync()
+    assert_state(restart(federation, module), expected)

@@ -6,7 +6,13 @@ import torch
 
 from fedkin.client.client import Client
 from fedkin.client.model import Model
-from fedkin.client.pytorch.checkpoints import CheckpointLog, has_checkpoint_hooks, install_checkpoint_hooks
+from fedkin.client.pytorch.checkpoints import (
+    CheckpointLog,
+    HookOwner,
+    has_checkpoint_hooks,
+    has_followed_uploads,
+    install_checkpoint_hooks,
+)
 from fedkin.client.pytorch.conversion import convert_to_parameters, convert_to_state_dict
 from fedkin.client.pytorch.digests import compute_tensor_digest, is_readable
 from fedkin.client.pytorch.extra_states import ExtraStates, set_extra_states
@@ -20,7 +26,7 @@ from fedkin.client.pytorch.proximal import compute_proximal_term
 from fedkin.client.pytorch.start_values import StartValues
 from fedkin.client.pytorch.structure import ModuleStructure, is_binary, read_state_dict
 from fedkin.client.sync.own_rows import is_embedding
-from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.errors import ConfigurationError, FedkinError, InvalidUploadError
 
 
 class TorchAdapter:
@@ -54,6 +60,7 @@ class TorchAdapter:
         model, saved = client.get_model_and_files(
             lambda model: read_saved_tensors(client.directory.path, model.get_upload_sequence())
         )
+        self._owner = HookOwner(client.directory.path.resolve(), client.directory.state.highest_sequence)
         self._set_model(model, structure)
         self._local = LocalTensors(client.directory.path, self._select_local_tensors(structure), saved)
         self._extra_states = ExtraStates(structure.list_extra_state_layers(), saved.extra_states)
@@ -103,8 +110,13 @@ class TorchAdapter:
         self._sequence_before_sync = self._client.directory.state.highest_sequence
         try:
             return self._client.sync_and_apply(convert_to_parameters(uploaded), load_model, stage_file)
+        except FedkinError as error:
+            if not isinstance(error, InvalidUploadError):
+                self._module.state_dict()  # The hooks record the values, for a new adapter of this module.
+            raise
         finally:
             self._sequence_before_sync = None
+            self._owner.sequence = self._client.directory.state.highest_sequence
 
     def _set_model(self, model: Model, structure: ModuleStructure) -> None:
         """Raises if a tensor of `model` has no counterpart in the module."""
@@ -166,14 +178,23 @@ class TorchAdapter:
         parameters: Mapping[str, torch.Tensor],
         state_names: Collection[str],
     ) -> None:
-        """Raise for values from a checkpoint that no `state_dict()` has read, which may be newer."""
+        """Raise for trained values that no `state_dict()` has read, which may be newer."""
+        sequence = self.model.get_upload_sequence()
+        is_own_module = has_followed_uploads(self._module, self._owner.directory, sequence)
+        # A module that serves several clients in turn has the values of the previous one.
+        if has_checkpoint_hooks(self._module) and not is_own_module:
+            return
         synced = {structure.names[key]: tensor for key, tensor in self._cloud_tensors.items()} | saved.tensors
         unknown = {
             name: parameters[name]
             for name in sorted(self._checkpoints.find_unknown_names(parameters) & synced.keys())
             if compute_tensor_digest([parameters[name]]) != compute_tensor_digest([synced[name]])
         }
-        names = self._start_values.find_trained_names(unknown, synced, self.model.get_upload_sequence() > 0)
+        names = (
+            list(unknown)
+            if is_own_module
+            else self._start_values.find_trained_names(unknown, synced, sequence > 0)
+        )
         digests = {name: self._extra_states.initial_digests[name] for name in state_names}
         names += [
             name
@@ -280,8 +301,7 @@ class TorchAdapter:
             )
         parameters = self._select_synced_parameters(structure, saved)
         parameters = {name: tensor for name, tensor in parameters.items() if name not in newer_names}
-        # A module that serves several clients in turn has the values of the previous one.
-        if should_check_age and not has_checkpoint_hooks(self._module):
+        if should_check_age:
             self._check_age_is_known(structure, saved, parameters, extra_states)
         self._start_values.add_tensors(parameters, buffers | self._extra_states.initial_digests)
         self._extra_states.trained_names |= newer_names & self._extra_states.initial_digests.keys()
@@ -355,7 +375,7 @@ class TorchAdapter:
             if name in self._tracked_names or not structure.is_buffer(key)
         ]
         install_checkpoint_hooks(
-            self._module, structure, keys, self._record_checkpoint, self._record_extra_states
+            self._module, self._owner, structure, keys, self._record_checkpoint, self._record_extra_states
         )
 
     def _record_checkpoint(self, tensors: dict[str, torch.Tensor]) -> None:

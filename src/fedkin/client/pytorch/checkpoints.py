@@ -8,6 +8,7 @@ import functools
 import os
 from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
@@ -128,9 +129,18 @@ def _read_digests(path: Path, model_sequence: int) -> set[str]:
     return digests
 
 
+@dataclass
+class HookOwner:
+    """The adapter that has had a module last."""
+
+    directory: Path
+    sequence: int
+    """The client's highest at that adapter's start or last sync."""
+
+
 class _CheckpointHook:
-    def __init__(self, callback: Callable[[], None]) -> None:
-        self._callback = callback
+    def __init__(self, owner: HookOwner, callback: Callable[[], None]) -> None:
+        self.owner, self._callback = owner, callback
 
     def __call__(self, *arguments: object) -> None:
         is_tracing = torch.jit.is_tracing()  # type: ignore[attr-defined, no-untyped-call]
@@ -155,8 +165,20 @@ def has_checkpoint_hooks(module: torch.nn.Module) -> bool:
     )
 
 
+def has_followed_uploads(module: torch.nn.Module, directory: Path, sequence: int) -> bool:
+    """Whether an adapter of `directory` has had `module` itself since upload `sequence`."""
+    return any(
+        isinstance(hook, _CheckpointHook)
+        and hook.owner.directory == directory
+        and hook.owner.sequence >= sequence
+        for layer in module.modules()
+        for hook in layer._state_dict_pre_hooks.values()
+    )
+
+
 def install_checkpoint_hooks(
     module: torch.nn.Module,
+    owner: HookOwner,
     structure: ModuleStructure,
     keys: Collection[str],
     record_tensors: Callable[[dict[str, torch.Tensor]], None],
@@ -194,8 +216,10 @@ def install_checkpoint_hooks(
         attributes_by_layer.setdefault(layer, {})[structure.names[key]] = attribute
     for layer, attributes in attributes_by_layer.items():
         if not isinstance(layer, torch.jit.ScriptModule):  # It has no hooks.
-            hook = _CheckpointHook(functools.partial(record_layer, layer, attributes, set(layer.children())))
+            hook = _CheckpointHook(
+                owner, functools.partial(record_layer, layer, attributes, set(layer.children()))
+            )
             layer.register_state_dict_pre_hook(hook)  # type: ignore[no-untyped-call]
     for name, layer in structure.list_extra_state_layers().items():
-        hook = _CheckpointHook(functools.partial(record_extra_states, {name: layer}))
+        hook = _CheckpointHook(owner, functools.partial(record_extra_states, {name: layer}))
         layer.register_state_dict_pre_hook(hook)  # type: ignore[no-untyped-call]
