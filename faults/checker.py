@@ -110,6 +110,16 @@ def _check_retention(index: HistoryIndex) -> Iterator[str]:
             yield f"{operation} expired although it is an input of a current model"
 
 
+def _may_be_in_closed_gap(index: HistoryIndex, key: UploadKey) -> bool:
+    """A gap closes behind 63 later ones, each of which has a sequence whose first attempt got no receipt."""
+    unconfirmed_count = sum(
+        client_id == key[0] and (sequence or 0) > (key[1] or 0) and not attempts[0].receipt
+        for (client_id, sequence), attempts in index.attempts.items()
+        if attempts
+    )
+    return key not in index.commits and unconfirmed_count >= 63
+
+
 def _check_exactly_once(index: HistoryIndex) -> Iterator[str]:
     for operation in index.operations:
         for commit in list_commits(operation):
@@ -122,7 +132,10 @@ def _check_exactly_once(index: HistoryIndex) -> Iterator[str]:
         if receipt and (receipt.client_id, receipt.sequence, receipt.digest) != (*key, operation.sent.digest):
             yield f"{operation} sent digest {operation.sent.digest} and got {receipt}"
         if operation.error == "sequence_conflict" and (
-            all(attempt.sent == operation.sent for attempt in index.attempts[key])
+            (
+                all(attempt.sent == operation.sent for attempt in index.attempts[key])
+                and not _may_be_in_closed_gap(index, key)
+            )
             or (key in index.commits and index.commits[key][0].digest == operation.sent.digest)
         ):
             yield f"{operation} got a conflict although no other bytes were committed"

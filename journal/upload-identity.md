@@ -35,14 +35,4 @@ parameter sets that are applied up to four times, in both encodings.
 
 One run each of `benchmarks/client_cost.py` on a loaded machine, with TLS and an open connection: 3.3 ms before and 3.4 after for 4 KB, 5.1 and 6.6 for 800 KB.
 
-## Leads
-
-| Lead | Result |
-|---|---|
-| The file lock stays held after a cancellation until the loop runs again | The writing thread now releases it. Not shown by a test |
-| Hanging DNS lookups block state writes | They have separate pools now. Not shown by a test |
-| `own-rows.bin` is not synced | It is now |
-| The scales of a dynamically quantized backbone are exported | They stay local now |
-| A running client does not notice that its directory was restored | The stamp now makes it reconcile |
-| A running client fills a gap that another copy's refusal left, and gets that copy's model | Unchanged: the upload is applied, and the highest sequence makes the model |
-| `find_own_rows` accepts a negative cosine; PEFT's prompt embeddings are not found; a frozen node behind two load balancers costs 10 s | Not examined |
+The testers' leads have [their own list](bugs/client-leads.md).

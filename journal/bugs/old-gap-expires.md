@@ -1,11 +1,22 @@
-# An old gap in the sequences counts as used
+# An upload into an old gap in the sequences got `expired`
 
 **Found by** the project's own review, and reproduced by an independent tester (a model) who tested the clients.
 
-**Symptom.** After 64 later skipped ranges, an HTTP client's first attempt at a skipped sequence gets `expired`.
+**Symptom.** After 64 later skipped ranges, an HTTP client's attempt at a skipped sequence got `expired` within seconds. That is also the answer for an applied upload.
 
-**Cause.** `add_sequence` bounds the ranges that the ledger holds for a client.
+**Cause.** `add_sequence` bounds the ranges that the ledger holds for a client, and counts the lowest gap as used. Nothing recorded that it was one.
 
-**Fix.** Not fixed, and not attempted: an exact answer needs unbounded state for each client, or a lookup in the receipts, which the state machine cannot do. The library cannot get there, since it completes a pending upload first.
+**Fix.** From log version 6, an upload's row says where the unused range below it began. For a used sequence without a receipt, the node reads the client's next row. If that has skipped the sequence in a round whose
+history is retained, a receipt would be retained too, so there never was one. The upload then gets `sequence_conflict`, and a read `not_found`. That code already tells every client to take a higher sequence, whereas it
+would repeat a refused upload forever. The fault checker accepts it for an uncommitted sequence below 63 that may be gaps.
 
-**Test.** `test_old_gap_in_the_sequences_stays_unused`.
+| Rejected | Why |
+|---|---|
+| Keeping all gaps | A client whose sequences are timestamps would grow the state with each upload |
+| Recording the gap in the upload that closes it | Finding that row takes a scan of the client's whole history |
+
+**Limits.** Rows of earlier versions and imported rows lack the field, so their gaps still get `expired`. The answer trusts that a quorum without a receipt has not lost it.
+
+**Cost.** One byte in most rows, and one lookup before each `expired` for a sequence.
+
+**Test.** `tests/http/test_closed_gaps.py`.

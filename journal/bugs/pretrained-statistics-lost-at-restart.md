@@ -8,4 +8,7 @@
 
 **Fix.** Running statistics are always restored. A buffer of the program's own that is trained only before the constructor still counts as a constant, as in 0.3.0.
 
+**Still open.** That case has no fix: the adapter sees the same calls and values if the program changes a constant between two starts, where the new value must be kept without an error. [Taking such buffers for trained](constant-buffer-becomes-trained.md)
+was built, and overwrote those constants (`test_buffer_that_was_fitted_before_the_adapter_survives_a_restart`).
+
 **Test.** `test_statistics_from_before_the_adapter_survive_a_restart`.

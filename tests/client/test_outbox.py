@@ -1,6 +1,9 @@
 """Sequences, unknown outcomes and state directories that are lost, old, shared or foreign."""
 
+import asyncio
 import shutil
+import socket
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
@@ -14,10 +17,14 @@ from fedkin import (
     UnavailableError,
     UploadRefusedError,
 )
+from fedkin.client.http.transport import Request
+from fedkin.client.sync.state import StateDirectory
 from fedkin.protocol.file_lock import FileLock
 from fedkin.protocol.schema import compute_digest
 from fedkin.testing import LocalCluster
+from fedkin.testing.node_process import wait_until
 from tests.client.fixtures import create_parameters
+from tests.client.scripted_server import send_request
 
 SHORT_TIMEOUT_S = 1.0
 
@@ -153,3 +160,49 @@ def test_directory_of_another_cluster_is_refused_before_any_upload(federation):
             pytest.raises(ConfigurationError, match="another cluster: it has another digest"),
         ):
             client.get_model()
+
+
+async def test_state_is_written_while_dns_lookups_hang(tmp_path, monkeypatch):
+    release, directory = threading.Event(), StateDirectory(tmp_path, "f", "a")
+
+    def hang_lookup(*arguments, flags=0, **options):
+        if not flags & socket.AI_NUMERICHOST:
+            release.wait()
+        raise socket.gaierror("no answer")
+
+    monkeypatch.setattr(socket, "getaddrinfo", hang_lookup)
+    requests = [
+        asyncio.create_task(send_request([f"http://node-{index}.invalid"], Request("GET", "/"), 60))
+        for index in range(40)
+    ]
+    try:
+        await asyncio.sleep(0.5)
+        async with asyncio.timeout(40), directory.lock(5):
+            await directory.update(version=1)
+    finally:
+        for request in requests:
+            request.cancel()
+        release.set()
+        await asyncio.gather(*requests, return_exceptions=True)
+    assert StateDirectory(tmp_path, "f", "a").state.version == 1
+
+
+def test_write_of_a_cancelled_call_releases_the_lock_without_the_loop(tmp_path):
+    is_started, release, directory = threading.Event(), threading.Event(), StateDirectory(tmp_path, "f", "a")
+
+    async def write_files():
+        async with directory.lock(5):
+            await directory.run_write(lambda: (is_started.set(), release.wait()))
+
+    async def cancel_write():
+        task = asyncio.create_task(write_files())
+        await asyncio.to_thread(is_started.wait)
+        task.cancel()
+        await asyncio.wait([task])
+
+    with closing(asyncio.new_event_loop()) as loop:
+        loop.run_until_complete(cancel_write())
+        held_lock = FileLock.try_acquire(tmp_path / "lock")
+        release.set()
+        assert not held_lock
+        wait_until(lambda: FileLock.try_acquire(tmp_path / "lock"), "the lock is free")

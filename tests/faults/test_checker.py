@@ -116,6 +116,13 @@ CORRECT_EVENTS = [
 PERMITTED_EVENTS: dict[str, list[Event]] = {
     "retry of an old upload": [create_upload("a1", **VERSION_2)],
     "conflict": [create_upload("a2", sent=OTHER_BYTES, error="sequence_conflict")],
+    "conflict in a closed gap": [
+        create_operation("upload", sequence=sequence, sent=OTHER_BYTES, error=error)
+        for sequence, error in [
+            *((each, "outcome_unknown") for each in range(11, 74)),
+            (10, "sequence_conflict"),
+        ]
+    ],
     "stale read at min_version": [
         create_upload("a3", 8),
         create_operation("get_model", version=2, is_stale=True, **VERSION_2),

@@ -10,7 +10,6 @@ import pytest
 from fedkin import ConfigurationError
 from fedkin.client.credentials import save_credentials
 from fedkin.client.sync.state import StateDirectory
-from fedkin.ledger.sequences import add_sequence, contains_sequence
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.client.fixtures import create_federation, federation, single_node
@@ -40,12 +39,21 @@ def test_retry_after_a_kill_at_the_return_of_a_sync_is_applied_once(federation):
     assert client.sync(client.get_model().parameters).receipt.sequence == 1
 
 
-@expect_failure("the ledger keeps only the newest 63 gaps of a client's sequences")
-def test_old_gap_in_the_sequences_stays_unused():
-    boundaries = ()
-    for sequence in range(1, 132, 2):
-        boundaries = add_sequence(boundaries, sequence)
-    assert not contains_sequence(boundaries, 2)
+@expect_failure("a buffer that was fitted before the constructor looks like a constant of the program")
+def test_buffer_that_was_fitted_before_the_adapter_survives_a_restart(single_node, create_federation):
+    torch = pytest.importorskip("torch")
+    from fedkin.client.pytorch import TorchAdapter, export_parameters
+
+    module, restarted = torch.nn.Linear(4, 1), torch.nn.Linear(4, 1)
+    module.register_buffer("center", torch.ones(4))
+    restarted.register_buffer("center", torch.zeros(4))
+    client = create_federation(single_node, export_parameters(module, include_buffers=False)).create_client()
+    TorchAdapter(client, module, keep_module=True).sync()
+    try:
+        TorchAdapter(client, restarted)
+    except ConfigurationError:
+        return
+    assert torch.equal(restarted.center, module.center)
 
 
 @expect_failure("it is hardly closer to the last sync than to the first start, like a partly random module")

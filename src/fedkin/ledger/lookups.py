@@ -28,6 +28,12 @@ async def find_upload(replica: Replica, federation: str, client: Client, sequenc
     return await _run_lookup(replica, lambda: replica.find_upload(federation, client, sequence))
 
 
+async def find_skipping_upload(
+    replica: Replica, federation: str, client_id: str, sequence: int
+) -> Upload | None:
+    return await _run_lookup(replica, lambda: replica.find_skipping_upload(federation, client_id, sequence))
+
+
 async def find_uploads(replica: Replica, upload_ids: Sequence[int]) -> list[Upload]:
     return await _run_lookup(replica, lambda: replica.find_uploads(upload_ids))
 

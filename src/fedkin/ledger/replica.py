@@ -139,6 +139,21 @@ class Replica:
                 self.database.verify_row_is_indexed(client.upload)
         return stored_upload
 
+    def find_skipping_upload(self, federation: str, client_id: str, sequence: int) -> Upload | None:
+        """Return an upload of the client that was applied while the lower `sequence` was unused."""
+        uploads = [*self.machine.changes.uploads.values(), *self._unsynced.uploads.values()]
+        uploads += filter(None, [self.database.find_next_upload(federation, client_id, sequence)])
+        return max(
+            (
+                upload
+                for upload in uploads
+                if 0 < upload.gap_start <= sequence < upload.sequence
+                and (upload.federation, upload.client_id) == (federation, client_id)
+            ),
+            key=lambda upload: upload.upload_id,
+            default=None,
+        )
+
     def find_uploads(self, upload_ids: Sequence[int]) -> list[Upload]:
         """Return the uploads in the order of `upload_ids`, without those whose history is deleted.
 

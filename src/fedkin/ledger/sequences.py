@@ -18,6 +18,13 @@ def list_gaps(boundaries: tuple[int, ...]) -> list[tuple[int, int]]:
     return [(first, stop - 1) for first, stop in ranges if first < stop]
 
 
+def find_gap_start(boundaries: tuple[int, ...], sequence: int) -> int:
+    """Return the first of the unused sequences directly below the unused `sequence`, or 0 if it has none."""
+    index = bisect_right(boundaries, sequence)
+    start = boundaries[index - 1] if index else 1
+    return start if start < sequence else 0
+
+
 def add_sequence(boundaries: tuple[int, ...], sequence: int) -> tuple[int, ...]:
     """Add a sequence that is not in the set. Past `MAX_RANGE_COUNT`, the lowest gap counts as used."""
     if boundaries and sequence == boundaries[-1]:

@@ -34,6 +34,8 @@ class Upload(msgspec.Struct, frozen=True, array_like=True, gc=False):
     parity_count: int = 0
     holder_mask: int = 0
     """The nodes whose fragments made the upload durable. The others need only their slices."""
+    gap_start: int = 0
+    """If not 0, the sequences from this one to below `sequence` were unused when the upload was applied."""
 
     def get_receipt(self) -> Receipt:
         return Receipt(self.client_id, self.sequence, self.round_id, self.digest)

@@ -187,6 +187,11 @@ class Database:
                 raise InvalidRowError("the unique index of table uploads leads to another row")
         return upload
 
+    def find_next_upload(self, federation: str, client_id: str, sequence: int) -> Upload | None:
+        """Return the client's upload with the lowest sequence above `sequence`."""
+        condition = "federation = ? AND client_id = ? AND sequence > ? ORDER BY sequence LIMIT 1"
+        return next(iter(self._select_uploads(condition, (federation, client_id, sequence))), None)
+
     def verify_row_is_indexed(self, row: Upload | Model) -> None:
         """Call it with a peer's row that a lookup has missed here."""
         with self._detect_damage():

@@ -12,7 +12,7 @@ from fedkin.ledger.records import (
     UploadRecord,
 )
 from fedkin.ledger.rules import lifecycle
-from fedkin.ledger.sequences import add_sequence, contains_sequence
+from fedkin.ledger.sequences import add_sequence, contains_sequence, find_gap_start
 from fedkin.ledger.state import (
     Client,
     Federation,
@@ -42,8 +42,9 @@ def apply_upload(state: LedgerState, changes: Changes, record: UploadRecord, for
 
     cluster.last_upload_id += 1
     ordinal = cluster.upload_counts[federation.name] = cluster.upload_counts.get(federation.name, 0) + 1
+    gap_start = find_gap_start(client.used_sequences, record.sequence) if format_version >= 6 else 0
     upload = add_upload(
-        state, changes, record, federation.get_round_id(cluster.position), ordinal, holder_mask
+        state, changes, record, federation.get_round_id(cluster.position), ordinal, holder_mask, gap_start
     )
     if format_version >= 4:
         lifecycle.record_closed_gap(client, record.sequence)
@@ -97,7 +98,13 @@ def get_holder_mask(state: LedgerState, record: UploadRecord) -> int:
 
 
 def add_upload(
-    state: LedgerState, changes: Changes, record: UploadRecord, round_id: int, ordinal: int, holder_mask: int
+    state: LedgerState,
+    changes: Changes,
+    record: UploadRecord,
+    round_id: int,
+    ordinal: int,
+    holder_mask: int,
+    gap_start: int = 0,
 ) -> Upload:
     """Add the upload with the id `last_upload_id`."""
     upload = Upload(
@@ -114,6 +121,7 @@ def add_upload(
         record.target_mask,
         record.parity_count,
         0 if record.data_fragment_count else holder_mask,
+        gap_start,
     )
     changes.uploads[upload.upload_id] = upload
     return upload

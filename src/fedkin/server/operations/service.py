@@ -6,9 +6,10 @@ import time
 import msgspec
 import structlog
 
+from fedkin.ledger import lookups
 from fedkin.ledger.ledger import READ_TIMEOUT_S
 from fedkin.ledger.outcomes import Verdict
-from fedkin.ledger.sequences import contains_sequence
+from fedkin.ledger.sequences import MAX_RANGE_COUNT, contains_sequence
 from fedkin.ledger.state import Upload
 from fedkin.protocol.errors import (
     AuthenticationError,
@@ -98,7 +99,13 @@ class SyncService:
 
     async def get_upload(self, caller: Caller, sequence: int) -> Bytes:
         await self._context.ledger.wait_until_current()
-        if not (upload := await self._find_upload(caller, sequence)):
+        try:
+            upload = await self._find_upload(caller, sequence)
+        except ExpiredError:
+            if not await self._was_never_applied(caller, sequence):
+                raise
+            upload = None
+        if not upload:
             raise NotFoundError(f"client {caller.client_id!r} has no upload with sequence {sequence}")
         if not self._context.is_retained(upload):
             raise ExpiredError(f"the parameters of sequence {sequence} are older than upload_retention_s")
@@ -164,13 +171,32 @@ class SyncService:
         )
 
     async def _find_receipt(self, caller: Caller, sequence: int, digest: str) -> Receipt | None:
-        upload = await self._find_upload(caller, sequence)
+        try:
+            upload = await self._find_upload(caller, sequence)
+        except ExpiredError:
+            if not await self._was_never_applied(caller, sequence):
+                raise
+            raise SequenceConflictError(
+                f"sequence {sequence} of client {caller.client_id!r} was never applied, and is closed since "
+                f"{MAX_RANGE_COUNT - 1} later ranges were skipped: upload under a higher sequence"
+            ) from None
         if upload and upload.digest != digest:
             raise SequenceConflictError(
                 f"sequence {sequence} of client {caller.client_id!r} was already used for other parameters: "
                 f"digest {upload.digest}, not {digest}"
             )
         return upload.get_receipt() if upload else None
+
+    async def _was_never_applied(self, caller: Caller, sequence: int) -> bool:
+        """Call it for a used `sequence` without a receipt.
+
+        If it was unused at a round whose history is retained, any receipt of it would be retained too.
+        """
+        replica = self._context.replica
+        upload = await lookups.find_skipping_upload(replica, caller.federation, caller.client_id, sequence)
+        federation = get_client(self._context, caller)[0].federation
+        horizon = federation.get_round_id(federation.retention.history_horizon)
+        return upload is not None and upload.round_id > horizon
 
     async def _find_upload(self, caller: Caller, sequence: int) -> Upload | None:
         """Return None if the sequence is unused according to this node's state."""
