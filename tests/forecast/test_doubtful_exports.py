@@ -335,6 +335,20 @@ def test_excluded_section_with_days_of_its_own_is_refused(write_export, title, t
     assert read_total(path, f"--where '{row_filter}' --count-unknown 'section title'") == 15
 
 
+@pytest.mark.parametrize("package_weight", [0.015, 0.033, 0.125])
+@pytest.mark.parametrize("variation", [0, 0.3])
+def test_rounded_totals_of_a_light_package_are_no_varying_weight(tmp_path, package_weight, variation):
+    units = [1 + day % 4 for day in range(100)]
+    weights = [package_weight * count * (1 + variation * (day % 3)) for day, count in enumerate(units)]
+    lines = (f"{add_days(day - 100)},A,{units[day]},{weights[day]:.2f}\n" for day in range(100))
+    (path := tmp_path / "sales.csv").write_text("date,product,units,weight\n" + "".join(lines))
+    if variation:
+        with pytest.raises(ConfigurationError, match="varying weight"):
+            read_sales(path)
+    else:
+        assert read_sales(path).rows["units"].sum() == sum(units)
+
+
 @pytest.mark.parametrize(("other_weight", "is_varying"), [(0.13, False), (0.2, True)])
 def test_rounded_weight_of_a_package_is_no_portion(tmp_path, other_weight, is_varying):
     units = [1 if day % 20 == 5 else 4 + day % 3 for day in range(100)]
