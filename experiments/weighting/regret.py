@@ -3,7 +3,7 @@
     PYTHONPATH=OTHER_CHECKOUT/src python -m experiments.weighting.regret --output other.json
     python -m experiments.weighting.regret --output current.json --baseline other.json
 
-The numbers below 1,000 were used to develop the rule.
+The numbers below 1,000, and from 3,000 to 4,999, were used to develop the rule.
 """
 
 import argparse
@@ -31,7 +31,7 @@ from fedkin.simulation.evaluation.runner import run_rounds
 from fedkin.simulation.evaluation.synthetic_task import SyntheticTask
 from fedkin.simulation.evaluation.task import Fleet
 from tests.attention.classification import CLASS_COUNT, ClassificationTask, Optimizer
-from tests.attention.regression import RegressionTask, draw_coefficients
+from tests.attention.regression import ChangingTask, RegressionTask, draw_coefficients
 
 REGRESSION_FAMILIES = ("alike", "groups", "mixed", "independent", "related")
 CLASSIFIER_FAMILIES = ("alike_labels", "conflicting_labels", "unique_labels")
@@ -43,6 +43,11 @@ FAMILIES = (
     "pretrained_labels",
     "unrelated_stores",
     "warm_up",
+    "few_noisy",
+    "few_distinct",
+    "become_alike",
+    "become_distinct",
+    "few_unscaled",
 )
 
 
@@ -85,6 +90,8 @@ def create_generated_fleet(family, number):
         )
         task = SyntheticTask(training, np.full(len(sizes), row_count), patterns, patterns, 0, number)
         return Fleet(task, number), design | {"training": str(training)}
+    if family.startswith(("few", "become")):
+        return Fleet(_create_ambiguous_regression(family, choose, number), number, 60), design
     if family == "warm_up":
         base = choose("base", "alike", "alike_labels", "alike_stores", "pretrained_labels")
         fleet, base_design = create_generated_fleet(base, number + 500)
@@ -110,8 +117,48 @@ def _create_regression(family, groups, generator, choose, seed):
     shared_fractions = {"independent": [0], "related": [0.08, 0.3, 0.7]}.get(family, [0, 0.5])
     coefficients = draw_coefficients(generator, groups, feature_count, choose("shared", *shared_fractions))
     noise_deviation = choose("noise", 0.1, 0.3, 1, 3)
+    task = _create_regression_task(coefficients, row_count, noise_deviation, choose, seed)
+    initial = choose("initial", "zeros", "zeros", "random", "pretrained")
+    if initial == "random":
+        task.initial_parameters["weights"] += generator.normal(0, 0.2 / feature_count**0.5, feature_count)
+    elif initial == "pretrained" and family != "independent":
+        task.initial_parameters["weights"] += coefficients.mean(axis=0)
+    return task
+
+
+def _create_ambiguous_regression(family, choose, seed):
+    """Few clients that are alike and noisy or distinct, or a fleet that changes between those kinds."""
+    feature_count = choose("features", 30, 100, 300)
+    row_count = int(feature_count * choose("rows_per_feature", 0.5, 1, 2, 5))
+    if family.startswith("few"):
+        groups = np.arange(choose("groups", 1, 1, 6)).repeat(choose("group_size", 2, 3, 5))
+        noise_deviation = choose("noise", *([2, 3, 5] if family == "few_noisy" else [0.1, 0.3, 1]))
+    else:
+        groups, noise_deviation = np.zeros(choose("clients", 5, 12, 30), int), choose("noise", 0.3, 1, 3)
+    choose_once = functools.cache(choose)
+    alike, distinct = (
+        _create_regression_task(
+            draw_coefficients(np.random.default_rng([seed, index]), each, feature_count),
+            row_count,
+            noise_deviation,
+            choose_once,
+            seed,
+            is_unscaled=family == "few_unscaled",
+        )
+        for index, each in enumerate([groups, np.arange(len(groups))])
+    )
+    if family.startswith("few"):
+        return alike if family == "few_noisy" else distinct
+    tasks = (distinct, alike) if family == "become_alike" else (alike, distinct)
+    return ChangingTask(*tasks, choose("change_round", 5, 15, 30))
+
+
+def _create_regression_task(coefficients, row_count, noise_deviation, choose, seed, is_unscaled=False):
+    feature_count = coefficients.shape[1]
     correlation, indexes = choose("correlation", 0, 0, 0.7), np.arange(feature_count)
     covariance = correlation ** np.abs(indexes[:, None] - indexes) if correlation else None
+    if is_unscaled:
+        covariance = np.diag(np.geomspace(1, choose("min_variance", 0.1, 0.01), feature_count))
     stable_rate = 0.5 / (1 + np.sqrt(feature_count / row_count)) ** 2 / (1 + 2 * correlation)
     minibatch_rate = min(stable_rate, 8 / feature_count) / 2
     optimizers = {
@@ -121,13 +168,7 @@ def _create_regression(family, groups, generator, choose, seed):
         "adam": Optimizer(0.05 / np.sqrt(feature_count), 10, 32, is_adam=True),
     }
     optimizer = optimizers[choose("optimizer", *optimizers)]
-    task = RegressionTask(coefficients, row_count, noise_deviation, optimizer, seed, covariance)
-    initial = choose("initial", "zeros", "zeros", "random", "pretrained")
-    if initial == "random":
-        task.initial_parameters["weights"] += generator.normal(0, 0.2 / feature_count**0.5, feature_count)
-    elif initial == "pretrained" and family != "independent":
-        task.initial_parameters["weights"] += coefficients.mean(axis=0)
-    return task
+    return RegressionTask(coefficients, row_count, noise_deviation, optimizer, seed, covariance)
 
 
 def _create_classifier(family, groups, generator, choose, seed):

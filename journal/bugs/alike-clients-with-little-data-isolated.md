@@ -61,6 +61,7 @@ The measurements above precede their fixes.
 ## Still open
 
 - Two to five alike clients whose uploads are mostly noise, many small groups of such clients, and rarely a larger fleet agree no more than chance. They train alone, at up to 17 times the squared error of 0.3.0.
+  [The isolation stays](what-uploads-cannot-show.md#why-the-isolation-stays), since the bug that it fixes is the larger one.
 - The distinct clients under Cost.
 
 **Tests.** `tests/attention/test_consensus.py`. The open cases are in `tests/known_issues/test_weights.py`.

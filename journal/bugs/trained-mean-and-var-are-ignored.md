@@ -8,6 +8,6 @@
 
 **Fix.** A variance must belong to a layer, and its mean counts only beside a scale or bias.
 
-**Cost.** Groups that differ only in a layer's trained vector `var` are still not told apart, which is the price of ignoring `norm.var`.
+**Cost.** That fix still ignored a layer's trained vector `var`, [until it was narrowed](trained-variance-is-ignored.md).
 
 **Test.** `test_trained_mean_beside_a_variance_counts_toward_similarity`.

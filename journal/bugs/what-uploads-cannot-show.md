@@ -79,3 +79,47 @@ On 260 untouched fleets, from the number 2,000, the regret is 1.250 for 0.3.0, 1
 and `unique_labels` (2.03 to 2.09) loses about 3% in both of these.
 
 With `float32` and three seeds, `histories-sgd` has 0.4% more error, and no other fleet of `fedkin evaluate --fleet held-out` changes by 0.1%. Among 12,000 clients a selection took 85 to 127 µs instead of 80 to 89, in two runs each on a busy machine.
+
+## One rule from the history of updates
+
+The idea was to replace the kinship and the consensus by evidence over time. I recorded pooled runs of 646 fleets, and compared those where training alone is better with those where pooling is. The table has the 10% to 90% ranges.
+
+| Statistic | `few_distinct` | `few_noisy` | `unique_labels` | `pretrained_labels` |
+|---|---|---|---|---|
+| Better choice | Alone | Pool | Alone | Pool |
+| Cosine of an update with the undoing of the last blend | 0.77 to 1.00 | 0.48 to 1.00 | 0.70 to 0.99 | 0.35 to 0.96 |
+| Cosine of consecutive updates | 0.73 to 1.00 | 0.43 to 1.00 | 0.72 to 1.00 | 0.34 to 1.00 |
+| Own share of the loss | 0.18 to 0.80 | 0.15 to 0.80 | 0.25 to 0.67 | 0.06 to 0.59 |
+
+The first two tell minibatches from full batches, and little else: a client's label noise is the same in each pass, so its training undoes a blend as persistently as a real difference does.
+The third needs no loss. The sum of the products of updates and model steps is proportional to the loss that pooling has removed, and the squared update over twice the rate to what training alone would remove.
+It does not depend on the scale of features, but label noise is loss too.
+
+I built the first and the third as prototypes that alone begin an isolation, with thresholds from those runs, and ran them on 720 other fleets (`regret.py --first 4000`). A third prototype narrows the isolation instead.
+Alone, a client that fits noise keeps growing, while a signal converges. So it ends an isolation for good if the upload's energy grows by 1.4 times while the isolation's duration doubles.
+
+| Rule | Regret | Over 10% worse than 0.3.0 | Over 10% worse than alone |
+|---|---|---|---|
+| 0.3.0 | 1.210 | 0 | 225 |
+| Kinship and consensus, at commit 6ea3d8a | 1.108 | 47 | 117 |
+| Isolate if updates undo the blends with a cosine above 0.9 | 1.160 | 88 | 160 |
+| Isolate if the own share of the loss is above 0.35 | 1.133 | 187 | 76 |
+| Kinship and consensus, unless the upload keeps growing | 1.118 | 27 | 158 |
+
+None was kept. The share of the loss is the best that I saw for distinct clients: `related` falls from 1.204 to 1.057, and `unique_labels` from 1.95 to 1.35. But 22 of 40 alike classifier fleets become worse than with 0.3.0, by up to 3.6 times.
+The growth lowers `few_noisy` from 1.114 to 1.038, and raises `independent` from 1.113 to 1.280, probably because a signal in badly conditioned features also converges slowly.
+
+## Why the isolation stays
+
+It splits some alike fleets, which 0.3.0 did not. By the proof, any rule that separates a few distinct clients does. On 720 untouched fleets of 18 families (`regret.py --first 5000`), the error differs from that of 0.3.0 as follows.
+
+| By a factor above | Fleets that are worse | Fleets that are better |
+|---|---|---|
+| 1.1 | 58 | 104 |
+| 1.5 | 5 | 57 |
+| 2 | 0 | 35 |
+| 4 | 0 | 17 |
+
+The largest loss is 1.8 times, and the largest gain 8.2 times. Two families have the same sizes, rows and optimizers, and differ in which side is right. In `few_noisy`, whose noise has 4 to 25 times the variance of the signal,
+the regret rises from 1.004 to 1.105. In `few_distinct` it falls from 1.419 to 1.098. The error of a regression is its RMSE on new rows, which includes the label noise.
+The squared error of the coefficients alone differs by more, in both directions.

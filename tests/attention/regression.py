@@ -44,3 +44,15 @@ class RegressionTask:
                 direction = mean / (1 - 0.9**step) / (np.sqrt(variance / (1 - 0.999**step)) + 1e-8)
             weights = weights - learning_rate * direction
         return weights
+
+
+class ChangingTask:
+    """Trains on `first` before `change_round`, and then on `second`, which also gives the errors."""
+
+    def __init__(self, first, second, change_round):
+        self._tasks, self._change_round = (first, second), change_round
+        self.client_count, self.initial_parameters = second.client_count, second.initial_parameters
+        self.compute_errors = second.compute_errors
+
+    def train(self, client_indexes, stacked, round_index):
+        return self._tasks[round_index >= self._change_round].train(client_indexes, stacked, round_index)

@@ -7,7 +7,7 @@ from fedkin.simulation.evaluation.aggregator import ServerAggregator
 from fedkin.simulation.evaluation.task import Fleet
 from tests.attention.classification import CLASS_COUNT, ClassificationTask, Optimizer
 from tests.attention.fleet import AttentionDriver
-from tests.attention.regression import RegressionTask, draw_coefficients
+from tests.attention.regression import ChangingTask, RegressionTask, draw_coefficients
 from tests.attention.test_kinship import compute_error_ratios, create_task
 
 
@@ -178,18 +178,6 @@ def test_retained_length_estimates_the_true_model_along_the_initial_parameters(f
     assert lengths.mean() == pytest.approx(np.sign(fraction) * np.linalg.norm(truth), rel=0.25)
 
 
-class ChangingTask:
-    """Trains on `first` before `change_round`, and then on `second`, which also gives the errors."""
-
-    def __init__(self, first, second, change_round):
-        self._tasks, self._change_round = (first, second), change_round
-        self.client_count, self.initial_parameters = second.client_count, second.initial_parameters
-        self.compute_errors = second.compute_errors
-
-    def train(self, client_indexes, stacked, round_index):
-        return self._tasks[round_index >= self._change_round].train(client_indexes, stacked, round_index)
-
-
 @pytest.mark.parametrize(("row_count", "group_count"), [(5, 1), (200, 30)])
 def test_alike_clients_pool_although_their_first_data_was_small_or_distinct(row_count, group_count):
     for seed in range(3):
@@ -208,3 +196,16 @@ def test_alike_clients_with_few_rows_and_random_initial_parameters_are_not_isola
         for round_index in range(50):
             aggregator.run_round(round_index)
         assert count_isolated_clients(aggregator) < 6
+
+
+def test_noisy_clients_that_become_alike_pool():
+    task = ChangingTask(create_alike_task(30, 100, 100, 3, 0, 30), create_alike_task(30, 100, 100, 3, 0), 5)
+    assert compute_error_ratios(task, 0).mean() < 0.65
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_remainder_of_blends_does_not_end_the_isolation_of_distinct_clients_with_few_rows(seed):
+    aggregator = ServerAggregator(Fleet(create_task(range(12), "full batch", seed, row_count=50), seed))
+    for round_index in range(60):
+        aggregator.run_round(round_index)
+    assert count_isolated_clients(aggregator) == 12

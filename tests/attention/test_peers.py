@@ -8,8 +8,9 @@ from fedkin.simulation.evaluation.aggregator import ServerAggregator
 from fedkin.simulation.evaluation.runner import run_rounds
 from fedkin.simulation.evaluation.task import Fleet
 from tests.attention.classification import CLASS_COUNT, ClassificationTask, Optimizer
+from tests.attention.fleet import AttentionDriver
 from tests.attention.regression import RegressionTask, draw_coefficients
-from tests.attention.test_kinship import compute_error_ratios
+from tests.attention.test_kinship import compute_error_ratios, create_task
 
 
 def create_conflicting_pairs_task(seed):
@@ -72,3 +73,28 @@ def test_clients_that_join_together_catch_up_with_the_fleet(late_count, learning
     )
     errors = run_rounds(ServerAggregator(fleet)).client_errors
     assert errors[:late_count].mean() < 1.1 * errors[late_count:].mean()
+
+
+def test_second_model_of_an_upload_has_no_more_unlike_inputs_than_the_first():
+    """A node builds one after a failed blend or an erasure."""
+    unlike_weights = []
+    for seed in range(8):
+        task = create_task(np.arange(12) % 3, "full batch", seed)
+        driver, models = AttentionDriver(np.zeros(100)), np.zeros((12, 100), np.float32)
+        for pass_index in range(4):
+            for client in np.random.default_rng([seed, pass_index]).permutation(12).tolist():
+                upload = task.train([client], {"weights": models[[client]]}, pass_index)["weights"][0]
+                first = driver.sync(client, upload)
+                second = driver.attention.select_neighbors(client, None)
+                driver.attention.set_profile(client, second.profile, driver.upload_count)
+                inputs = [driver.uploads[index] for index in [client, *second.neighbors]]
+                models[client] = np.array(second.weights) @ inputs
+                if pass_index:
+                    unlike_weights.append(
+                        [
+                            (np.array(each.neighbors) % 3 != client % 3) @ np.array(each.weights[1:])
+                            for each in (first, second)
+                        ]
+                    )
+    first_weight, second_weight = np.mean(unlike_weights, axis=0)
+    assert second_weight < first_weight + 0.002

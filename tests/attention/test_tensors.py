@@ -211,6 +211,30 @@ def test_trained_mean_beside_a_variance_counts_toward_similarity(prefix, name):
     assert np.square(sketch).sum() == pytest.approx(32, rel=0.5)
 
 
+def test_trained_variance_of_a_layer_counts_toward_similarity():
+    initial = create_model_with_vectors({"emission.var": 1})
+    driver, upload = TensorDriver(initial), initial | {"emission.var": initial["emission.var"] + 1}
+    assert driver.attention.sketcher.compute_sketch(driver.schema.pack(upload)).any()
+
+
+@pytest.mark.parametrize(
+    ("names", "is_compared"),
+    [
+        (["normal.var"], True),
+        (["bnn/variance"], True),
+        (["head.var", "head.bias"], True),
+        (["BatchNorm_0/var"], False),
+        (["block.bn1.var"], False),
+        (["normalization/variance:0"], False),
+        (["layers.1.var", "layers.1.mean", "layers.1.scale"], False),
+    ],
+)
+def test_only_the_variance_of_a_normalization_is_a_running_statistic(names, is_compared):
+    initial = create_model_with_vectors(dict.fromkeys(names, 1))
+    driver, upload = TensorDriver(initial), initial | {names[0]: initial[names[0]] + 1}
+    assert driver.attention.sketcher.compute_sketch(driver.schema.pack(upload)).any() == is_compared
+
+
 def test_changes_whose_squares_underflow_blend_no_unrelated_clients():
     generator, driver = np.random.default_rng(0), TensorDriver({"values": np.zeros(700, np.float32)})
     centers = generator.standard_normal((3, 700))

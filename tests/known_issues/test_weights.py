@@ -12,8 +12,8 @@ from tests.attention.classification import (
     create_permuted_labels_task,
 )
 from tests.attention.fleet import AttentionDriver, draw_groups
-from tests.attention.regression import RegressionTask, draw_coefficients
-from tests.attention.test_consensus import ChangingTask, create_alike_task
+from tests.attention.regression import ChangingTask, RegressionTask, draw_coefficients
+from tests.attention.test_consensus import create_alike_task
 from tests.attention.test_kinship import compute_error_after_upgrade, compute_error_ratios, create_task
 from tests.attention.test_tensors import TensorDriver, create_model_with_vectors
 from tests.forecast.test_pooling import blend_tables, create_history, write_tables
@@ -81,10 +81,10 @@ def test_clients_that_become_distinct_do_as_well_as_alone():
     assert compute_error_ratios(task, 0).mean() < 1.1
 
 
-@expect_failure("their unchanged label noise keeps their uploads near the first ones")
-def test_noisy_clients_that_become_alike_pool():
-    task = ChangingTask(create_alike_task(30, 100, 100, 3, 0, 30), create_alike_task(30, 100, 100, 3, 0), 5)
-    assert compute_error_ratios(task, 0).mean() < 0.65
+@expect_failure("alone they fit ever more noise, and their agreement stays within that of chance")
+def test_noisy_clients_that_become_alike_pool_for_every_seed():
+    task = ChangingTask(create_alike_task(30, 100, 100, 3, 7, 30), create_alike_task(30, 100, 100, 3, 7), 5)
+    assert compute_error_ratios(task, 7).mean() < 0.65
 
 
 @expect_failure("without first uploads, the average of slowly training clients looks like a consensus")
@@ -115,10 +115,3 @@ def test_lone_variance_under_an_unknown_name_does_not_count_toward_similarity():
     driver = TensorDriver(initial)
     upload = driver.schema.pack(initial | {"norm.sigma2": 100 * initial["norm.sigma2"]})
     assert not driver.attention.sketcher.compute_sketch(upload).any()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the name of a running variance")
-def test_trained_variance_of_a_layer_counts_toward_similarity():
-    initial = create_model_with_vectors({"emission.var": 1})
-    driver, upload = TensorDriver(initial), initial | {"emission.var": initial["emission.var"] + 1}
-    assert driver.attention.sketcher.compute_sketch(driver.schema.pack(upload)).any()

@@ -19,6 +19,7 @@ from fedkin.attention.profiles import (
     ClientIndexes,
     Profile,
     Profiles,
+    compute_update,
     store_model,
     store_probe,
 )
@@ -161,6 +162,8 @@ class Attention:
         query = create_query(
             self.table.arrays, client_index, sketch, is_new_upload, count, self.search_limits, profiles[0]
         )
+        if is_new_upload:
+            store_update(query.update, self.constants, profiles[0])
         weights, suffix = create_empty_weights(), b""
         if len(query.candidates.clients):
             compute = (
@@ -218,7 +221,9 @@ def _apply_adaptive_rule(
             weights = compute_adaptive_weights(table, query, neighbor_count, limits, constants, profile)
         else:
             weights = create_empty_weights()
-        chosen, chosen_values = _record_weights(query.update, weights, request["has_model"], profile)
+        # A second model of one upload is a step from the first. Its decoded update would bias the rates.
+        update = query.update if is_new_upload else compute_update(previous, query.sketch)
+        chosen, chosen_values = _record_weights(update, weights, request["has_model"], profile)
         counts[position], values[position, 0] = len(chosen), chosen_values[0]
         for index in range(len(chosen)):
             neighbors[position, index], values[position, index + 1] = chosen[index], chosen_values[index + 1]

@@ -17,13 +17,14 @@ from fedkin.attention.directions import compute_direction_cosine, encode_directi
 from fedkin.attention.kernels import compile_kernel, compute_dot, count_nonzero
 from fedkin.attention.profiles import ClientIndexes, Profile, Profiles, sum_with_signs
 from fedkin.attention.query import Query, Weights
-from fedkin.attention.sketch import SKETCH_SIZE
+from fedkin.attention.sketch import SKETCH_SIZE, Sketch
 from fedkin.attention.table import TableArrays
 
 _TINY = 1e-60
 _MAX_ENERGY = 1e38
 _MAX_COUNT = 1000
 _MAX_SAMPLE_SIZE = 128
+_TYPICAL_BLEND_SIZE = 32
 _MIN_STEP_RATIO = 0.005
 """A step below this fraction of the probe would measure only the rounding of the residual."""
 _MAX_ROUNDING_RATIO = 1e-3
@@ -47,14 +48,12 @@ def update_history(previous: Profile, query: Query, constants: AdaptiveConstants
     history["horizon"] = 0.0 if history["isolation_count"] or not previous["version"] else horizon
     history["isolation_count"] -= history["isolation_count"] > 1
     initial_energy, energy = profile["traits"]["initial_energy"], compute_dot(query.sketch, query.sketch)
-    # Once training has undone the blends, the upload can replace a direction from data that has changed.
+    # The client's data has changed.
     if (
-        history["isolation_count"] == 1
-        and energy > constants.min_change_ratio * initial_energy
+        _can_replace_direction(query.sketch, constants.min_change_ratio, profile)
         and compute_direction_cosine(history["direction"], query.sketch) < constants.min_direction_cosine
     ):
-        encode_direction(query.sketch, history["direction"])
-        history["has_first_direction"], history["direction_cosine"] = 1, profile["traits"]["initial_cosine"]
+        _replace_direction(query.sketch, profile)
     elif not history["has_first_direction"] and history["isolation_count"] <= 1:
         encode_direction(query.sketch + np.float32(history["horizon"]) * update, history["direction"])
         # An untrained upload has no direction. The next replaces it, and is final if it contains no blend.
@@ -63,6 +62,20 @@ def update_history(previous: Profile, query: Query, constants: AdaptiveConstants
         is_first = not previous["version"] or previous_energy <= rounding
         history["has_first_direction"] = is_first and energy > rounding
         history["direction_cosine"] = profile["traits"]["initial_cosine"] if is_first else 0.0
+
+
+@compile_kernel
+def _can_replace_direction(sketch: Sketch, min_change_ratio: float, profile: Profile) -> bool:
+    """Return whether an isolated client has undone its blends, and changed far beyond its initial values."""
+    min_energy = min_change_ratio * profile["traits"]["initial_energy"]
+    return bool(profile["history"]["isolation_count"] == 1 and compute_dot(sketch, sketch) > min_energy)
+
+
+@compile_kernel
+def _replace_direction(sketch: Sketch, profile: Profile) -> None:
+    history = profile["history"]
+    encode_direction(sketch, history["direction"])
+    history["has_first_direction"], history["direction_cosine"] = 1, profile["traits"]["initial_cosine"]
 
 
 @compile_kernel
@@ -95,7 +108,11 @@ def update_isolation(
     if history["isolation_count"]:
         is_related = _get_kinship(profile) > min(constants.rejoining_kinship + chance, 0.85)
         has_peer = history["isolation_count"] == 1 and (is_related or not is_persistent)
-        if has_peer or _has_fleet_consensus(table, constants.rejoining_consensus, constants, profile):
+        sample = _sample_unrelated_clients(table, constants)
+        can_replace = _can_replace_direction(query.sketch, constants.min_common_change_ratio, profile)
+        if can_replace and _has_learned_common_part(rows, query, sample, constants, profile):
+            _replace_direction(query.sketch, profile)
+        if has_peer or _has_consensus(rows, sample, constants.rejoining_consensus, constants, profile):
             history["isolation_count"] = 0
         return
     if not is_persistent or history["comparison_count"] < constants.min_kinship_count:
@@ -108,7 +125,8 @@ def update_isolation(
     min_kinship = constants.min_kinship + margin + constants.chance_gain * chance
     if _get_kinship(profile) >= min_kinship or _is_noise_level_valid(rows, shortlist, min_kinship):
         return
-    if not _has_fleet_consensus(table, constants.min_consensus, constants, profile):
+    sample = _sample_unrelated_clients(table, constants)
+    if not _has_consensus(rows, sample, constants.min_consensus, constants, profile):
         # Until its training has undone the blends, a client still resembles its former neighbors.
         history["isolation_count"] = int(2 * history["horizon"]) + 4
 
@@ -126,10 +144,8 @@ def _store_retention(query: Query, energy: float, profile: Profile) -> None:
 
 
 @compile_kernel
-def _has_fleet_consensus(
-    table: TableArrays, min_consensus: float, constants: AdaptiveConstants, profile: Profile
-) -> bool:
-    """Return whether a sample of the clients agrees. Those with clearly related neighbors do not count.
+def _sample_unrelated_clients(table: TableArrays, constants: AdaptiveConstants) -> ClientIndexes:
+    """Return a sample of the clients that have no clearly related neighbors.
 
     The candidates of a query are no such sample, since the search selects them for their agreement.
     """
@@ -146,15 +162,45 @@ def _has_fleet_consensus(
         if table.is_eligible[client_index] and not is_related and count < _MAX_SAMPLE_SIZE:
             clients[count] = client_index
             count += 1
+    return clients[:count]
+
+
+@compile_kernel
+def _has_learned_common_part(
+    rows: Profiles, query: Query, sample: ClientIndexes, constants: AdaptiveConstants, profile: Profile
+) -> bool:
+    """Return whether an isolated client shares more with `sample` than its blends can have left.
+
+    With fewer rows than parameters, training never undoes a part of the blends. A blend of n unrelated
+    clients has about 1 / n of the energy of a change.
+    """
+    product_sum, count = 0.0, 0
+    for client_index in sample:
+        if client_index != query.client_index:
+            product_sum += compute_dot(rows[client_index]["sketch"], query.sketch)
+            count += 1
+    if count < constants.min_common_sample_size:
+        return False
+    blend_energy = profile["training"]["change_energy"] / min(count, _TYPICAL_BLEND_SIZE)
+    return bool(product_sum / count > constants.min_common_ratio * blend_energy)
+
+
+@compile_kernel
+def _has_consensus(
+    rows: Profiles,
+    sample: ClientIndexes,
+    min_consensus: float,
+    constants: AdaptiveConstants,
+    profile: Profile,
+) -> bool:
+    count = len(sample)
     # The mean of n changes has 1 / n of their noise, which the common part exceeds from a product of 1.
     # The bound rises with `min_consensus`, so that ending an isolation takes more than preventing it.
     pooling_gain = count - 1 + 2 * max(count - constants.large_fleet_size, 0)
-    retention = (
-        measure_retention(table.rows, clients[:count], constants) / profile["training"]["change_energy"]
-    )
+    retention = measure_retention(rows, sample, constants) / profile["training"]["change_energy"]
     return bool(
         retention * pooling_gain >= min_consensus / constants.min_consensus
-        or measure_consensus(table.rows, clients[:count]) >= min_consensus
+        or measure_consensus(rows, sample) >= min_consensus
     )
 
 

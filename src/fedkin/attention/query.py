@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fedkin.attention.directions import decode_direction
 from fedkin.attention.kernels import Float64Array, compile_kernel, compute_dot
 from fedkin.attention.outliers import remove_outliers
 from fedkin.attention.profiles import PROFILE_VERSION, ClientIndexes, Profile, Profiles, compute_update
@@ -16,7 +17,7 @@ class Query(NamedTuple):
     client_index: int
     sketch: Sketch
     update: Sketch
-    """The sketch of the upload less the client's last cloud model."""
+    """The sketch of the upload less the cloud model that it was trained from."""
     candidates: Candidates
     """Empty if the sketch is saturated."""
     is_new_upload: bool
@@ -48,7 +49,10 @@ def create_query(
     `profile` already has the traits of a new upload.
     """
     previous = table.rows[client_index]
-    update = compute_update(previous, sketch)
+    update, training = compute_update(previous, sketch), previous["training"]
+    if not is_new_upload and previous["step_product"] > 0 and training["update_scale"] > 0:
+        # The profile's model was built from this upload, so their difference is not the update.
+        decode_direction(training["update_direction"], training["update_scale"], update)
     profile["version"], profile["training_rate"] = PROFILE_VERSION, previous["training_rate"]
     profile["base_ordinal"] = table.ordinals[client_index] if is_new_upload else previous["base_ordinal"]
     profile["history"], profile["training"] = previous["history"], previous["training"]

@@ -12,6 +12,9 @@ from fedkin.protocol.schema import Buffer, Schema
 
 _VARIANCE_NAME = re.compile(r"(?i)(?<!log_)(?<![a-z])var(iance)?(?=(:\d+)?$)")
 _AFFINE_NAME = re.compile(r"(?i)(scale|bias|offset|gamma|beta)(:\d+)?$")
+_NORMALIZATION_NAME = re.compile(
+    r"(?i)norm(?!al)|normali[sz](ation|er)|(?<![a-z])(bn|running|moving)(?![a-z])"
+)
 _LAST_NAME_PART = re.compile(r"[^./]*$")
 _MAX_ELEMENT_FRACTION = 0.5
 """Vectors that make up more of a model are its parameters, such as those of a posterior."""
@@ -23,10 +26,11 @@ class Statistic(NamedTuple):
 
 
 def find_unlisted_statistics(schema: Schema, initial_payload: Buffer) -> dict[str, Statistic]:
-    """Return by name a layer's positive vector `var`, and the vectors of a new batch normalization.
+    """Return by name a normalization's positive vector `var`, and the vectors of a new batch normalization.
 
     That is a layer of two vectors of ones and two of zeros. Its scale and bias look like its statistics.
-    A `mean` beside `var` may be trained, so it counts only if its layer has a scale or bias too.
+    `mean` and `var` may be trained, so they count only as a pair beside a scale or bias. `var` also counts
+    if its layer has the name of a normalization.
     """
     initial = schema.unpack(initial_payload)
     trained = {tensor.name: initial[tensor.name] for tensor in schema.list_trained_tensors()}
@@ -38,10 +42,11 @@ def find_unlisted_statistics(schema: Schema, initial_payload: Buffer) -> dict[st
     for layer, names in layers.items():
         for name in filter(_VARIANCE_NAME.search, names):
             if trained[name].ndim == 1 and (trained[name] > 0).all():
-                statistics[name] = Statistic(name, True)
                 has_affine = any(_AFFINE_NAME.search(each) for each in names)
                 if has_affine and (mean_name := _VARIANCE_NAME.sub("mean", name)) in trained:
-                    statistics[mean_name] = Statistic(name, False)
+                    statistics |= {name: Statistic(name, True), mean_name: Statistic(name, False)}
+                elif _NORMALIZATION_NAME.search(name):
+                    statistics[name] = Statistic(name, True)
         if len(names) == 4 and statistics.keys().isdisjoint(names):
             vectors = [name for name in names if trained[name].shape == (trained[names[0]].size,)]
             ones, zeros = ([name for name in vectors if (trained[name] == value).all()] for value in (1, 0))

@@ -1,0 +1,13 @@
+# A layer's trained `var` was taken for a running statistic
+
+**Found by** the project's own review of [an earlier fix](trained-mean-and-var-are-ignored.md). No release had it.
+
+**Symptom.** `emission.var` was in no distance, so clients that differ only in it were averaged.
+
+**Cause.** The [fix for `norm.var`](counters-and-statistics.md) left out every positive vector `var` of any layer.
+
+**Fix.** It now needs a sign of normalization: a name with `norm`, `bn`, `running` or `moving`, or both a `mean` and a scale or bias in its layer. `normal.var` and `bnn.var` are no such names.
+
+**Cost.** The running variance of a layer with an arbitrary name and neither scale nor bias counts in the distance again, as in 0.3.0.
+
+**Tests.** `test_trained_variance_of_a_layer_counts_toward_similarity`, `test_only_the_variance_of_a_normalization_is_a_running_statistic`.
