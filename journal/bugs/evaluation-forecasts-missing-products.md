@@ -11,3 +11,6 @@ so it predicted the full demand, and was scored against the held-out zeros.
 Sold-out periods before an origin are never observed there, since held-out sales had decided which of them kept their units.
 
 **Test.** `test_product_that_is_missing_at_the_origin_is_not_expected_to_sell_as_usual`, `test_held_out_sales_decide_no_sold_out_day_before_them`.
+
+The [results](../../docs/forecasting.md#results) were measured after this fix, with `run_window` for each window of `fedkin evaluate`. The weekly files hold the complete weeks, with mean prices and promotions.
+Weekly Favorita's first holidays have 14.3% against 10.6% in 0.3.0, and had 14.9% at commit 6ea3d8a. I did not trace that; FedAvg went from 13.1 to 12.7%.

@@ -44,3 +44,8 @@ def check_answers(path, options=""):
     totals = list_answers(path, options)
     assert {answer: read_total(path, answer) for answer in totals} == totals
     return list(totals.values())
+
+
+def check_refusal(path, expected_error, options=""):
+    result = inspect_file(path, options)
+    assert result.exit_code == 1 and expected_error in result.output, result.output

@@ -20,7 +20,7 @@ from fedkin.forecast.completeness import describe_cut_period
 from fedkin.forecast.local_data import LocalData
 from fedkin.forecast.order_plan import OrderPlan
 from fedkin.forecast.sales import read_sales, tables, workbooks
-from tests.forecast.answers import check_answers, inspect_file, read_total
+from tests.forecast.answers import check_answers, check_refusal, inspect_file, read_total
 from tests.forecast.test_periods import PRODUCTS, TODAY, add_days, create_rows, get_orders, load_store
 from tests.forecast.test_row_meaning import write_export
 from tests.forecast.test_sales import write_workbook
@@ -147,8 +147,7 @@ def test_export_is_read_without_a_question(write_export, name):
 @pytest.mark.parametrize("name", REFUSED_EXPORTS)
 def test_export_is_refused_with_the_row(write_export, name):
     text, expected_error = REFUSED_EXPORTS[name]
-    result = inspect_file(write_export(text))
-    assert result.exit_code == 1 and expected_error in result.output
+    check_refusal(write_export(text), expected_error)
 
 
 def test_unit_factor_converts_the_unit_in_a_cell(write_export):

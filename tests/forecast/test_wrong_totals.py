@@ -7,7 +7,7 @@ import polars as pl
 import pytest
 
 from fedkin.forecast.sales import read_sales, text_columns
-from tests.forecast.answers import check_answers, inspect_file, read_total
+from tests.forecast.answers import check_answers, check_refusal, inspect_file, read_total
 from tests.forecast.test_row_meaning import write_export
 from tests.forecast.test_sales import write_workbook
 
@@ -213,8 +213,7 @@ def test_question_offers_the_right_total(write_export, name):
 @pytest.mark.parametrize("name", REFUSED_EXPORTS)
 def test_export_is_refused_with_the_cause(write_export, name):
     text, expected_error = REFUSED_EXPORTS[name]
-    result = inspect_file(write_export(text))
-    assert result.exit_code == 1 and expected_error in result.output
+    check_refusal(write_export(text), expected_error)
 
 
 def test_no_break_space_of_another_encoding_is_a_question(tmp_path):
