@@ -28,3 +28,5 @@
 | Without local tensors, `keep_unsaved_tensors` is needed at every start | Already fixed: an existing file is always replaced. A run needed it once |
 | A kept module's trained buffers count as constants | [Shown and open](pretrained-statistics-lost-at-restart.md) for the program's own buffers (`test_buffer_that_was_fitted_before_the_adapter_survives_a_restart`) |
 | An old checkpoint without a record raises at every start | Shown, and intended: its age stays unknown, and `keep_module=False` decides for every start |
+| A forward pass after loading a checkpoint loses its running statistics | [Shown and fixed](forward-pass-loses-checkpoint-statistics.md) |
+| A buffer that the program computes from its data raises at each restart | [Shown and fixed](class-weights-block-restart.md) for a loss. Intended for an input scaler, which the saved parameters depend on |

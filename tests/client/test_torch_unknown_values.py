@@ -248,3 +248,22 @@ def test_second_adapter_after_a_failed_sync_has_the_training_without_an_argument
     with pytest.raises(OutcomeUnknownError if is_applied else UploadRefusedError):
         adapter.sync()
     assert_state(restart(federation, module), expected)
+
+
+def test_statistics_of_a_checkpoint_are_kept_after_a_forward_pass(federation):
+    train_and_sync(federation.create_client(), module := Network())
+    synced_state = copy_state(module)
+    train_module(module)
+    resumed, fresh = load_checkpoint(create_checkpoint(module)), Network()
+    for each in (resumed, *[fresh] * 5):
+        each(torch.randn(16, 4))
+    expected = copy_state(resumed)
+    assert_state(restart(federation, resumed), expected)
+    assert_state(restart(federation, fresh), synced_state)
+
+
+def test_class_weights_of_a_loss_are_the_program_s(federation):
+    for weights in ([1.0, 2.0], [1.0, 3.0]):
+        (module := Network()).criterion = nn.CrossEntropyLoss(torch.tensor(weights))
+        TorchAdapter(federation.create_client(), module).sync()
+        assert module.criterion.weight.tolist() == weights

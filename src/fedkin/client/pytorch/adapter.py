@@ -287,6 +287,8 @@ class TorchAdapter:
         if should_check_age:
             self._check_local_parameters_fit(structure, saved, newer_names, earlier_names)
         newer_names |= earlier_names
+        if not newer_names.isdisjoint(self._select_synced_parameters(structure, saved)):
+            newer_names |= _find_later_statistics(tensors, saved)
         extra_states, state_mismatches = self._extra_states.load_states(newer_names)
         slots = structure.list_buffer_slots()
         unknown_names = saved.tensors.keys() - {*structure.names.values(), *slots, *saved.constant_names}
@@ -345,8 +347,10 @@ class TorchAdapter:
         )
 
     def _is_in_personal_layer(self, structure: ModuleStructure, key: str) -> bool:
-        """Whether the layer of a buffer contains no shared parameter."""
-        parameter_ids = map(id, structure.list_enclosing_layers(key)[0].parameters())
+        """Whether the layer of a buffer contains no shared parameter. No prediction depends on a loss."""
+        if isinstance(layer := structure.list_enclosing_layers(key)[0], torch.nn.modules.loss._Loss):
+            return False
+        parameter_ids = map(id, layer.parameters())
         return {id(parameter) for parameter, _ in self._proximal_pairs}.isdisjoint(parameter_ids)
 
     def _load_tensors(self, tensors: Mapping[str, torch.Tensor]) -> None:
@@ -394,6 +398,20 @@ class TorchAdapter:
         self._checkpoints.add_tensors(
             self._client.directory.state.highest_sequence if sequence is None else sequence, tensors
         )
+
+
+def _find_later_statistics(tensors: Mapping[str, torch.Tensor], saved: SavedTensors) -> set[str]:
+    """Return the running statistics that have seen more batches than at the last sync."""
+    names: set[str] = set()
+    for name in tensors.keys() & saved.tensors.keys():
+        prefix = name.removesuffix("num_batches_tracked")
+        if (
+            prefix != name
+            and is_readable(tensors[name])
+            and 0 < saved.tensors[name].sum() < tensors[name].sum()
+        ):
+            names |= tensors.keys() & {name, f"{prefix}running_mean", f"{prefix}running_var"}
+    return names
 
 
 def _describe_array(model: Model, name: str) -> tuple[object, ...]:
