@@ -12,6 +12,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from fedkin.client.admin.admin_file import load_admin_file
 from fedkin.client.admin.api import AdminApi
 from fedkin.client.admin.branches import Selection, select_entries
 from fedkin.client.admin.change_log import (
@@ -32,7 +33,7 @@ from fedkin.client.admin.missing_changes import (
     list_required_logs,
 )
 from fedkin.protocol.admin import ClientSummary
-from fedkin.protocol.change_log import Entry, Event, append_entries, list_local_paths
+from fedkin.protocol.change_log import SUFFIX, Entry, Event, append_entries, list_local_paths
 from fedkin.protocol.errors import ConfigurationError, ConflictError, FedkinError, NotFoundError
 from fedkin.protocol.transfer import ChangeLogInfo, PhaseStatus
 
@@ -266,12 +267,22 @@ class ChangeTracker:
         self._append_to_log([entry])
         logs = [each for each in status.change_logs if each.cluster_id == status.cluster_id]
         for path in set(list_local_paths([each for each in logs if each.host == socket.gethostname()])):
-            if self.path and path != self.path:
+            if self.path and path != self.path and not self._belongs_to_clone(path):
                 with suppress(OSError, ConfigurationError):
                     own, other = (
                         read_change_log(each, entry.federation, entry.origin_id) for each in (self.path, path)
                     )
                     append_entries(path, other.add_content(own))
+
+    def _belongs_to_clone(self, log_path: Path) -> bool:
+        """Clones of whole disks have the same id and list the same logs, so only their addresses differ."""
+        try:
+            endpoints = set(load_admin_file(str(log_path).removesuffix(SUFFIX) + ".toml").endpoints)
+        except ConfigurationError:
+            return False
+        return endpoints.isdisjoint(self._admin.endpoints) and endpoints.isdisjoint(
+            node.endpoint for node in self._admin.get_cluster_status().nodes
+        )
 
     def _append_to_log(self, entries: list[AnyEntry]) -> None:
         """A restore notices a log that is missing, but not one that lacks its last entries."""

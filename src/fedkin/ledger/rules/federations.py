@@ -22,7 +22,7 @@ from fedkin.ledger.state import (
     LedgerState,
 )
 from fedkin.protocol.schema import TensorSpec, compute_digest
-from fedkin.protocol.transfer import UNLOGGED_PATH, ChangeLogInfo
+from fedkin.protocol.transfer import UNLOGGED_PATH, ChangeLogInfo, get_cluster_id
 
 _CHANGE_LOG_LIFETIME_MS = 90 * 86_400_000
 """A restore does not ask for a change log that has been unused for this long."""
@@ -133,12 +133,12 @@ def apply_change_log(
     log, known_logs = record.change_log, federation.lifecycle.change_logs
     if log in known_logs:
         return Verdict.DUPLICATE
-    # The logs of the cluster before a move or a restore get no further changes, but its callers follow.
+    # The logs of the cluster before a move or a restore get no further changes.
     others = [
         each
         for each in known_logs
         if each.get_key() != log.get_key()
-        and (each.cluster_id == log.cluster_id or (format_version >= 6 and each.path == UNLOGGED_PATH))
+        and (each.cluster_id == log.cluster_id or (format_version >= 6 and _may_continue(each, log)))
         and each.time_ms > log.time_ms - _CHANGE_LOG_LIFETIME_MS
     ]
     if format_version >= 4 and len(others) >= _MAX_CHANGE_LOG_COUNT:
@@ -147,6 +147,11 @@ def apply_change_log(
     federation.lifecycle.change_logs = [*others, log][-_MAX_CHANGE_LOG_COUNT:]
     changes.federation_names.add(federation.name)
     return Verdict.APPLIED
+
+
+def _may_continue(known: ChangeLogInfo, log: ChangeLogInfo) -> bool:
+    """Callers without a log follow a federation, and a cluster from copies may have replaced its original."""
+    return known.path == UNLOGGED_PATH or get_cluster_id(known.cluster_id) == log.cluster_id
 
 
 def apply_backup(state: LedgerState, changes: Changes, record: BackupRecord) -> Verdict:

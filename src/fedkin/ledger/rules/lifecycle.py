@@ -9,7 +9,7 @@ from fedkin.ledger.rules.validation import check_counters
 from fedkin.ledger.sequences import MAX_RANGE_COUNT, find_closed_gap
 from fedkin.ledger.state import Client, ClusterState, Federation, LedgerState, RestoreMark
 from fedkin.protocol.messages import Phase
-from fedkin.protocol.transfer import PAUSE_TIMEOUT_S, HandOver
+from fedkin.protocol.transfer import PAUSE_TIMEOUT_S, HandOver, get_cluster_id
 
 _NEXT_PHASES: dict[Phase, tuple[Phase, ...]] = {
     "active": ("paused", "suspended"),
@@ -60,6 +60,8 @@ def apply_phase(state: LedgerState, changes: Changes, record: PhaseRecord, forma
     if ends_import:
         if not _end_import(state, changes, federation, record):
             return Outcome(Verdict.PREDECESSOR_CHANGED)
+        if format_version >= 6 and cluster.restore_count:
+            _mark_logs_as_inherited(changes, federation)
     elif record.phase == "suspended":
         lifecycle.history_start_ms = record.counter_floor
         _restore_in_place(state, changes, federation, record.counter_floor)
@@ -152,6 +154,8 @@ def apply_copied_disk(
     cluster.copied_node_indexes, cluster.restored_history_id = [], record.history_id
     cluster.restore_count += 1
     for federation in state.federations.values():
+        if format_version >= 6:
+            _mark_logs_as_inherited(changes, federation)
         if federation.lifecycle.phase not in ("importing", "moved"):
             federation.lifecycle.history_start_ms = record.time_ms
             federation.lifecycle.overriding_client_ids = []
@@ -165,6 +169,18 @@ def apply_copied_disk(
             federation.lifecycle.imported.is_copied = True
             changes.federation_names.add(federation.name)
     return Verdict.APPLIED
+
+
+def _mark_logs_as_inherited(changes: Changes, federation: Federation) -> None:
+    """A cluster from copies has the id of its original, which may still run and use these logs.
+
+    They stay listed, but nothing appends to one whose `cluster_id` differs, until it is registered again.
+    """
+    federation.lifecycle.change_logs = [
+        replace(each, cluster_id=f"{get_cluster_id(each.cluster_id)[:48]}-inherited")
+        for each in federation.lifecycle.change_logs
+    ]
+    changes.federation_names.add(federation.name)
 
 
 def _set_phase(state: LedgerState, changes: Changes, federation: Federation, phase: Phase) -> None:
