@@ -6,8 +6,9 @@
 
 **Cause.** The [fix for stocked zeros](stocked-zeros-before-first-sale-ignored.md) believed any number of them.
 
-**Fix.** They are not observed if a constant demand would put all purchases after them with a probability below 2%. Up to three units count as one purchase, so one sale after months in stock is still a slow product.
+**Fix.** They are not observed if a constant demand would put all purchases after them with a probability below 2%. A day with a sale is one purchase, or more if the product has since averaged over three units a day, so one sale after months in stock is still a slow product.
+My first rule counted any three units as a purchase, and the earlier bug's reproduction failed again, with six units three days ago (`test_stock_is_judged_by_the_sales`).
 
-**Cost.** A first sale of about six units or more after months in stock looks like a launch, as in 0.3.0. Later zeros under stated stock remain demand, as documented, even if that statement is only a column's default.
+**Cost.** A first sale of about six units or more after months in stock looks like a launch until enough days without one follow, as in 0.3.0. Later zeros under stated stock remain demand, as documented, even if that statement is only a column's default.
 
 **Test.** `test_stated_stock_before_a_launch_is_no_demand`.

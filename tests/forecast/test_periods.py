@@ -197,6 +197,7 @@ def test_sales_after_the_order_date_list_no_product(load_store):
     [
         (lambda day: (1, "") if day == -30 else None, "selling", 0, 1),
         (lambda day: (int(day == -1), 1), "selling", 0, 3),
+        (lambda day: (6 * (day == -3), 1), "selling", 0, 3),
         (lambda day: (20, 5) if day < -200 else (8, -5), "out_of_stock", 45, 70),
         (
             lambda day: (0, 0) if -380 < day < -330 else (12, 0) if day == -1 else (20, 1),
@@ -205,7 +206,7 @@ def test_sales_after_the_order_date_list_no_product(load_store):
             160,
         ),
     ],
-    ids=["single sale", "stocked zeros", "negative book stock", "stock-out a year ago"],
+    ids=["single sale", "stocked zeros", "one large purchase", "negative book stock", "stock-out a year ago"],
 )
 def test_stock_is_judged_by_the_sales(load_store, create_cells, expected_state, min_units, max_units):
     rows = create_rows(map(add_days, range(-600, 0)), 20, 1, products=PRODUCTS[:-1])
@@ -492,7 +493,7 @@ def test_order_follows_only_a_lasting_shift(load_store, earlier_units, latest_un
     assert min_order < get_orders(load_store(rows))["a"]["mean_units"] < max_order
 
 
-@pytest.mark.parametrize(("day_count", "age_days"), [(200, 3), (200, 10), (10, 5), (800, 368)])
+@pytest.mark.parametrize(("day_count", "age_days"), [(200, 2), (200, 3), (200, 10), (10, 5), (800, 368)])
 def test_stated_stock_before_a_launch_is_no_demand(load_store, day_count, age_days):
     days = range(-day_count, 0)
     rows = create_rows(map(add_days, days), 10, 0, products=PRODUCTS[:-1])

@@ -345,6 +345,8 @@ def _detect_launches(
 
     A stock column can hold its default, or today's quantity, in the rows before a launch.
     """
-    purchase_counts = np.maximum((units > 0).sum(axis=0), units.sum(axis=0) / _MAX_PURCHASE_UNITS)
-    span_ratios = max(1, is_open.sum()) / (is_open & is_launched).sum(axis=0).clip(1)
+    sale_counts, span_counts = (units > 0).sum(axis=0), (is_open & is_launched).sum(axis=0).clip(1)
+    # Many units between periods without a sale are few large purchases.
+    purchase_counts = sale_counts * np.maximum(1, units.sum(axis=0) / span_counts / _MAX_PURCHASE_UNITS)
+    span_ratios = max(1, is_open.sum()) / span_counts
     return np.asarray((purchase_counts - 1) * np.log(span_ratios) >= _MIN_LAUNCH_SURPRISAL)
