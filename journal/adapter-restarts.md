@@ -30,4 +30,4 @@ My first version recorded exact digests of each start instead of a sample. I kne
 took that for rare. An independent tester (a model) showed it for pretrained word vectors with two random rows, at every restart.
 
 What it costs: a question for a checkpoint whose record has left that file. What it misses: a model of fewer than about 18 parameters, the first start with this release, the first
-rounds of a seeded model, and a module that another client's adapter has had in the same process, which is how one module serves several clients.
+rounds of a seeded model that does not start with the federation's initial parameters, and a module that another client's adapter has had in the same process, which is how one module serves several clients.

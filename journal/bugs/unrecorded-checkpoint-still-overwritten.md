@@ -12,3 +12,7 @@
 
 **Again.** The same tester then showed that a seeded program's checkpoint was missed before the first sync, and with a sparsely trained embedding, because unchanged elements counted as not
 closer. They are now left out (`test_checkpoint_of_a_seeded_and_sparsely_trained_embedding_is_refused`).
+
+**A third time.** After one sync of a seeded dense model the checkpoint was hardly closer to that sync than to the first start, so the tester's script failed in some runs. A first start that has the federation's initial
+parameters shows that the program's values are not random, so for those the correlation now suffices (`test_early_checkpoint_from_named_parameters_is_kept_or_refused`). The cost is a needless question for a partly random
+module whose very instance has created the federation. A model of a few values stays open, since a random one can correlate by chance (`test_small_checkpoint_from_named_parameters_is_kept_or_refused`).

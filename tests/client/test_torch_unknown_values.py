@@ -1,5 +1,6 @@
 """A restart loses no trained value silently, whatever the program did before the adapter saw its module."""
 
+import contextlib
 import threading
 
 import pytest
@@ -267,3 +268,28 @@ def test_class_weights_of_a_loss_are_the_program_s(federation):
         (module := Network()).criterion = nn.CrossEntropyLoss(torch.tensor(weights))
         TorchAdapter(federation.create_client(), module).sync()
         assert module.criterion.weight.tolist() == weights
+
+
+def test_early_checkpoint_from_named_parameters_is_kept_or_refused(single_node, create_federation):
+    torch.manual_seed(0)
+    module, restarted = torch.nn.Linear(64, 4), torch.nn.Linear(64, 4)
+    client = create_federation(single_node, export_parameters(module)).create_client()
+    adapter = TorchAdapter(client, module)
+    module.weight.data += 0.01 * torch.randn(4, 64)
+    adapter.sync()
+    module.weight.data += 0.03 * torch.randn(4, 64)
+    restarted.load_state_dict(dict(module.named_parameters()))
+    with contextlib.suppress(ConfigurationError):
+        TorchAdapter(client, restarted)
+    assert torch.equal(restarted.weight, module.weight)
+
+
+def test_start_values_of_format_1_are_read(federation):
+    torch.manual_seed(1)
+    train_and_sync(federation.create_client(), module := Network())
+    path = federation.directory / "a" / "start-values-2.pt"
+    torch.save(torch.load(path)[:2], path.with_name("start-values-1.pt"))
+    path.unlink()
+    train_module(module)
+    with pytest.raises(ConfigurationError, match="keep_module=True"):
+        restart(federation, load_checkpoint(copy_state(module)))

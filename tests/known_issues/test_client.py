@@ -56,18 +56,18 @@ def test_buffer_that_was_fitted_before_the_adapter_survives_a_restart(single_nod
     assert torch.equal(restarted.center, module.center)
 
 
-@expect_failure("it is hardly closer to the last sync than to the first start, like a partly random module")
-def test_early_checkpoint_from_named_parameters_is_kept_or_refused(single_node, create_federation):
+@expect_failure("so few random values can correlate with the last sync by chance")
+def test_small_checkpoint_from_named_parameters_is_kept_or_refused(single_node, create_federation):
     torch = pytest.importorskip("torch")
     from fedkin.client.pytorch import TorchAdapter, export_parameters
 
     torch.manual_seed(0)
-    module, restarted = torch.nn.Linear(64, 4), torch.nn.Linear(64, 4)
+    module, restarted = torch.nn.Linear(4, 1), torch.nn.Linear(4, 1)
     client = create_federation(single_node, export_parameters(module)).create_client()
     adapter = TorchAdapter(client, module)
-    module.weight.data += 0.01 * torch.randn(4, 64)
+    module.weight.data += 0.01 * torch.randn(1, 4)
     adapter.sync()
-    module.weight.data += 0.03 * torch.randn(4, 64)
+    module.weight.data += 0.03 * torch.randn(1, 4)
     restarted.load_state_dict(dict(module.named_parameters()))
     with contextlib.suppress(ConfigurationError):
         TorchAdapter(client, restarted)

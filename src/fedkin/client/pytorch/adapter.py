@@ -70,7 +70,7 @@ class TorchAdapter:
             self._extra_states.trained_names.update(
                 name for name in digests if not self._start_values.has_first_value(name, digests[name])
             )
-            self._start_values.add_tensors(self._select_synced_parameters(structure, saved), digests)
+            self._start_values.add_tensors(self._select_synced_parameters(structure, saved), digests, {})
         else:
             self._restore_tensors(structure, saved, keep_module is None, keep_unsaved_tensors)
         self._install_hooks(ModuleStructure(module))
@@ -305,7 +305,8 @@ class TorchAdapter:
         parameters = {name: tensor for name, tensor in parameters.items() if name not in newer_names}
         if should_check_age:
             self._check_age_is_known(structure, saved, parameters, extra_states)
-        self._start_values.add_tensors(parameters, buffers | self._extra_states.initial_digests)
+        initial = {structure.names[key]: item for key, item in self._cloud_tensors.items() if not sequence}
+        self._start_values.add_tensors(parameters, buffers | self._extra_states.initial_digests, initial)
         self._extra_states.trained_names |= newer_names & self._extra_states.initial_digests.keys()
         set_extra_states(structure.list_extra_state_layers(), extra_states, keep_unsaved_tensors)
         self._local.add_trained_buffers(

@@ -10,8 +10,9 @@ import torch
 from fedkin.client.pytorch.digests import compute_tensor_digest, copy_tensor
 from fedkin.protocol.files import open_atomically
 
-FILE_NAME = "start-values-1.pt"
+FILE_NAME = "start-values-2.pt"
 """The number is the format version."""
+_FORMAT_1_FILE_NAME = "start-values-1.pt"
 _SAMPLE_SIZE = 256
 _MIN_CORRELATION = 0.5
 _MIN_STANDARD_DEVIATIONS = 4.0
@@ -25,22 +26,35 @@ class StartValues:
         self._path = directory / FILE_NAME
         self._samples: dict[str, torch.Tensor] = {}
         self._digests: dict[str, str] = {}
+        self._fixed_names: list[str] = []
+        """The parameters whose first values were the federation's initial ones, and so are not random."""
         with suppress(Exception):  # `torch.load` raises many types for a missing or damaged file.
-            self._samples, self._digests = torch.load(self._path, weights_only=True)
+            if self._path.exists():
+                self._samples, self._digests, self._fixed_names = torch.load(self._path, weights_only=True)
+            else:
+                self._samples, self._digests = torch.load(directory / _FORMAT_1_FILE_NAME, weights_only=True)
 
     def add_tensors(
-        self, parameters: Mapping[str, torch.Tensor], buffers: Mapping[str, torch.Tensor]
+        self,
+        parameters: Mapping[str, torch.Tensor],
+        buffers: Mapping[str, torch.Tensor],
+        initial: Mapping[str, torch.Tensor],
     ) -> None:
-        """Record those that no earlier start has had under their names."""
+        """Record those that no earlier start has had. `initial` has the federation's initial values."""
         samples = {name: _take_sample(parameters[name]) for name in parameters.keys() - self._samples.keys()}
         digests = {
             name: compute_tensor_digest([buffers[name]]) for name in buffers.keys() - self._digests.keys()
         }
         if samples or digests:
             self._samples |= samples
+            self._fixed_names += [
+                name
+                for name in samples.keys() & initial.keys()
+                if torch.equal(samples[name], _take_sample(initial[name]))
+            ]
             self._digests |= digests
             with suppress(OSError, RuntimeError), open_atomically(self._path, 0o600) as file:
-                torch.save((self._samples, self._digests), file)
+                torch.save((self._samples, self._digests, self._fixed_names), file)
 
     def has_buffer_changed(self, name: str, buffer: torch.Tensor) -> bool:
         return name in self._digests and self._digests[name] != compute_tensor_digest([buffer])
@@ -56,6 +70,7 @@ class StartValues:
         It must correlate with `synced` beyond chance: for n independent values, a correlation has the
         variance 1 / (n - 1). A partly fixed initialization does too, but is as close to the first start.
         Before the first upload, `synced` may be the first start's values.
+        A parameter in `_fixed_names` has no random part, so its correlation suffices.
         """
         layers: dict[str, list[tuple[str, int, float, float]]] = {}
         for name, parameter in parameters.items():
@@ -69,6 +84,7 @@ class StartValues:
             if math.isfinite(correlation := float(torch.corrcoef(samples[:2])[0, 1])):
                 distances = (samples[1:] - samples[0]).abs()
                 is_closer = (torch.lt if has_uploaded else torch.le)(distances[0], distances[1])
+                is_closer |= name in self._fixed_names
                 row = name, len(is_closer) - 1, correlation, float(is_closer.float().mean())
                 layers.setdefault(name.rpartition(".")[0], []).append(row)
         for rows in filter(None, ([row for layer in layers.values() for row in layer], *layers.values())):
