@@ -21,6 +21,7 @@ The regret is the error over the lower of those alone and with 0.3.0. These are 
 | All 18 | 1.136 | 1.131 | 69 | 58 |
 
 **Cost.** Four of the 720 fleets, all with distinct clients, returned to the error of 0.3.0, which is 13 to 34% more. One fleet of twelve distinct, very noisy clients now ends isolated, with 42% more error than before and than in 0.3.0.
+An isolated client's selection among 200 takes 370 µs of CPU instead of 290 to 350. Among 12,000 blended clients it takes 113 to 117 µs instead of 105 to 124. Each is from two runs on a busy machine.
 
 **Tried and dropped,** on 1,041 other fleets. Before, they had a regret of 1.109, with 104 worse than 0.3.0 and 143 worse than alone, each by over 10%.
 
