@@ -12,6 +12,9 @@ verdicts for the other leads of the same lists. Where a lead is in both, this fi
 | `restore --replace` applies only its deletion if the creation's chunks expire | [replace-deletes-without-import.md](replace-deletes-without-import.md) |
 | A repeated `delete` sends an unknown parameter to nodes of 0.3.0 | [repeated-deletion-fails-on-0-3-0.md](repeated-deletion-fails-on-0-3-0.md) |
 | The `Fedkin-Digest` path sends no `Server-Timing` | [retry-lacks-server-timing.md](retry-lacks-server-timing.md) |
+| After an unnoticed rollback, `enroll` registers a revoked client's file | [enroll-after-rollback-revives-token.md](enroll-after-rollback-revives-token.md) |
+| A fast clock hides a later move or deletion | [fast-clock-hides-move.md](fast-clock-hides-move.md) |
+| A lost upload makes a readmitted client's lineages count as erased | [lost-upload-erases-lineages.md](lost-upload-erases-lineages.md) |
 
 ## Already fixed
 
@@ -47,6 +50,8 @@ Each linked file names its test.
 | Parallel plain HTTP changes on slow disks get many 503s | Not run. By reading, each such 503 needs another change that was applied meanwhile, so one caller always advances, and the others repeat |
 | `Fedkin-Endpoints` lists a node with a full disk | Intended. It still serves (`test_node_with_a_full_disk_serves_but_is_not_ready`), and syncs continue beside full disks (`test_syncs_and_reads_continue_while_all_holders_of_a_slice_have_full_disks`) |
 | An upgrade during the replacement of a member | Refuted by three runs. Three nodes of 0.3.0 were killed after a wiped one had been added as a learner, at its promotion, and just after. Upgraded, all were ready within 6 s and had the upload |
+| After the way back, the old release repeats no change that this one has logged | It cannot read those entries. The changelog's first step now says so |
+| `client revoke` during a suspension fails for a client that only the log has | By reading, it fails with a nonzero status and reports no success. `resume` lists that client, and the revocation works after it |
 | Derived etcd certificates under the systemd unit | Not run. By reading, they are memory files that need no writable directory, and the unit does not hide the service's own `/proc` entries |
 | The dashboard's sign-in in a browser, and the upload quota | The tester had no time for them, and named no suspicion. `test_tabs_share_the_sign_in_and_the_token_stays_private` and `test_upload_quota_survives_a_stop_and_a_kill` cover them |
 | Newer etcd releases were not run | 3.5.30 and 3.6.18 have been since, with [one find](restart-after-disk-replacement-destroys-cluster.md). 3.7 has not, as the manual says |
@@ -59,3 +64,9 @@ Each linked file names its test.
 | Nothing fences a replaced cluster that regains its own quorum | It gets the same messages as after an ordinary outage, after which it must serve. A store that has synced since the restore states its new version, and gets a 409 there. The manual now says to keep the old nodes stopped |
 | A copy of a log from the last backup passes as current, if a node has appended to the original since | Everything that survives is equal with and without that change: [the proof](restore-undoes-unlogged-revocation.md) |
 | A later backup does not replace a lost log | [later-backup-does-not-replace-log.md](later-backup-does-not-replace-log.md) |
+
+## Not examined beyond reading
+
+- A backup from before a move by 0.3.0 was once refused for "no change log of its destination", although that log was in use. Such entries name no predecessor, so the refusal is on the safe side, and `--trust-credentials` ends it.
+- `cluster status` does not report a rollback to before a federation's creation or arrival. That cluster serves nothing of the federation.
+- The tester did not run moves under partitions, HAProxy, or a rehearsal from machine snapshots.

@@ -6,10 +6,11 @@ import sys
 import numpy as np
 import pytest
 
+from fedkin import Client
 from fedkin.client import transfer
 from fedkin.client.admin import AdminClient
 from fedkin.client.transfer.backup_file import read_backup
-from fedkin.protocol.errors import ConflictError
+from fedkin.protocol.errors import ConflictError, ExpiredError
 from fedkin.protocol.transfer import PageRows
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
@@ -71,6 +72,27 @@ def test_backup_after_a_move_keeps_the_file_that_has_a_lost_upload(second, name,
         run_command(source, "federation", "move", name, "--to", second.admin_path)
     assert "is kept as" in run_command(second, "federation", "backup", name, path)
     assert list_kept_files(path) == [content]
+
+
+def test_lost_upload_of_a_readmitted_client_erases_none_of_its_lineages(second, name):
+    with LocalCluster(1) as source:
+        create_history(source, name)
+        source.admin.erase_client(name, "b", confirm="b")
+        with Client(source.admin.rotate_client(name, "b"), source.directory / "readmitted") as client:
+            model, latest = (sync_client(client, nonce) for nonce in (10, 11))
+        expected = source.admin.get_lineage(name, "b", model.version)
+        payload = source.admin.get_upload(name, "b", latest.lineage[0].sequence).popitem()[1].tobytes()
+        overwrite_payload(source, payload[:1000])
+        run_command(source, "federation", "move", name, "--to", second.admin_path)
+    assert second.admin.get_client_status(name, "b").version == latest.version + 1
+    suspend_federation(second, name)
+    resume_federation(second, name)
+    assert second.admin.get_lineage(name, "b", model.version) == expected
+    with pytest.raises(ExpiredError, match="erased"):
+        second.admin.get_lineage(name, "b", 1)
+    second.admin.erase_client(name, "b", confirm="b")
+    with pytest.raises(ExpiredError, match="erased"):
+        second.admin.get_lineage(name, "b", model.version)
 
 
 def test_backup_replaces_a_file_whose_uploads_have_expired_or_are_erased(first, name, tmp_path):

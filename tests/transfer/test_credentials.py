@@ -2,6 +2,7 @@
 
 import itertools
 import shutil
+import time
 
 import pytest
 from hypothesis import given, settings
@@ -326,7 +327,7 @@ def test_command_that_overlaps_a_move_does_not_hide_it(
         read, call_numbers = getattr(admin, read_name), itertools.count(1)
 
         def move_and_read(*arguments, **options):
-            if next(call_numbers) == (2 if read_name == "get_phase" else 1):
+            if next(call_numbers) == ({"status": 2, "enroll": 3}[command] if read_name == "get_phase" else 1):
                 transfer.move_federation(first.admin, second.admin, name, second.endpoints, None)
             return read(*arguments, **options)
 
@@ -339,3 +340,38 @@ def test_command_that_overlaps_a_move_does_not_hide_it(
     log_path = shutil.copy(first.admin.change_log_path, tmp_path / "source.jsonl")
     transfer.restore_federation(replacement.admin, tmp_path / "backup")
     assert "has moved since" in resume(replacement, name, "--change-log", log_path, exit_code=1)
+
+
+def test_enrollment_after_a_rollback_readmits_no_revoked_client(tmp_path):
+    with LocalCluster(1) as cluster:
+        create_history(cluster, "chain")
+        cluster.stop_node(0)
+        shutil.copytree(cluster.get_data_directory(0), tmp_path / "snapshot")
+        cluster.start_node(0)
+        enrollment = "client", "enroll", "chain", "d", "--output-directory", tmp_path / "credentials"
+        run_command(cluster, *enrollment)
+        cluster.admin.revoke_client("chain", "d")
+        cluster.stop_node(0)
+        replace_files(tmp_path / "snapshot", cluster.get_data_directory(0))
+        cluster.start_node(0)
+        assert "is older than the change log" in run_command(cluster, *enrollment, exit_code=1)
+        resume(cluster, "chain")
+        assert get_token_hashes(cluster, "chain")["d"] is None
+
+
+@pytest.mark.parametrize("end", ["move", "delete"])
+def test_backup_from_a_host_with_a_fast_clock_hides_no_later_end(
+    end, first, second, replacement, name, tmp_path, monkeypatch
+):
+    create_history(first, name)
+    read_clock = time.time
+    with monkeypatch.context() as patches, open_admin(first, tmp_path / "other") as other:
+        patches.setattr("time.time", lambda: read_clock() + 3600)
+        transfer.back_up_federation(other, name, tmp_path / "backup")
+    if end == "move":
+        transfer.move_federation(first.admin, second.admin, name, second.endpoints, None)
+    else:
+        first.admin.delete_federation(name, confirm=name)
+    transfer.restore_federation(replacement.admin, tmp_path / "backup")
+    expected = {"move": "has moved since", "delete": "--undelete"}[end]
+    assert expected in resume(replacement, name, exit_code=1)

@@ -92,6 +92,8 @@ class Client(msgspec.Struct, array_like=True, gc=False):
     erased_time_ms: int = 0
     retired_token_prefixes: tuple[str, ...] = ()
     """The beginnings of its last token hashes before the present one."""
+    erasure_base_version: int = 0
+    """The `base_version` from before an import raised it for a lost upload, which erases no lineage."""
 
     @property
     def version(self) -> int:
@@ -109,8 +111,12 @@ class Client(msgspec.Struct, array_like=True, gc=False):
             self.model is None or self.model.own_upload_id != self.upload.upload_id or self.has_erased_input
         )
 
+    @property
+    def first_unerased_version(self) -> int:
+        return (self.erasure_base_version or self.base_version) if self.erased_sequence else 0
+
     def is_version_erased(self, version: int) -> bool:
-        return self.erased_sequence > 0 and version < self.base_version
+        return version < self.first_unerased_version
 
     def has_retired_token(self, token_hash: str) -> bool:
         return token_hash[:_TOKEN_PREFIX_LENGTH] in self.retired_token_prefixes

@@ -9,6 +9,7 @@ import math
 import os
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from operator import attrgetter
 from pathlib import Path
 from typing import Literal, TypeAlias
 
@@ -72,8 +73,16 @@ class LogContent:
 
 
 def find_last_event(entries: Iterable[Entry]) -> Entry | None:
+    """A `state` precedes an end of its history in the same or a later round, whatever the clocks say."""
     events = [entry for entry in entries if entry.event != "restore"]
-    return max(reversed(events), key=lambda entry: entry.time_s, default=None)
+    ends = sorted((entry for entry in events if entry.event != "state"), key=attrgetter("round_id"))
+    end_round_ids = {entry.history_id: entry.round_id for entry in ends if entry.history_id}
+    events = [
+        entry
+        for entry in events
+        if entry.event != "state" or entry.round_id > end_round_ids.get(entry.history_id, -1)
+    ]
+    return max(reversed(events), key=attrgetter("time_s"), default=None)
 
 
 def merge_credentials(entries: Iterable[Entry]) -> dict[str, CredentialState]:

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from fedkin.client.admin.admin_file import load_admin_file
 from fedkin.client.admin.api import AdminApi
-from fedkin.client.admin.branches import Selection, select_entries
+from fedkin.client.admin.branches import Selection, list_rollback_entries, select_entries
 from fedkin.client.admin.change_log import (
     AnyEntry,
     LogContent,
@@ -110,6 +110,13 @@ class ChangeTracker:
         )
         if writer or entry.credentials or dismissed_times_ms or not is_idle:
             self._append_entry(entry, status)
+
+    def check_enrollment(self, name: str, token_hashes: dict[str, str]) -> None:
+        """Raises `RolledBackError`. After a rollback, an enrollment would outrank a logged revocation."""
+        if self.path and (status := self._admin.find_phase(name)):
+            logged = merge_credentials(list_rollback_entries(self.read_log(name, status), status))
+            if any(key in logged and logged[key].token_hash != each for key, each in token_hashes.items()):
+                self.check_federation(name)
 
     @contextmanager
     def track_end(self, name: str, event: Event, status: PhaseStatus | None) -> Iterator[None]:

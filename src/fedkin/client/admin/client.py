@@ -140,6 +140,8 @@ class AdminClient(AdminApi):
             raise InvalidRequestError("client_ids contains duplicates")
         token_hashes = {item.client_id: hash_token(item.token) for item in credentials}
         if token_hashes:
+            if not replace:
+                self.changes.check_enrollment(federation, token_hashes)
             with self.changes.track_changes(federation):
                 self._set_token_hashes(federation, token_hashes, replace)
             if replace and should_wait:

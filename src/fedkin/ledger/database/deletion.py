@@ -25,7 +25,7 @@ class Erasure(NamedTuple):
 
 
 def describe_erasure(federation: str, client: Client) -> Erasure:
-    return Erasure(federation, client.client_id, client.erased_sequence, client.base_version)
+    return Erasure(federation, client.client_id, client.erased_sequence, client.first_unerased_version)
 
 
 def mark_expired_uploads(

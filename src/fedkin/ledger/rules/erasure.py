@@ -35,7 +35,7 @@ def apply_erasure(state: LedgerState, changes: Changes, record: ErasureRecord) -
             state.cluster.erasure_count += 1
         return Outcome(Verdict.APPLIED)
     client.erased_sequence, client.base_version = client.highest_sequence, client.version + 1
-    client.used_sequences = (1, client.erased_sequence + 1)
+    client.used_sequences, client.erasure_base_version = (1, client.erased_sequence + 1), 0
     client.upload, client.model, client.profile, client.has_erased_input = None, None, b"", False
     record_erasure(state, changes, federation, client)
 

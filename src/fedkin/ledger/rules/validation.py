@@ -138,6 +138,7 @@ def _check_client_fields(federation: str, client: Client) -> None:
         credential_generation=client.credential_generation,
         changed_round_id=client.changed_round_id,
         base_version=client.base_version,
+        erasure_base_version=client.erasure_base_version,
         credential_time_ms=client.credential_time_ms,
         erased_time_ms=client.erased_time_ms,
     )

@@ -59,6 +59,7 @@ def _replace_latest_upload(client: Client, upload: Upload | None, lost_ids: set[
         raise ValueError(f"the latest upload of client {client.client_id!r} differs from its receipt")
     if upload and upload.upload_id in lost_ids:
         client.profile, client.used_sequences = b"", (1, upload.sequence + 1)
+        client.erasure_base_version = client.first_unerased_version
         client.base_version, client.model, client.has_erased_input = client.version + 1, None, False
     client.upload = upload if upload and upload.attempt_id else None
 
