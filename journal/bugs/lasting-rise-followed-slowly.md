@@ -21,6 +21,7 @@ The first two took a first December's liquor sales for a new level, and doubled 
 It applies to about one forecast in 900, and once in 40,777 on the weekly orange juice. These data chose the rule, so they are no independent evidence.
 
 **Cost.** A level peak of two weeks without a flag or an earlier year, such as a long unlisted promotion, is ordered in full until a day falls back. A shorter, smaller or uneven change is followed as slowly as before.
+A cycle with 3,000 products took 22.9 s and 799 MB, against 18.6 s and 833 MB at commit 6ea3d8a (one run of three cycles each, on a shared machine).
 Together with the [bounds of the tables](poisoned-offer-and-launch-tables.md), `total_error` of mature stores went from 7.09 to 7.10% on Favorita and from 34.27 to 34.13% on M5, and stayed at 40.18% on orange juice.
 
 **Test.** `test_order_follows_a_rise_that_has_lasted_two_weeks`, `test_order_follows_only_a_lasting_shift`.
