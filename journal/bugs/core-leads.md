@@ -73,6 +73,6 @@ From independent testers (models) who read or tested membership, etcd and the le
 | Readers at 8 KB/s hold their admitted bytes | [On purpose](slow-readers-abort-each-other.md), down to the documented 64 kbit/s |
 | Five uploads took up to 6.4 s under 25% packet loss and a lost quorum | Seen once, and not examined further. See [late syncs](late-syncs-under-combined-faults.md) |
 | A node's memory grows under faults | Repeated, and it flattens. Beside 168 wipes, kills and pauses of its two peers, with audits, a node's anonymous memory was 267 MiB after 1 minute, 436 after 8 and 453 after 19, two thirds of it in huge pages. That is within the documented 1 GB. The remaining 1.5 MiB a minute, and the rise from 39 to 45 threads, are not traced |
-| A layer of exactly two trained scales and two biases is taken for a batch normalization | Shown and open (`test_layer_of_two_trained_scales_and_biases_counts_toward_similarity`). That rule is for [statistics under unknown names](counters-and-statistics.md), whose initial values are the same, so dropping it would bring back that bug. No fix was tried |
+| A layer of exactly two trained scales and two biases is taken for a batch normalization | [Shown, and fixed](trained-variance-is-ignored.md) |
 
 The other leads of the last tester are in [store-agent-leads.md](store-agent-leads.md) and [admin-leads.md](admin-leads.md).

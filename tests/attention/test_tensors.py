@@ -235,6 +235,14 @@ def test_only_the_variance_of_a_normalization_is_a_running_statistic(names, is_c
     assert driver.attention.sketcher.compute_sketch(driver.schema.pack(upload)).any() == is_compared
 
 
+@pytest.mark.parametrize("layer", ["block", "norm"])
+def test_layer_of_two_trained_scales_and_biases_counts_toward_similarity(layer):
+    names = {f"{layer}.scale_1": 1, f"{layer}.scale_2": 1, f"{layer}.bias_1": 0, f"{layer}.bias_2": 0}
+    initial = create_model_with_vectors(names)
+    driver, upload = TensorDriver(initial), initial | {f"{layer}.scale_1": initial[f"{layer}.scale_1"] + 1}
+    assert driver.attention.sketcher.compute_sketch(driver.schema.pack(upload)).any()
+
+
 def test_changes_whose_squares_underflow_blend_no_unrelated_clients():
     generator, driver = np.random.default_rng(0), TensorDriver({"values": np.zeros(700, np.float32)})
     centers = generator.standard_normal((3, 700))

@@ -115,13 +115,3 @@ def test_lone_variance_under_an_unknown_name_does_not_count_toward_similarity():
     driver = TensorDriver(initial)
     upload = driver.schema.pack(initial | {"norm.sigma2": 100 * initial["norm.sigma2"]})
     assert not driver.attention.sketcher.compute_sketch(upload).any()
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="its initial values are a batch normalization's"
-)
-def test_layer_of_two_trained_scales_and_biases_counts_toward_similarity():
-    names = {"block.scale_1": 1, "block.scale_2": 1, "block.bias_1": 0, "block.bias_2": 0}
-    initial = create_model_with_vectors(names)
-    driver, upload = TensorDriver(initial), initial | {"block.scale_1": initial["block.scale_1"] + 1}
-    assert driver.attention.sketcher.compute_sketch(driver.schema.pack(upload)).any()

@@ -11,7 +11,8 @@ from typing import NamedTuple
 from fedkin.protocol.schema import Buffer, Schema
 
 _VARIANCE_NAME = re.compile(r"(?i)(?<!log_)(?<![a-z])var(iance)?(?=(:\d+)?$)")
-_AFFINE_NAME = re.compile(r"(?i)(scale|bias|offset|gamma|beta)(:\d+)?$")
+_AFFINE_WORD = re.compile(r"(?i)(scale|bias|offset|gamma|beta)")
+_AFFINE_NAME = re.compile(_AFFINE_WORD.pattern + r"(:\d+)?$")
 _NORMALIZATION_NAME = re.compile(
     r"(?i)norm(?!al)|normali[sz](ation|er)|(?<![a-z])(bn|running|moving)(?![a-z])"
 )
@@ -28,7 +29,8 @@ class Statistic(NamedTuple):
 def find_unlisted_statistics(schema: Schema, initial_payload: Buffer) -> dict[str, Statistic]:
     """Return by name a normalization's positive vector `var`, and the vectors of a new batch normalization.
 
-    That is a layer of two vectors of ones and two of zeros. Its scale and bias look like its statistics.
+    That is a layer with the name of a normalization, two vectors of ones and two of zeros, of which at most
+    two have the name of a scale or bias. Those look like its statistics.
     `mean` and `var` may be trained, so they count only as a pair beside a scale or bias. `var` also counts
     if its layer has the name of a normalization.
     """
@@ -47,7 +49,9 @@ def find_unlisted_statistics(schema: Schema, initial_payload: Buffer) -> dict[st
                     statistics |= {name: Statistic(name, True), mean_name: Statistic(name, False)}
                 elif _NORMALIZATION_NAME.search(name):
                     statistics[name] = Statistic(name, True)
-        if len(names) == 4 and statistics.keys().isdisjoint(names):
+        affine_count = sum(bool(_AFFINE_WORD.search(name, len(layer))) for name in names)
+        is_normalization = len(names) == 4 and affine_count <= 2 and _NORMALIZATION_NAME.search(layer)
+        if is_normalization and statistics.keys().isdisjoint(names):
             vectors = [name for name in names if trained[name].shape == (trained[names[0]].size,)]
             ones, zeros = ([name for name in vectors if (trained[name] == value).all()] for value in (1, 0))
             if len(ones) == len(zeros) == 2:
