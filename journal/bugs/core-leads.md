@@ -60,6 +60,7 @@ From independent testers (models) who read or tested membership, etcd and the le
 | The edit of the log for 3.6 fails silently on a full disk | [It is logged](wal-edits.md), and repeated at each start. Not run |
 | 3.4 campaigns on `MsgTimeoutNow` with unapplied membership changes | True in `stepFollower`, as for etcd's own transfers. No unsafe sequence is known: a follower sends nothing before it has applied the changes that Raft has handed over (`waitApply` in `etcdserver/raft.go` of 3.4.23), and the node asks only the member with the highest index |
 | Leftover snapshots survive a purge | [Fixed](erased-data-stays-in-broken-wal.md) |
+| etcd's database had not shrunk 60 s after a lagging node resumed under the quota alarm | Seen once, on overloaded cores, and not traced. Nine more runs took 6 to 7 s. The trim waits up to 60 s for a lagging node, which may explain it |
 
 ## Others
 
