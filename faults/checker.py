@@ -110,14 +110,21 @@ def _check_retention(index: HistoryIndex) -> Iterator[str]:
             yield f"{operation} expired although it is an input of a current model"
 
 
-def _may_be_in_closed_gap(index: HistoryIndex, key: UploadKey) -> bool:
-    """A gap closes behind 63 later ones, each of which has a sequence whose first attempt got no receipt."""
-    unconfirmed_count = sum(
-        client_id == key[0] and (sequence or 0) > (key[1] or 0) and not attempts[0].receipt
+def _may_be_in_closed_gap(index: HistoryIndex, conflict: Operation) -> bool:
+    """A gap closes below 64 ranges. Each starts with a sequence whose predecessor is not committed."""
+    range_count, last_start = 0, (conflict.sequence or 0) - 1
+    for sequence, start_s in sorted(
+        (sequence or 0, min(attempt.start_s for attempt in attempts))
         for (client_id, sequence), attempts in index.attempts.items()
-        if attempts
-    )
-    return key not in index.commits and unconfirmed_count >= 63
+        if client_id == conflict.client_id and attempts
+    ):
+        is_adjacent = any(
+            attempt.receipt and attempt.end_s <= start_s and not index.has_restore(attempt.start_s, math.inf)
+            for attempt in index.attempts.get((conflict.client_id, sequence - 1), [])
+        )
+        if sequence > last_start + 1 and start_s < conflict.end_s and not is_adjacent:
+            range_count, last_start = range_count + 1, sequence
+    return (conflict.client_id, conflict.sequence) not in index.commits and range_count >= 64
 
 
 def _check_exactly_once(index: HistoryIndex) -> Iterator[str]:
@@ -134,7 +141,7 @@ def _check_exactly_once(index: HistoryIndex) -> Iterator[str]:
         if operation.error == "sequence_conflict" and (
             (
                 all(attempt.sent == operation.sent for attempt in index.attempts[key])
-                and not _may_be_in_closed_gap(index, key)
+                and not _may_be_in_closed_gap(index, operation)
             )
             or (key in index.commits and index.commits[key][0].digest == operation.sent.digest)
         ):

@@ -105,6 +105,14 @@ def read_changed_model(change: Callable[[ModelInfo], ModelInfo]) -> list[Event]:
     ]
 
 
+def create_conflict_below(sequences: range, time_s: float = 9) -> list[Event]:
+    """Return a conflict for sequence 10, and uploads of `sequences` at `time_s` with unknown outcomes."""
+    return [
+        create_upload("a3", sequence=10, error="sequence_conflict"),
+        *(create_upload("a3", time_s, sequence=each, error="outcome_unknown") for each in sequences),
+    ]
+
+
 VERSION_1, VERSION_2 = create_model(1, "a1"), create_model(2, "a2", "b1")
 OTHER_BYTES = Fingerprint("other", 0, 1)
 CORRECT_EVENTS = [
@@ -116,13 +124,7 @@ CORRECT_EVENTS = [
 PERMITTED_EVENTS: dict[str, list[Event]] = {
     "retry of an old upload": [create_upload("a1", **VERSION_2)],
     "conflict": [create_upload("a2", sent=OTHER_BYTES, error="sequence_conflict")],
-    "conflict in a closed gap": [
-        create_operation("upload", sequence=sequence, sent=OTHER_BYTES, error=error)
-        for sequence, error in [
-            *((each, "outcome_unknown") for each in range(11, 74)),
-            (10, "sequence_conflict"),
-        ]
-    ],
+    "conflict in a closed gap": create_conflict_below(range(11, 138)),
     "stale read at min_version": [
         create_upload("a3", 8),
         create_operation("get_model", version=2, is_stale=True, **VERSION_2),
@@ -207,6 +209,8 @@ BROKEN_EVENTS: dict[str, list[Event]] = {
     "exactly_once: second round id": [create_upload("a2", receipt=replace(create_receipt("a2"), round_id=9))],
     "exactly_once: conflict accepted": [create_upload("a2", sent=OTHER_BYTES)],
     "exactly_once: false conflict": [create_upload("a2", error="sequence_conflict")],
+    "exactly_once: conflict below too few gaps": create_conflict_below(range(11, 137)),
+    "exactly_once: conflict before the gaps": create_conflict_below(range(11, 138), 20),
     "exactly_once: displaced upload": [
         create_upload("b2", 4, **create_model(1, "b2")),
         create_operation("get_model", client_id="b", version=0, is_stale=True, **create_model(2, "b1")),
