@@ -30,3 +30,6 @@
 | An old checkpoint without a record raises at every start | Shown, and intended: its age stays unknown, and `keep_module=False` decides for every start |
 | A forward pass after loading a checkpoint loses its running statistics | [Shown and fixed](forward-pass-loses-checkpoint-statistics.md) |
 | A buffer that the program computes from its data raises at each restart | [Shown and fixed](class-weights-block-restart.md) for a loss. Intended for an input scaler, which the saved parameters depend on |
+
+A later tester of these fixes found [pretrained statistics that were kept](pretrained-statistics-replace-recalibrated.md), [an emptied extra state](sync-empties-extra-state.md), [one that was not restored](extra-state-becomes-tensor.md),
+needless errors [after an erasure](rebuilt-model-refuses-second-adapter.md) and [for a seeded start](seeded-start-refused.md), and [a gap in the fault checker](checker-accepts-impossible-closed-gap.md).

@@ -6,6 +6,6 @@
 
 **Cause.** The pass changed the statistics, so no recorded digest matched them.
 
-**Fix.** Beside a parameter from a newer checkpoint, statistics whose `num_batches_tracked` exceeds the saved one are newer too. Without that parameter the counter proves nothing, since a new module counts its own passes.
+**Fix.** Beside a parameter from a newer checkpoint, statistics whose `num_batches_tracked` exceeds the saved one are newer too. Without that parameter the counter proves nothing, since a new module counts its own passes. That rule was [too wide](pretrained-statistics-replace-recalibrated.md).
 
 **Test.** `test_statistics_of_a_checkpoint_are_kept_after_a_forward_pass`.

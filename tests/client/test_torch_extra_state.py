@@ -146,3 +146,34 @@ def test_saved_state_that_the_layer_rejects_is_refused(federation):
     with pytest.raises(ConfigurationError, match=r"does not accept the saved '1\._extra_state'"):
         restart(federation, module)
     assert restart(federation, module, keep_unsaved_tensors=True)[1].state is None
+
+
+def test_state_that_its_layer_refills_in_place_survives_a_sync_and_a_restart(federation):
+    class VocabularyLayer(StateLayer):
+        def set_extra_state(self, state):
+            self.state.clear()
+            self.state.update(state)
+
+    module, restarted = (nn.Sequential(nn.Linear(4, 1), VocabularyLayer({})) for _ in range(2))
+    adapter = TorchAdapter(federation.create_client(), module)
+    module[1].state["milk"] = 3
+    adapter.sync()
+    assert module[1].state == restart(federation, restarted)[1].state == {"milk": 3}
+
+
+def test_state_that_training_turns_into_a_tensor_survives_restarts(federation):
+    sync_state(federation, torch.ones(2))
+    for _ in range(2):
+        adapter = TorchAdapter(federation.create_client(), module := create_module())
+        assert module[1].state.tolist() == [1, 1]
+        adapter.sync()
+
+
+@pytest.mark.parametrize("has_synced", [False, True])
+def test_checkpoint_of_a_state_that_has_become_a_tensor_is_kept(federation, has_synced):
+    if has_synced:
+        sync_state(federation, torch.ones(2))
+    (module := restart(federation, create_module()))[1].state = torch.zeros(2)
+    create_checkpoint(module)
+    TorchAdapter(federation.create_client(), create_module(torch.zeros(2))).sync()
+    assert restart(federation, create_module())[1].state.tolist() == [0, 0]

@@ -293,3 +293,55 @@ def test_start_values_of_format_1_are_read(federation):
     train_module(module)
     with pytest.raises(ConfigurationError, match="keep_module=True"):
         restart(federation, load_checkpoint(copy_state(module)))
+
+
+@pytest.mark.parametrize("saves_all_layers", [False, True])
+@pytest.mark.parametrize("forward_count", [0, 1])
+def test_recalibrated_statistics_replace_pretrained_ones(federation, saves_all_layers, forward_count):
+    train_module(pretrained := Network(), 30)
+    adapter = TorchAdapter(federation.create_client(), module := load_checkpoint(copy_state(pretrained)))
+    train_module(module)
+    torch.optim.swa_utils.update_bn([torch.randn(16, 4) + 3], module)
+    adapter.sync()
+    if saves_all_layers:
+        create_checkpoint(module)
+    (resumed := load_checkpoint(copy_state(pretrained))).head.load_state_dict(module.head.state_dict())
+    for _ in range(forward_count):
+        resumed(torch.randn(16, 4))
+    assert_state(restart(federation, resumed), copy_state(module))
+
+
+def test_second_adapter_of_an_unchanged_module_loads_a_rebuilt_model(single_node, create_federation):
+    torch.manual_seed(0)
+    federation = create_federation(single_node, export_parameters(nn.Linear(64, 4)))
+    change = torch.randn(4, 64)
+    for client_id in "baba":
+        adapter = TorchAdapter(federation.create_client(client_id), module := nn.Linear(64, 4))
+        module.weight.data += 0.01 * change + 0.001 * torch.randn(4, 64)
+        model = adapter.sync()
+    assert len(model.lineage) == 2
+    single_node.admin.erase_client(federation.name, "b", confirm="b")
+    assert restart(federation, module).weight.tolist() == federation.get_upload(2)["weight"].tolist()
+
+
+@pytest.mark.parametrize("has_synced", [False, True])
+def test_seeded_start_with_other_rounding_errors_is_replaced(single_node, create_federation, has_synced):
+    """The result of `orthogonal_`, for example, depends on the thread count."""
+    module, restarted = nn.Linear(64, 4), nn.Linear(64, 4)
+    restarted.load_state_dict({name: tensor * (1 + 2e-5) for name, tensor in copy_state(module).items()})
+    federation = create_federation(single_node, export_parameters(module))
+    adapter = TorchAdapter(federation.create_client(), module)
+    if has_synced:
+        module.weight.data += 0.01 * torch.randn(4, 64)
+        adapter.sync()
+    assert_state(restart(federation, restarted), copy_state(module))
+
+
+def test_recalibrated_statistics_replace_those_of_an_older_checkpoint(federation):
+    adapter = TorchAdapter(federation.create_client(), module := Network())
+    train_module(module, 5)
+    resumed = load_checkpoint(create_checkpoint(module))
+    torch.optim.swa_utils.update_bn([torch.randn(16, 4) + 3], module)
+    adapter.sync()
+    create_checkpoint(module)
+    assert_state(restart(federation, resumed), copy_state(module))

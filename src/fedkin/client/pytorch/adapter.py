@@ -1,5 +1,6 @@
 """Exchanges a module's tensors with a client's cloud model."""
 
+import itertools
 from collections.abc import Collection, Mapping
 
 import torch
@@ -9,13 +10,13 @@ from fedkin.client.model import Model
 from fedkin.client.pytorch.checkpoints import (
     CheckpointLog,
     HookOwner,
+    find_hook_owner,
     has_checkpoint_hooks,
-    has_followed_uploads,
     install_checkpoint_hooks,
 )
 from fedkin.client.pytorch.conversion import convert_to_parameters, convert_to_state_dict
 from fedkin.client.pytorch.digests import compute_tensor_digest, is_readable
-from fedkin.client.pytorch.extra_states import ExtraStates, set_extra_states
+from fedkin.client.pytorch.extra_states import ExtraStates, preserve_extra_states, set_extra_states
 from fedkin.client.pytorch.local_tensors import (
     LocalTensors,
     SavedTensors,
@@ -27,6 +28,9 @@ from fedkin.client.pytorch.start_values import StartValues
 from fedkin.client.pytorch.structure import ModuleStructure, is_binary, read_state_dict
 from fedkin.client.sync.own_rows import is_embedding
 from fedkin.protocol.errors import ConfigurationError, FedkinError, InvalidUploadError
+
+_MAX_FORWARD_COUNT = 1000
+"""After so many passes in training mode, the running statistics of a checkpoint are still recognized."""
 
 
 class TorchAdapter:
@@ -138,6 +142,7 @@ class TorchAdapter:
                 )
         self.model, self._keys = model, keys
         self._cloud_tensors = {key: cloud_tensors[name] for name, key in keys.items()}
+        self._owner.cloud_tensors = {structure.names[key]: item for key, item in self._cloud_tensors.items()}
         self._parameters = list(self._module.parameters())
         cloud_by_id = {id(structure.tensors[key]): tensor for key, tensor in self._cloud_tensors.items()}
         self._proximal_pairs = [
@@ -180,20 +185,20 @@ class TorchAdapter:
     ) -> None:
         """Raise for trained values that no `state_dict()` has read, which may be newer."""
         sequence = self.model.get_upload_sequence()
-        is_own_module = has_followed_uploads(self._module, self._owner.directory, sequence)
+        owner = find_hook_owner(self._module, self._owner.directory, sequence)
         # A module that serves several clients in turn has the values of the previous one.
-        if has_checkpoint_hooks(self._module) and not is_own_module:
+        if has_checkpoint_hooks(self._module) and not owner:
             return
-        synced = {structure.names[key]: tensor for key, tensor in self._cloud_tensors.items()} | saved.tensors
+        synced = self._owner.cloud_tensors | saved.tensors
+        loaded = synced | (owner.cloud_tensors if owner and not self._get_lost_sequence() else {})
         unknown = {
             name: parameters[name]
             for name in sorted(self._checkpoints.find_unknown_names(parameters) & synced.keys())
-            if compute_tensor_digest([parameters[name]]) != compute_tensor_digest([synced[name]])
+            if compute_tensor_digest([parameters[name]])
+            not in (compute_tensor_digest([each[name]]) for each in (synced, loaded))
         }
         names = (
-            list(unknown)
-            if is_own_module
-            else self._start_values.find_trained_names(unknown, synced, sequence > 0)
+            list(unknown) if owner else self._start_values.find_trained_names(unknown, synced, sequence > 0)
         )
         digests = {name: self._extra_states.initial_digests[name] for name in state_names}
         names += [
@@ -288,10 +293,14 @@ class TorchAdapter:
             self._check_local_parameters_fit(structure, saved, newer_names, earlier_names)
         newer_names |= earlier_names
         if not newer_names.isdisjoint(self._select_synced_parameters(structure, saved)):
-            newer_names |= _find_later_statistics(tensors, saved)
+            newer_names |= self._find_later_statistics(tensors, saved)
         extra_states, state_mismatches = self._extra_states.load_states(newer_names)
         slots = structure.list_buffer_slots()
         unknown_names = saved.tensors.keys() - {*structure.names.values(), *slots, *saved.constant_names}
+        # Training has replaced these extra states, such as None, by a tensor.
+        state_names = unknown_names & self._extra_states.initial_digests.keys()
+        extra_states |= {name: saved.tensors[name] for name in state_names - newer_names}
+        unknown_names -= state_names
         mismatches |= dict.fromkeys(sorted(unknown_names), "is saved, but missing in the module")
         causes = [f"{name!r} {cause}" for name, cause in mismatches.items() if name not in newer_names]
         causes += [f"{name!r} {cause}" for name, cause in state_mismatches.items()]
@@ -305,7 +314,7 @@ class TorchAdapter:
         parameters = {name: tensor for name, tensor in parameters.items() if name not in newer_names}
         if should_check_age:
             self._check_age_is_known(structure, saved, parameters, extra_states)
-        initial = {structure.names[key]: item for key, item in self._cloud_tensors.items() if not sequence}
+        initial = {} if sequence else self._owner.cloud_tensors
         self._start_values.add_tensors(parameters, buffers | self._extra_states.initial_digests, initial)
         self._extra_states.trained_names |= newer_names & self._extra_states.initial_digests.keys()
         set_extra_states(structure.list_extra_state_layers(), extra_states, keep_unsaved_tensors)
@@ -347,6 +356,32 @@ class TorchAdapter:
             {key: tensor for key, tensor in restored.items() if id(structure.tensors[key]) not in newer_ids}
         )
 
+    def _find_later_statistics(self, tensors: Mapping[str, torch.Tensor], saved: SavedTensors) -> set[str]:
+        """Return the running statistics that come from a newer checkpoint, and have seen further batches."""
+        names: set[str] = set()
+        counters = {
+            name: tensors[name]
+            for name in tensors.keys() & saved.tensors.keys()
+            if name.endswith("num_batches_tracked") and is_readable(tensors[name])
+        }
+        for name in self._checkpoints.find_unknown_names(counters):
+            if self._is_later_count(name, tensors[name]):
+                prefix = name.removesuffix("num_batches_tracked")
+                names |= tensors.keys() & {name, f"{prefix}running_mean", f"{prefix}running_var"}
+        return names
+
+    def _is_later_count(self, name: str, count: torch.Tensor) -> bool:
+        """Whether `count` has risen from a value that was recorded since the last sync.
+
+        That of the first start can be higher than those, since a program may reset a pretrained counter.
+        """
+        counts = itertools.takewhile(
+            lambda value: not self._start_values.has_first_value(name, value),
+            (count - offset for offset in range(_MAX_FORWARD_COUNT + 1)),
+        )
+        lower_counts = itertools.islice(counts, 1, None)
+        return self._checkpoints.has_recorded_value(self.model.get_upload_sequence(), name, lower_counts)
+
     def _is_in_personal_layer(self, structure: ModuleStructure, key: str) -> bool:
         """Whether the layer of a buffer contains no shared parameter. No prediction depends on a loss."""
         if isinstance(layer := structure.list_enclosing_layers(key)[0], torch.nn.modules.loss._Loss):
@@ -362,8 +397,9 @@ class TorchAdapter:
             for value in state_dict.values()
         )
         state_dict.update(tensors)
+        layers = ModuleStructure(self._module).list_extra_state_layers()
         try:
-            with torch.inference_mode(has_inference_tensor):
+            with preserve_extra_states(layers), torch.inference_mode(has_inference_tensor):
                 self._module.load_state_dict(state_dict)
         except RuntimeError as error:
             raise ConfigurationError(f"the module does not accept its tensors: {error}") from error
@@ -392,27 +428,17 @@ class TorchAdapter:
 
     def _record_extra_states(self, layers: dict[str, torch.nn.Module]) -> None:
         """Constants are not recorded, so a restart takes each recorded state for a trained one."""
-        self._add_to_checkpoint_log(self._extra_states.select_trained_digests(layers))
+        values = self._extra_states.select_trained_digests(layers)
+        for name in values:
+            if isinstance(state := layers[name].get_extra_state(), torch.Tensor):  # A restart sees a buffer.
+                values[name] = state
+        self._add_to_checkpoint_log(values)
 
     def _add_to_checkpoint_log(self, tensors: dict[str, torch.Tensor]) -> None:
         sequence = self._sequence_before_sync
         self._checkpoints.add_tensors(
             self._client.directory.state.highest_sequence if sequence is None else sequence, tensors
         )
-
-
-def _find_later_statistics(tensors: Mapping[str, torch.Tensor], saved: SavedTensors) -> set[str]:
-    """Return the running statistics that have seen more batches than at the last sync."""
-    names: set[str] = set()
-    for name in tensors.keys() & saved.tensors.keys():
-        prefix = name.removesuffix("num_batches_tracked")
-        if (
-            prefix != name
-            and is_readable(tensors[name])
-            and 0 < saved.tensors[name].sum() < tensors[name].sum()
-        ):
-            names |= tensors.keys() & {name, f"{prefix}running_mean", f"{prefix}running_var"}
-    return names
 
 
 def _describe_array(model: Model, name: str) -> tuple[object, ...]:

@@ -6,9 +6,9 @@ So a hook on each layer records the digest of each tensor whenever the program r
 
 import functools
 import os
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -67,6 +67,11 @@ class CheckpointLog:
                 if compute_tensor_digest(tensors[name] for name in sorted(group)) in digests:
                     names.update(group)
         return {name for name in names if is_readable(tensors[name])}
+
+    def has_recorded_value(self, model_sequence: int, name: str, values: Iterable[torch.Tensor]) -> bool:
+        """Whether the tensor `name` was recorded with one of `values` after upload `model_sequence`."""
+        digests = _read_digests(self._path, model_sequence)
+        return any(_compute_named_digest(name, value) in digests for value in values)
 
     def find_earlier_names(self, model_sequence: int, tensors: Mapping[str, torch.Tensor]) -> set[str]:
         """Return the `tensors` that were recorded after upload `model_sequence`, but before the last sync."""
@@ -136,6 +141,8 @@ class HookOwner:
     directory: Path
     sequence: int
     """The client's highest at that adapter's start or last sync."""
+    cloud_tensors: dict[str, torch.Tensor] = field(default_factory=dict)
+    """Those of that adapter's model, by name. The cluster may have rebuilt it since, as after an erasure."""
 
 
 class _CheckpointHook:
@@ -165,15 +172,15 @@ def has_checkpoint_hooks(module: torch.nn.Module) -> bool:
     )
 
 
-def has_followed_uploads(module: torch.nn.Module, directory: Path, sequence: int) -> bool:
-    """Whether an adapter of `directory` has had `module` itself since upload `sequence`."""
-    return any(
-        isinstance(hook, _CheckpointHook)
-        and hook.owner.directory == directory
-        and hook.owner.sequence >= sequence
+def find_hook_owner(module: torch.nn.Module, directory: Path, sequence: int) -> HookOwner | None:
+    """Return the adapter of `directory` that has had `module` itself since upload `sequence`, if any."""
+    owners = (
+        hook.owner
         for layer in module.modules()
         for hook in layer._state_dict_pre_hooks.values()
+        if isinstance(hook, _CheckpointHook)
     )
+    return next((each for each in owners if each.directory == directory and each.sequence >= sequence), None)
 
 
 def install_checkpoint_hooks(

@@ -3,10 +3,11 @@
 An extra state that is a single tensor is a buffer to this package, and is not handled here.
 """
 
+import copy
 import io
 import pickle
-from collections.abc import Collection, Mapping
-from contextlib import suppress
+from collections.abc import Collection, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from typing import Any, TypeAlias
 
 import blake3
@@ -71,6 +72,19 @@ def set_extra_states(
                     f"the module does not accept the saved {name!r} (pass keep_unsaved_tensors=True to "
                     f"continue without it): {error!r}"
                 ) from error
+
+
+@contextmanager
+def preserve_extra_states(layers: Mapping[str, torch.nn.Module]) -> Iterator[None]:
+    """A layer that refills its state in place empties it when `load_state_dict` passes it that object."""
+    digests, copies = {name: _compute_state_digest(layer) for name, layer in layers.items()}, {}
+    for name, layer in layers.items():
+        with suppress(Exception):  # `__deepcopy__` may raise any type.
+            copies[name] = copy.deepcopy(layer.get_extra_state())
+    yield
+    for name, state in copies.items():
+        if not torch.equal(_compute_state_digest(layers[name]), digests[name]):
+            layers[name].set_extra_state(state)
 
 
 class _DigestPickler(pickle.Pickler):

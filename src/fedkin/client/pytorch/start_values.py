@@ -17,6 +17,8 @@ _SAMPLE_SIZE = 256
 _MIN_CORRELATION = 0.5
 _MIN_STANDARD_DEVIATIONS = 4.0
 _MIN_CLOSER_FRACTION = 0.7
+_MAX_ROUNDING_ERROR = 1e-4
+"""Relative to a tensor's norm. A seeded initialization differs between CPUs and thread counts."""
 
 
 class StartValues:
@@ -78,6 +80,8 @@ class StartValues:
                 continue
             values, first_values = _take_sample(parameter), self._samples[name]
             if values.shape != first_values.shape or (is_changed := values != first_values).sum() < 2:
+                continue
+            if (values - first_values).norm() < _MAX_ROUNDING_ERROR * first_values.norm():
                 continue
             # An element that has its first value is no evidence, as an embedding's unused row.
             samples = torch.stack([values, _take_sample(synced[name]), first_values])[:, is_changed]
