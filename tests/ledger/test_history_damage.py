@@ -1,5 +1,6 @@
 """A receipt or lineage that is intact on some node is neither lost nor answered as expired."""
 
+import asyncio
 import contextlib
 import http.client
 import itertools
@@ -7,9 +8,12 @@ import random
 import sqlite3
 import struct
 import sys
+import threading
+from unittest.mock import Mock
 
 import pytest
 
+from fedkin.ledger import lookups
 from fedkin.ledger.database import Database
 from fedkin.ledger.database.damage import DamagedDatabaseError
 from fedkin.protocol.errors import UnavailableError
@@ -91,7 +95,7 @@ def find_row(replica, table, client_id, key):
     client = replica.state.federations["f"].clients[client_id]
     if table == "uploads":
         return replica.find_upload("f", client, key)
-    return next((each for each in replica.list_models("f", client, key, 1) if each.version == key), None)
+    return replica.find_model("f", client, key)
 
 
 async def check_flipped_bits(directory, table, select_flips):
@@ -141,6 +145,31 @@ async def test_flipped_bit_in_a_unique_index_hides_no_row(tmp_path, monkeypatch,
         return select_header_flips(content, starts) + random.Random(0).sample(flips, 400)
 
     await check_flipped_bits(tmp_path, table, select_flips)
+
+
+async def test_checks_of_misses_do_not_delay_the_lookup_of_a_models_inputs(tmp_path):
+    replica, release_event = await create_replica(tmp_path / "ledger", 3), threading.Event()
+    client = replica.state.federations["f"].clients["a"]
+    replica.database.verify_row_is_absent = lambda table, key: release_event.wait()
+    misses = asyncio.gather(
+        *(lookups.find_upload(replica, "f", client, 100) for _ in range(32)), return_exceptions=True
+    )
+    await asyncio.sleep(0)
+    try:
+        assert await lookups.find_uploads(replica, [client.upload.upload_id]) == [client.upload]
+    finally:
+        release_event.set()
+        await misses
+
+
+async def test_list_of_models_scans_no_table_at_a_missing_version(tmp_path):
+    """The dashboard's binary search lists from dozens of versions that a restore has skipped."""
+    replica = await create_replica(tmp_path / "ledger", 3)
+    replica.database._writer.execute("DELETE FROM models WHERE version = 2")
+    replica.database.verify_row_is_absent = Mock()
+    (model,) = replica.list_models("f", replica.state.federations["f"].clients["a"], 2, limit=1)
+    assert model.version == 1
+    replica.database.verify_row_is_absent.assert_not_called()
 
 
 def test_single_node_answers_expired_only_for_a_lineage_that_is_old():

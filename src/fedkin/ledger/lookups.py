@@ -17,6 +17,8 @@ from fedkin.protocol.errors import UnavailableError
 LOOKUP_TIMEOUT_S = 2.0
 # Lookups that hang must not use up the threads of the loop's default executor.
 _executor = ThreadPoolExecutor(4, "history-lookup")
+# A miss by sequence or version scans a part of its table, which must not delay the reads of models.
+_scan_executor = ThreadPoolExecutor(4, "history-scan")
 
 ResultT = TypeVar("ResultT")
 
@@ -25,7 +27,16 @@ async def find_upload(replica: Replica, federation: str, client: Client, sequenc
     if client.upload and client.upload.sequence == sequence:
         return client.upload
     client = copy.copy(client)
-    return await _run_lookup(replica, lambda: replica.find_upload(federation, client, sequence))
+    return await _run_lookup(
+        replica, lambda: replica.find_upload(federation, client, sequence), _scan_executor
+    )
+
+
+async def find_model(replica: Replica, federation: str, client: Client, version: int) -> Model | None:
+    if client.model and client.model.version == version:
+        return client.model
+    client = copy.copy(client)
+    return await _run_lookup(replica, lambda: replica.find_model(federation, client, version), _scan_executor)
 
 
 async def find_skipping_upload(
@@ -49,12 +60,14 @@ async def verify_row_is_indexed(replica: Replica, row: Upload | Model) -> None:
     await _run_lookup(replica, lambda: replica.database.verify_row_is_indexed(row))
 
 
-async def _run_lookup(replica: Replica, lookup: Callable[[], ResultT]) -> ResultT:
+async def _run_lookup(
+    replica: Replica, lookup: Callable[[], ResultT], executor: ThreadPoolExecutor = _executor
+) -> ResultT:
     try:
         async with asyncio.timeout(LOOKUP_TIMEOUT_S):
             while True:
                 had_gap = replica.history_gap is not None
-                result = await asyncio.get_running_loop().run_in_executor(_executor, lookup)
+                result = await asyncio.get_running_loop().run_in_executor(executor, lookup)
                 # Otherwise the lookup may have missed a row that arrived before it checked for a gap.
                 if not had_gap or replica.history_gap:
                     return result

@@ -207,11 +207,18 @@ class Replica:
         versions = [version for version in sorted(models, reverse=True) if version <= max_version][:limit]
         if versions != list(range(min(max_version, client.version), 0, -1)[:limit]):
             self.check_history_complete()
-            if limit == 1 and max_version not in models:  # A longer list leads to no answer `expired`.
-                self.database.verify_row_is_absent("models", (federation, client.client_id, max_version))
-                if client.model:
-                    self.database.verify_row_is_indexed(client.model)
         return [models[version] for version in versions]
+
+    def find_model(self, federation: str, client: Client, version: int) -> Model | None:
+        """Return None if the lineage is deleted. Raises `HistoryIncompleteError`."""
+        models = self.list_models(federation, client, version, limit=1)
+        if models and models[0].version == version:
+            return models[0]
+        if not client.is_version_erased(version):
+            self.database.verify_row_is_absent("models", (federation, client.client_id, version))
+            if client.model:
+                self.database.verify_row_is_indexed(client.model)
+        return None
 
     def check_history_complete(self) -> None:
         if self.history_gap:

@@ -94,8 +94,7 @@ class HistoryFinder:
             return HistoryRow(upload=next(iter(await lookups.find_uploads(replica, [request.key])), None))
         if request.key_column == "sequence":
             return HistoryRow(upload=await lookups.find_upload(replica, name, client, request.key))
-        models = await lookups.list_models(replica, name, client, request.key, limit=1)
-        return HistoryRow(model=next((model for model in models if model.version == request.key), None))
+        return HistoryRow(model=await lookups.find_model(replica, name, client, request.key))
 
     async def _find_peer_row(self, request: FindHistoryRow) -> HistoryRow:
         """Return the first peer's row, or an empty reply once a quorum has none."""
