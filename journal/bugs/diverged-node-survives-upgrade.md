@@ -13,8 +13,11 @@ at the same position, since no earlier release can. The digest is 32 bytes from 
 The list is short on purpose. Nodes reach that position by different releases, migrations and restarts, and a field that depends on those would make all of them differ, and none serve.
 Unfinished imports are left out, because a migration can change them.
 
-**Limits.** That entry follows within a second of the upgrade, and the comparison within another, so the node can still answer wrongly for that long. Old receipts and lineages are not compared.
+**Second fix.** That entry was a serving node's first report, so the node passed its first comparison. An independent tester (a model) of the core got 34 wrong answers from it before the next.
+A node whose digest does not cover the state now commits an entry without effect before its first comparison.
+
+**Limits.** If that commit times out, the node compares the old digest and can answer wrongly until a second after the next entry: a full log accepts none until a serving node trims it. Old receipts and lineages are not compared.
 
 **Cost.** The event loop hashes all clients once: 1.0 s of CPU time for a million.
 
-**Test.** `test_first_entry_after_an_upgrade_compares_the_earlier_state`.
+**Tests.** `test_first_entry_after_an_upgrade_compares_the_earlier_state` and `test_digest_of_an_earlier_release_confirms_a_node_only_if_the_log_is_full`.

@@ -55,6 +55,8 @@ class ReplacementModel:
         is_timed_out = step.action == "wait" and step.member_id and may_remove_learner
         if member_id is None and (step.action == "remove" or is_timed_out):
             step = plan_eviction(members, self.node_count)
+        if step.action == "remove":  # `advance_node` would drop the removal of a healthy voter.
+            assert self.members[step.member_id].is_learner or self.members[step.member_id].is_retired
         self.pending_steps[index] = step, next(self._raft_indexes)
 
     def apply_step(self, index: int) -> Step:

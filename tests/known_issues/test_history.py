@@ -12,6 +12,7 @@ from tests.cluster.test_histories import roll_back_last_second
 from tests.cluster.test_membership_rules import ReplacementModel
 from tests.cluster.test_rollbacks import roll_back_one_sync
 from tests.http.raw_client import create_parameters
+from tests.ledger.test_divergence import run_check_of_diverged_node
 
 
 @pytest.mark.xfail(
@@ -51,3 +52,10 @@ def test_late_eviction_of_a_promoted_learner_leaves_enough_voters():
     model.run_until(2, "promote")
     model.apply_step(1)
     assert model.count_voters() == 4
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only a new entry makes digests cover the state"
+)
+async def test_diverged_node_is_not_confirmed_while_the_log_is_full(tmp_path):
+    assert await run_check_of_diverged_node(tmp_path, is_log_full=True) != "confirmed"

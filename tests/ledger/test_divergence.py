@@ -7,17 +7,20 @@ import shutil
 import signal
 import sqlite3
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import psutil
 import pytest
 
 from fedkin.cluster.etcd.process import connect_to_members
+from fedkin.cluster.replica_check import DigestReply, ReplicaCheck
 from fedkin.ledger.database import Database
 from fedkin.ledger.database.damage import DamagedDatabaseError, decode_row, encode_row
 from fedkin.ledger.database.tables import ClusterRow
 from fedkin.ledger.ledger import Ledger
+from fedkin.ledger.log.embedded import EmbeddedLog
+from fedkin.ledger.log.interface import LogUnavailableError
 from fedkin.ledger.records import IncarnationRecord, encode_entry, encode_record
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.server.node import Node
@@ -121,6 +124,38 @@ async def test_first_entry_after_an_upgrade_compares_the_earlier_state(tmp_path,
             digests.append(cluster.digest)
     assert digests[0] == digests[3]
     assert (digests[1:3] == digests[4:]) == (digests[2] == digests[5]) == (difference is None)
+
+
+async def run_check_of_diverged_node(tmp_path, is_log_full):
+    """The peers have the same digest at position 1, and another state. Return the first verdict."""
+    replica, log = open_replica(tmp_path / "ledger"), EmbeddedLog(tmp_path / "log")
+    await log.append(
+        msgspec.msgpack.encode((3, b"", [msgspec.Raw(encode_record(IncarnationRecord(0, 0, 1)))])), 60
+    )
+    if is_log_full:
+        log.append = AsyncMock(side_effect=LogUnavailableError("the quota is exceeded"))
+
+    async def call_peer(index, request, reply_type, timeout_s):
+        return DigestReply(b"" if request.position == 1 else bytes(32)), ()
+
+    check = ReplicaCheck(Mock(node_index=0, node_count=3, call=call_peer), replica, tmp_path / "ledger")
+    ledger = Ledger(log, replica, Mock(), Mock())
+    tasks = list(map(asyncio.create_task, (check.wait_until_confirmed(), check.run(ledger), ledger.run())))
+    done, pending = await asyncio.wait(tasks, timeout=60, return_when=asyncio.FIRST_COMPLETED)
+    for task in pending:
+        task.cancel()
+    _, error, _ = await asyncio.gather(*tasks, return_exceptions=True)
+    await log.close()
+    return (
+        "confirmed" if tasks[0] in done else "diverged" if isinstance(error, DamagedDatabaseError) else error
+    )
+
+
+@pytest.mark.parametrize("is_log_full", [False, True])
+async def test_digest_of_an_earlier_release_confirms_a_node_only_if_the_log_is_full(tmp_path, is_log_full):
+    """Only a serving node trims the log."""
+    expected = "confirmed" if is_log_full else "diverged"
+    assert await run_check_of_diverged_node(tmp_path, is_log_full) == expected
 
 
 def test_ledger_of_another_cluster_is_never_served():

@@ -11,11 +11,13 @@ import structlog
 
 from fedkin.cluster.network.peers import PeerError, Peers
 from fedkin.ledger.database.damage import DamagedDatabaseError, get_marker_path
+from fedkin.ledger.digests import has_state_digest
 from fedkin.ledger.ledger import Ledger
 from fedkin.ledger.placement.durability import get_fault_tolerance
+from fedkin.ledger.records import IncarnationRecord
 from fedkin.ledger.replica import Replica
 from fedkin.protocol.concurrency import start_calls
-from fedkin.protocol.errors import UnavailableError
+from fedkin.protocol.errors import OutcomeUnknownError, UnavailableError
 
 _CHECK_INTERVAL_S = 1.0
 _RETRY_INTERVAL_S = 0.1
@@ -75,6 +77,12 @@ class ReplicaCheck:
             with suppress(UnavailableError):
                 await ledger.wait_until_current()
                 break
+        cluster = self._replica.state.cluster
+        if self._peers.node_count > 1 and cluster.position and not has_state_digest(cluster):
+            # Any entry makes the digest cover the state. This one names no node, so it changes nothing else.
+            # A full log accepts none until a node serves and trims it, so a failure must not block the start.
+            with suppress(UnavailableError, OutcomeUnknownError):
+                await ledger.commit(IncarnationRecord(self._peers.node_count, 0, 0))
         while True:
             position, digest = self._replica.state.cluster.position, self._replica.state.cluster.digest
             verdict = classify_digest(

@@ -33,7 +33,7 @@ class RecentDigests:
         version of the log entries.
         """
         cluster = state.cluster
-        if entry.format_version >= _FIRST_STATE_FORMAT_VERSION and len(cluster.digest) < _STATE_DIGEST_BYTES:
+        if entry.format_version >= _FIRST_STATE_FORMAT_VERSION and not has_state_digest(cluster):
             cluster.digest = _compute_state_digest(state)
         if entry.format_version >= _FIRST_FORMAT_VERSION:
             results = [
@@ -53,6 +53,10 @@ class RecentDigests:
 
     def get_digest(self, cluster: ClusterState, position: int) -> bytes | None:
         return cluster.digest if position == cluster.position else self._by_position.get(position)
+
+
+def has_state_digest(cluster: ClusterState) -> bool:
+    return len(cluster.digest) >= _STATE_DIGEST_BYTES
 
 
 def _compute_state_digest(state: LedgerState) -> bytes:
