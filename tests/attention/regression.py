@@ -24,6 +24,11 @@ class RegressionTask:
         noise = noise_deviation * generator.standard_normal((self.client_count, row_count))
         self._targets = np.float32(np.einsum("crf,cf->cr", self._features, coefficients) + noise)
 
+    def share_rows_in_pairs(self, row_count):
+        """Give each odd client the first `row_count` rows of the client before it."""
+        for values in (self._features, self._targets):
+            values[1::2, :row_count] = values[::2, :row_count]
+
     def train(self, client_indexes, stacked, round_index):
         pairs = zip(client_indexes, stacked["weights"], strict=True)
         return {"weights": np.float32([self._train_client(*pair, round_index) for pair in pairs])}

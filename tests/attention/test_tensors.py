@@ -5,6 +5,7 @@ import pytest
 
 from fedkin.attention import Attention, Sketcher
 from fedkin.attention.blend import blend_parameters
+from fedkin.attention.statistics import Statistic
 from fedkin.protocol.int8 import create_schema
 from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.schema import Schema
@@ -182,6 +183,52 @@ def test_running_variance_under_another_name_does_not_count_toward_similarity(
     for client, weights in enumerate(all_weights):
         assert sum(weight for other, weight in weights.items() if (other - client) % 2) < 0.01
         assert weights[client] < 0.7
+
+
+@pytest.mark.parametrize("encoding", ENCODINGS)
+@pytest.mark.parametrize(
+    ("name", "earlier_statistics"),
+    [("bn.var", {}), ("emission.var", {"emission.var": Statistic("emission.var", True)})],
+)
+def test_upgrade_that_changes_the_projection_blends_no_unrelated_groups(
+    monkeypatch, name, earlier_statistics, encoding
+):
+    generator, client_count, group_count = np.random.default_rng(0), 24, 4
+    optima = generator.normal(size=(group_count, 2000)) + 3 * generator.normal(size=2000)
+    initial = {name: np.ones(32, np.float32), "kernel": np.zeros(2000, np.float32)}
+    driver = TensorDriver(initial, encoding)
+    kernels = [optima[client % group_count] for client in range(client_count)]
+
+    def sync_clients():
+        """Return for each sync the weight of other groups and the self weight."""
+        results = []
+        for client in generator.permutation(client_count)[:17].tolist():
+            target = optima[client % group_count] + 0.5 * generator.normal(size=2000)
+            kernel = np.float32(0.8 * kernels[client] + 0.2 * target)
+            model, weights = driver.sync(client, initial | {"kernel": kernel})
+            kernels[client] = model["kernel"]
+            unrelated = [weight for other, weight in weights.items() if (other - client) % group_count]
+            results.append((sum(unrelated), weights[client]))
+        return results
+
+    sketcher = driver.attention.sketcher
+    monkeypatch.setattr("fedkin.attention.sketch.find_unlisted_statistics", lambda *_: earlier_statistics)
+    driver.attention.sketcher = TensorDriver(initial, encoding).attention.sketcher
+    for _ in range(25):
+        sync_clients()
+    driver.attention.sketcher = sketcher
+    unrelated_weights, self_weights = np.array([sync_clients() for _ in range(6)]).transpose(2, 0, 1)
+    assert unrelated_weights.max() < 0.01
+    assert self_weights[-1].mean() < 0.3
+
+
+def test_erased_client_of_a_model_with_unlisted_statistics_gets_neighbors_at_its_next_sync():
+    initial = create_model_with_vectors({"norm.var": 1})
+    driver = TensorDriver(initial)
+    for _ in range(3):
+        sync_opposite_kernels(driver, initial, "norm.var", [100] * 16)
+    driver.attention.erase_client(0)
+    assert sync_opposite_kernels(driver, initial, "norm.var", [100])[0][0] < 0.7
 
 
 @pytest.mark.parametrize("encoding", ENCODINGS)

@@ -53,6 +53,14 @@ def test_few_alike_clients_with_mostly_noise_pool(client_count, group_count):
         assert compute_error_ratios(task, seed).mean() < 0.9
 
 
+@expect_failure("the noise that a pair shares looks like the difference of a group")
+def test_alike_pairs_that_share_most_of_their_rows_pool_with_the_fleet():
+    coefficients = draw_coefficients(np.random.default_rng(0), np.zeros(16, int), 200)
+    task = RegressionTask(coefficients, 100, 0.5, Optimizer(0.05, 4), 0)
+    task.share_rows_in_pairs(80)
+    assert compute_error_ratios(task, 0).mean() < 0.7
+
+
 @expect_failure("their changes from pretrained parameters look like the noise of few rows")
 def test_distinct_clients_with_pretrained_parameters_do_as_well_as_alone():
     task = create_task(range(12), "full batch", 0, shared_fraction=0.8)

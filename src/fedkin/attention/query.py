@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedkin.attention.directions import decode_direction
-from fedkin.attention.kernels import Float64Array, compile_kernel, compute_dot
+from fedkin.attention.kernels import Float64Array, compile_kernel, compute_dot, count_nonzero
 from fedkin.attention.outliers import remove_outliers
 from fedkin.attention.profiles import PROFILE_VERSION, ClientIndexes, Profile, Profiles, compute_update
 from fedkin.attention.search import Candidates, SearchLimits, find_candidates
@@ -19,7 +19,7 @@ class Query(NamedTuple):
     update: Sketch
     """The sketch of the upload less the cloud model that it was trained from."""
     candidates: Candidates
-    """Empty if the sketch is saturated."""
+    """Empty if the sketch is saturated, or the client's previous sketch is from another projection."""
     is_new_upload: bool
 
 
@@ -59,16 +59,45 @@ def create_query(
     if not is_new_upload:
         profile["traits"] = previous["traits"]
     profile["noise"] = compute_dot(update, update)
+    is_update_unknown = not _has_same_projection(previous, profile) and count_nonzero(previous["sketch"]) > 0
+    if is_update_unknown:
+        update[:] = 0
+        profile["noise"] = previous["noise"]
     stored_sketch = profile["sketch"]
     for index in range(SKETCH_SIZE):
         stored_sketch[index] = sketch[index]
-    if is_saturated(sketch):
+    if is_saturated(sketch) or is_update_unknown:
         candidates = Candidates(np.empty(0, np.int64), np.empty(0), np.empty(0))
     else:
         candidates = find_candidates(table, client_index, sketch, update, neighbor_count, limits)
+        candidates = _remove_other_projections(table.rows, profile, candidates)
     return Query(
         client_index, sketch, update, remove_outliers(table.rows, profile, candidates), is_new_upload
     )
+
+
+@compile_kernel
+def _has_same_projection(stored: Profile, profile: Profile) -> bool:
+    """Return whether both sketches omit the same running statistics, which an upgrade can change.
+
+    Otherwise their difference is neither an update nor a distance.
+    """
+    stored_traits, traits = stored["traits"], profile["traits"]
+    has_other_layers = 0 < stored_traits["levels_per_layer"] != traits["levels_per_layer"]
+    has_other_tensors = stored_traits["has_unlisted_statistics"] != traits["has_unlisted_statistics"]
+    return not (has_other_layers or has_other_tensors)
+
+
+@compile_kernel
+def _remove_other_projections(rows: Profiles, profile: Profile, candidates: Candidates) -> Candidates:
+    clients, distances, alignments = candidates
+    count = 0
+    for position, client_index in enumerate(clients):
+        if _has_same_projection(rows[client_index], profile):
+            clients[count] = client_index
+            distances[count], alignments[count] = distances[position], alignments[position]
+            count += 1
+    return Candidates(clients[:count], distances[:count], alignments[:count])
 
 
 @compile_kernel

@@ -30,7 +30,9 @@ TRAITS_DTYPE = np.dtype(
         ("initial_cosine", "<f4"),
         # For each layer with running statistics and each group of its channels, the logarithm of the largest
         # mean or standard deviation, from 1 to 255. All are 0 if they are unknown or there is no such layer.
-        ("levels_per_layer", "<i4"),
+        ("levels_per_layer", "<i2"),
+        # Whether the sketch omits the tensors of statistics.py. Those of earlier releases contain them.
+        ("has_unlisted_statistics", "<u2"),
         ("levels", "u1", LEVEL_COUNT),
     ],
     align=True,
@@ -58,6 +60,7 @@ class TraitLayout(NamedTuple):
     """Those of the segments' samples, in order."""
     has_hidden_units: bool
     """False with fewer than two matrices: such a model trains from zeros, and has no units to reorder."""
+    has_unlisted_statistics: bool
     statistics: NDArray[np.void]
     initial_statistics: Float64Array
     levels_per_layer: int
@@ -82,6 +85,7 @@ def create_trait_layout(
         np.array(segments, _SEGMENT_DTYPE),
         np.concatenate(initial_values),
         sum(len(tensor.shape) > 1 for tensor in tensors) > 1,
+        bool(unlisted),
         *_list_statistics(schema, initial, {tensor.name for tensor in tensors}, unlisted),
     )
 
@@ -135,6 +139,7 @@ def _measure_payloads(addresses: Any, layout: TraitLayout, half_values: Float32A
         traits[row]["initial_energy"] = initial_energy if initial_energy < _MAX_ENERGY else _MAX_ENERGY
         traits[row]["initial_cosine"] = cosine if abs(cosine) < 2 else 0.0
         traits[row]["levels_per_layer"] = layout.levels_per_layer
+        traits[row]["has_unlisted_statistics"] = layout.has_unlisted_statistics
         _measure_levels(address, layout, half_values, traits[row]["levels"])
 
 
