@@ -9,7 +9,7 @@
 **Fix.** Both adapters keep counters in the state directory. To a federation that has one they upload the value that it already holds. Integer tables stay shared, since clients may get them from the initial parameters.
 
 **Statistics with the plain `Client`.** The pattern of names defines the `int8` layout, so the sketch now has its own, smaller set of tensors. `attention/statistics.py` leaves out a positive vector `var` with its `mean`, and
-any layer that starts as two vectors of ones and two of zeros. They are checked for outliers like listed statistics, also within `int8` blocks. Stored sketches still contain them until each client's next upload;
+any layer that starts as two vectors of ones and two of zeros. They are checked for outliers like listed statistics, also within `int8` blocks. Stored sketches [still contain them](upgrade-changes-the-projection.md) until each client's next upload;
 in the test the weights are right in the third pass after the upgrade (`test_running_variance_under_another_name_does_not_count_toward_similarity`).
 
 **Still open.** A lone vector of ones under another name may be a trained gain, such as a multiplier per product, and leaving that out would hide real differences. Deciding by each upload's values would compare

@@ -16,5 +16,6 @@
 | The isolation may fail with `int8`, or after a restart | Refuted on a one-node cluster that was killed after 15 of 30 passes, in both encodings. Eight distinct clients kept a self weight of 1, and had at most 1.004 times their error alone. 30 clients that had become alike stayed pooled, at 0.57 |
 | The isolation may fail after an upgrade, or with profiles of version 2 | Already tested (`test_alike_clients_of_an_earlier_release_are_not_isolated`, `test_fleet_that_an_earlier_release_has_averaged_separates`). A slow fleet stays open (`test_slow_fleet_that_an_earlier_release_has_averaged_separates`) |
 | The isolation may fail when the data changes | Shown. [Mostly fixed](noisy-clients-that-become-alike-stay-isolated.md) for clients that become alike, and open for those that become distinct (`test_clients_that_become_distinct_do_as_well_as_alone`) |
-| Large or long-running fleets of real store agents may be isolated | Not examined |
+| Large or long-running fleets of real store agents may be isolated | Not reached on a one-node cluster, with synthetic seasonal stores, the agent's training and noise, and `int8`. Of 400 stores in 20 passes, none had a self weight above 0.95 after the first pass. Of 20 stores in 300 passes, at most one at a time had that from the fifth pass on, and the median stayed near 0.35. The stores used the library and fixed histories, not agent processes |
+| Alike pairs that share 80 to 90% of their rows have more error than in 9cf71ff | [Shown, and open](pairs-with-shared-rows.md) |
 | The reader's older rule for product weights ignores rounding | [Shown, and fixed](light-package-stops-store.md) |
