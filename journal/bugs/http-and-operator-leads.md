@@ -43,6 +43,6 @@ Only wording changed for two. `cluster status` exits with 0 for a suspended fede
 | A valid token that waits for a barrier can be displaced | Only a token that the node does not know yet, which looks like a wrong one. The 503 is retryable |
 | A 503 after the commit of a phase change or an erasure | No longer so, by reading: `report_partial_change` encloses those steps |
 | `shop,Aspen` as the first row of data is taken for a header | No fix is possible: the header `shop,City` above the same rows has the same form. `--no-header` exists for plain lists |
-| The space estimate for 0.1.0's data is too high | Not tried. It is an upper bound, and its refusal changes nothing |
+| The space estimate for 0.1.0's data is too high | Shown and partly fixed. It assumed a quorum of data fragments, and 0.1.0 had at most one less. With the fixtures of 3, 5, 7 and 9 nodes it fell from 2.0, 1.6, 1.8 and 1.5 times the converted size to 1.0, 1.1, 1.7 and 1.1 (`test_space_estimate_matches_the_converted_size`). It stays an upper bound, since only the ledger knows an upload's code and expiry. The excess on 7 nodes is not traced |
 | Dense readers starve a backup | Not shown. The tester's backup took 9 s of its 30 s |
-| Creating a 64 MiB federation delays other syncs by 1.4 s | Not tried. No request was refused |
+| Creating a 64 MiB federation delays other syncs by 1.4 s | No broken promise: no request was refused. The `Sketcher` of such a model takes 0.18 s of CPU time; the rest of the delay is not traced |

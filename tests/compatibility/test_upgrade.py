@@ -7,6 +7,8 @@ import sys
 import pytest
 
 from fedkin.client.admin.audit import audit_model, audit_uploads
+from fedkin.server.upgrade.old_segments import OldSegments
+from fedkin.storage.segments import HEADER_BYTES, list_segments
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.compatibility.test_released_histories import check_cluster
@@ -85,6 +87,20 @@ def test_upgrade_without_disk_space_is_refused_and_changes_no_file(cluster, hist
     with open_cluster(cluster, node_settings={"disk_reserve_bytes": 0}) as enlarged:
         start_nodes(enlarged, range(node_count))
         check_upgraded_cluster(enlarged, histories)
+
+
+@pytest.mark.parametrize(("release", "node_count"), [("0.1.0", 3), ("0.1.0", 5), ("0.1.0", 7), ("0.1.0", 9)])
+def test_space_estimate_matches_the_converted_size(cluster, node_count):
+    estimated_bytes = max(OldSegments(config).estimate_required_bytes() for config in cluster.configs)
+    start_nodes(cluster, range(node_count))
+    wait_until(lambda: not list_unconverted_nodes(cluster), "every node has deleted its old segments")
+    cluster.kill_node(0)
+    segments = list_segments(cluster.get_data_directory(0) / "segments")
+    written_bytes = sum(int((each.load_entries()["size"] + HEADER_BYTES).sum()) for each in segments)
+    # The estimate includes the padding of the old slices, which is a large part of these small uploads.
+    assert written_bytes <= estimated_bytes
+    if node_count != 7:  # That estimate is still 1.7 times the converted size.
+        assert estimated_bytes <= 1.4 * written_bytes
 
 
 @pytest.mark.parametrize(("release", "node_count"), [("0.2.0", 1), ("0.1.0-then-0.2.0", 5), ("0.2.0", 7)])

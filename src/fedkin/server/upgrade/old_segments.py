@@ -87,11 +87,12 @@ class OldSegments:
         )
 
     def estimate_required_bytes(self) -> int:
-        """A raw slice is an N-th of its payload, and a fragment of 0.1.0 at least a quorum-th."""
+        """A raw slice is an N-th of its payload. 0.1.0's codes had fewer data fragments than a quorum."""
         node_count, entries = self._config.node_count, self._index.copy_entries()
         keys = np.ascontiguousarray(entries["key"]).view(np.uint8).reshape(-1, KEY_DTYPE.itemsize)
         parts, nonces = keys[:, 0].astype(int) - 1, keys.view(np.uint64)[:, 1]
-        factors = np.where(parts == WHOLE_FRAGMENT_PART, get_quorum_size(node_count), node_count)
+        max_data_fragment_count = max(1, get_quorum_size(node_count) - 1)
+        factors = np.where(parts == WHOLE_FRAGMENT_PART, max_data_fragment_count, node_count)
         _, firsts = np.unique(nonces[parts < PARITY_PART], return_index=True)
         sizes, counts = np.unique(
             (entries["size"] * factors)[parts < PARITY_PART][firsts], return_counts=True
