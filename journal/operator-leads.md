@@ -35,5 +35,5 @@ Independent testers (models) listed these from reading or from a single observat
 | A later rehearsal hides the deletion of a restored copy | [Fixed](bugs/resume-ignores-move-of-restored-branch.md) |
 | A node that appends to a local log does not renew its registration | By reading, true: a copy from the last backup passes as current if that machine is lost. So it does after a command, which is why the manual says to copy the log after each change |
 | A move or restore drops the marker of a caller without a log | [Fixed](bugs/move-forgets-caller-without-log.md) |
-| Nodes append entries that the commands of 0.3.0 take for damaged lines | Not run. Their `resume` would refuse, which loses nothing |
+| Nodes append entries that the commands of 0.3.0 take for damaged lines | True by reading 0.3.0, not run: a damaged line after the backup counts as a missing change, which loses nothing. The changelog has the upgrade step |
 | A node's memory stays high after reset responses of hundreds of megabytes | Pages no longer reach that size, and [a run with the largest responses](bugs/admin-leads.md) showed no growth |

@@ -25,9 +25,21 @@ The stand-in is now also asked if a slice is still open 4 s after another one wa
 Before, only their stores were looked at, and such models never arrived.
 
 **Still open.** The script's limit is 15 s, so it passed in one run of four. The wait grows with the fleet. Decoding on each coordinator instead would spread it, but reads 33 whole uploads for each model and keeps
-nothing: 6.3 GB in this script, where the stand-in reads 1 GB. I did not build it. A blend cannot be decoded from blends of the parity, because the code is
+nothing: 6.3 GB in this script, where the stand-in reads 1 GB. A prototype was slower, see below. A blend cannot be decoded from blends of the parity, because the code is
 linear over GF(256) and the blend over floats. Removing the wait needs a fourth raw copy of each slice, or a slice's columns divided among all survivors,
 which needs checksums for parts of a fragment.
+
+**Failed attempts.** The script's load on four cores of a busy machine, where the CPU time for the same work varied by almost a factor of two. None was kept.
+
+| Change | Longest wait, 800 readers | 250 readers |
+|---|---|---|
+| None | 8.4 and 9.1 s; with a profiler 14.8 and 18.7 s | 3.8 and 5.0 s |
+| The stand-in copies the oldest request's inputs first, and queues none twice | 9.7 and 18.1 s | 4.0 and 4.0 s |
+| That, and the limit on queued reads ignores their delay | 7.5 and 8.8 s | |
+| Each coordinator decodes its own reads' inputs, without a stand-in | 28.4 s | |
+
+I guessed that early reads starve behind later ones. But the first 800 need most of the fleet themselves, so the order hardly matters. The third row gains little,
+and removes the protection against reads that a load balancer repeats. The last one waits for no catch-up, but took about 90 s of the nodes' CPU time instead of 24 to 38 s.
 
 **Cost.** A model that waits for a stand-in is refused up to 2 s later.
 
