@@ -26,7 +26,7 @@
 | Zeros before a launch lower the thresholds for running prices | [Fixed](todays-discounted-sale-sets-price.md) |
 | A planned price of one date lasts, and so does an unflagged cut that ended yesterday | As documented. The rows are those of a lasting change of price |
 | A 10% cut of yesterday counts a day late | As documented: the [cost](excluded-bulk-sale-sets-price.md) of ignoring markdowns |
-| A lasting rise is followed slowly | Shown and [fixed](lasting-rise-followed-slowly.md) |
+| A lasting rise is followed slowly | Shown and [fixed](lasting-rise-followed-slowly.md), also for a [returning level](returning-level-triples-order.md) |
 | Road works, an opening, weak days or a bulk sale of a year ago recur | Shown and [open](single-event-taken-as-season.md) |
 | Under a stock column's default, a delivery gap or an off-season counts as demand | As documented, and as in 0.3.0: the file states that the product was in stock. [Launches are exempt](launch-with-stock-column-is-underordered.md) |
 | The bounds of the store's and the products' seasons multiply | True by reading, and [open](poisoned-season-table.md#why-a-first-year-store-cannot-be-protected) for first-year stores |
@@ -36,13 +36,14 @@
 | Lead | Verdict |
 |---|---|
 | The text `1,500` in Excel becomes 1500 | [Fixed](sales-number-and-flag.md) |
-| Titled sections are summed | [Fixed](titled-sections-summed.md) |
+| Titled sections are summed | [Fixed](titled-sections-summed.md), also for the [first section](first-section-has-no-title.md) |
+| One day below an excluded store is dropped | Shown and [partly fixed](single-day-dropped-below-another-store.md) |
 | Days appended below excluded voids are dropped | [Refused](excluded-section-drops-appended-days.md), also [below another store](second-shift-dropped-with-voids.md). Reading them is open |
 | `Returns,,3` under each product is a question | Shown and [fixed](product-summary-taken-as-section.md) |
 | Sections by cashier, and comments between receipt lines, are questions | As documented: a title in unknown words over repeated days can mean voids. Not run again |
 | A no-break space makes a second product | [Fixed](no-break-space-splits-product.md) |
 | A return of one unit never moves | [Fixed](single-return-not-moved.md) |
-| A coupon counts as a return | Shown and [fixed](coupon-counts-as-return.md) |
+| A coupon counts as a return | Shown and [fixed](coupon-counts-as-return.md), also [beside a markdown](markdown-turns-coupons-into-returns.md) |
 | `Order Type`, `Paid online`, trailing delimiters and the like stop a file | [Fixed](needless-questions.md). `Qty` beside `Sold` stays a question, since either can be the units |
 | `99¢`, `0.00 EUR`, and mixed units within cells | [Fixed](units-in-cells-summed.md) |
 | `0,00 kr` is a promotion | [Fixed](unrecognized-void-title.md) |
@@ -60,6 +61,6 @@
 | A simulation scores today's unfinished day | [Fixed](simulation-scores-unfinished-day.md) |
 | Held-out sales decide which sold-out days count | Shown and [fixed](evaluation-forecasts-missing-products.md) |
 | 3,000 products with four years need 1,045 MB | Not measured again. The store guide's figures are for two years, and it says that more rows need more memory |
-| Cycles crash under libfaketime | Not examined. None of 21 crashed without it |
+| Cycles crash under libfaketime | Not reproduced in 8 cycles with an offset of one hour. None of 21 crashed without it |
 | Large or long-running fleets of agents might be isolated | Untested by the tester. In the [evaluation](../../docs/forecasting.md#results) with up to 40 stores, fedkin stays near FedAvg. Longer runs were not examined |
 | Alike pairs that share 80 to 90% of their rows have 5 to 15% more error than in 9cf71ff | Not examined. It concerns the weights, not the agent |

@@ -424,3 +424,56 @@ def test_kept_section_does_not_end_at_the_title_of_its_next_page(write_export):
 def test_coupon_under_the_code_of_its_product_is_no_return(write_export, price, expected_total):
     text = f"Date,SKU,Qty,Price|18,A,1,3.00|18,A,1,3.00|18,A,1,{price:.2f}|19,A,1,3.00"
     assert read_total(write_export(text)) == expected_total
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_total"),
+    [
+        ("19,A,1,1.50", 13),
+        ("18,A,1,-0.75|19,A,1,-0.75|19,A,1,-0.75", 12),
+        ("19,A,-1,3.00|19,A,-1,-0.75", 11),
+        ("19,A,1,1.00|20,A,1,-1.00", 12),
+    ],
+    ids=["markdown", "more coupons than sale rows", "reversed coupon", "refunded markdown"],
+)
+def test_other_prices_do_not_make_a_coupon_a_return(write_export, text, expected_total):
+    sales = "Date,SKU,Qty,Price|18,A,4,3.00|18,A,1,-0.75|19,A,4,3.00|20,A,4,3.00"
+    others = "|".join(f"{day},B,{day - 10},2.00" for day in range(11, 21))
+    assert read_total(write_export(f"{sales}|{text}|{others}")) == expected_total + 55
+
+
+@pytest.mark.parametrize("title", ["Store: North", "Store:,North", "Item Sales|Store: North|Currency: EUR"])
+@pytest.mark.parametrize(("operator", "expected_total"), [("=", 3), ("!=", 30)])
+def test_filter_applies_to_the_title_above_the_first_header(write_export, title, operator, expected_total):
+    text = "Date,SKU,Qty|18,A,1|Store: South|18,A,10|Store: North|19,A,2|Store: South|19,A,20"
+    path = write_export(text)
+    path.write_text(title.replace("|", "\n") + "\n" + path.read_text())
+    options = f"--where 'section title{operator}Store: North' --count-unknown 'section title'"
+    assert read_total(path, options) == expected_total
+
+
+def test_first_section_of_returns_is_a_question(write_export):
+    path = write_export("Date,SKU,Qty|18,A,4|Sales|18,A,5|19,A,5|20,A,5")
+    path.write_text("Returns\n" + path.read_text())
+    assert set(check_answers(path)) == {11, 15, 19}
+
+
+@pytest.mark.parametrize("title", ["Revenue", "Returns,4", "Voids\nSales"])
+def test_report_title_above_categories_needs_no_question(write_export, title):
+    path = write_export(f"{SALES}|Dairy|18,B,2")
+    path.write_text(f"{title}\n{path.read_text()}")
+    assert read_total(path) == 17
+
+
+@pytest.mark.parametrize(
+    "text",
+    [f"{SALES}|Waste,,4|18,B,1|19,B,3", "Date,SKU,Qty|Returns,,4|18,A,4|Sales,,15|18,A,5|19,A,5|20,A,5"],
+)
+def test_word_with_the_total_of_the_rows_below_it_is_a_section(write_export, text):
+    assert {15, 19} <= set(check_answers(write_export(text)))
+
+
+def test_single_report_appended_below_an_excluded_store_is_refused(write_export):
+    path = write_export(f"{SALES}|Store: South|Date,SKU,Qty|19,A,30|20,A,30|Date,SKU,Qty|21,A,5")
+    result = inspect_file(path, "--where 'section title!=Store: South'")
+    assert result.exit_code == 1 and re.search("2024-03-21.*appended", result.output)

@@ -510,3 +510,13 @@ def test_held_out_sales_decide_no_sold_out_day_before_them():
         return history.mask_as_of(30).units[:30]
 
     np.testing.assert_array_equal(mask_units(10), mask_units(100))
+
+
+@pytest.mark.parametrize(("low_units", "low_day_count"), [(0, 100), (0, 150), (2, 100)])
+def test_return_to_an_earlier_level_is_ordered_at_that_level(load_store, low_units, low_day_count):
+    means = [20] * (285 - low_day_count) + [low_units] * low_day_count + [20] * 15
+    units = np.random.default_rng(0).poisson(means)
+    rows = [(add_days(day - 300), "a", count, 1) for day, count in enumerate(units)]
+    rows += create_rows(map(add_days, range(-300, 0)), 20, 1, products=PRODUCTS[1:])
+    orders = get_orders(load_store(rows, "date,product,units,in_stock"))
+    assert orders["a"]["mean_units"] == pytest.approx(140, rel=0.2)

@@ -58,4 +58,11 @@ def compute_shift_factors(window: Window, factors: Floats, period_days: int) -> 
     is_shift &= (shift_lengths >= min_length) & (counts >= _MIN_OBSERVED_SHARE * min_length).all(axis=0)
     is_shift &= (outlier_counts <= _MAX_OUTLIER_SHARE * counts).all(axis=0)
     is_shift &= ~(is_outlier & is_latest).any(axis=1)
-    return np.where(~is_later & is_shift[:, None], ratios[:, None], 1).astype(np.float32)
+    period_ratios = np.repeat(ratios[:, None], factors.shape[1], axis=1)
+    # Periods before the examined ones can have any level, such as that of the previous season.
+    for stop in range(factors.shape[1] - length, 0, -min_length):
+        block = np.s_[is_shift, max(0, stop - min_length) : stop]
+        exposure_sums = (window.is_used[block] * factors[block]).sum(axis=1)
+        block_ratios = (window.units[block].sum(axis=1) + 0.5) / (exposure_sums * means[1, is_shift] + 0.5)
+        period_ratios[block] = block_ratios[:, None]
+    return np.where(~is_later & is_shift[:, None], period_ratios, 1).astype(np.float32)

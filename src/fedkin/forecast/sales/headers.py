@@ -43,6 +43,8 @@ class Header:
     """The columns that hold dates, if the header was found by them since it lacks a required name."""
     is_in_file: bool = True
     """Otherwise `cells` are the column numbers, from 1."""
+    title_rows: Sequence[Cells] = ()
+    """The rows above the header."""
 
     @property
     def candidates(self) -> dict[str, list[int]]:
@@ -71,15 +73,16 @@ class TableLayout:
         finders = [self._find_named_header, self._find_header_by_dates]
         for find_header in reversed(finders) if has_numbers else finders:
             if headers := {key: header for key, rows in tables.items() if (header := find_header(rows))}:
-                return headers
+                return {
+                    key: dataclasses.replace(header, title_rows=tables[key][: header.row_index])
+                    for key, header in headers.items()
+                }
         return {}
 
     def match_again(self, header: Header) -> Header | None:
         """Return `header`, which another layout found, with the columns of this one."""
-        if header.date_indexes:
-            return self._match_partly(header)
-        match = self._find_named_header([header.cells])
-        return match and dataclasses.replace(match, row_index=header.row_index)
+        match = self._match_partly(header) if header.date_indexes else self._find_named_header([header.cells])
+        return match and dataclasses.replace(match, row_index=header.row_index, title_rows=header.title_rows)
 
     def create_header_error(self, rows: Iterable[Cells]) -> ConfigurationError:
         def rank_row(cells: Cells) -> tuple[int, int]:

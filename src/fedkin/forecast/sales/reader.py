@@ -36,6 +36,7 @@ from fedkin.forecast.sales.row_selection import (
     remove_unselected_rows,
 )
 from fedkin.forecast.sales.sections import (
+    add_first_title,
     add_section_column,
     check_excluded_sections,
     check_sections,
@@ -93,6 +94,7 @@ class _SalesFile:
         table = self._load_table(options)
         columns = choose_columns(table, options, self._accepts_money)
         titles = find_section_titles(table, columns.indexes.get("date"), columns.indexes.get("product"))
+        titles = add_first_title(titles, table, options)
         table = add_section_column(table, titles, options)
         table = table.drop_empty_rows([*columns.indexes.values(), *table.header.pivot_indexes])
         table = add_repeated_row_column(table, columns.indexes, options)

@@ -57,7 +57,7 @@ def classify_rows(
     if is_coupon.any():
         warnings.append(
             f"{is_coupon.sum()} rows, such as row {rows['row'].filter(is_coupon)[0]}, have a negative "
-            "amount far below their product's prices. They count as coupons, with 0 units"
+            "amount far below their product's usual price. They count as coupons, with 0 units"
         )
         rows = rows.with_columns(units=pl.when(is_coupon).then(0).otherwise(units))
     if cells["void"] or cells["refunded"]:
@@ -77,11 +77,16 @@ def classify_rows(
 
 def _find_coupons(rows: pl.DataFrame) -> pl.Series:
     """A refund repeats a price of its product. A much smaller one beside a sale returns no unit."""
-    ratio = pl.col("price_ratio")
-    is_coupon = (pl.col("units") > 0) & ratio.is_between(-_MAX_COUPON_RATIO, 0, closed="none")
+    ratio, units = pl.col("price_ratio"), pl.col("units")
+    is_sale = (ratio > 0) & (units > 0)
+    is_coupon = (ratio < 0) & (units != 0)
     if rows.select(is_coupon.any()).item():
-        is_coupon &= -ratio < _MAX_COUPON_RATIO * ratio.filter(ratio > 0).min().over("product")
-        is_coupon &= ((ratio > 0) & (pl.col("units") > 0)).any().over("store", "date", "product")
+        is_coupon &= -ratio < _MAX_COUPON_RATIO * ratio.filter(is_sale).median().over("product")
+    if rows.select(is_coupon.any()).item():
+        # Refunds of a markdown cannot exceed the units that were sold at its price.
+        sold_units, refunded_units = units.filter(is_sale).sum(), units.abs().filter(ratio < 0).sum()
+        is_coupon &= (refunded_units > sold_units).over("product", ratio.abs().round(2))
+        is_coupon &= is_sale.any().over("store", "date", "product")
     return rows.select(is_coupon.fill_null(False)).to_series()
 
 

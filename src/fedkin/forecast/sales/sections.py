@@ -6,6 +6,7 @@ import polars as pl
 
 from fedkin.forecast.sales.dates import is_date
 from fedkin.forecast.sales.kind_words import Kind, find_kind
+from fedkin.forecast.sales.numbers import parse_other_numbers
 from fedkin.forecast.sales.options import SECTION_HEADER, RowFilter, SalesOptions
 from fedkin.forecast.sales.questions import Question
 from fedkin.forecast.sales.subtotals import TOTAL_PATTERN
@@ -37,7 +38,10 @@ def find_section_titles(table: Table, date_index: int | None, product_index: int
     title_rows, titles = titles["row"], titles.filter(~pl.col("title").str.contains(_PAGE_PATTERN))
     if date_index is None or not isinstance((dates := table.get_column(date_index)).dtype, pl.Enum):
         return titles
-    candidates = _find_non_sale_words(table, dates).filter(~pl.col("row").is_in(title_rows.implode()))
+    candidates = _find_kind_words(table, dates).filter(~pl.col("row").is_in(title_rows.implode()))
+    summing_titles = _find_summing_titles(candidates, table, dates)
+    titles = pl.concat([titles, summing_titles.select("row", "title")])
+    candidates = candidates.filter(~pl.col("is_sale"), ~pl.col("row").is_in(summing_titles["row"].implode()))
     if product_index is not None and not candidates.is_empty():
         candidates = _remove_product_summaries(candidates, table, table.get_column(product_index))
     if titles.is_empty() and candidates.is_empty():
@@ -61,6 +65,53 @@ def find_section_titles(table: Table, date_index: int | None, product_index: int
     titles = pl.concat([titles, candidates.filter(~pl.col("is_new_day")).select("row", "title")]).sort("row")
     starts = _find_appended_reports(rows, titles)
     return pl.concat([titles, starts.select("row", title=pl.lit(None, pl.String))]).sort("row")
+
+
+def add_first_title(titles: pl.DataFrame, table: Table, options: SalesOptions) -> pl.DataFrame:
+    """Add a title above the first header if a filter names it, or if it names voids or the like.
+
+    Any other text there is the title of the whole report.
+    """
+    filtered_titles, has_sales_title = _list_filtered_titles(options), False
+    for index, row in reversed(list(enumerate(table.header.title_rows))):
+        cells = [cell for cell in row if cell]
+        if not (len(cells) == 1 or (len(cells) == 2 and cells[0].endswith(":"))):
+            continue
+        title = re.sub(_CONTINUATION_PATTERN, "", " ".join(cells))
+        kind = "sale" if "revenue" in title.lower() else _find_title_kind(title)
+        has_sales_title |= kind == "sale"
+        if has_sales_title and kind in _NON_SALE_KINDS:
+            continue  # That section is empty.
+        if title.lower() in filtered_titles or (kind in _NON_SALE_KINDS and not titles.is_empty()):
+            return pl.concat([pl.DataFrame({"row": [index + 1], "title": [title]}, titles.schema), titles])
+    return titles
+
+
+def _list_filtered_titles(options: SalesOptions) -> set[str]:
+    filters = map(RowFilter.from_text, (*options.filters, *options.return_filters))
+    return {each.value.lower() for each in filters if each.header == SECTION_HEADER}
+
+
+def _find_summing_titles(candidates: pl.DataFrame, table: Table, dates: pl.Series) -> pl.DataFrame:
+    """Return the `candidates` whose total always sums the rows directly below, as no summary line's does."""
+    candidates = candidates.filter("has_total")
+    if candidates["is_sale"].all():
+        return candidates.clear()
+    has_date = match_pattern(dates, r"\d")
+    is_candidate = table.cells["row"].is_in(candidates["row"].implode())
+    rows = pl.DataFrame({"row": table.cells["row"], "run": (~has_date).cum_sum(), "is_total": is_candidate})
+    value, summing_rows = pl.col("value").abs(), []
+    for column in table.cells.select(pl.selectors.enum()).drop(dates.name):
+        if column.filter(is_candidate).count():
+            runs = (
+                rows.with_columns(value=parse_other_numbers(column))
+                .group_by("run")
+                .agg(pl.first("row", "is_total"), difference=value.sum() - 2 * value.first())
+            )
+            summing_rows += runs.filter("is_total", pl.col("difference").abs() < 0.005)["row"].to_list()
+    titles = candidates.filter(pl.col("row").is_in(summing_rows).all().over("title"))
+    # A word such as 'Sales' is needed only to end one of the other sections.
+    return titles.clear() if titles["is_sale"].all() else titles
 
 
 def _remove_product_summaries(candidates: pl.DataFrame, table: Table, products: pl.Series) -> pl.DataFrame:
@@ -111,7 +162,7 @@ def _find_appended_reports(rows: pl.DataFrame, titles: pl.DataFrame) -> pl.DataF
     )
 
 
-def _find_non_sale_words(table: Table, dates: pl.Series) -> pl.DataFrame:
+def _find_kind_words(table: Table, dates: pl.Series) -> pl.DataFrame:
     """Return the rows with only a word such as 'Voids', or with that word in place of a date and a total."""
     cells = table.cells.select("row", pl.selectors.enum())
     filled_count = pl.sum_horizontal(pl.exclude("row").is_not_null().cast(pl.UInt16))
@@ -123,8 +174,9 @@ def _find_non_sale_words(table: Table, dates: pl.Series) -> pl.DataFrame:
         has_total=filled_count == 2,
     )
     texts = words["title"].drop_nulls().value_counts(sort=True)["title"].head(_MAX_CANDIDATE_COUNT)
-    return words.filter(
-        pl.col("title").is_in([text for text in texts if _find_title_kind(text) in _NON_SALE_KINDS])
+    kinds = {text: kind for text in texts if (kind := _find_title_kind(text)) in (*_NON_SALE_KINDS, "sale")}
+    return words.filter(pl.col("title").is_in(list(kinds))).with_columns(
+        is_sale=pl.col("title").is_in([text for text in kinds if kinds[text] == "sale"])
     )
 
 
@@ -169,7 +221,8 @@ def check_excluded_sections(rows: pl.DataFrame, titles: pl.DataFrame, options: S
 
     `rows` comes from `arrange_cells`. Under an unknown title, which can be a store with other opening days,
     only the day of the section's last row counts. A title such as 'Store: South' is a store, so the day
-    before must be its own too, or the title must recur within that day.
+    before must be its own too, or the title must recur within that day, or only that day must follow a
+    row without a sale, such as a header.
     """
     row_filters = [
         each for each in map(RowFilter.from_text, options.filters) if each.header == SECTION_HEADER
@@ -182,10 +235,12 @@ def check_excluded_sections(rows: pl.DataFrame, titles: pl.DataFrame, options: S
     if not values or SECTION_HEADER in options.accepted_headers:
         return
     sales = rows.select("row", "date", "product", "units").drop_nulls()
+    sales = sales.filter(match_pattern(sales["date"], r"\d"))
     days = (
         sales.with_columns(section=_find_sections(sales, titles))
+        .with_columns(follows_gap=(pl.col("row").diff() > 1) & (pl.col("section").diff() == 0))
         .group_by("section", day=edit_texts(sales["date"], _remove_times))
-        .agg(pl.max("row"), row_count=pl.len())
+        .agg(pl.max("row"), pl.first("follows_gap"), row_count=pl.len())
         .sort("row")
     )
     days = days.with_columns(title=_list_titles(titles).gather(days["section"]).cast(pl.String))
@@ -194,6 +249,8 @@ def check_excluded_sections(rows: pl.DataFrame, titles: pl.DataFrame, options: S
         is_last=pl.col("section").is_last_distinct(),
         is_recurring=pl.col("is_own").shift().over("section") | (pl.len().over("title", "day") > 1),
     )
+    follows_only_gap = pl.col("follows_gap") & (pl.col("follows_gap").sum().over("section") == 1)
+    days = days.with_columns(pl.col("is_recurring") | follows_only_gap)
     for day in days.filter("is_own").iter_rows(named=True):
         is_doubtful = _find_title_kind(day["title"]) in _NON_SALE_KINDS or (
             day["is_last"] and (day["is_recurring"] or not re.search(_LABELED_TITLE_PATTERN, day["title"]))
@@ -248,8 +305,7 @@ def check_sections(rows: pl.DataFrame, titles: pl.DataFrame, options: SalesOptio
     ]
     overlapping = _find_overlapping_titles(sales)
     doubtful += [title for title in overlapping if title not in doubtful and title in positive_titles]
-    filters = map(RowFilter.from_text, (*options.filters, *options.return_filters))
-    answered = {each.value.lower() for each in filters if each.header == SECTION_HEADER}
+    answered = _list_filtered_titles(options)
     if not (doubtful := [title for title in doubtful if title.lower() not in answered]):
         return
     listed = doubtful[:_MAX_LISTED_TITLE_COUNT]
