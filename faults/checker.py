@@ -218,7 +218,7 @@ def _check_refusal(index: HistoryIndex) -> Iterator[str]:
             yield f"upload {key} with digest {digest} was applied although every attempt was refused"
     outages = [fault for fault in index.history.select_events(FaultEvent) if not fault.has_quorum]
     for (commit, witness), fault in itertools.product(index.commits.values(), outages):
-        if fault.injected_s < witness.end_s < fault.healing_s:
+        if fault.injected_s < witness.end_s < (fault.space_freed_s or fault.healing_s):
             attempts = index.find_attempts((commit.client_id, commit.sequence), commit.digest)
             if attempts and all(attempt.start_s > fault.injected_s for attempt in attempts):
                 yield f"{commit} was sent and committed during {fault.names}, without a quorum"

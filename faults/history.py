@@ -131,6 +131,8 @@ class FaultEvent(msgspec.Struct, frozen=True, tag=True, kw_only=True):
     recovered_s: float
     ready_times_s: list[float] = []
     """By node, the time after `healing_s` from which it was ready. If empty, each is `recovered_s`."""
+    space_freed_s: float | None = None
+    """From when a majority of the filled disks may have had more than the reserve, after deletions."""
 
     def get_ready_s(self, node_index: int) -> float:
         return self.ready_times_s[node_index] if self.ready_times_s else self.recovered_s

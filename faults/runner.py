@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import random
+import shutil
+import statistics
 import sys
 import threading
 import time
@@ -27,6 +29,8 @@ LAUNCHER = [sys.executable, "-m", "faults.launcher"]
 # Like a reboot, each start gives the node's monotonic clock another origin.
 _TIME_NAMESPACE = ["sh", "-c", 'exec unshare --time --monotonic=$(($$ % 97 * 86400)) "$@"', "sh"]
 _CORRUPTING_FAULTS = frozenset({"flip_bits", "tear_tail", "fail_reads"})
+_FILLING_FAULTS = frozenset({"fill_disk", "fill_disk_reserve"})
+_SPACE_POLL_INTERVAL_S = 0.005
 
 
 class RecoveryError(Exception):
@@ -55,7 +59,10 @@ class EpisodeRunner:
             for name, nodes in faults:
                 stack.enter_context(getattr(self._injector, name)(nodes))
             injected_s = time.time()
-            time.sleep(episode.duration_s)
+            space_freed_s = None
+            if not episode.has_quorum and _FILLING_FAULTS.issuperset(names):
+                space_freed_s = self._wait_for_free_space(injected_s + episode.duration_s)
+            time.sleep(max(0, injected_s + episode.duration_s - time.time()))
             healing_s = time.time()
         self._ready_times_s.clear()
         try:
@@ -77,6 +84,7 @@ class EpisodeRunner:
                 ready_times_s=[
                     self._ready_times_s.get(index, recovered_s) for index in range(self._node_count)
                 ],
+                space_freed_s=space_freed_s,
             )
             self._writer.write_event(event)
         if _CORRUPTING_FAULTS.intersection(names):
@@ -85,6 +93,17 @@ class EpisodeRunner:
         elif {*DATA_FAULTS, "cut_power", RESTORE_FAULT}.intersection(names):
             self._writer.write_event(verify_durability(self._cluster.admin))
         time.sleep(1)
+
+    def _wait_for_free_space(self, deadline_s: float) -> float | None:
+        """If a majority's free space exceeds the reserve by `deadline_s`, return the previous poll's time."""
+        previous_s = time.time()
+        while (now_s := time.time()) < deadline_s:
+            free_bytes = [shutil.disk_usage(config.data_path).free for config in self._cluster.configs]
+            if statistics.median_low(free_bytes) > self._cluster.configs[0].disk_reserve_bytes:
+                return previous_s
+            previous_s = now_s
+            time.sleep(_SPACE_POLL_INTERVAL_S)
+        return None
 
     def _resume_federation(self) -> None:
         admin, name = self._cluster.admin, self._writer.header.federation

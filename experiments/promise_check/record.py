@@ -103,6 +103,11 @@ class Recorder(Connection):
                 fields["reproduced"] = await asyncio.to_thread(self.uploads.compute_blend_digest, lineage)
         return fields
 
+    def send_change(self, method, path, body=None, **fields):
+        if self.header.get("is_logged"):
+            path += f"{'&' if '?' in path else '?'}is_logged=1"
+        return super().send_change(method, path, body, **fields)
+
     def start_request(self, *arguments, **event):
         self.start_task(self.send_once(*arguments, **event))
 
@@ -328,4 +333,5 @@ if __name__ == "__main__":
     parser.add_argument("--writes-per-s", type=float, default=12)
     parser.add_argument("--upload-retention-s", type=float, default=86_400)
     parser.add_argument("--weighting-rule", choices=["adaptive", "fedamp"], default="adaptive")
+    parser.add_argument("--is-logged", action="store_true", help="Pass is_logged=1 with credential changes.")
     asyncio.run(record_history(**vars(parser.parse_args())))

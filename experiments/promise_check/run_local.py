@@ -60,7 +60,9 @@ class Run(contextlib.ExitStack):
                 f"--duration-s={options.duration_s}",
                 f"--parameter-count={options.parameter_count}",
             ]
-            arguments += [f"--writes-per-s={options.writes_per_s}"] if module == "record" else []
+            if module == "record":
+                arguments.append(f"--writes-per-s={options.writes_per_s}")
+                arguments += ["--is-logged"] * (options.scenario == "restore")
             paths = [options.directory / f"{name}.jsonl", *(cluster.admin_path for cluster in self.clusters)]
             prefix = [f"{PACKAGE}.defects", options.defect] if options.defect else []
             program = [sys.executable, "-m", *prefix, f"{PACKAGE}.{module}", command, *paths, *arguments]

@@ -172,6 +172,10 @@ PERMITTED_EVENTS: dict[str, list[Event]] = {
         create_operation("get_upload", 10.1, sequence=2, error="no_response", is_final=True),
     ],
     "replayed receipt without a quorum": [create_outage(9, 20), create_upload("a2")],
+    "upload after the nodes have freed space": [
+        replace(create_outage(9, 20, "fill_disk_reserve"), space_freed_s=9.5),
+        create_upload("a3"),
+    ],
     "refusal within 5 s": [create_outage(9, 20), create_refusal(10, 14.9)],
     "refusal within 5 s of the loss of the quorum": [create_outage(9, 20), create_refusal(5, 13.9)],
     "quorum restored within 5 s": [create_outage(9, 20), create_refusal(15.1, 25)],
@@ -250,6 +254,10 @@ BROKEN_EVENTS: dict[str, list[Event]] = {
         create_operation("get_status", status=ClientStatus("a", 3, 2)),
     ],
     "refusal: acknowledged without a quorum": [create_outage(9, 20), create_upload("a3")],
+    "refusal: acknowledged before the nodes have freed space": [
+        replace(create_outage(9, 20, "fill_disk_reserve"), space_freed_s=15),
+        create_upload("a3"),
+    ],
     "refusal: late": [create_outage(9, 20), create_refusal(10, 15.1)],
     "refusal: late for a waiting upload": [create_outage(9, 20), create_refusal(8, 14.1)],
     "refusal: unanswered": [create_outage(9, 20), create_refusal(10, 25, error="no_response")],
