@@ -318,3 +318,26 @@ after its first pause of a majority. The load of the machine was 8 to 30 for the
 **Not fixed: the late sync of `23ba2b7`.** It began during a power loss of a majority, and ended 3.3 s after the recovery. It had two backoffs, since the proxy seems to have dropped its
 first response, and the suite's audit of all uploads had raised the median sync to between 0.5 and 1.4 s. Since the audit verifies in batches it takes 3 s instead of 11, and the p99 of syncs
 beside it is 1.0 s instead of 0.6. I would try one batch at a time on each node, with a pause of the same length, as the copy of the history has.
+
+## The stricter suite
+
+Each run had at most eight cores, beside other tests on the same disk. The source is `f70414e` unless stated.
+
+| Run | Faults | Syncs | Late | Result |
+|---|---|---|---|---|
+| 9 nodes, int8, `defe887`, at a load of 100 | 93 | 43,628 | 44 | One call timed out after 15.25 s, while a refused loopback connection took 0.9 s |
+| 3 nodes, int8 | 52 | 36,396 | 46 | [The cluster stopped](bugs/power-cut-after-start-from-copies.md) |
+| 5 nodes, int8 | 136 | 65,147 | 8 | No violation |
+| 9 nodes, int8 | 113 | 41,586 | 11 | [13 refusals](bugs/models-refused-beside-read-errors.md) |
+| `fedamp`, 7 nodes | 84 | 25,802 | 5 | No violation |
+| `large`, 3 nodes | 71 | 653 | 5 | 7 commits while all disks were filled, see below |
+| `large`, only episodes with `fill_disk_reserve`, corrected check | 24 | 111 | 0 | No violation |
+| `move` | | | | None of 668,711 cases failed |
+| `restore` | | | | `resume` refused, see below |
+| `restore`, corrected | | | | None of 666,421 cases failed |
+
+**Filled disks do not stay full.** The injector leaves half of the 256 MiB reserve, and with large models a node can delete more than the other half. The runner now polls the free space, and the
+checker permits commits from the moment at which a majority has more than the reserve. That happened in one of the four outages of the second run. The first run has no such measurement.
+
+**The restore scenario omitted an upgrade step.** It changes credentials by plain HTTP before any log exists, so `resume` refuses, as the manual says. It already ran `cluster status`
+after its changes, and now passes `is_logged=1` too. `--trust-credentials` would have hidden a wrong refusal.

@@ -62,5 +62,5 @@
 | Held-out sales decide which sold-out days count | Shown and [fixed](evaluation-forecasts-missing-products.md) |
 | 3,000 products with four years need 1,045 MB | Not measured again. The store guide's figures are for two years, and it says that more rows need more memory |
 | Cycles crash under libfaketime | Not reproduced in 8 cycles with an offset of one hour. None of 21 crashed without it |
-| Large or long-running fleets of agents might be isolated | Untested by the tester. In the [evaluation](../../docs/forecasting.md#results) with up to 40 stores, fedkin stays near FedAvg. Longer runs were not examined |
-| Alike pairs that share 80 to 90% of their rows have 5 to 15% more error than in 9cf71ff | Not examined. It concerns the weights, not the agent |
+| Large or long-running fleets of agents might be isolated | [Not reached](weights-leads.md) with 400 stores in 20 passes, or 20 stores in 300 |
+| Alike pairs that share 80 to 90% of their rows have 5 to 15% more error than in 9cf71ff | Shown and [open](pairs-with-shared-rows.md) |

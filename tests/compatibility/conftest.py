@@ -21,7 +21,7 @@ def cluster(release, node_count, tmp_path):
     for path in tmp_path.glob("node-*/data/disk-marker.1"):
         path.unlink()
     with (
-        lock_fixed_ports(get_lock_name(node_count, "-then-" in release)),
+        lock_fixed_ports(get_lock_name(node_count, release.startswith("0.1.0"))),
         contextlib.closing(LocalCluster(node_count, directory=tmp_path)) as cluster,
     ):
         yield cluster

@@ -50,5 +50,10 @@ def test_filled_gap_whose_receipt_has_expired_is_not_reported_as_never_applied(c
     cluster.admin.update_settings(name, {"upload_retention_s": 1, "history_retention_s": 1})
     client = RawClient.enroll(cluster, name)
     send_uploads(client, [1, 3, 2])
-    wait_until(lambda: send_request(client, "PUT", 2).status != 200, "the receipt has expired", 120)
-    send_request(client, "PUT", 2).assert_error(410, "expired")
+
+    def get_refusal():
+        response = send_request(client, "PUT", 2)
+        return None if response.status == 200 else response
+
+    # A later request can still get the receipt, from a peer that has not deleted it yet.
+    wait_until(get_refusal, "the receipt has expired", 120).assert_error(410, "expired")
