@@ -65,8 +65,12 @@ Each linked file names its test.
 | A copy of a log from the last backup passes as current, if a node has appended to the original since | Everything that survives is equal with and without that change: [the proof](restore-undoes-unlogged-revocation.md) |
 | A later backup does not replace a lost log | [later-backup-does-not-replace-log.md](later-backup-does-not-replace-log.md) |
 
-## Not examined beyond reading
+## Run by a later tester
 
-- A backup from before a move by 0.3.0 was once refused for "no change log of its destination", although that log was in use. Such entries name no predecessor, so the refusal is on the safe side, and `--trust-credentials` ends it.
-- `cluster status` does not report a rollback to before a federation's creation or arrival. That cluster serves nothing of the federation.
-- The tester did not run moves under partitions, HAProxy, or a rehearsal from machine snapshots.
+| Lead | Result |
+|---|---|
+| A rollback to a snapshot from a move's pause | [rollback-to-pause-is-not-reported.md](rollback-to-pause-is-not-reported.md) |
+| A deletion that the cluster keeps outlasts a move back | [old-deletion-follows-move-back.md](old-deletion-follows-move-back.md) |
+| A rehearsal from copies behind a load balancer, or with the real admin file | [rehearsal-reaches-real-cluster.md](rehearsal-reaches-real-cluster.md) |
+| A rollback to before a federation's creation or arrival | [rollback-before-arrival-is-not-reported.md](rollback-before-arrival-is-not-reported.md) |
+| A backup from before a move by 0.3.0 was once refused for "no change log of its destination" | Not repeated in two runs: in the upgraded destination, and in its replacement, `resume` needed no option and repeated a revocation |

@@ -13,6 +13,6 @@ logs only its credentials. A `state` is dated before the status that it reports.
 
 The tester proposed the phase's generation. Entries do not have it, whereas those of 0.3.0 already have the round.
 
-**Limit.** In a snapshot from the move's pause, that pause ends by its timeout, which looks like a cancellation. So such a rollback is reported only until then.
+A snapshot from the move's pause [needed the generation after all](rollback-to-pause-is-not-reported.md).
 
 **Tests.** `test_nothing_hides_the_end_of_a_federation_from_before_a_rollback`, `test_command_that_overlaps_a_move_does_not_hide_it`.

@@ -41,6 +41,8 @@ class Entry(msgspec.Struct, frozen=True, tag_field="format_version", tag=3, omit
     """By the id of another branch, the credential time up to which its changes are not this branch's."""
     is_backup: bool = False
     """Whether it was read from a backup, and so has every change up to its time."""
+    move_generation: int = 0
+    """The phase's generation in a `move`. It is 0 before release 0.4.0."""
 
     @property
     def cluster_id(self) -> str:

@@ -134,3 +134,8 @@ def _list_discarded_histories(entries: list[Entry]) -> set[str]:
 def get_start_time_ms(history_id: str) -> int:
     suffix = history_id.partition(".")[2]
     return int(suffix) if suffix.isdecimal() else 0
+
+
+def get_import_position(history_id: str) -> int:
+    position = history_id.partition(".")[0].rpartition("-")[2]
+    return int(position) if position.isdecimal() else 0

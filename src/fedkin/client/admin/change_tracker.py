@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from fedkin.client.admin.admin_file import load_admin_file
 from fedkin.client.admin.api import AdminApi
-from fedkin.client.admin.branches import Selection, list_rollback_entries, select_entries
+from fedkin.client.admin.branches import Selection, get_import_position, list_rollback_entries, select_entries
 from fedkin.client.admin.change_log import (
     AnyEntry,
     LogContent,
@@ -313,7 +313,11 @@ def _list_missing_deletions(log: LogContent, deletions: list[Entry]) -> list[Any
     entries: list[AnyEntry] = []
     for deletion in deletions:
         last = find_last_event(
-            each for each in log.list_current_entries() if get_key(each) == get_key(deletion)
+            each
+            for each in log.list_current_entries()
+            if get_key(each) == get_key(deletion)
+            # A move can bring the branch back after the deletion.
+            and get_import_position(each.history_id) <= get_import_position(deletion.history_id)
         )
         if last and last.event != "delete":
             time_s = max(deletion.time_s, math.nextafter(last.time_s, math.inf))
@@ -355,4 +359,5 @@ def _create_entry(
         status.change_logs,
         status.branches,
         status.counter_floor,
+        move_generation=status.generation if event == "move" else 0,
     )

@@ -73,9 +73,10 @@ def find_logged_end(log: LogContent, status: PhaseStatus) -> str | None:
             continue
         if entry.event in ("delete", "replace"):
             return "it was deleted"
-        # A cancellation changes the phase in a later round than the logged hand-over.
-        phase_round_id = status.phase_round_id
-        if entry.event == "move" and phase_round_id is not None and phase_round_id <= entry.round_id:
+        if entry.event != "move" or status.phase_round_id is None:
+            continue
+        # A cancellation changes the phase in a later round and generation than the logged hand-over.
+        if status.phase_round_id <= entry.round_id or status.generation <= entry.move_generation:
             return "it was moved to another cluster"
     return None
 
