@@ -2,7 +2,7 @@
 
 **Found by** an independent tester (a model) who tested the operator's tools.
 
-**Symptom.** A move's source was rolled back to a snapshot from the pause. After the timeout, `cluster status` exited with 0, and `suspend` and `resume` asked nothing. A token that was revoked at the destination worked.
+**Symptom.** A move's source was rolled back to a snapshot from the pause. Once the pause had ended, both clusters were active, and `cluster status` exited with 0.
 
 **Cause.** Any change of the phase in a round after the logged hand-over counted as a cancellation.
 
