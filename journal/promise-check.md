@@ -428,3 +428,19 @@ and their histories were not kept; the fault suite and the burst generator had t
 
 Longer fuzzing found nothing in 3,000 histories of mutated ledger records, or in 20,000 mutations each of peer requests, etcd's bytes and both segment formats. For 7 of 20,000 mutated log entries,
 `decode_entry` raised `RecursionError` instead of the documented `ValueError`. That is not changed: only nodes write entries, and a node stops at an undecodable one either way.
+
+## Recorded runs at `f70414e`
+
+An independent tester (a model) ran both encodings, with up to three clusters on five cores. The checker had no planted faults.
+A bug in the recorder ended all but the five-node run before the final wipe and read-back.
+
+| Nodes | Faults | Requests | Result |
+|---|---|---|---|
+| 5 | 37 | 30,918 | Void for library uploads and erasures: the recorder's hook was outdated, and it counted refused erasures as done |
+| 3 | 24 | 11,544 | No wrong answer. Nodes logged tracebacks that are not JSON |
+| 7 | 35 | 10,513 | The same |
+| 15 | 11 | 2,741 | No wrong answer. Six library calls took over 3 s, and four uploads got 504 on a healthy node. Not traced |
+| 1 | 14 | 11,769 | 23 second versions of an upload. The two that were read arose on a full disk, as promise 10 allows |
+
+On five nodes, an erased and readmitted client's first upload into an earlier gap got `sequence_conflict` with the cause "63 later ranges were skipped",
+although the erasure had closed the gap. That message is not fixed. The guess that an applied upload gets the same answer was wrong in a trial: it gets 200.
