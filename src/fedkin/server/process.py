@@ -19,6 +19,7 @@ from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
 from fedkin.protocol.errors import FedkinError
 from fedkin.protocol.supervision import raise_unhandled_errors
 from fedkin.server.http import serve_http
+from fedkin.server.maintenance.unsynced_files import sync_data_directory
 from fedkin.server.monitoring.certificates import monitor_certificates
 from fedkin.server.node import Node
 from fedkin.server.runtime.gc_pauses import limit_gc_pauses
@@ -38,6 +39,7 @@ def run_node(config: NodeConfig) -> None:
         _logger.warning("kernel_cache_unwritable", hint="set NUMBA_CACHE_DIR, or every start compiles")
     try:
         with closing(log_writer):
+            sync_data_directory(config.data_path)
             uvloop.run(_serve_node(add_derived_certificates(config)))
     except* FedkinError as errors:
         error: BaseException = errors
