@@ -8,6 +8,6 @@
 
 **Fix.** Each 14 days (4 weeks) before the examined ones get their own ratio to the current level.
 
-**Cost.** Only products with a shift change. The errors on real sales were not measured again. A peak that ended within the examined days is no single shift, and still fades slowly.
+**Cost.** Only products with a shift change. An [ended peak](ended-peak-inflates-order.md) needed a later fix, which also measured this rule on real sales.
 
 **Test.** `test_return_to_an_earlier_level_is_ordered_at_that_level`.

@@ -26,7 +26,7 @@
 | Zeros before a launch lower the thresholds for running prices | [Fixed](todays-discounted-sale-sets-price.md) |
 | A planned price of one date lasts, and so does an unflagged cut that ended yesterday | As documented. The rows are those of a lasting change of price |
 | A 10% cut of yesterday counts a day late | As documented: the [cost](excluded-bulk-sale-sets-price.md) of ignoring markdowns |
-| A lasting rise is followed slowly | Shown and [fixed](lasting-rise-followed-slowly.md), also for a [returning level](returning-level-triples-order.md) |
+| A lasting rise is followed slowly | Shown and [fixed](lasting-rise-followed-slowly.md), also for a [returning level](returning-level-triples-order.md) and an [ended peak](ended-peak-inflates-order.md) |
 | Road works, an opening, weak days or a bulk sale of a year ago recur | Shown and [open](single-event-taken-as-season.md) |
 | Under a stock column's default, a delivery gap or an off-season counts as demand | As documented, and as in 0.3.0: the file states that the product was in stock. [Launches are exempt](launch-with-stock-column-is-underordered.md) |
 | The bounds of the store's and the products' seasons multiply | True by reading, and [open](poisoned-season-table.md#why-a-first-year-store-cannot-be-protected) for first-year stores |

@@ -520,3 +520,26 @@ def test_return_to_an_earlier_level_is_ordered_at_that_level(load_store, low_uni
     rows += create_rows(map(add_days, range(-300, 0)), 20, 1, products=PRODUCTS[1:])
     orders = get_orders(load_store(rows, "date,product,units,in_stock"))
     assert orders["a"]["mean_units"] == pytest.approx(140, rel=0.2)
+
+
+@pytest.mark.parametrize(
+    ("latest_means", "period_days"),
+    [
+        ([100] * 14 + [10] * 16, 1),
+        ([100] * 60 + [10] * 14, 1),
+        ([50] * 40 + [10] * 30, 1),
+        ([300] * 20 + [10] * 20 + [80] * 20 + [10] * 16, 1),
+        ([*range(10, 130, 5), *range(130, 10, -5)] + [10] * 20, 1),
+        ([200] * 30 + [30] * 16, 1),
+        ([100] * 30 + [10] * 28 + [36, 10], 1),
+        ([700] * 6 + [10] * 4, 7),
+    ],
+    ids=["short", "long", "fivefold", "two peaks", "gradual", "new level", "later outlier", "weekly"],
+)
+def test_order_follows_the_level_after_a_peak(load_store, latest_means, period_days):
+    units = np.random.default_rng(0).poisson([10] * (210 // period_days) + latest_means)
+    dates = [add_days(period_days * (period - len(units))) for period in range(len(units))]
+    rows = [(date, "a", count) for date, count in zip(dates, units, strict=True)]
+    orders = get_orders(load_store(rows + create_rows(dates, 20, products=PRODUCTS[1:])))
+    weekly_units = units[-14 // period_days :].sum() / 2
+    assert orders["a"]["mean_units"] == pytest.approx(weekly_units, rel=0.3)
