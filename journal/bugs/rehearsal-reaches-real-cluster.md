@@ -2,13 +2,16 @@
 
 **Found by** an independent tester (a model) who tested the operator's tools.
 
-## Behind a load balancer
+## Behind a load balancer: open
 
 **Symptom.** The cluster directory was copied and given other addresses, as the manual said. `resume` with the copy's admin file printed "is active", and `client erase` erased the real client.
 
 **Cause.** `cluster move` keeps the load balancer in the admin file, as a real node's move requires. The manual's procedure did not replace it.
 
-**Fix.** The procedure now does. No code changed, so it has no test: such a file equals a second administrator's, and its requests never reach the copy.
+**No fix in the code.** The procedure now does. A copy after `cluster move` equals, byte for byte, the real directory after the move of a real node, so no command can tell them apart,
+and its requests never reach the copied nodes.
+
+**Test.** `test_rehearsal_behind_a_load_balancer_erases_no_real_client` is expected to fail.
 
 ## With the real admin file: open
 
