@@ -17,6 +17,7 @@ from fedkin.server.holder.catch_up import CatchUp
 from fedkin.server.holder.holder import Holder
 from fedkin.server.holder.reader import ReadFragments, UploadReader
 from fedkin.server.sync import round as round_module
+from fedkin.storage import fragments as fragments_module
 from fedkin.storage.fragments import FragmentStore
 
 BLENDS = Counter("test_blends", "Blend requests that this node has answered.")
@@ -63,6 +64,19 @@ def is_store_full(store, original=FragmentStore.is_full.fget):
     return has_fault("fill_disk") or original(store)
 
 
+def read_records(*arguments, original=fragments_module.read_records):
+    while has_fault("freeze_reads"):
+        time.sleep(0.01)
+    has_error = has_fault("fail_reads")
+    return (False, has_error) if has_error or has_fault("corrupt_reads") else original(*arguments)
+
+
+def append_batch(*arguments, original=FragmentStore._append_batch):
+    while has_fault("freeze_writes"):
+        time.sleep(0.01)
+    return original(*arguments)
+
+
 def get_reader(database, original=Database._get_reader):
     while has_fault("freeze_lookups"):
         time.sleep(0.01)
@@ -93,6 +107,7 @@ if __name__ == "__main__":
     Holder._store_batch, Holder.blend_slice, CatchUp.run = store_batch, blend_slice, run_catch_up
     UploadReader.request_fragments, Peers.start_call = request_fragments, start_call
     FragmentStore.is_full = property(is_store_full)
+    fragments_module.read_records, FragmentStore._append_batch = read_records, append_batch
     Database._get_reader, round_module._inspect_uploads = get_reader, inspect_uploads
     Ledger._apply_entry, Ledger.wait_until_current = apply_entry, wait_until_current
     EmbeddedLog._insert_entry = insert_entry

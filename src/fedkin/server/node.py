@@ -295,6 +295,7 @@ class Node:
             is_short_of_space=is_short_of_space(context),
             is_stopping=self.is_stopping,
             is_store_stalled=self._holder.is_store_stalled,
+            has_disk_fault=self._holder.has_disk_fault,
             purged_count=self._purge.purged_count,
             has_purge_failed=self._purge.has_failed,
             has_expired_certificate=any(

@@ -1,6 +1,8 @@
 """The durable store of one node's fragments, in append-only segment files."""
 
+import math
 import threading
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -68,6 +70,8 @@ class FragmentStore:
         self._on_fatal_error = on_fatal_error
         self._readers = ThreadPoolExecutor(READER_THREAD_COUNT, "segment-reader")
         self._write_lock = threading.Lock()
+        self.write_started_at = math.inf
+        """The monotonic start time of the write in progress, or infinity."""
         self._stop_reason: str | None = None
         self._refused_bytes = 0
         self._has_space_error = False
@@ -112,6 +116,7 @@ class FragmentStore:
         """
         batch.compute_checksums()
         with self._write_lock:
+            self.write_started_at = time.monotonic()
             try:
                 self._append_batch(batch, predecessors)
             except StoreClosedError:
@@ -126,6 +131,8 @@ class FragmentStore:
                 self._stop_reason = f"the fragment store stopped after an I/O error: {error}"
                 self._on_fatal_error(error)
                 raise StoreClosedError(self._stop_reason) from error
+            finally:
+                self.write_started_at = math.inf
 
     def read_fragments(self, keys: Keys, thread_count: int = READER_THREAD_COUNT) -> Fragments:
         """Return the verified fragments of `keys`. One that fails moves to `unreadable`."""

@@ -1,5 +1,6 @@
 """What a node could not read of its segments. The cause may be temporary, so the bytes stay."""
 
+import math
 import threading
 import time
 
@@ -25,6 +26,8 @@ class UnreadableRecords:
     def __init__(self, readable: FragmentIndex) -> None:
         self.index = FragmentIndex(np.empty(0, ENTRY_DTYPE))
         self.added_count = 0
+        self.added_at = -math.inf
+        """The monotonic time at which a record last became unreadable."""
         self.unscanned_numbers: set[int] = set()
         """The segments that could not be read at start-up, and so may hold any fragment."""
         self._readable = readable
@@ -44,6 +47,7 @@ class UnreadableRecords:
             self._readable.remove_entries(distinct)
             self.added_count += len(distinct)
         if len(distinct):
+            self.added_at = time.monotonic()
             _logger.warning("corrupt_fragments", count=len(distinct), segment=int(distinct["segment"][0]))
         return len(current)
 

@@ -74,6 +74,8 @@ class PeerStatus(msgspec.Struct, frozen=True, array_like=True):
     has_purge_failed: bool = False
     is_store_stalled: bool = False
     """Whether its disk makes no progress with the frames that it has received."""
+    has_disk_fault: bool = False
+    """Whether a read of a fragment has failed recently, or a write of any origin makes no progress."""
 
 
 class _Link(OutboundConnection):

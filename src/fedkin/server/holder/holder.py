@@ -24,7 +24,7 @@ from fedkin.server.holder.frames import BlendReply, BlendRows, InputState, Uploa
 from fedkin.server.holder.inbox import Inbox
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRuntime, get_start_positions
-from fedkin.server.timeouts import FAILURE_TIMEOUT_S, IN_FLIGHT_TIMEOUT_S, TRANSFER_TIMEOUT_S
+from fedkin.server.timeouts import BLEND_TIMEOUT_S, FAILURE_TIMEOUT_S, IN_FLIGHT_TIMEOUT_S, TRANSFER_TIMEOUT_S
 from fedkin.storage.records import RecordBatch
 
 MAX_LOAD_BYTES = MAX_PAYLOAD_BYTES
@@ -60,6 +60,15 @@ class Holder:
         """Whether frames wait for a disk that has synced nothing for `TRANSFER_TIMEOUT_S`."""
         progress_time = max(self._inbox.batch_started_at, self._context.fragments.synced_at)
         return time.monotonic() - progress_time > TRANSFER_TIMEOUT_S
+
+    @property
+    def has_disk_fault(self) -> bool:
+        """Whether the catch-up's copies may not reach a blend, because reads fail or a write hangs."""
+        store, now = self._context.fragments, time.monotonic()
+        return (
+            now - store.unreadable.added_at < BLEND_TIMEOUT_S
+            or now - max(store.write_started_at, store.synced_at) > TRANSFER_TIMEOUT_S
+        )
 
     def _store_batch(self, federation_ids: Integers, uploads: Uploads, batch: RecordBatch) -> int:
         """Return the incarnation that has synced `batch`, or 0."""

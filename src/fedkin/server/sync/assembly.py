@@ -49,6 +49,8 @@ class _Slice:
     """By row, the address of the blended slice, or 0."""
     requested_nodes: set[int] = field(default_factory=set)
     pending_nodes: set[int] = field(default_factory=set)
+    failed_nodes: set[int] = field(default_factory=set)
+    """The nodes whose call has failed, and the holders that lacked a committed input."""
     replied_at: dict[int, float] = field(default_factory=dict)
     """By node that is not pending, the time of its incomplete reply, the oldest first."""
     late_at: float = 0.0
@@ -144,7 +146,7 @@ class Assembly:
         """Return the nodes to ask next for a slice, the best one first."""
         holders = self._context.grid.list_blenders(each.index, self._nodes)
         if each.requested_nodes.issuperset(statuses.keys() & holders):
-            holders = self._list_stand_ins(each.index, statuses, is_lagging=now >= self._lagging_at)
+            holders = self._list_stand_ins(each, statuses, is_lagging=now >= self._lagging_at)
         if nodes := [node for node in holders if node in statuses and node not in each.requested_nodes]:
             return sorted(nodes, key=lambda node: (not statuses[node].is_in_sync, self._rank_node(node)))
         if not each.pending_nodes and not self._awaits_stand_in(each, statuses, now):
@@ -168,21 +170,29 @@ class Assembly:
         )
 
     def _list_stand_ins(
-        self, slice_index: int, statuses: dict[int, PeerStatus], *, is_lagging: bool
+        self, each: _Slice, statuses: dict[int, PeerStatus], *, is_lagging: bool
     ) -> list[int]:
-        """If all holders are full, hang or are cut off from the ledger, only a stand-in has later uploads.
+        """A stand-in is needed if all holders have failed, are full, hang or are cut off from the ledger.
 
         A full node copies nothing, but may have been the stand-in before. `is_lagging` means that another
-        slice was blended long ago, so the holders' reads hang.
+        slice was blended long ago, so the holders' reads hang. A healthy stand-in declines while it copies,
+        so only a disk fault or a hanging blend makes the next node copy all latest uploads too.
         """
         full_nodes = [node for node, status in statuses.items() if status.is_disk_full]
         storing_nodes = [node for node in statuses if node not in full_nodes]
         current_nodes = [node for node in storing_nodes if statuses[node].has_quorum] or storing_nodes
-        timely_nodes = self._links.list_timely_nodes(current_nodes)
+        nodes = set(self._links.list_timely_nodes(current_nodes)) - each.failed_nodes
         grid = self._context.grid
         if is_lagging:
-            timely_nodes = [node for node in timely_nodes if grid.get_slice_index(node) != slice_index]
-        return grid.list_blenders(slice_index, timely_nodes) + full_nodes
+            nodes = {
+                node
+                for node in nodes
+                if grid.get_slice_index(node) != each.index
+                and self._links.blends[node].get_waiting_time_s() < UPLOAD_TIMEOUT_S
+            }
+        if each.requested_nodes.issuperset(grid.list_blenders(each.index, nodes)):
+            nodes = {node for node in nodes if not statuses[node].has_disk_fault}
+        return grid.list_blenders(each.index, nodes) + full_nodes
 
     def _rank_node(self, node: int) -> float:
         """A blend on this node saves a transfer. The random factor spreads the others over equal holders."""
@@ -226,13 +236,19 @@ class Assembly:
                 delay_s = UPLOAD_TIMEOUT_S + get_hedge_delay_s(self._blended_at - self._started_at)
                 self._lagging_at = min(self._lagging_at, self._started_at + delay_s)
             else:
-                self._links.record_late_blend(node)
-                if reply:
-                    self._lost_ids.update(
-                        self._rows.inputs["upload_id"][reply.states == InputState.LOST].tolist()
-                    )
+                self._record_decline(each, node, reply)
             if not self._open_indexes or each.index in self._open_indexes:
                 self._has_reply.set()
+
+    def _record_decline(self, each: _Slice, node: int, reply: BlendReply | None) -> None:
+        """An input without an upload id is uncommitted: it may be in flight, and no stand-in can copy it."""
+        self._links.record_late_blend(node)
+        upload_ids = self._rows.inputs["upload_id"]
+        if reply:
+            self._lost_ids.update(upload_ids[reply.states == InputState.LOST].tolist())
+        is_holder = self._context.grid.get_slice_index(node) == each.index
+        if not reply or (is_holder and upload_ids[reply.states == InputState.MISSING].any()):
+            each.failed_nodes.add(node)
 
     def _join_slices(self) -> list[ModelBytes | FedkinError]:
         codec = self._runtime.codec
