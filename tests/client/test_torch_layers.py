@@ -153,20 +153,50 @@ def test_federation_with_the_names_of_a_peft_checkpoint_is_accepted(peft, create
     assert {name: item.tolist() for name, item in adapter.sync().parameters.items()} == expected
 
 
+def create_prompt_model(peft, config_name, **options):
+    import transformers
+
+    torch.manual_seed(0)
+    backbone = transformers.GPT2LMHeadModel(
+        transformers.GPT2Config(vocab_size=16, n_embd=8, n_layer=1, n_head=1)
+    )
+    return peft.get_peft_model(
+        backbone, getattr(peft, config_name)(task_type="CAUSAL_LM", num_virtual_tokens=3, **options)
+    )
+
+
 @pytest.mark.parametrize("config_name", ["PromptTuningConfig", "PrefixTuningConfig"])
 def test_federation_of_a_peft_checkpoint_with_a_prompt_is_accepted(
     peft, create_torch_federation, config_name
 ):
-    import transformers
-
-    backbone = transformers.GPT2LMHeadModel(
-        transformers.GPT2Config(vocab_size=16, n_embd=8, n_layer=1, n_head=1)
-    )
-    module = peft.get_peft_model(
-        backbone, getattr(peft, config_name)(task_type="CAUSAL_LM", num_virtual_tokens=3)
-    )
+    module = create_prompt_model(peft, config_name)
     federation = create_torch_federation(convert_to_parameters(peft.get_peft_model_state_dict(module)))
     adapter = TorchAdapter(federation.create_client(), module)
     module.prompt_encoder.default.embedding.weight.data += 1
     expected = {name: item.tolist() for name, item in peft.get_peft_model_state_dict(module).items()}
     assert {name: item.tolist() for name, item in adapter.sync().parameters.items()} == expected
+
+
+@pytest.mark.parametrize(
+    ("config_name", "options"),
+    [
+        ("PromptEncoderConfig", {}),
+        ("PromptEncoderConfig", {"encoder_reparameterization_type": "LSTM"}),
+        ("PrefixTuningConfig", {"prefix_projection": True}),
+    ],
+)
+def test_computed_prompt_is_refused_with_a_remedy_that_syncs_its_encoder(
+    peft, create_torch_federation, config_name, options
+):
+    module, restarted = (create_prompt_model(peft, config_name, **options) for _ in range(2))
+    federation = create_torch_federation(convert_to_parameters(peft.get_peft_model_state_dict(module)))
+    with pytest.raises(ConfigurationError, match=r"'prompt_embeddings' is the output .*export_parameters"):
+        TorchAdapter(federation.create_client(), module)
+    federation = create_torch_federation(export_parameters(module))
+    adapter = TorchAdapter(federation.create_client(), module)
+    for parameter in module.prompt_encoder.parameters():
+        parameter.data += 1
+    expected = copy_state(module)
+    adapter.sync()
+    TorchAdapter(federation.create_client(state_name="empty"), restarted, keep_unsaved_tensors=True)
+    assert_state(restarted, expected)

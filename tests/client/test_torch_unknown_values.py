@@ -345,3 +345,18 @@ def test_recalibrated_statistics_replace_those_of_an_older_checkpoint(federation
     adapter.sync()
     create_checkpoint(module)
     assert_state(restart(federation, resumed), copy_state(module))
+
+
+def test_checkpoint_that_training_has_returned_close_to_the_first_start_is_refused(
+    single_node, create_federation
+):
+    torch.manual_seed(0)
+    module, resumed = nn.Linear(16, 16, bias=False), nn.Linear(16, 16, bias=False)
+    federation = create_federation(single_node, export_parameters(module))
+    adapter = TorchAdapter(federation.create_client(), module)
+    module.weight.data += (change := 0.1 * torch.randn(16, 16))
+    adapter.sync()
+    module.weight.data += 0.01 * torch.randn(16, 16) - change
+    resumed.load_state_dict(dict(module.named_parameters()))
+    with pytest.raises(ConfigurationError, match="keep_module=True"):
+        restart(federation, resumed)

@@ -74,6 +74,45 @@ def test_small_checkpoint_from_named_parameters_is_kept_or_refused(single_node, 
     assert torch.equal(restarted.weight, module.weight)
 
 
+def assert_restart_is_accepted(client, module):
+    from fedkin.client.pytorch import TorchAdapter
+
+    try:
+        TorchAdapter(client, module)
+    except ConfigurationError as error:
+        assert "may be trained" not in str(error)
+        raise
+
+
+@expect_failure("a new random extra state looks like a trained one from a checkpoint without a record")
+def test_extra_state_that_starts_at_random_is_restored(single_node, create_federation):
+    pytest.importorskip("torch")
+    from fedkin.client.pytorch import export_parameters
+    from tests.client.test_torch_extra_state import create_module, sync_state
+
+    federation = create_federation(single_node, export_parameters(create_module()))
+    sync_state(federation, {"threshold": 0.5}, initial_state={"threshold": 0.13})
+    assert_restart_is_accepted(federation.create_client(), restarted := create_module({"threshold": 0.84}))
+    assert restarted[1].state == {"threshold": 0.5}
+
+
+@expect_failure("new noise on fixed values looks like training from a checkpoint without a record")
+def test_partly_random_module_that_has_created_the_federation_is_restored(single_node, create_federation):
+    torch = pytest.importorskip("torch")
+    from fedkin.client.pytorch import TorchAdapter, export_parameters
+
+    torch.manual_seed(0)
+    module, restarted = (torch.nn.Linear(16, 16, bias=False) for _ in range(2))
+    for each in (module, restarted):
+        each.weight.data = torch.eye(16) + 0.01 * torch.randn(16, 16)
+    client = create_federation(single_node, export_parameters(module)).create_client()
+    adapter = TorchAdapter(client, module)
+    module.weight.data += 0.1 * torch.randn(16, 16)
+    adapter.sync()
+    assert_restart_is_accepted(client, restarted)
+    assert torch.equal(restarted.weight, module.weight)
+
+
 @expect_failure("a rolled-back file system keeps the inodes and change times by which a copy is noticed")
 async def test_rolled_back_state_directory_states_no_version_floor(tmp_path):
     """Renaming the directory stands in for a snapshot, since it keeps both too."""

@@ -9,6 +9,7 @@ from typing import Any
 import torch
 
 from fedkin.client.counters import is_counter
+from fedkin.protocol.errors import ConfigurationError
 
 _PARALLEL_TYPES = (torch.nn.DataParallel, torch.nn.parallel.DistributedDataParallel)
 # The attributes in which torch.compile and Opacus hold the module that they wrap.
@@ -144,11 +145,11 @@ class ModuleStructure:
     def find_keys(self, names: list[str]) -> dict[str, str]:
         """Return the key of each name that is a plain name, a key itself, or in a PEFT checkpoint."""
         keys = {key: key for key in self.tensors} | {name: key for key, name in self.names.items()}
-        if not keys.keys() >= set(names):
-            keys = dict(self._list_peft_keys()) | keys
+        if missing_names := set(names) - keys.keys():
+            keys = dict(self._list_peft_keys(missing_names)) | keys
         return {name: keys[name] for name in names if name in keys}
 
-    def _list_peft_keys(self) -> Iterator[tuple[str, str]]:
+    def _list_peft_keys(self, missing_names: set[str]) -> Iterator[tuple[str, str]]:
         """`get_peft_model_state_dict` leaves the adapter's name out."""
         peft, keys = sys.modules.get("peft"), {id(tensor): key for key, tensor in self.tensors.items()}
         for layer in self.layers.values():
@@ -160,10 +161,16 @@ class ModuleStructure:
                     save_embedding_layers=False,
                 )
                 yield from ((name, keys[id(tensor)]) for name, tensor in saved.items() if id(tensor) in keys)
-                if "prompt_embeddings" in saved:  # The output of the encoder, which may be only a table.
+                computed_names = {name for name, tensor in saved.items() if id(tensor) not in keys}
+                if "prompt_embeddings" in computed_names & missing_names:  # The encoder may be only a table.
                     tables = list(layer.prompt_encoder[layer.active_adapter].parameters())
-                    if len(tables) == 1:
-                        yield "prompt_embeddings", keys[id(tables[0])]
+                    if len(tables) != 1:
+                        raise ConfigurationError(
+                            "the federation's tensor 'prompt_embeddings' is the output of a prompt encoder "
+                            f"with {len(tables)} parameter tensors, and cannot be loaded into it. Create the "
+                            "federation from export_parameters(module), which exports those tensors"
+                        )
+                    yield "prompt_embeddings", keys[id(tables[0])]
 
     def _remove_wrappers(self, key: str) -> str:
         parts = key.split(".")
