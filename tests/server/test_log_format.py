@@ -1,8 +1,16 @@
 """A node's log has one JSON object in each line."""
 
 import json
+import resource
 import subprocess
 import sys
+from contextlib import suppress
+from http.client import HTTPException
+
+from fedkin.testing import LocalCluster
+from fedkin.testing.node_process import wait_until
+from tests.http.raw_client import create_body
+from tests.server.test_slow_blends import MIB, enroll_client
 
 PROGRAM = """
 import asyncio, contextlib, types
@@ -27,3 +35,33 @@ def test_error_that_the_event_loop_reports_is_one_json_line():
         2,
     )
     assert "ConnectionResetError: reset" in fields["exception"]
+
+
+def read_last_event(cluster):
+    return [json.loads(line) for line in cluster.get_log_path(0).read_text().splitlines()][-1]
+
+
+def test_write_error_that_stops_a_node_is_one_json_line():
+    with LocalCluster(1) as cluster:
+        client = enroll_client(cluster, size=MIB)
+        resource.prlimit(cluster.get_node_pid(0), resource.RLIMIT_FSIZE, (MIB, MIB))
+
+        def is_stopped_after_upload():
+            with suppress(OSError, HTTPException):
+                client.send("PUT", "/uploads/1", create_body(1.0, MIB))
+            return not cluster.is_node_running(0)
+
+        wait_until(is_stopped_after_upload, "the node has exited")
+        event = read_last_event(cluster)
+    assert (event["event"], event["level"]) == ("node_failed", "error")
+    assert event["cause"] in event["exception"]
+
+
+def test_refusal_to_start_is_one_json_line_without_a_traceback():
+    with LocalCluster(1) as cluster:
+        cluster.stop_node(0)
+        (cluster.get_data_directory(0) / "ledger.sqlite").write_bytes(b"damaged" * 1024)
+        cluster.start_node(0, wait=False)
+        wait_until(lambda: not cluster.is_node_running(0), "the node has exited")
+        event = read_last_event(cluster)
+    assert event["event"] == "node_failed" and "ledger.sqlite" in event["cause"] and "exception" not in event

@@ -32,20 +32,27 @@ _logger = structlog.get_logger()
 
 
 def run_node(config: NodeConfig) -> None:
-    """Serve until SIGTERM or SIGINT. Raises the error that stopped the node, if any."""
+    """Serve until SIGTERM or SIGINT. After a fatal error, log `node_failed` and exit with status 1."""
     _configure_logging(config, log_writer := LogWriter(sys.stderr.fileno()))
     _raise_open_file_limit()
     if not IS_CACHE_WRITABLE:
         _logger.warning("kernel_cache_unwritable", hint="set NUMBA_CACHE_DIR, or every start compiles")
-    try:
-        with closing(log_writer):
+    with closing(log_writer):
+        try:
             sync_data_directory(config.data_path)
             uvloop.run(_serve_node(add_derived_certificates(config)))
-    except* FedkinError as errors:
-        error: BaseException = errors
-        while isinstance(error, BaseExceptionGroup):
-            error = error.exceptions[0]
-        raise error from None
+        except Exception as error:
+            _log_fatal_error(error)
+            sys.exit(1)
+
+
+def _log_fatal_error(error: Exception) -> None:
+    """Log the first error as `cause`, and the tracebacks unless all errors are a `FedkinError`."""
+    _, unexpected_errors = ExceptionGroup("unexpected errors", [error]).split(FedkinError)
+    while isinstance(error, ExceptionGroup):
+        error = error.exceptions[0]
+    cause = str(error) if isinstance(error, FedkinError) else f"{type(error).__name__}: {error}"
+    _logger.error("node_failed", exc_info=unexpected_errors, cause=cause)
 
 
 async def _serve_node(config: NodeConfig) -> None:
