@@ -177,3 +177,35 @@ def test_checkpoint_of_a_state_that_has_become_a_tensor_is_kept(federation, has_
     create_checkpoint(module)
     TorchAdapter(federation.create_client(), create_module(torch.zeros(2))).sync()
     assert restart(federation, create_module())[1].state.tolist() == [0, 0]
+
+
+@pytest.mark.parametrize("read_bias", [torch.Tensor.detach, torch.Tensor.tolist], ids=["view", "copy"])
+def test_parameter_that_is_also_in_the_state_gets_the_blend(single_node, create_federation, read_bias):
+    class Layer(nn.Linear):
+        def get_extra_state(self):
+            return {"bias": read_bias(self.bias)}
+
+        def set_extra_state(self, state):
+            self.bias.data.copy_(torch.as_tensor(state["bias"]))
+
+    torch.manual_seed(0)
+    federation = create_federation(single_node, export_parameters(Layer(64, 4)))
+    change = torch.randn(4, 64)
+    for client_id in "baba":
+        adapter = TorchAdapter(federation.create_client(client_id), module := Layer(64, 4), keep_module=False)
+        module.weight.data += 0.01 * change + 0.001 * torch.randn(4, 64)
+        module.bias.data += 0.001 * torch.randn(4)
+        model = adapter.sync()
+    assert len(model.lineage) == 2
+    assert module.bias.tolist() == model.parameters["bias"].tolist()
+
+
+def test_state_that_a_load_hook_derives_follows_the_loaded_parameters(federation):
+    def update_scale(module, incompatible_keys):
+        module[1].state = {"scale": module[0].weight.abs().max().item()}
+
+    (module := create_module()).register_load_state_dict_post_hook(update_scale)
+    adapter = TorchAdapter(federation.create_client(), module)
+    module[0].weight.data.fill_(3)
+    adapter.sync()
+    assert module[1].state == {"scale": 3}

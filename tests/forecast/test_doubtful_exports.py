@@ -477,3 +477,20 @@ def test_single_report_appended_below_an_excluded_store_is_refused(write_export)
     path = write_export(f"{SALES}|Store: South|Date,SKU,Qty|19,A,30|20,A,30|Date,SKU,Qty|21,A,5")
     result = inspect_file(path, "--where 'section title!=Store: South'")
     assert result.exit_code == 1 and re.search("2024-03-21.*appended", result.output)
+
+
+@pytest.mark.parametrize("summary", ["Voids,,0|Total,,5", "Sales,,5|Returns,,0|Date,SKU,Qty", "Returns,,0|"])
+def test_summary_line_with_a_total_of_zero_is_no_section(write_export, summary):
+    days = "|".join(f"{day},A,2|{day},B,2|{day},C,1|{summary}" for day in (18, 19, 20))
+    assert read_total(write_export(f"Date,SKU,Qty|{days}|")) == 15
+
+
+@pytest.mark.parametrize("title", ["Refunds: 0.00", "Target:,5000", "Customer Purchases"])
+def test_footer_does_not_make_the_report_a_section(write_export, title):
+    assert read_total(write_export(f"{title}|{SALES}|End of report|Printed on 21 March|")) == 15
+
+
+@pytest.mark.parametrize("header", ["", "Date,SKU,Qty|"])
+def test_word_with_a_total_above_the_first_header_is_a_section(write_export, header):
+    path = write_export(f"Voids,,4|Date,SKU,Qty|18,A,4|Sales,,15|{header}18,A,5|19,A,5|20,A,5")
+    assert check_answers(path)[0] == 15

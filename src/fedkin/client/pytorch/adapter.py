@@ -74,7 +74,8 @@ class TorchAdapter:
             self._extra_states.trained_names.update(
                 name for name in digests if not self._start_values.has_first_value(name, digests[name])
             )
-            self._start_values.add_tensors(self._select_synced_parameters(structure, saved), digests, {})
+            buffers = digests | _select_batch_counters(self._select_local_tensors(structure))
+            self._start_values.add_tensors(self._select_synced_parameters(structure, saved), buffers, {})
         else:
             self._restore_tensors(structure, saved, keep_module is None, keep_unsaved_tensors)
         self._install_hooks(ModuleStructure(module))
@@ -359,11 +360,7 @@ class TorchAdapter:
     def _find_later_statistics(self, tensors: Mapping[str, torch.Tensor], saved: SavedTensors) -> set[str]:
         """Return the running statistics that come from a newer checkpoint, and have seen further batches."""
         names: set[str] = set()
-        counters = {
-            name: tensors[name]
-            for name in tensors.keys() & saved.tensors.keys()
-            if name.endswith("num_batches_tracked") and is_readable(tensors[name])
-        }
+        counters = _select_batch_counters({name: tensors[name] for name in tensors if name in saved.tensors})
         for name in self._checkpoints.find_unknown_names(counters):
             if self._is_later_count(name, tensors[name]):
                 prefix = name.removesuffix("num_batches_tracked")
@@ -439,6 +436,14 @@ class TorchAdapter:
         self._checkpoints.add_tensors(
             self._client.directory.state.highest_sequence if sequence is None else sequence, tensors
         )
+
+
+def _select_batch_counters(tensors: Mapping[str, torch.Tensor]) -> dict[str, torch.Tensor]:
+    return {
+        name: item
+        for name, item in tensors.items()
+        if name.endswith("num_batches_tracked") and is_readable(item)
+    }
 
 
 def _describe_array(model: Model, name: str) -> tuple[object, ...]:

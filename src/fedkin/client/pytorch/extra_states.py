@@ -4,6 +4,7 @@ An extra state that is a single tensor is a buffer to this package, and is not h
 """
 
 import copy
+import functools
 import io
 import pickle
 from collections.abc import Collection, Iterator, Mapping
@@ -76,15 +77,28 @@ def set_extra_states(
 
 @contextmanager
 def preserve_extra_states(layers: Mapping[str, torch.nn.Module]) -> Iterator[None]:
-    """A layer that refills its state in place empties it when `load_state_dict` passes it that object."""
-    digests, copies = {name: _compute_state_digest(layer) for name, layer in layers.items()}, {}
-    for name, layer in layers.items():
-        with suppress(Exception):  # `__deepcopy__` may raise any type.
-            copies[name] = copy.deepcopy(layer.get_extra_state())
-    yield
-    for name, state in copies.items():
-        if not torch.equal(_compute_state_digest(layers[name]), digests[name]):
-            layers[name].set_extra_state(state)
+    """Make `load_state_dict` pass each layer its current state.
+
+    One that was read before the call can contain earlier values of the tensors that have just been loaded.
+    """
+    for layer in layers.values():
+        vars(layer)["set_extra_state"] = functools.partial(_reload_state, layer)
+    try:
+        yield
+    finally:
+        for layer in layers.values():
+            vars(layer).pop("set_extra_state", None)
+
+
+def _reload_state(layer: torch.nn.Module, earlier_state: object) -> None:
+    """A layer that refills its state in place empties it when it gets that object, so a copy follows."""
+    state = state_copy = layer.get_extra_state()
+    encoded_state = _encode_for_digest(state)
+    with suppress(Exception):  # `__deepcopy__` may raise any type.
+        state_copy = copy.deepcopy(state)
+    type(layer).set_extra_state(layer, state)
+    if state_copy is not state and _encode_for_digest(state) != encoded_state:
+        type(layer).set_extra_state(layer, state_copy)
 
 
 class _DigestPickler(pickle.Pickler):

@@ -94,7 +94,7 @@ class _SalesFile:
         table = self._load_table(options)
         columns = choose_columns(table, options, self._accepts_money)
         titles = find_section_titles(table, columns.indexes.get("date"), columns.indexes.get("product"))
-        titles = add_first_title(titles, table, options)
+        titles = add_first_title(titles, table, columns.indexes.get("product"), options)
         table = add_section_column(table, titles, options)
         table = table.drop_empty_rows([*columns.indexes.values(), *table.header.pivot_indexes])
         table = add_repeated_row_column(table, columns.indexes, options)

@@ -5,6 +5,7 @@ import re
 import polars as pl
 
 from fedkin.forecast.sales.dates import is_date
+from fedkin.forecast.sales.headers import Cells
 from fedkin.forecast.sales.kind_words import Kind, find_kind
 from fedkin.forecast.sales.numbers import parse_other_numbers
 from fedkin.forecast.sales.options import SECTION_HEADER, RowFilter, SalesOptions
@@ -67,14 +68,24 @@ def find_section_titles(table: Table, date_index: int | None, product_index: int
     return pl.concat([titles, starts.select("row", title=pl.lit(None, pl.String))]).sort("row")
 
 
-def add_first_title(titles: pl.DataFrame, table: Table, options: SalesOptions) -> pl.DataFrame:
+def add_first_title(
+    titles: pl.DataFrame, table: Table, product_index: int | None, options: SalesOptions
+) -> pl.DataFrame:
     """Add a title above the first header if a filter names it, or if it names voids or the like.
 
     Any other text there is the title of the whole report.
     """
     filtered_titles, has_sales_title = _list_filtered_titles(options), False
+    # A footer has no product below it, and so begins no section.
+    rows = table.cells["row"]
+    rows = rows if product_index is None else rows.filter(table.get_column(product_index).is_not_null())
+    last_row = rows.filter(~rows.is_in(titles["row"].implode())).max() or 0
+    has_later_section = (titles["row"] < last_row).any()
+    precedes_sales = any(_find_title_kind(title) == "sale" for title in titles["title"].head(1).drop_nulls())
     for index, row in reversed(list(enumerate(table.header.title_rows))):
         cells = [cell for cell in row if cell]
+        if precedes_sales and _is_non_sale_total(row):
+            cells = cells[:1]
         if not (len(cells) == 1 or (len(cells) == 2 and cells[0].endswith(":"))):
             continue
         title = re.sub(_CONTINUATION_PATTERN, "", " ".join(cells))
@@ -82,9 +93,17 @@ def add_first_title(titles: pl.DataFrame, table: Table, options: SalesOptions) -
         has_sales_title |= kind == "sale"
         if has_sales_title and kind in _NON_SALE_KINDS:
             continue  # That section is empty.
-        if title.lower() in filtered_titles or (kind in _NON_SALE_KINDS and not titles.is_empty()):
+        if title.lower() in filtered_titles or (
+            kind in _NON_SALE_KINDS and (has_later_section or precedes_sales)
+        ):
             return pl.concat([pl.DataFrame({"row": [index + 1], "title": [title]}, titles.schema), titles])
     return titles
+
+
+def _is_non_sale_total(row: Cells) -> bool:
+    """Whether `row` has only a word such as 'Voids', without a colon, and a value."""
+    cells = [cell for cell in row if cell]
+    return len(cells) == 2 and not cells[0].endswith(":") and _find_title_kind(cells[0]) in _NON_SALE_KINDS
 
 
 def _list_filtered_titles(options: SalesOptions) -> set[str]:
@@ -95,23 +114,27 @@ def _list_filtered_titles(options: SalesOptions) -> set[str]:
 def _find_summing_titles(candidates: pl.DataFrame, table: Table, dates: pl.Series) -> pl.DataFrame:
     """Return the `candidates` whose total always sums the rows directly below, as no summary line's does."""
     candidates = candidates.filter("has_total")
-    if candidates["is_sale"].all():
+    has_first_total = any(map(_is_non_sale_total, table.header.title_rows))
+    if candidates.is_empty() or (candidates["is_sale"].all() and not has_first_total):
         return candidates.clear()
-    has_date = match_pattern(dates, r"\d")
+    is_in_run = match_pattern(dates, r"\d") | match_values(dates, [table.header.cells[int(dates.name)]])
     is_candidate = table.cells["row"].is_in(candidates["row"].implode())
-    rows = pl.DataFrame({"row": table.cells["row"], "run": (~has_date).cum_sum(), "is_total": is_candidate})
-    value, summing_rows = pl.col("value").abs(), []
+    rows = pl.DataFrame({"row": table.cells["row"], "run": (~is_in_run).cum_sum(), "is_total": is_candidate})
+    value, summing_rows, nonzero_rows = pl.col("value").abs(), [], []
     for column in table.cells.select(pl.selectors.enum()).drop(dates.name):
         if column.filter(is_candidate).count():
             runs = (
                 rows.with_columns(value=parse_other_numbers(column))
                 .group_by("run")
-                .agg(pl.first("row", "is_total"), difference=value.sum() - 2 * value.first())
+                .agg(pl.first("row", "is_total", "value"), difference=value.sum() - 2 * value.first())
             )
             summing_rows += runs.filter("is_total", pl.col("difference").abs() < 0.005)["row"].to_list()
-    titles = candidates.filter(pl.col("row").is_in(summing_rows).all().over("title"))
+            nonzero_rows += runs.filter("is_total", value > 0)["row"].to_list()
+    # A summary line with 0 and no rows directly below it has their sum too.
+    is_title = pl.col("row").is_in(summing_rows).all() & pl.col("row").is_in(nonzero_rows).any()
+    titles = candidates.filter(is_title.over("title"))
     # A word such as 'Sales' is needed only to end one of the other sections.
-    return titles.clear() if titles["is_sale"].all() else titles
+    return titles.clear() if titles["is_sale"].all() and not has_first_total else titles
 
 
 def _remove_product_summaries(candidates: pl.DataFrame, table: Table, products: pl.Series) -> pl.DataFrame:
