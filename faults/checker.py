@@ -111,20 +111,30 @@ def _check_retention(index: HistoryIndex) -> Iterator[str]:
 
 
 def _may_be_in_closed_gap(index: HistoryIndex, conflict: Operation) -> bool:
-    """A gap closes below 64 ranges. Each starts with a sequence whose predecessor is not committed."""
-    range_count, last_start = 0, (conflict.sequence or 0) - 1
-    for sequence, start_s in sorted(
-        (sequence or 0, min(attempt.start_s for attempt in attempts))
-        for (client_id, sequence), attempts in index.attempts.items()
-        if client_id == conflict.client_id and attempts
-    ):
-        is_adjacent = any(
-            attempt.receipt and attempt.end_s <= start_s and not index.has_restore(attempt.start_s, math.inf)
-            for attempt in index.attempts.get((conflict.client_id, sequence - 1), [])
-        )
-        if sequence > last_start + 1 and start_s < conflict.end_s and not is_adjacent:
-            range_count, last_start = range_count + 1, sequence
-    return (conflict.client_id, conflict.sequence) not in index.commits and range_count >= 64
+    """A gap closes while 64 ranges are above it. Each starts at a committed sequence after an unused one."""
+    client_id, gap_sequence = conflict.client_id, conflict.sequence or 0
+    intervals_s: dict[int, tuple[float, float]] = {}  # By sequence, when it may have started a range.
+    for sequence in sorted(each or 0 for owner_id, each in index.attempts if owner_id == client_id):
+        attempts = [each for each in index.attempts[client_id, sequence] if each.error not in REFUSAL_ERRORS]
+        merge_times_s = [
+            attempt.end_s
+            for attempt in index.attempts.get((client_id, sequence - 1), [])
+            if attempt.receipt and not index.has_restore(attempt.start_s, math.inf)
+        ]
+        if attempts and sequence > gap_sequence:
+            start_s = min(attempt.start_s for attempt in attempts)
+            intervals_s[sequence] = start_s, min([conflict.end_s, *merge_times_s])
+
+    def count_ranges(time_s: float) -> int:
+        range_count, last_start = 0, gap_sequence - 1
+        for sequence, (start_s, end_s) in intervals_s.items():
+            if sequence > last_start + 1 and start_s <= time_s < end_s:
+                range_count, last_start = range_count + 1, sequence
+        return range_count
+
+    return (client_id, gap_sequence) not in index.commits and any(
+        count_ranges(start_s) >= 64 for start_s, end_s in intervals_s.values() if start_s < end_s
+    )
 
 
 def _check_exactly_once(index: HistoryIndex) -> Iterator[str]:
@@ -218,9 +228,10 @@ def _check_refusal(index: HistoryIndex) -> Iterator[str]:
             yield f"upload {key} with digest {digest} was applied although every attempt was refused"
     outages = [fault for fault in index.history.select_events(FaultEvent) if not fault.has_quorum]
     for (commit, witness), fault in itertools.product(index.commits.values(), outages):
-        if fault.injected_s < witness.end_s < (fault.space_freed_s or fault.healing_s):
+        if fault.injected_s < witness.end_s < fault.healing_s:
             attempts = index.find_attempts((commit.client_id, commit.sequence), commit.digest)
-            if attempts and all(attempt.start_s > fault.injected_s for attempt in attempts):
+            start_s = min((attempt.start_s for attempt in attempts), default=-math.inf)
+            if start_s > fault.injected_s and not fault.has_majority_with_space(start_s, witness.end_s):
                 yield f"{commit} was sent and committed during {fault.names}, without a quorum"
     for operation, fault, wait_s in iterate_outage_waits(index.history):
         if wait_s > REFUSAL_TIMEOUT_S:

@@ -131,8 +131,15 @@ class FaultEvent(msgspec.Struct, frozen=True, tag=True, kw_only=True):
     recovered_s: float
     ready_times_s: list[float] = []
     """By node, the time after `healing_s` from which it was ready. If empty, each is `recovered_s`."""
-    space_freed_s: float | None = None
-    """From when a majority of the filled disks may have had more than the reserve, after deletions."""
+    free_space_intervals_s: list[list[tuple[float, float]]] = []
+    """By node, when its filled disk may have had more free space than the reserve, after deletions."""
+
+    def has_majority_with_space(self, start_s: float, end_s: float) -> bool:
+        node_count = sum(
+            any(first_s < end_s and start_s < last_s for first_s, last_s in intervals_s)
+            for intervals_s in self.free_space_intervals_s
+        )
+        return node_count > len(self.free_space_intervals_s) // 2
 
     def get_ready_s(self, node_index: int) -> float:
         return self.ready_times_s[node_index] if self.ready_times_s else self.recovered_s

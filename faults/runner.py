@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import random
 import shutil
-import statistics
 import sys
 import threading
 import time
@@ -59,9 +58,9 @@ class EpisodeRunner:
             for name, nodes in faults:
                 stack.enter_context(getattr(self._injector, name)(nodes))
             injected_s = time.time()
-            space_freed_s = None
+            free_space_intervals_s = []
             if not episode.has_quorum and _FILLING_FAULTS.issuperset(names):
-                space_freed_s = self._wait_for_free_space(injected_s + episode.duration_s)
+                free_space_intervals_s = self._poll_free_space(injected_s + episode.duration_s)
             time.sleep(max(0, injected_s + episode.duration_s - time.time()))
             healing_s = time.time()
         self._ready_times_s.clear()
@@ -84,7 +83,7 @@ class EpisodeRunner:
                 ready_times_s=[
                     self._ready_times_s.get(index, recovered_s) for index in range(self._node_count)
                 ],
-                space_freed_s=space_freed_s,
+                free_space_intervals_s=free_space_intervals_s,
             )
             self._writer.write_event(event)
         if _CORRUPTING_FAULTS.intersection(names):
@@ -94,16 +93,20 @@ class EpisodeRunner:
             self._writer.write_event(verify_durability(self._cluster.admin))
         time.sleep(1)
 
-    def _wait_for_free_space(self, deadline_s: float) -> float | None:
-        """If a majority's free space exceeds the reserve by `deadline_s`, return the previous poll's time."""
-        previous_s = time.time()
+    def _poll_free_space(self, deadline_s: float) -> list[list[tuple[float, float]]]:
+        """Return `free_space_intervals_s`. Each interval extends to the polls before and after it."""
+        intervals_s: list[dict[float, float]] = [{} for _ in range(self._node_count)]
+        full_times_s = [time.time()] * self._node_count
         while (now_s := time.time()) < deadline_s:
-            free_bytes = [shutil.disk_usage(config.data_path).free for config in self._cluster.configs]
-            if statistics.median_low(free_bytes) > self._cluster.configs[0].disk_reserve_bytes:
-                return previous_s
-            previous_s = now_s
+            for index, config in enumerate(self._cluster.configs):
+                if shutil.disk_usage(config.data_path).free > config.disk_reserve_bytes:
+                    intervals_s[index][full_times_s[index]] = sys.float_info.max
+                    continue
+                if full_times_s[index] in intervals_s[index]:
+                    intervals_s[index][full_times_s[index]] = time.time()
+                full_times_s[index] = now_s
             time.sleep(_SPACE_POLL_INTERVAL_S)
-        return None
+        return [list(each.items()) for each in intervals_s]
 
     def _resume_federation(self) -> None:
         admin, name = self._cluster.admin, self._writer.header.federation

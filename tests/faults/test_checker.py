@@ -105,12 +105,27 @@ def read_changed_model(change: Callable[[ModelInfo], ModelInfo]) -> list[Event]:
     ]
 
 
-def create_conflict_below(sequences: range, time_s: float = 9) -> list[Event]:
-    """Return a conflict for sequence 10, and uploads of `sequences` at `time_s` with unknown outcomes."""
+def create_conflict_below(sequences: range, time_s: float = 9, error: str = "outcome_unknown") -> list[Event]:
+    """Return a conflict for sequence 10, and uploads of `sequences` at `time_s` that end with `error`."""
     return [
         create_upload("a3", sequence=10, error="sequence_conflict"),
-        *(create_upload("a3", time_s, sequence=each, error="outcome_unknown") for each in sequences),
+        *(create_upload("a3", time_s, sequence=each, error=error) for each in sequences),
     ]
+
+
+def create_conflict_after(sequences: list[int]) -> list[Event]:
+    """Return acknowledged uploads of `sequences`, one at a time, and then a conflict for sequence 10."""
+    return [
+        *(
+            create_upload("a3", round_id, sequence=each, receipt=Receipt("a", each, round_id, "a3"))
+            for round_id, each in enumerate(sequences, 10)
+        ),
+        create_upload("a3", 10 + len(sequences), sequence=10, error="sequence_conflict"),
+    ]
+
+
+def create_disk_outage(*intervals_s: list[tuple[float, float]]) -> FaultEvent:
+    return replace(create_outage(9, 20, "fill_disk_reserve"), free_space_intervals_s=list(intervals_s))
 
 
 VERSION_1, VERSION_2 = create_model(1, "a1"), create_model(2, "a2", "b1")
@@ -125,6 +140,7 @@ PERMITTED_EVENTS: dict[str, list[Event]] = {
     "retry of an old upload": [create_upload("a1", **VERSION_2)],
     "conflict": [create_upload("a2", sent=OTHER_BYTES, error="sequence_conflict")],
     "conflict in a closed gap": create_conflict_below(range(11, 138)),
+    "conflict below 64 acknowledged ranges": create_conflict_after([*range(11, 138, 2), *range(12, 138, 2)]),
     "stale read at min_version": [
         create_upload("a3", 8),
         create_operation("get_model", version=2, is_stale=True, **VERSION_2),
@@ -173,7 +189,7 @@ PERMITTED_EVENTS: dict[str, list[Event]] = {
     ],
     "replayed receipt without a quorum": [create_outage(9, 20), create_upload("a2")],
     "upload after the nodes have freed space": [
-        replace(create_outage(9, 20, "fill_disk_reserve"), space_freed_s=9.5),
+        create_disk_outage([(9.5, 20)], [(10.1, 10.2)], []),
         create_upload("a3"),
     ],
     "refusal within 5 s": [create_outage(9, 20), create_refusal(10, 14.9)],
@@ -215,6 +231,11 @@ BROKEN_EVENTS: dict[str, list[Event]] = {
     "exactly_once: false conflict": [create_upload("a2", error="sequence_conflict")],
     "exactly_once: conflict below too few gaps": create_conflict_below(range(11, 137)),
     "exactly_once: conflict before the gaps": create_conflict_below(range(11, 138), 20),
+    "exactly_once: conflict below refusals": create_conflict_below(range(11, 138), error="upload_refused"),
+    "exactly_once: conflict below adjacent sequences": create_conflict_after([*range(11, 150)]),
+    "exactly_once: conflict below gaps that were filled in turn": create_conflict_after(
+        [each for sequence in range(11, 150, 2) for each in (sequence + 1, sequence)]
+    ),
     "exactly_once: displaced upload": [
         create_upload("b2", 4, **create_model(1, "b2")),
         create_operation("get_model", client_id="b", version=0, is_stale=True, **create_model(2, "b1")),
@@ -255,7 +276,15 @@ BROKEN_EVENTS: dict[str, list[Event]] = {
     ],
     "refusal: acknowledged without a quorum": [create_outage(9, 20), create_upload("a3")],
     "refusal: acknowledged before the nodes have freed space": [
-        replace(create_outage(9, 20, "fill_disk_reserve"), space_freed_s=15),
+        create_disk_outage(*[[(15, 20)]] * 3),
+        create_upload("a3"),
+    ],
+    "refusal: acknowledged after the freed space was used": [
+        create_disk_outage(*[[(9.5, 9.9)]] * 3),
+        create_upload("a3"),
+    ],
+    "refusal: acknowledged with free space on a minority": [
+        create_disk_outage([(9.5, 20)], [], []),
         create_upload("a3"),
     ],
     "refusal: late": [create_outage(9, 20), create_refusal(10, 15.1)],

@@ -1,5 +1,7 @@
 """A sequence in a gap that the ledger has closed is refused as never applied, and only such a one."""
 
+from functools import partial
+
 import pytest
 
 from fedkin.testing.node_process import wait_until
@@ -51,9 +53,11 @@ def test_filled_gap_whose_receipt_has_expired_is_not_reported_as_never_applied(c
     client = RawClient.enroll(cluster, name)
     send_uploads(client, [1, 3, 2])
 
-    def get_refusal():
-        response = send_request(client, "PUT", 2)
+    def get_refusal(node_index):
+        response = send_request(client.select_node(node_index), "PUT", 2)
         return None if response.status == 200 else response
 
     # A later request can still get the receipt, from a peer that has not deleted it yet.
-    wait_until(get_refusal, "the receipt has expired", 120).assert_error(410, "expired")
+    for node_index in [0, 1, 2] * 2:
+        refusal = wait_until(partial(get_refusal, node_index), "the receipt has expired", 120)
+        refusal.assert_error(410, "expired")
