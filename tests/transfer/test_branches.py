@@ -300,6 +300,8 @@ def test_second_log_on_a_machine_gets_the_changes_that_the_first_was_given(
     supplied_path = remote.change_log_path.rename(tmp_path / "supplied")
     RawClient(first, first.admin_token).send("DELETE", f"/v1/federations/{name}?confirm={name}&is_logged=1")
     run_command(first, "federation", "restore", path)
+    output = resume_federation(first, name, "--change-log", supplied_path, exit_code=1)
+    assert "was deleted after its backup" in output
     resume_federation(first, name, "--change-log", supplied_path, "--undelete")
     first.admin.change_log_path.unlink()
     run_command(second, "federation", "restore", path)

@@ -2,12 +2,14 @@
 
 There are two workstations with a log each, a caller of plain HTTP, and three clusters. Any command may be
 interrupted and repeated, and any request may arrive again later. `FEDKIN_SEED_COUNT` runs more seeds.
+Without `registers_logs`, a cluster lists a log only after a command has used it there.
 """
 
 import os
 import random
 import re
 import shutil
+import time
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 
@@ -35,15 +37,19 @@ class ExpectedClient:
 
 
 class Operator:
-    def __init__(self, clusters, name, directory, generator, monkeypatch):
+    def __init__(self, clusters, name, directory, generator, monkeypatch, registers_logs):
         self.production, *self.spares = clusters
         self.name, self.directory, self.generator = name, directory, generator
-        self.monkeypatch = monkeypatch
+        self.monkeypatch, self.registers_logs = monkeypatch, registers_logs
         self.log_paths = [directory / f"{host}.changes.jsonl" for host in ("office", "laptop")]
         self.clients, self.old_tokens, self.late_attempts = {}, [], []
         self.uploads, self.erased_uploads, self.backups = set(), set(), []
         """An upload is (client_id, sequence), and a backup is its path and its uploads."""
         self.real_branch_ids = set()
+        self.cluster_ids = {each.endpoints[0]: each.admin.get_cluster_id() for each in clusters}
+        self.deletion_times_s = {}
+        """By cluster id, the Unix time of the last deletion, which may be that of a rehearsal."""
+        self.production_deletion_time_s = 0.0
         self.production.create_federation(name, create_parameters(size=4))
         for client_id in "abc":
             self.enroll_client()
@@ -86,7 +92,7 @@ class Operator:
 
     def register_logs(self):
         """Each log then lists the other. Nothing reveals a log that was never used in a cluster."""
-        for path in [*self.log_paths, self.log_paths[0]]:
+        for path in [*self.log_paths, self.log_paths[0]] if self.registers_logs else []:
             with self.open_admin(self.production, path=path) as admin:
                 admin.changes.check_federation(self.name, registers=True)
 
@@ -156,7 +162,7 @@ class Operator:
         source, index = self.production, self.generator.randrange(len(self.spares))
         destination, path = self.spares[index], self.generator.choice(self.log_paths)
         if (status := destination.admin.find_phase(self.name)) and status.history_id:
-            self.run_command(destination, lambda admin: admin.delete_federation(self.name, confirm=self.name))
+            self.run_command(destination, self.delete_federation)
 
         def run_transfer(command, *arguments, trigger=b""):
             with (
@@ -189,12 +195,28 @@ class Operator:
         client_id = client_id if client_id in "abc" else "a"  # Every backup has these.
         with self.open_admin(cluster) as admin:
             transfer.restore_federation(admin, path, replaces=True)
-            admin.resume_federation(self.name, confirm=self.name, undelete=True, trust_credentials=True)
+            self.run_resume(admin, trust_credentials=True)
             admin.erase_client(self.name, client_id, confirm=client_id)
             if self.generator.random() < 0.5:
                 admin.rotate_client(self.name, client_id)
             if self.generator.random() < 0.3:
-                admin.delete_federation(self.name, confirm=self.name)
+                self.delete_federation(admin)
+
+    def delete_federation(self, admin):
+        self.deletion_times_s[self.cluster_ids[admin.endpoints[0]]] = time.time()
+        admin.delete_federation(self.name, confirm=self.name)
+
+    def run_resume(self, admin, **options):
+        """Pass `undelete` only after a refusal, which a deletion since the backup must explain."""
+        try:
+            admin.resume_federation(self.name, confirm=self.name, **options)
+        except ConflictError as error:
+            if "--undelete" not in str(error):
+                raise
+            match = re.search(r"in cluster (\w+) was deleted", str(error))
+            time_s = self.deletion_times_s.get(match[1], 0.0) if match else self.production_deletion_time_s
+            assert time_s > admin.get_restore_report(self.name).time_s, error
+            admin.resume_federation(self.name, confirm=self.name, undelete=True, **options)
 
     def restore_in_place(self, client_id):
         self.restore_backup()
@@ -206,13 +228,10 @@ class Operator:
 
     def delete_and_restore(self, client_id):
         if self.generator.random() < 0.5:
-            self.run_command(
-                self.production,
-                lambda admin: admin.delete_federation(self.name, confirm=self.name),
-                b"DELETE",
-            )
+            self.run_command(self.production, self.delete_federation, b"DELETE")
         else:
             self.delete_without_log(self.production)
+        self.production_deletion_time_s = time.time()
         self.restore_backup()
         with self.open_admin(self.production) as admin, pytest.raises(ConflictError, match="--undelete"):
             admin.resume_federation(self.name, confirm=self.name, trust_credentials=True)
@@ -223,12 +242,14 @@ class Operator:
         lost, index = self.production, self.generator.randrange(len(self.spares))
         self.production, self.spares[index] = self.spares[index], lost
         self.delete_without_log(lost)
+        self.production_deletion_time_s = time.time()
         self.restore_in_place(client_id)
 
     def delete_without_log(self, cluster):
         history_id = cluster.admin.get_phase(self.name).history_id
         path = f"/v1/federations/{self.name}?confirm={self.name}&history_id={history_id}&is_logged=1"
         assert RawClient(cluster, cluster.admin_token).send("DELETE", path).status == 204
+        self.deletion_times_s[self.cluster_ids[cluster.endpoints[0]]] = time.time()
 
     def restore_backup(self):
         path, uploads = self.generator.choice(self.backups)
@@ -241,7 +262,7 @@ class Operator:
         """The operator accepts a named branch only if it was real, and never repeats a change by hand."""
         if self.generator.random() < 0.3 and self.production.admin.find_client(self.name, client_id):
             self.generator.choice([self.rotate_client, self.revoke_client, self.erase_client])(client_id)
-        if self.generator.random() < 0.5:
+        if self.generator.random() < 0.5 and self.registers_logs:
             self.try_resume_without_overrides()
 
         def resume_with_all_logs(admin):
@@ -255,7 +276,7 @@ class Operator:
                 assert all(re.search(expected_pattern, cause) for cause in causes), causes
                 for branch_id in self.real_branch_ids & set(re.findall(r"branch (\S+)'", " ".join(causes))):
                     admin.changes.accept_branch(self.name, branch_id)
-            admin.resume_federation(self.name, confirm=self.name, undelete=True, trust_credentials=True)
+            self.run_resume(admin, trust_credentials=True)
 
         self.run_command(self.production, resume_with_all_logs)
         self.register_logs()
@@ -265,7 +286,7 @@ class Operator:
         path, other_path = self.generator.sample(self.log_paths, 2)
         hidden_path = other_path.rename(self.directory / "hidden")
         with self.open_admin(self.production, path=path) as admin, suppress(ConflictError):
-            admin.resume_federation(self.name, confirm=self.name, undelete=True)
+            self.run_resume(admin)
         hidden_path.rename(other_path)
 
     def check_production(self):
@@ -313,12 +334,13 @@ ACTIONS = {
 }
 
 
+@pytest.mark.parametrize("registers_logs", [True, False])
 @pytest.mark.parametrize("seed", range(int(os.environ.get("FEDKIN_SEED_COUNT", "6"))))
 def test_revoked_stays_revoked_and_only_erased_uploads_are_gone(
-    seed, first, second, replacement, name, tmp_path, monkeypatch
+    seed, registers_logs, first, second, replacement, name, tmp_path, monkeypatch
 ):
     generator = random.Random(seed)
-    operator = Operator([first, second, replacement], name, tmp_path, generator, monkeypatch)
+    operator = Operator([first, second, replacement], name, tmp_path, generator, monkeypatch, registers_logs)
     operator.check_production()
     for action in generator.choices(list(ACTIONS), list(ACTIONS.values()), k=STEP_COUNT):
         client_id = generator.choice(list(operator.clients))

@@ -205,6 +205,8 @@ def test_any_history_of_two_administrators_is_restored_from_any_backup(first, tm
                 query = f"confirm={name}&history_id={admin.get_phase(name).history_id}&is_logged=1"
                 RawClient(first, first.admin_token).send("DELETE", f"/v1/federations/{name}?{query}")
                 run_command(first, "federation", "restore", paths["abc".index(client_id) % len(paths)])
+                with pytest.raises(ConflictError, match="was deleted after its backup"):
+                    admin.resume_federation(name, confirm=name)
                 admin.resume_federation(name, confirm=name, undelete=True)
                 assert get_token_hashes(first, name) == expected
                 with_data = {each.client_id for each in admin.list_clients(name) if each.last_upload_time_s}
