@@ -4,7 +4,6 @@ Raft replaces only a leader that misses the election timeout. One that is slow b
 commit.
 """
 
-import asyncio
 import contextlib
 from collections import deque
 from collections.abc import Iterable, Mapping, Sequence
@@ -14,6 +13,7 @@ import structlog
 from fedkin.cluster.network.peers import Peers
 from fedkin.cluster.network.slow_nodes import list_slow_nodes
 from fedkin.ledger.etcd.connection import EtcdConnection, EtcdError
+from fedkin.protocol.concurrency import start_calls
 
 _SLOW_DELAY_S = 0.05
 _SLOW_RATIO = 4
@@ -76,13 +76,8 @@ class Leadership:
 
 
 async def _find_successor(candidates: Iterable[EtcdConnection], timeout_s: float) -> int | None:
-    probes = [asyncio.create_task(candidate.probe(timeout_s)) for candidate in candidates]
-    try:
-        for probe in asyncio.as_completed(probes):
+    async with start_calls(candidate.probe(timeout_s) for candidate in candidates) as probes:
+        for probe in probes:
             with contextlib.suppress(EtcdError):
                 return await probe
         return None
-    finally:
-        for probe in probes:
-            probe.cancel()
-        await asyncio.gather(*probes, return_exceptions=True)
