@@ -337,7 +337,29 @@ Each run had at most eight cores, beside other tests on the same disk. The sourc
 | `restore`, corrected | | | | None of 666,421 cases failed |
 
 **Filled disks do not stay full.** The injector leaves half of the 256 MiB reserve, and with large models a node can delete more than the other half. The runner now polls the free space, and the
-checker permits commits from the moment at which a majority has more than the reserve. That happened in one of the four outages of the second run. The first run has no such measurement.
+checker permits a commit if a majority had more than the reserve during it. That happened in one of the four outages of the second run. The first run has no such measurement.
 
 **The restore scenario omitted an upgrade step.** It changes credentials by plain HTTP before any log exists, so `resume` refuses, as the manual says. It already ran `cluster status`
 after its changes, and now passes `is_logged=1` too. `--trust-credentials` would have hidden a wrong refusal.
+
+## Are the changed tests as strict?
+
+A model that wrote none of these changes planted a fault for each, and ran the test as changed and as tightened.
+
+| Change | Planted fault | As changed | Now | Verdict |
+|---|---|---|---|---|
+| `f18d675`, conflicts in closed gaps | A conflict below too few gaps, or before them | Caught | Caught | Stricter |
+| | A conflict below 70 gaps, each filled before the next | Missed | Caught | **Looser.** The 64 ranges must now be able to exist together |
+| | A conflict below refused uploads | Missed | Caught | Its predecessor missed it too. A refused upload now starts no range |
+| `2bfd38f`, filled disks | Nodes ignore the reserve | Caught | Caught | As strict |
+| | They ignore it once they have seen free space, which lasts 2 s of the outage's 7 | Missed | Caught | **Looser.** The runner now records each node's intervals of free space. Correct nodes pass that run |
+| `2bfd38f`, `is_logged=1` in the restore scenario | `resume` repeats no change | Caught, in 245 cases | Unchanged | As strict for `resume`. Only `tests/transfer` still covers a node's own appends to a log |
+| `a79145a`, an expired receipt | A node answers `expired` once, and then "never applied" | Missed | Caught | **Looser.** The test now checks two refusals from each node |
+| `a79145a`, the lock of fixed ports | None. The ports were read from the archives | | Unchanged | Right: archives with the same ports now have the same lock, and no assertion changed |
+| The seeded operator test | Every `resume` asks for `--undelete`; or one asks for a copy's deletion that precedes the backup | Both missed | Both caught | It now passes `undelete` only after a refusal, which a deletion since the backup must explain |
+| | A log's first change in a restored or moved federation is not logged | Missed | Caught | **Looser.** Each seed now also runs without registered logs. 40 seeds pass in both forms |
+| Two tests that gained `--undelete` | `resume` ignores the cluster's list of deletions | Missed | Caught | Both now assert the refusal without that option |
+| `d9265d2` dropped an expected failure | None | | | **Looser.** Imported gaps [still get `expired`](bugs/old-gap-expires.md), which is a known issue again |
+
+No tightened test showed a new bug. The restore scenario's run without a planted fault, with three nodes and the recorder on two cores, failed 2 of 112,729 cases, both for one request.
+A rotation took 1.2 s beside an enrollment, and got the 503 that [the API](../docs/api.md) documents for a change that has waited. That check accepts no 503 from a healthy node, and is unchanged.

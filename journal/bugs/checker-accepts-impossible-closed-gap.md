@@ -7,5 +7,6 @@
 **Cause.** The exception also counted attempts after the conflict, adjacent sequences, and those that a retry had committed before the next.
 
 **Fix.** It requires 64 possible starts of ranges above the sequence, each sent before the conflict ended. It accepted all 4,327 conflicts in gaps that `add_sequence` closed in 30 random histories.
+Since [a later check](../fault-testing.md#are-the-changed-tests-as-strict), those ranges must be able to exist together, and a refused upload starts none.
 
 **Test.** The cases "conflict below too few gaps" and "conflict before the gaps" in `tests/faults/test_checker.py`. The permitted case now has 127 sequences, since its 63 could close no gap.

@@ -19,4 +19,5 @@ would repeat a refused upload forever. The fault checker accepts it for an uncom
 
 **Cost.** One byte in most rows, and one lookup before each `expired` for a sequence.
 
-**Test.** `tests/http/test_closed_gaps.py`.
+**Test.** `tests/http/test_closed_gaps.py`. The open part is `test_upload_in_an_imported_closed_gap_gets_a_conflict` in `tests/known_issues`.
+No fix of it was attempted. It needs `gap_start` in the export, the backup and the import's record, and must allow for a receipt that expires during the export. Rows of earlier versions never had the field.
