@@ -17,7 +17,7 @@ from fedkin.cluster.config import Member, is_loopback, load_config
 from fedkin.cluster.etcd.member_state import write_bootstrap_marker
 from fedkin.cluster.local.nodes import LocalNodes
 from fedkin.cluster.provision import ClusterDirectory, create_member
-from fedkin.protocol.errors import ConfigurationError, NotFoundError
+from fedkin.protocol.errors import ConfigurationError, FederationMovedError, NotFoundError
 from fedkin.protocol.files import write_atomically
 from fedkin.protocol.messages import MAX_NODE_COUNT, ClusterStatus
 
@@ -220,10 +220,11 @@ def _report_rollbacks(admin: AdminClient) -> bool:
     for federation in admin.list_federations():
         try:
             admin.changes.check_federation(federation.name)
+            admin.changes.renew_registration(federation.name)
         except RolledBackError as error:
             click.echo(f"ROLLED BACK: {error}.", err=True)
             is_rolled_back = True
-        except (ConfigurationError, NotFoundError) as error:
+        except (ConfigurationError, NotFoundError, FederationMovedError) as error:
             click.echo(f"Warning: {error}", err=True)
     try:
         admin.changes.log_deletions()

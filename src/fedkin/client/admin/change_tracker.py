@@ -2,6 +2,7 @@
 
 import logging
 import math
+import os
 import socket
 import time
 from collections.abc import Iterator
@@ -39,6 +40,8 @@ from fedkin.protocol.transfer import ChangeLogInfo, PhaseStatus
 
 _IDLE_ENTRY_INTERVAL_S = 3600.0
 """A check that finds no change adds an entry this rarely, so that monitoring does not fill the log."""
+_REGISTRATION_INTERVAL_MS = 86_400_000
+"""A registration outdates the copies of the log, so `renew_registration` makes one this rarely."""
 
 _logger = logging.getLogger("fedkin.client")
 
@@ -110,6 +113,23 @@ class ChangeTracker:
         )
         if writer or entry.credentials or dismissed_times_ms or not is_idle:
             self._append_entry(entry, status)
+
+    def renew_registration(self, name: str) -> None:
+        """Make backups list a log that `check_federation` writes, which may be the only one with a change."""
+        if not (self.path and os.access(self.path, os.W_OK)):
+            return
+        if (status := self._admin.get_phase(name)).phase != "active":
+            return
+        min_time_ms = 1000 * time.time() - _REGISTRATION_INTERVAL_MS
+        writers = [entry.writer for entry in self.read_log(name, status).list_current_entries()]
+        if not any(
+            (each.host, each.path, each.cluster_id)
+            == (socket.gethostname(), str(self.path), status.cluster_id)
+            and each.time_ms > min_time_ms
+            and replace(each, cluster_id="") in writers
+            for each in status.change_logs
+        ):
+            self.check_federation(name, registers=True)
 
     def check_enrollment(self, name: str, token_hashes: dict[str, str]) -> None:
         """Raises `RolledBackError`. After a rollback, an enrollment would outrank a logged revocation."""

@@ -27,6 +27,8 @@ class Caller:
     """Distinguishes the federation from one that is later restored under its name."""
     waited_s: float = 0.0
     """The time that authentication waited for the ledger, which counts toward the request's deadline."""
+    token_hash: str | None = None
+    """None for the administrator."""
 
 
 def is_admin_token(config: NodeConfig, token: str) -> bool:
@@ -60,6 +62,9 @@ def get_client(context: NodeContext, caller: Caller) -> tuple[FederationRuntime,
     if not runtime or runtime.federation.lifecycle.import_position != caller.import_position:
         if runtime:
             check_active(runtime.federation)  # A restore has replaced it during the request.
+            restored = runtime.federation.clients.get(caller.client_id)
+            if restored and caller.token_hash in (None, restored.token_hash):
+                raise UploadRefusedError(f"federation {caller.federation!r} was replaced during the request")
         error_type = NotFoundError if caller.credential_generation is None else AuthenticationError
         raise error_type(f"federation {caller.federation!r} was deleted")
     if caller.credential_generation is not None and runtime.federation.lifecycle.phase == "moved":
@@ -75,7 +80,7 @@ def _find_caller(context: NodeContext, federation: str, client_id: str, token: s
         admin_runtime = context.registry.get_runtime(federation)
         if client_id not in admin_runtime.federation.clients:
             raise NotFoundError(f"client {client_id!r} is not enrolled in federation {federation!r}")
-        return _create_caller(admin_runtime, client_id, None)
+        return _create_caller(admin_runtime, client_id, None, None)
     check_not_moved(context.state, federation)
     runtime = context.registry.runtimes.get(federation)
     client = runtime.federation.clients.get(client_id) if runtime else None
@@ -85,11 +90,18 @@ def _find_caller(context: NodeContext, federation: str, client_id: str, token: s
             f"the token is not valid for client {client_id!r} of federation {federation!r}: "
             "it is wrong or revoked, the client is not enrolled, or the federation was deleted"
         )
-    return _create_caller(runtime, client_id, client.credential_generation)
+    return _create_caller(runtime, client_id, client.credential_generation, client.token_hash)
 
 
-def _create_caller(runtime: FederationRuntime, client_id: str, generation: int | None) -> Caller:
+def _create_caller(
+    runtime: FederationRuntime, client_id: str, generation: int | None, token_hash: str | None
+) -> Caller:
     federation = runtime.federation
     return Caller(
-        federation.name, client_id, runtime.schema, generation, federation.lifecycle.import_position
+        federation.name,
+        client_id,
+        runtime.schema,
+        generation,
+        federation.lifecycle.import_position,
+        token_hash=token_hash,
     )

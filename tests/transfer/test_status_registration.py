@@ -1,0 +1,50 @@
+"""The change log of a workstation that runs only `cluster status`."""
+
+import shutil
+
+import pytest
+
+from tests.http.raw_client import RawClient
+from tests.transfer.backups import create_history
+from tests.transfer.commands import get_client_states, get_status, resume_federation, run_command
+
+
+@pytest.fixture
+def admin_path(first, name, tmp_path):
+    create_history(first, name)
+    (directory := tmp_path / "workstation").mkdir()
+    return shutil.copy(first.admin_path, directory / "admin.toml")
+
+
+def test_resume_requires_the_log_of_a_status(first, second, name, admin_path, tmp_path, monkeypatch):
+    def get_remote_status():
+        with monkeypatch.context() as patch:
+            patch.setattr("socket.gethostname", lambda: "workstation")
+            get_status(first, "--admin-file", admin_path)
+
+    get_remote_status()
+    run_command(first, "federation", "backup", name, tmp_path / "backup")
+    caller = RawClient(first, first.admin_token, f"/v1/federations/{name}")
+    assert caller.send("DELETE", "/clients/a/credential?is_logged=1").status == 204
+    get_remote_status()
+    directory = admin_path.parent.rename(tmp_path / "remote")
+    run_command(second, "federation", "restore", tmp_path / "backup")
+    assert "on host workstation" in resume_federation(second, name, exit_code=1)
+    resume_federation(second, name, "--change-log", directory / "admin.changes.jsonl")
+    assert get_client_states(second, name)["a"][0] is None
+
+
+def test_repeated_status_does_not_outdate_a_copy_of_the_log(first, name, admin_path):
+    get_status(first, "--admin-file", admin_path)
+    logs = first.admin.get_phase(name).change_logs
+    get_status(first, "--admin-file", admin_path)
+    assert len(logs) == 2
+    assert first.admin.get_phase(name).change_logs == logs
+
+
+def test_status_registers_no_log_that_it_cannot_write(first, name, admin_path, caplog):
+    admin_path.with_name("admin.changes.jsonl").symlink_to("absent/admin.changes.jsonl")
+    logs = first.admin.get_phase(name).change_logs
+    get_status(first, "--admin-file", admin_path)
+    assert "cannot append" in caplog.text
+    assert first.admin.get_phase(name).change_logs == logs
