@@ -1,5 +1,6 @@
-"""Requests that a node has authenticated before a restore replaced their federation."""
+"""Requests that overlap with a restore that replaces their federation."""
 
+from fedkin.client.admin import AdminClient
 from tests.http.raw_client import RawClient, create_body, create_parameters, read_response
 from tests.transfer.commands import resume_federation, run_command
 
@@ -16,3 +17,25 @@ def test_valid_token_gets_a_retryable_error_after_a_replacement(first, name, tmp
         read_response(connection).assert_error(503, "upload_refused", "replaced during the request")
     client.send("GET", "/uploads/1").assert_error(404, "not_found")
     assert client.send("PUT", "/uploads/1", body).status == 200
+
+
+def test_replacement_keeps_a_concurrent_revocation(first, name, tmp_path, monkeypatch):
+    """The workstation is another machine, so no node reaches its log."""
+    monkeypatch.setattr("socket.gethostname", lambda: "workstation")
+    first.create_federation(name, create_parameters(size=4))
+    client = RawClient.enroll(first, name)
+    run_command(first, "federation", "backup", name, tmp_path / "backup")
+    send_message = AdminClient.send_transfer_message
+
+    def send_after_revocation(*arguments):
+        assert RawClient(first, first.admin_token, client.prefix).send("DELETE", "/credential").status == 204
+        monkeypatch.setattr(AdminClient, "send_transfer_message", send_message)
+        return send_message(*arguments)
+
+    monkeypatch.setattr(AdminClient, "send_transfer_message", send_after_revocation)
+    arguments = "federation", "restore", tmp_path / "backup", "--replace"
+    assert "credentials" in run_command(first, *arguments, input_text=f"{name}\n", exit_code=1)
+    assert first.admin.get_phase(name).phase == "active"
+    run_command(first, *arguments, input_text=f"{name}\n")
+    resume_federation(first, name)
+    client.send("GET").assert_error(401, "authentication_failed")

@@ -126,6 +126,8 @@ class DeletionRecord(_Record, frozen=True):
     """See `ClusterState.deletion_entries`."""
     creation_attempt_id: bytes = b""
     """Of the creation that replaces the federation. Both fail if its chunks have expired."""
+    expected_credential_time_ms: int | None = None
+    """The sender has logged the credentials up to this time, and the deletion would lose a later change."""
 
 
 class SettingsRecord(_Record, frozen=True):

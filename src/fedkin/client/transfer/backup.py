@@ -91,7 +91,7 @@ def restore_federation(
     definition, name = checker.definition, checker.definition.name
     for receipt in checker.lost_receipts:
         on_progress(describe_lost_upload(receipt))
-    status, replaced_id = admin.find_phase(name), ""
+    status, replaced_id, credential_time_ms = admin.find_phase(name), "", None
     # An import has generation 0, and the suspension that ends it 1. From then on the federation can serve.
     if status and status.source_id == definition.source_id and status.generation <= 1:
         if status.phase == "suspended":
@@ -103,8 +103,10 @@ def restore_federation(
                 f"otherwise delete federation {name!r} before it refuses the file"
             )
         replaced_id = status.history_id
+        if status.phase_round_id is not None:  # Nodes before release 0.4.0 reject this precondition.
+            credential_time_ms = status.credential_time_ms
     with admin.changes.track_end(name, "replace", status) if replaced_id else nullcontext():
-        importer = ImportStream(admin, definition, replaced_id)
+        importer = ImportStream(admin, definition, replaced_id, credential_time_ms)
 
     def mark_missing_as_lost(frame: Frame) -> Frame:
         if isinstance(frame, ExportDefinition) and frame.source_id != definition.source_id:

@@ -168,6 +168,8 @@ def apply_deletion(state: LedgerState, record: DeletionRecord) -> Verdict:
         return Verdict.UNKNOWN_TARGET
     if record.expected_phase not in (None, federation.lifecycle.phase):
         return Verdict.PREDECESSOR_CHANGED
+    if record.expected_credential_time_ms not in (None, federation.lifecycle.credential_time_ms):
+        return Verdict.CREDENTIAL_CHANGED
     if record.creation_attempt_id and record.creation_attempt_id not in state.cluster.initial_chunks:
         return Verdict.ATTEMPT_EXPIRED
     del state.federations[record.federation]

@@ -107,16 +107,30 @@ class TransferRoutes:
         payloads = await self._exporter.read_payloads(name, message.upload_ids)
         return request.admit_response(_create_response(payloads))
 
-    @route("PUT", FEDERATION_PATH + "/import", "admin", MSGPACK_TYPE, MSGPACK_TYPE, query=("replaces",))
+    @route(
+        "PUT",
+        FEDERATION_PATH + "/import",
+        "admin",
+        MSGPACK_TYPE,
+        MSGPACK_TYPE,
+        query=("replaces", "credential_time_ms"),
+    )
     async def start_import(self, request: Request) -> Response:
-        """Create a federation for an import, or get the progress of the same import."""
+        """Create a federation for an import, or get the progress of the same import.
+
+        A replacement is a conflict if `credential_time_ms` is not that of the replaced federation.
+        """
         name = request.get_name("federation")
         definition = await _receive_message(request, MAX_IMPORT_BODY_BYTES, ExportDefinition)
         if definition.name != name or not definition.source_id:
             raise InvalidRequestError(f"the export must have a source_id and the name {name!r}")
         replaced_history_id = request.parameters.get("replaces", "")
+        has_time = "credential_time_ms" in request.parameters
+        time_ms = request.get_integer("credential_time_ms") if has_time else None
         return _create_response(
-            await self._importer.start_import(definition, replaced_history_id, get_precondition(request))
+            await self._importer.start_import(
+                definition, replaced_history_id, get_precondition(request), time_ms
+            )
         )
 
     @route("DELETE", FEDERATION_PATH + "/import", "admin", bool, query=("source_id",))

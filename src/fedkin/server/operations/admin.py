@@ -103,6 +103,11 @@ class AdminService:
         *deletion_outcomes, outcome = await context.ledger.commit_all([*deletions, record])
         if any(each.verdict is Verdict.ATTEMPT_EXPIRED for each in deletion_outcomes):
             raise UnavailableError(f"the replacement of federation {name!r} has expired, and changed nothing")
+        if any(each.verdict is Verdict.CREDENTIAL_CHANGED for each in deletion_outcomes):
+            raise ConflictError(
+                f"federation {name!r} was not replaced, because its credentials have changed meanwhile: "
+                "repeat the command"
+            )
         if outcome.verdict is Verdict.LIMIT_REACHED:
             raise _create_federation_limit_error()
         if name not in context.state.federations:

@@ -39,7 +39,11 @@ class Importer:
         self._context = node.context
 
     async def start_import(
-        self, definition: ExportDefinition, replaced_history_id: str, precondition: Precondition
+        self,
+        definition: ExportDefinition,
+        replaced_history_id: str,
+        precondition: Precondition,
+        credential_time_ms: int | None = None,
     ) -> ImportStatus:
         """Create the federation in the phase `importing`, or return the progress of the same import."""
         with _reject_invalid():
@@ -49,7 +53,8 @@ class Importer:
         old, deletions = state.federations.get(name), []
         precondition.check_history(self._context, old)
         if old and self._get_history_id(old) == replaced_history_id:
-            deletions = [create_deletion_record(old)]
+            deletion = create_deletion_record(old)
+            deletions = [msgspec.structs.replace(deletion, expected_credential_time_ms=credential_time_ms)]
         if deletions or not old:
             payload, settings = view_bytes(definition.initial_payload), definition.settings
             await self._node.admin.commit_creation(
