@@ -444,3 +444,25 @@ A bug in the recorder ended all but the five-node run before the final wipe and 
 
 On five nodes, an erased and readmitted client's first upload into an earlier gap got `sequence_conflict` with the cause "63 later ranges were skipped",
 although the erasure had closed the gap. That message is not fixed. The guess that an applied upload gets the same answer was wrong in a trial: it gets 200.
+
+## Recorded runs at `434db60`
+
+An independent tester (a model) ran up to three clusters on six shared cores, with HTTP clients, the library, revocations, rotations, erasures, audits and backups.
+Faults were drawn from kills, pauses, partitions, wipes, crashes during a start, and restarts from old or live copies. Each run ended by wiping f nodes and reading everything back.
+Sixteen violations were planted in the first record, one at a time, and the checker reported each. None was planted for its rules across restores.
+
+| Nodes | Also | Faults | Requests | Result |
+|---|---|---|---|---|
+| 3 | Deleted federations | 21 | 28,991 | No loss. The false cause for an erased gap, as above and in most runs below |
+| 5 | TLS, short retention | 21 | 26,960 | Nothing new |
+| 3; 5 | Restores of all nodes from copies | 10; 13 | 18,483; 11,826 | Undone revocations, rotations and erasures: [the log was not listed](bugs/status-log-is-not-listed.md). Otherwise void for tokens, since the recorder then passed `--trust-credentials` |
+| 3 | `restore --replace` | 23 | 13,176 | [401 for a valid token](bugs/valid-token-rejected-after-replace.md). Thirteen other reports were the checker's: it took a stale read of the replaced federation for the restored one |
+| 3 | Power cuts, frozen disks, a small cache | 34 | 21,450 | Nothing new |
+| 5 | Faults of 80 s, short retention. Nodes that started late may have run `97fafb9` | 38 | 36,358 | `audit uploads` passed twice with a node down. A node logged one unretrieved `ConnectionResetError`, not traced |
+| 3 | Both kinds of restore, with a listed log | 16 | 9,713 | Nothing new |
+| 5 | Power cuts and copies, often with a majority down | 46 | 15,582 | One report was the checker's: a conflict below 70 skipped ranges |
+| 3 | `restore --replace` during faults | 34 | 18,917 | [An undone revocation](bugs/revocation-during-replace-is-undone.md). One `audit model` failed on an erased or expired input, not traced |
+| 5 | Restores from copies, short retention | 24 | 17,407 | No wrong answer. Twice `resume` refused because of "a caller without a change log", although the log was on the nodes' machine. Not traced |
+
+The audit was right to pass, since the remaining copies survived f further losses. The manual had said that it always fails while a node is down.
+A few syncs on healthy nodes got `model_pending`. Those that were read followed a deletion, or were retries with `Fedkin-Digest`.

@@ -176,12 +176,9 @@ class SyncService:
         except ExpiredError:
             if not await self._was_never_applied(caller, sequence):
                 raise
-            cause = f"{MAX_RANGE_COUNT - 1} later ranges were skipped"
-            if sequence <= get_client(self._context, caller)[1].erased_sequence:
-                cause = "the client was erased"
             raise SequenceConflictError(
                 f"sequence {sequence} of client {caller.client_id!r} was never applied, and is closed since "
-                f"{cause}: upload under a higher sequence"
+                f"{MAX_RANGE_COUNT - 1} later ranges were skipped: upload under a higher sequence"
             ) from None
         if upload and upload.digest != digest:
             raise SequenceConflictError(
