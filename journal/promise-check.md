@@ -443,7 +443,7 @@ A bug in the recorder ended all but the five-node run before the final wipe and 
 | 1 | 14 | 11,769 | 23 second versions of an upload. The two that were read arose on a full disk, as promise 10 allows |
 
 On five nodes, an erased and readmitted client's first upload into an earlier gap got `sequence_conflict` with the cause "63 later ranges were skipped",
-although the erasure had closed the gap. That message is not fixed. The guess that an applied upload gets the same answer was wrong in a trial: it gets 200.
+although the erasure had closed the gap. That message is [fixed](bugs/erased-sequence-names-wrong-cause.md). The guess that an applied upload gets the same answer was wrong in a trial: it gets 200.
 
 ## Recorded runs at `434db60`
 

@@ -107,6 +107,8 @@ class SyncService:
             upload = None
         if not upload:
             raise NotFoundError(f"client {caller.client_id!r} has no upload with sequence {sequence}")
+        if self._describe_erasure(caller, sequence):
+            raise ExpiredError(f"the parameters of sequence {sequence} were erased")
         if not self._context.is_retained(upload):
             raise ExpiredError(f"the parameters of sequence {sequence} are older than upload_retention_s")
         return await self._reader.read_payload(upload)
@@ -176,9 +178,11 @@ class SyncService:
         except ExpiredError:
             if not await self._was_never_applied(caller, sequence):
                 raise
+            erasure = self._describe_erasure(caller, sequence)
+            cause = erasure or f"{MAX_RANGE_COUNT - 1} later ranges were skipped"
             raise SequenceConflictError(
                 f"sequence {sequence} of client {caller.client_id!r} was never applied, and is closed since "
-                f"{MAX_RANGE_COUNT - 1} later ranges were skipped: upload under a higher sequence"
+                f"{cause}: upload under a higher sequence"
             ) from None
         if upload and upload.digest != digest:
             raise SequenceConflictError(
@@ -186,6 +190,11 @@ class SyncService:
                 f"digest {upload.digest}, not {digest}"
             )
         return upload.get_receipt() if upload else None
+
+    def _describe_erasure(self, caller: Caller, sequence: int) -> str | None:
+        """Return None unless an erasure covers `sequence`. It closes the gaps below its last sequence too."""
+        last_sequence = get_client(self._context, caller)[1].erased_sequence
+        return f"the client was erased up to sequence {last_sequence}" if sequence <= last_sequence else None
 
     async def _was_never_applied(self, caller: Caller, sequence: int) -> bool:
         """Call it for a used `sequence` without a receipt.
@@ -204,8 +213,9 @@ class SyncService:
         if not contains_sequence(client.used_sequences, sequence):
             return None
         if not (upload := await self._history.find_upload(runtime, caller.client_id, sequence)):
+            erasure = self._describe_erasure(caller, sequence)
+            cause = f"has no receipt ({erasure})" if erasure else "is older than the retained receipts"
             raise ExpiredError(
-                f"sequence {sequence} of client {caller.client_id!r} is older than the retained receipts "
-                "and is never applied again"
+                f"sequence {sequence} of client {caller.client_id!r} {cause} and is never applied again"
             )
         return upload
