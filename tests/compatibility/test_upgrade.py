@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import re
 import sys
 
 import pytest
@@ -87,6 +88,19 @@ def test_upgrade_without_disk_space_is_refused_and_changes_no_file(cluster, hist
     with open_cluster(cluster, node_settings={"disk_reserve_bytes": 0}) as enlarged:
         start_nodes(enlarged, range(node_count))
         check_upgraded_cluster(enlarged, histories)
+
+
+@pytest.mark.parametrize(("release", "node_count"), [("0.1.0", 3)])
+def test_space_that_a_refusal_names_suffices_for_the_upgrade(cluster, node_count):
+    with open_cluster(cluster, node_settings={"max_fragment_bytes": 1000}) as full:
+        start_nodes(full, range(node_count))
+        wait_until(lambda: not any(map(full.is_node_running, range(node_count))), "all nodes exit", 120)
+        messages = "".join(map(full.get_log_tail, range(node_count)))
+    required_bytes = max(map(int, re.findall(r"writes up to (\d+) bytes", messages)))
+    with open_cluster(cluster, node_settings={"max_fragment_bytes": required_bytes}) as enlarged:
+        start_nodes(enlarged, range(node_count))
+        wait_until(lambda: not list_unconverted_nodes(enlarged), "every node has deleted its old segments")
+        enlarged.wait_until_ready()
 
 
 @pytest.mark.parametrize(("release", "node_count"), [("0.1.0", 3), ("0.1.0", 5), ("0.1.0", 7), ("0.1.0", 9)])

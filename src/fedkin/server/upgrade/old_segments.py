@@ -26,6 +26,10 @@ from fedkin.storage.key_table import KEY_DTYPE
 from fedkin.storage.segments import ENTRY_DTYPE, HEADER_BYTES, list_segments
 
 DIRECTORY_NAME = "fragments"
+_MARGIN_BYTES = 64 * 2**20
+"""Space for the growth of the ledger and its log during the conversion."""
+_MARGIN_FRACTION = 0.02
+"""Space for the padding of batches and the indexes of the new segments."""
 
 _logger = structlog.get_logger()
 
@@ -43,6 +47,8 @@ class OldSegments:
     def check_disk_space(self, required_bytes: int) -> None:
         """Raise `ConfigurationError` before an upgrade for which the disk has no room."""
         config = self._config
+        if required_bytes:
+            required_bytes += int(required_bytes * _MARGIN_FRACTION) + _MARGIN_BYTES
         free_bytes = shutil.disk_usage(config.data_path).free - config.disk_reserve_bytes
         if required_bytes > max(0, min(free_bytes, config.max_fragment_bytes or free_bytes)):
             raise ConfigurationError(
