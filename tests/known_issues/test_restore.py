@@ -8,6 +8,7 @@ from click.testing import CliRunner
 
 from fedkin.cli import main
 from fedkin.client import transfer
+from fedkin.client.admin import AdminClient
 from fedkin.client.admin.change_log import LogContent
 from fedkin.client.transfer.backup_check import check_backup
 from fedkin.protocol.errors import ConflictError
@@ -111,3 +112,23 @@ def test_status_reports_a_rollback_to_before_a_federation_existed(cluster, tmp_p
     cluster.start_node(0)
     arguments = ["cluster", "status", "--admin-file", str(cluster.admin_path)]
     assert "ROLLED BACK" in CliRunner().invoke(main, arguments, catch_exceptions=False).output
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the command of a move logs it")
+@pytest.mark.parametrize("is_source_deleted", [False, True])
+def test_status_logs_a_move_with_another_admin_file(is_source_deleted, cluster, tmp_path):
+    cluster.admin.enroll_clients("chain", ["a"])
+    transfer.back_up_federation(cluster.admin, "chain", tmp_path / "backup")
+    other_path = shutil.copy(cluster.admin_path, tmp_path / "other.toml")
+    with AdminClient.from_file(other_path) as other_admin, LocalCluster(1) as destination:
+        transfer.move_federation(other_admin, destination.admin, "chain", destination.endpoints, None)
+        destination.admin.revoke_client("chain", "a")
+        if is_source_deleted:
+            other_admin.delete_federation("chain", confirm="chain")
+    arguments = ["cluster", "status", "--admin-file", str(cluster.admin_path)]
+    CliRunner().invoke(main, arguments, catch_exceptions=False)
+    with LocalCluster(1) as replacement:
+        transfer.restore_federation(replacement.admin, tmp_path / "backup")
+        with suppress(ConflictError):
+            replacement.admin.resume_federation("chain", confirm="chain")
+        assert replacement.admin.get_phase("chain").phase == "suspended"

@@ -6,7 +6,7 @@ The clusters assign the branches. Clocks never order changes here: they can only
 import math
 from dataclasses import dataclass
 
-from fedkin.client.admin.change_log import LogContent, Version2Entry, find_last_event
+from fedkin.client.admin.change_log import LogContent, Version2Entry, find_last_event, find_last_location
 from fedkin.protocol.change_log import Entry
 from fedkin.protocol.transfer import PhaseStatus, get_cluster_id
 
@@ -79,7 +79,7 @@ def _find_successor_ids(
         if not predecessors or start_time_s < seen_at_s:
             continue
         successor_entries = [entry for entry in entries if entry.branch_id in known_ids - own_ids]
-        last = find_last_event(
+        last = find_last_location(
             each for each in own_entries + successor_entries if each.time_s <= start_time_s
         )
         if last and last.event == "move":

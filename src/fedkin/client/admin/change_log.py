@@ -85,6 +85,11 @@ def find_last_event(entries: Iterable[Entry]) -> Entry | None:
     return max(reversed(events), key=attrgetter("time_s"), default=None)
 
 
+def find_last_location(entries: Iterable[Entry]) -> Entry | None:
+    """Return the last `state` or `move`. A later end may be that of an outdated copy, such as a rollback."""
+    return find_last_event(entry for entry in entries if entry.event in ("state", "move"))
+
+
 def merge_credentials(entries: Iterable[Entry]) -> dict[str, CredentialState]:
     states: dict[str, CredentialState] = {}
     for entry in entries:

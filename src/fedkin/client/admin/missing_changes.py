@@ -16,6 +16,7 @@ from fedkin.client.admin.change_log import (
     Version1Entry,
     Version2Entry,
     find_last_event,
+    find_last_location,
     merge_credentials,
 )
 from fedkin.client.admin.old_changes import CLOCK_TOLERANCE_S, convert_old_entries
@@ -56,10 +57,14 @@ class MissingChanges(msgspec.Struct):
 
 def find_rollback(log: LogContent, status: PhaseStatus, clients: Iterable[ClientSummary]) -> str | None:
     """Return the evidence that a serving federation is older than `log`, which must be read before it."""
-    if client_ids := list_changed_ids(list_rollback_entries(log, status), clients):
+    entries = list_rollback_entries(log, status)
+    if client_ids := list_changed_ids(entries, clients):
         return f"it lacks credential changes of {len(client_ids):,} clients, such as {client_ids[0]}"
     if end := find_logged_end(log, status):
         return end
+    # A suspension begins another history, whose rounds and end cannot be compared with this one's.
+    if status.has_preconditions and any(entry.counter_floor > status.counter_floor for entry in entries):
+        return "it was resumed with higher versions"
     entries = [entry for entry in log.list_current_entries() if entry.history_id == status.history_id]
     if (round_id := max((entry.round_id for entry in entries), default=0)) > status.round_id:
         return f"it is at round {status.round_id}, but has been at round {round_id}"
@@ -105,7 +110,9 @@ def find_missing_changes(
     missing = _compare_credentials(states, clients)
     missing.known_time_s = max(backup_time_s, last.time_s if last else 0.0)
 
-    missing.is_deleted = bool(last and last.event == "delete") or any(
+    # The replacement of an outdated copy does not undo a deletion.
+    end = find_last_event(entry for entry in selection.proven if entry.event != "replace")
+    missing.is_deleted = bool(end and end.event == "delete") or any(
         entry.action == "delete"
         and entry.time_s >= (last.time_s if last else backup_time_s - CLOCK_TOLERANCE_S)
         for entry in old_entries
@@ -123,7 +130,7 @@ def find_missing_changes(
             missing.copy_settings[event.cluster_id] = settings
         if event.event == "delete" and not missing.is_deleted:
             missing.is_deleted, missing.deleted_copy_cluster_id = True, event.cluster_id
-        elif event.event == "move":
+        if _has_moved(entry for entry in selection.unproven if entry.branch_id == event.branch_id):
             missing.unknown_causes.append(
                 f"the copy of the federation in cluster {event.cluster_id}, which may be a rehearsal, "
                 f"{_MOVE_CAUSE}"
@@ -167,7 +174,7 @@ def list_required_logs(
 ) -> list[ChangeLogInfo]:
     """Return the logs that were in use when the federation, or a copy that may be it, was last seen."""
     selection = select_entries(log, status, backup_time_s)
-    logs = [*_list_last_logs(find_last_event(selection.proven), status, backup_time_s, backup_round_id)]
+    logs = [*_list_last_logs(selection.proven, status, backup_time_s, backup_round_id)]
     for last in _list_last_events(selection.unproven):
         if last.time_s >= backup_time_s - CLOCK_TOLERANCE_S:
             logs += [each for each in _list_open_logs(last) if each not in logs]
@@ -183,6 +190,11 @@ def _list_last_events(entries: list[Entry]) -> list[Entry]:
     return sorted(filter(None, events), key=attrgetter("time_s"))
 
 
+def _has_moved(entries: Iterable[Entry]) -> bool:
+    last = find_last_location(entries)
+    return bool(last and last.event == "move")
+
+
 def _compare_settings(entry: Entry, status: PhaseStatus) -> dict[str, object]:
     if not (entry.settings and status.settings):
         return {}
@@ -191,14 +203,23 @@ def _compare_settings(entry: Entry, status: PhaseStatus) -> dict[str, object]:
 
 
 def _list_last_logs(
-    last: Entry | None, status: PhaseStatus, backup_time_s: float, backup_round_id: int
+    entries: list[Entry], status: PhaseStatus, backup_time_s: float, backup_round_id: int
 ) -> list[ChangeLogInfo]:
-    if not last:
+    if not (last := find_last_event(entries)):
         return status.change_logs
     is_backup_history = (status.source_id or "").startswith(f"{last.history_id}-")
     if last.round_id < backup_round_id if is_backup_history else last.time_s < backup_time_s:
         return status.change_logs
-    return _list_open_logs(last)
+    logs = _list_open_logs(last)
+    was_seen = any(each.event == "state" and each.history_id == last.history_id for each in entries)
+    if last.event in ("state", "move") or (was_seen and not logs):
+        return logs
+    # The removed copy was not compared with a log, so it may be outdated, and lack some of the logs.
+    others = [each for each in entries if each is not last]
+    earlier_logs = _list_last_logs(others, status, backup_time_s, backup_round_id)
+    return list(
+        {each.get_key(): each for each in sorted(earlier_logs + logs, key=attrgetter("time_ms"))}.values()
+    )
 
 
 def _list_open_logs(last: Entry) -> list[ChangeLogInfo]:
@@ -238,7 +259,7 @@ def _list_unknown_causes(
             state = "only an outdated copy" if times_ms else "no copy"
             causes.append(f"there is {state} of the change log {required.path} on host {required.host}")
     last, hand_over = find_last_event(proven), status.hand_over
-    if (last and last.event == "move") or (
+    if _has_moved(proven) or (
         hand_over
         and not any(
             each.cluster_id == hand_over.cluster_id and each.round_id >= hand_over.round_id for each in proven
