@@ -419,3 +419,43 @@ def test_table_has_a_bounded_influence_on_a_first_promotion_or_launch(name, max_
 @pytest.mark.parametrize("name", [PRODUCT_EFFECTS_NAME, PROMOTION_KINDS_NAME])
 def test_own_promotions_limit_the_influence_of_a_table(name, log_index):
     assert 1 / 1.35 < compute_poisoned_ratio(name, 400, log_index) < 1.35
+
+
+def forecast_weeks_after_dip(week_count, dip_starts, dip_means, region=None):
+    """Return four weekly means of a store whose neighbors have no dip. The usual mean is 100."""
+    means = np.full((3, week_count, 8), 100)
+    for start in dip_starts:
+        means[0, start : start + len(dip_means)] = np.array(dip_means)[:, None]
+    histories = [create_history(each, seed, period_days=7) for seed, each in enumerate(means)]
+    histories[0].units[means[0] == 0] = np.nan
+    return forecast_demand(blend_tables(histories), FeatureTable(histories[0], region), 4).mean(axis=1)
+
+
+@pytest.mark.parametrize(
+    ("dip_start", "dip_means"),
+    [(18, [8, 16]), (18, [40, 0, 0, 40]), (66, [8, 16])],
+    ids=["a year ago", "beside closed weeks", "a month ago"],
+)
+def test_partly_closed_weeks_are_no_low_demand(dip_start, dip_means):
+    np.testing.assert_allclose(forecast_weeks_after_dip(70, [dip_start], dip_means), 100, rtol=0.08)
+
+
+@pytest.mark.parametrize(
+    ("week_count", "dip_starts", "region"),
+    [(122, [20, 72], None), (70, [20], "DE")],
+    ids=["twice", "holiday"],
+)
+def test_weekly_dip_that_recurs_or_has_a_holiday_is_a_season(week_count, dip_starts, region):
+    assert forecast_weeks_after_dip(week_count, dip_starts, [25], region)[2] < 60
+
+
+def test_private_refit_does_not_fit_the_noise_of_weekly_sales():
+    factors = np.random.default_rng(0).lognormal(-0.02, 0.2, (12, 96, 1))
+    tables = [FeatureTable(create_history(5000 * each, 0, period_days=7)) for each in factors]
+    uploads = [train_model(INITIAL_PARAMETERS, table, seed=0) for table in tables]
+    blend = {name: np.mean([upload[name] for upload in uploads], axis=0) for name in INITIAL_PARAMETERS}
+    changes = [
+        forecast_demand(refit_private_model(blend, table), table, 8) / forecast_demand(blend, table, 8) - 1
+        for table in tables
+    ]
+    assert np.abs(changes).mean() < 0.01

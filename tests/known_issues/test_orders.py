@@ -7,7 +7,13 @@ from fedkin.forecast.features import FeatureTable
 from fedkin.forecast.history import SalesHistory
 from fedkin.forecast.model import forecast_demand
 from fedkin.forecast.pooling.tables import PROMOTION_KINDS_NAME
-from tests.forecast.test_periods import add_days, compute_bundle_lift_ratios, create_rows, load_store
+from tests.forecast.test_periods import (
+    add_days,
+    compute_bundle_lift_ratios,
+    create_rows,
+    get_orders,
+    load_store,
+)
 from tests.forecast.test_pooling import blend_tables, compute_poisoned_ratio, create_history
 
 __all__ = ["load_store"]
@@ -61,3 +67,16 @@ def test_one_day_promotion_with_a_limit_keeps_its_lift():
 @mark_open("A store without such promotions cannot check the table")
 def test_one_store_cannot_double_the_first_promotion_of_another():
     assert compute_poisoned_ratio(PROMOTION_KINDS_NAME, 400, 3, has_promotions=False) < 1.3
+
+
+@mark_open("Zeros after a fall look like a stock-out, and an uneven rise like a holiday")
+@pytest.mark.parametrize(
+    "units",
+    [[1] * 100 + [10] * 60 + [2, 0, 0, 0, 0, 0, 1, 2, 1, 1, 2, 1, 3, 1], [5] * 160 + [35, 70, 110, 65] * 4],
+    ids=["fall with zeros", "uneven rise"],
+)
+def test_order_follows_an_irregular_new_level(load_store, units):
+    dates = list(map(add_days, range(-len(units), 0)))
+    rows = [(date, "a", count) for date, count in zip(dates, units, strict=True)]
+    orders = get_orders(load_store(rows + create_rows(dates, 20, products="bcdefgh")))
+    assert orders["a"]["mean_units"] == pytest.approx(sum(units[-14:]) / 2, rel=0.3)

@@ -16,6 +16,43 @@ _MIN_CLOSED_HOLIDAY_COUNT = 4
 _MAX_BRIDGE_DAY_COUNT = 4
 _EASTER_DAYS = {"Good Friday": -2, "Easter Sunday": 0, "Easter Monday": 1}
 """Stores close on these days also where they are no public holidays."""
+# A partly closed week sells less than this share of the weeks around it: elsewhere, and beside a closed week.
+_MAX_PARTIAL_WEEK_SHARES = (1 / 3, 1 / 2)
+_REFERENCE_WEEK_COUNT, _YEAR_WEEK_COUNT = 4, 52
+# Between the square roots of the store's weekly units: 6 Poisson deviations.
+_MIN_ROOT_DIFFERENCE = 3.0
+
+
+class PartialWeeks:
+    """The first and last week of a closure, whose closed days weekly sales show only as a deep dip.
+
+    A dip that a public holiday explains, or that another year repeats, is a season instead.
+    """
+
+    def __init__(self, history: SalesHistory, has_holiday: NDArray[np.bool_]) -> None:
+        self._recovery_periods: dict[int, int] = {}
+        """By partial week, the first complete week after it."""
+        if history.period_days == 1:
+            return
+        periods = np.flatnonzero(history.is_open)
+        totals, follows_closure = np.nansum(history.units[periods], axis=1), np.diff(periods) > 1
+        for start in range(1, len(periods) - 1):
+            earlier_units = np.median(totals[max(0, start - _REFERENCE_WEEK_COUNT) : start])
+            for stop in range(start + 1, min(start + 3, len(periods))):
+                has_closure = bool(follows_closure[start - 1 : stop].any())
+                units = totals[start:stop].max()
+                usual_units = min(earlier_units, totals[start - 1], totals[stop])
+                if (
+                    units < _MAX_PARTIAL_WEEK_SHARES[has_closure] * usual_units
+                    and usual_units**0.5 - units**0.5 >= _MIN_ROOT_DIFFERENCE
+                    and (has_closure or not has_holiday[periods[start:stop]].any())
+                ):
+                    self._recovery_periods |= dict.fromkeys(periods[start:stop].tolist(), int(periods[stop]))
+
+    def list_periods(self, origin: int) -> list[int]:
+        """Return the partial weeks that the sales before `origin` show."""
+        known = {period for period, recovery in self._recovery_periods.items() if recovery < origin}
+        return [each for each in known if not known & {each - _YEAR_WEEK_COUNT, each + _YEAR_WEEK_COUNT}]
 
 
 def find_trading_periods(is_open: NDArray[np.bool_], period_days: int) -> Indexes:

@@ -53,6 +53,8 @@ from fedkin.protocol.schema import Parameters
 # One compiled call runs this many steps, so stores with any amount of data share one compilation.
 _CHUNK_STEP_COUNT = 32
 _MAX_STEP_COUNT = 256
+# By `period_days`. More steps on a seventh of the examples would replace what the neighbors have learned.
+_PRIVATE_STEP_COUNTS = {1: 256, 7: 32}
 # The first training is longer, so that a store's first forecast and first upload already reflect its sales.
 _MIN_FIRST_STEP_COUNT = 256
 # A store with less history moves only part of the way. Its prior would otherwise undo what its neighbors
@@ -146,7 +148,7 @@ def refit_private_model(parameters: Parameters, table: FeatureTable) -> Paramete
         return parameters
     check_product_capacity(parameters, table.history)
     ones = np.ones(table.history.period_count, np.float32)
-    settings = TrainingSettings(step_count=_MAX_STEP_COUNT)
+    settings = TrainingSettings(step_count=_PRIVATE_STEP_COUNTS[table.history.period_days])
     return _train_network(parameters, table, np.random.default_rng(0), settings, np.arange(0), ones, ones)
 
 

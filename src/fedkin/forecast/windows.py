@@ -8,6 +8,7 @@ import numpy as np
 from fedkin.forecast.availability import ZeroRuns
 from fedkin.forecast.bulk_sales import clear_bulk_prices, find_bulk_sales
 from fedkin.forecast.calendar_features import CalendarFeatures
+from fedkin.forecast.closures import PartialWeeks
 from fedkin.forecast.history import MAX_HORIZON, Floats, Indexes, SalesHistory
 from fedkin.forecast.launches import find_launches
 from fedkin.forecast.local_effects import COVARIATE_COUNT, MONTH, PRICE, PROMOTION, WEEKDAYS
@@ -51,6 +52,7 @@ class WindowReader:
         self.calendar = CalendarFeatures(self.dates, history.period_days, region)
         self.zero_runs = ZeroRuns(history)
         self._launches = find_launches(history)
+        self._partial_weeks = PartialWeeks(history, self.calendar.holidays[:, 0] > 0)
 
     def apply_priors(self, priors: Priors) -> Self:
         """Return a reader that has `priors` and shares this one's arrays."""
@@ -74,6 +76,7 @@ class WindowReader:
         units = self.units[rows]
         is_used = ~np.isnan(units) & (periods >= start)[:, None]
         is_used &= rows[:, None] != self._launches.list_ignored_periods(origin)
+        is_used[np.isin(rows, self._partial_weeks.list_periods(origin))] = False
         if origin:
             is_used &= ~self.zero_runs.find_unavailable_cells(int(rows[0]), origin)[rows - rows[0]]
         # The dates' covariates are the same for all products, and copying is faster than indexing.
