@@ -21,6 +21,9 @@ Each 14 days (4 weeks) before the change get their own factor. The order is now 
 Orange juice has frequent promotions, which the second and third rules took for ended peaks.
 
 **Cost.** The rule applies to 1 to 2.5% of the daily forecasts and 6 to 10% of the weekly ones, instead of at most 2%. Where it lowers Favorita's, their error falls by 59% (weekly: 43%). Where it raises the weekly ones, their error grows by 16%.
-After a peak, the level rests on the days since then alone. If those sell about one unit a day, their zeros can pass for a stock-out, which keeps the earlier demand as documented.
+After a peak, the level rests on the days since then alone.
 
-**Test.** `test_order_follows_the_level_after_a_peak`.
+**Open.** After a fall to about one unit a day, zeros can pass for a stock-out, and the rule waits for 10 other days: the order was 43 for 7. I tried no change of the stock-out rule.
+A rise whose days vary widely is not followed either (191 for 508). Dropping that condition [doubled January's orders](lasting-rise-followed-slowly.md) on real sales.
+
+**Test.** `test_order_follows_the_level_after_a_peak`, and the expected failure `test_order_follows_an_irregular_new_level`.
