@@ -351,6 +351,20 @@ def test_store_is_full_while_the_file_system_refuses_despite_free_bytes(tmp_path
         assert not store.is_full
 
 
+def test_temporary_read_error_at_the_start_keeps_the_larger_of_two_fragments(tmp_path, monkeypatch):
+    """A first trip's frame can arrive after the second's, whose parity has made the upload durable."""
+    with closing(open_store(tmp_path)) as store:
+        write_fragments(store, [1], 2**16)
+        write_fragments(store, [1], 128)
+    with monkeypatch.context() as patch:
+        patch.setattr("fedkin.storage.fragments.read_records", lambda *arguments: (False, True))
+        store = open_store(tmp_path)
+    with closing(store):
+        assert compact_segments(store)
+        store.recover_fragments()
+        assert read_all(store) == {1: create_fragment(1, 2**16)}
+
+
 def test_repair_of_a_larger_corrupt_fragment_survives_a_restart_and_a_compaction(tmp_path):
     """A stand-in has a full copy, and repairs it with the smaller fragment that it must have."""
     with closing(open_store(tmp_path)) as store:

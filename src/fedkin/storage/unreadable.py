@@ -70,7 +70,11 @@ class UnreadableRecords:
         """Return the records that have no replacement, and forget the others."""
         with self._lock:
             entries = self.index.copy_entries()
-            is_replaced = self._readable.get_sizes(entries["key"]) > 0
+            # A smaller fragment lacks parity, so it replaces no record that may become readable again.
+            min_sizes = np.where(
+                np.isin(entries["segment"], self._list_failing_numbers()), entries["size"], 1
+            )
+            is_replaced = self._readable.get_sizes(entries["key"]) >= min_sizes
             self.index.remove_entries(entries[is_replaced])
             remaining: Entries = entries[~is_replaced]
             return remaining
@@ -97,9 +101,13 @@ class UnreadableRecords:
 
     def may_become_readable(self, keys: Keys) -> bool:
         """Whether one of `keys`, which the store's index lacks, may be behind a recent read error."""
-        min_time = time.monotonic() - READ_ERROR_TIMEOUT_S
-        numbers = {number for number, (start, _) in self._error_periods.copy().items() if start > min_time}
+        numbers = set(self._list_failing_numbers())
         if not numbers or not len(keys):
             return False
         key_numbers = self.index.find_entries(keys)["segment"].tolist()
         return not numbers.isdisjoint([*key_numbers, *self.unscanned_numbers.copy()])
+
+    def _list_failing_numbers(self) -> list[int]:
+        """Return the segments whose read errors began within `READ_ERROR_TIMEOUT_S`."""
+        min_time = time.monotonic() - READ_ERROR_TIMEOUT_S
+        return [number for number, (start, _) in self._error_periods.copy().items() if start > min_time]
