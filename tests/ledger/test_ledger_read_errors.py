@@ -8,13 +8,14 @@ import shutil
 import subprocess
 import sys
 
+import psutil
 import pytest
 
 from fedkin.ledger.database.damage import SuspectedDamageError, get_suspicion_path
 from fedkin.ledger.replica import open_replica
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
-from tests.ledger.test_database_damage import create_replica, create_synced_client
+from tests.ledger.test_database_damage import count_models, create_replica, create_synced_client
 from tests.ledger.test_integrity import get_root_page
 
 
@@ -81,6 +82,45 @@ async def test_start_without_a_quorum_replaces_a_readable_file_with_a_damaged_pa
     assert open_replica(path, 3).synced_position == 0
     assert (tmp_path / "damaged/ledger").read_bytes() == content
     assert not get_suspicion_path(path).exists()
+
+
+def test_intermittent_read_errors_discard_no_ledger_while_no_peer_has_one():
+    """One read covers the whole file, so only SQLite's many small reads meet an error."""
+    with LocalCluster(3) as cluster:
+        create_synced_client(cluster)
+        for index in range(3):
+            cluster.stop_node(index)
+        directory = cluster.get_data_directory(0)
+        options = ["-e", "trace=pread64", "-e", "inject=pread64:error=EIO:when=8+8"]
+        options += [f"-P{directory}/ledger.sqlite{suffix}" for suffix in ("", "-wal")]
+        command = [sys.executable, "-m", "fedkin", "serve", "--config", directory.with_name("node.toml")]
+        with subprocess.Popen(["strace", "-qq", "-o", os.devnull, *options, *command]) as tracer:
+            try:
+                wait_until(lambda: tracer.poll() or (directory / "damaged").exists(), "the start ends", 120)
+            finally:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    for child in [] if tracer.poll() else psutil.Process(tracer.pid).children(recursive=True):
+                        child.kill()
+        assert not (directory / "damaged").exists()
+        assert get_suspicion_path(directory / "ledger.sqlite").exists()
+
+
+def test_majority_with_damaged_pages_copies_the_ledger_of_the_remaining_node():
+    with LocalCluster(3) as cluster:
+        client = create_synced_client(cluster)
+        paths = [cluster.get_data_directory(index) / "ledger.sqlite" for index in range(3)]
+        wait_until(lambda: count_models(paths[2]) == 2, "node 2 has a checkpoint")
+        for index in range(3):
+            cluster.stop_node(index)
+        for path in paths[:2]:
+            page, content = get_root_page(path, "models"), bytearray(path.read_bytes())
+            content[page] = bytes(len(content[page]))
+            path.write_bytes(content)
+        for index in range(3):
+            cluster.start_node(index, wait=False)
+        cluster.wait_until_ready()
+        assert [path.with_name("damaged").exists() for path in paths] == [True, True, False]
+        wait_until(lambda: client.send("GET", "/models/1/lineage").status == 200, "it reads")
 
 
 OPEN_BESIDE_A_QUORUM = """

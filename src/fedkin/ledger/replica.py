@@ -235,12 +235,18 @@ class Replica:
 
 
 def open_replica(
-    path: Path, node_count: int, *, is_copy: bool = False, has_quorum: Callable[[], bool] = lambda: False
+    path: Path,
+    node_count: int,
+    *,
+    is_copy: bool = False,
+    has_quorum: Callable[[], bool] = lambda: False,
+    has_peer_ledger: Callable[[], bool] = lambda: True,
 ) -> Replica:
     """Open the database at `path`. A node with peers replaces a damaged one by an empty one.
 
     Read errors can affect all nodes at once, and SQLite reports them as damage. So such a report replaces
     the file only if the other nodes do without it (`has_quorum`), or if it repeats after a full read.
+    Intermittent errors repeat too, so that also needs a peer to copy from (`has_peer_ledger`).
     """
     is_suspected = get_suspicion_path(path).exists() and not get_marker_path(path).exists()
     cause = f"{path} was damaged or unreadable before the last stop"
@@ -260,5 +266,11 @@ def open_replica(
         else:
             get_suspicion_path(path).unlink(missing_ok=True)
             return replica
+    else:
+        if not has_peer_ledger():
+            raise SuspectedDamageError(
+                f"{cause}. It is kept, because no other node has opened a ledger with the whole history: "
+                "start this node again when its disk has no read errors, or when one has"
+            )
     _logger.error("ledger_database_damaged", cause=cause, moved_to=str(quarantine_database(path)))
     return Replica(Database(path, node_count))

@@ -14,7 +14,13 @@ from fedkin.cluster.membership.membership import Membership
 from fedkin.cluster.network.peers import DEAD_TICK_COUNT, HEARTBEAT_INTERVAL_S, Peers, PeerStatus
 from fedkin.cluster.network.slow_nodes import list_slow_nodes
 from fedkin.cluster.network.tls import read_expiry_times
-from fedkin.cluster.quorum_check import QUORUM_CHANNEL_NAME, is_ledger_served_by_peers, send_quorum_status
+from fedkin.cluster.quorum_check import (
+    LEDGER_CHANNEL_NAME,
+    QUORUM_CHANNEL_NAME,
+    is_ledger_served_by_peers,
+    send_quorum_status,
+    wait_for_peer_ledger,
+)
 from fedkin.cluster.replica_check import ReplicaCheck
 from fedkin.cluster.snapshots import SnapshotExchange
 from fedkin.ledger.ledger import Ledger
@@ -73,12 +79,16 @@ class Node:
         peers.register_channel(
             QUORUM_CHANNEL_NAME, functools.partial(send_quorum_status, self._has_whole_ledger)
         )
+        peers.register_channel(
+            LEDGER_CHANNEL_NAME, functools.partial(send_quorum_status, self._has_whole_history)
+        )
         peers.register(ReadParts, self._old_segments.serve_parts)
         replica = open_replica(
             config.data_path / "ledger.sqlite",
             config.node_count,
             is_copy=self._membership.was_copied,
             has_quorum=functools.partial(is_ledger_served_by_peers, config),
+            has_peer_ledger=functools.partial(wait_for_peer_ledger, config),
         )
         fragments = FragmentStore(
             config.data_path / "segments",
@@ -246,10 +256,13 @@ class Node:
 
     def _has_whole_ledger(self) -> bool:
         """Whether this node serves in a quorum, with all history. Any thread may call it."""
+        return self.context.peers.local_status.has_quorum and self._has_whole_history()
+
+    def _has_whole_history(self) -> bool:
+        """Any thread may call it."""
         replica = self.context.replica
-        return self.context.peers.local_status.has_quorum and not (
-            replica.history_gap or replica.database.damage
-        )
+        is_incomplete = replica.history_gap or replica.database.damage or self.context.is_restoring
+        return replica.state.cluster.position > 0 and not is_incomplete
 
     def _check_incarnation(self) -> None:
         """The fragments of a superseded incarnation make no upload durable."""
