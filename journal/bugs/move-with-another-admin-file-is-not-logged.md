@@ -1,11 +1,15 @@
-# A move with another admin file is not logged
+# A move with another admin file was not logged
 
 **Found by** an independent tester (a model) who tested the operator's tools.
 
 **Symptom.** A second admin file, which no backup listed, moved a federation. `cluster status` with the first logged nothing. A restore of an earlier backup then resumed without a question, and revoked tokens worked.
 
-**Cause.** The status skips a federation that has moved, and the cluster keeps no entry when it deletes such a copy.
+**Cause.** The status skipped a federation that had moved.
 
-**Open.** No fix was tried. The status could log the move, dated just after the log's last entry of that cluster.
+**Fix.** The status, and the deletion of the source's copy, log the move. It is dated just after the log's last entry of that cluster, so it outdates none of the destination's.
 
-**Test.** `test_status_logs_a_move_with_another_admin_file` is expected to fail.
+**Cost.** The status reads the log for moved federations too.
+
+**Open.** If the second admin file also deletes the copy first, the cluster keeps no entry of it. No fix was tried.
+
+**Tests.** `test_move_with_another_admin_file_is_logged`, `test_cancellation_with_another_admin_file_is_no_rollback`. `test_status_logs_a_move_whose_source_is_deleted` is expected to fail.

@@ -114,17 +114,15 @@ def test_status_reports_a_rollback_to_before_a_federation_existed(cluster, tmp_p
     assert "ROLLED BACK" in CliRunner().invoke(main, arguments, catch_exceptions=False).output
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the command of a move logs it")
-@pytest.mark.parametrize("is_source_deleted", [False, True])
-def test_status_logs_a_move_with_another_admin_file(is_source_deleted, cluster, tmp_path):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the source keeps no entry of a moved copy")
+def test_status_logs_a_move_whose_source_is_deleted(cluster, tmp_path):
     cluster.admin.enroll_clients("chain", ["a"])
     transfer.back_up_federation(cluster.admin, "chain", tmp_path / "backup")
     other_path = shutil.copy(cluster.admin_path, tmp_path / "other.toml")
     with AdminClient.from_file(other_path) as other_admin, LocalCluster(1) as destination:
         transfer.move_federation(other_admin, destination.admin, "chain", destination.endpoints, None)
         destination.admin.revoke_client("chain", "a")
-        if is_source_deleted:
-            other_admin.delete_federation("chain", confirm="chain")
+        other_admin.delete_federation("chain", confirm="chain")
     arguments = ["cluster", "status", "--admin-file", str(cluster.admin_path)]
     CliRunner().invoke(main, arguments, catch_exceptions=False)
     with LocalCluster(1) as replacement:

@@ -6,9 +6,11 @@ import pytest
 
 from fedkin.client import transfer
 from fedkin.client.admin import AdminClient
+from fedkin.client.admin.change_log import read_change_log
 from fedkin.testing import LocalCluster
 from tests.transfer.backups import create_history
 from tests.transfer.commands import copy_data_directory, get_status, resume_federation, suspend_federation
+from tests.transfer.interruptions import Interruption
 from tests.transfer.test_credentials import replace_files
 
 
@@ -92,3 +94,36 @@ def test_status_reports_a_rollback_to_before_a_resume(is_deleted, cluster, name,
     resume_federation(cluster, name, "--undelete")
     assert cluster.admin.find_client(name, "a").version > version
     get_status(cluster)
+
+
+@pytest.mark.parametrize("command", ["status", "delete"])
+def test_move_with_another_admin_file_is_logged(
+    command, cluster, other_admin, second, replacement, name, tmp_path
+):
+    transfer.move_federation(other_admin, second.admin, name, second.endpoints, None)
+    second.admin.revoke_client(name, "a")
+    for _ in range(2):
+        get_status(cluster) if command == "status" else cluster.admin.delete_federation(name, confirm=name)
+    entries = read_change_log(cluster.admin.change_log_path, name, None).entries
+    assert [entry.event for entry in entries].count("move") == 1
+    transfer.restore_federation(replacement.admin, tmp_path / "backup")
+    options = "--change-log", cluster.admin.change_log_path
+    assert "has moved since" in resume_federation(replacement, name, *options, exit_code=1)
+    resume_federation(replacement, name, *options, "--change-log", second.admin.change_log_path)
+    assert replacement.admin.find_client(name, "a").token_hash is None
+
+
+def test_cancellation_with_another_admin_file_is_no_rollback(cluster, other_admin, second, name, tmp_path):
+    def interrupt_activation(step):
+        if step == "Activating the destination":
+            raise Interruption
+
+    with pytest.raises(Interruption):
+        transfer.move_federation(
+            other_admin, second.admin, name, second.endpoints, None, interrupt_activation
+        )
+    assert "HANDED OVER" in get_status(cluster, exit_code=5)
+    transfer.cancel_move(other_admin, second.admin, name)
+    get_status(cluster)
+    transfer.restore_federation(cluster.admin, tmp_path / "backup", replaces=True)
+    resume_federation(cluster, name)

@@ -87,6 +87,8 @@ class ChangeTracker:
             return
         if status.phase == "suspended":
             self._log_overriding_changes(name, status)
+        elif status.phase == "moved":
+            self._log_missing_move(name, status)
         if status.phase not in ("active", "paused"):
             return
         log, time_s = self.read_log(name, status), time.time()
@@ -150,6 +152,8 @@ class ChangeTracker:
                 status = replace(status, change_logs=[])  # This log has all their changes now.
         elif status and status.phase == "suspended":
             self._log_overriding_changes(name, status)
+        elif status and status.phase == "moved" and status.history_id and not status.is_pending:
+            self._log_missing_move(name, status)
         yield
         if not status:
             self._log_interrupted_end(name, event, self.path)
@@ -277,6 +281,22 @@ class ChangeTracker:
             entry = _create_entry(name, "restore", own_entries, status, clients, None)
             if entry.credentials:
                 self._append_entry(replace(entry, credential_time_ms=0), status)
+
+    def _log_missing_move(self, name: str, status: PhaseStatus) -> None:
+        """Log a move by another admin file. It is dated early, so it outdates no entry of the destination."""
+        entries = self.read_log(name, status).list_current_entries()
+        last = find_last_event(entry for entry in entries if entry.cluster_id == status.cluster_id)
+        if not last or last.event == "move":
+            return
+        if last.history_id == status.history_id and last.round_id > status.round_id:
+            return  # The move was cancelled after `status` was read.
+        entry = replace(
+            _create_entry(name, "move", [], status, [], None),
+            time_s=math.nextafter(last.time_s, math.inf),
+            round_id=status.phase_round_id or status.round_id,
+            change_logs=[],
+        )
+        self._append_to_log([entry])
 
     def _log_interrupted_end(self, name: str, event: Event, path: Path) -> None:
         """An earlier run may have removed the federation, and ended before it logged that."""
