@@ -1,0 +1,11 @@
+# A status outdates a complete copy of the log
+
+**Found by** an independent tester (a model) who read the last fixes of the operator's tools.
+
+**Symptom.** A log was copied after its last change, as the manual asks. `cluster status` ran 25 hours later, and another machine made a backup. Without the workstation, `resume` refused the copy as outdated. Without the status it resumes.
+
+**Cause.** Since 2773d05 the status registers its log once a day, and a copy needs an entry of the last registration. That fix recorded this as its cost. The test passes at 434db60.
+
+**Open.** No fix was tried.
+
+**Test.** `test_status_without_a_change_does_not_outdate_a_copy_of_the_log` is expected to fail.
