@@ -1,0 +1,13 @@
+# What the fixes cost a sync
+
+`7941230` (0.3.0) and `92934a6` ran alternately, three times each, on an otherwise idle machine with 32 cores. Both used `fedkin bench burst --encoding int8 --tls`. Figures are medians, with ranges.
+
+| Load | Measure | 0.3.0 | `92934a6` |
+|---|---|---|---|
+| `--clients 3000 --syncs 3000 --duration 30 --processes 6 --fault kill` | p50, ms | 30.6 (29.6 to 31.0) | 32.3 (31.8 to 36.1) |
+| | p99, ms | 168 (147 to 267) | 199 (184 to 294) |
+| | Server CPU per sync, ms | 18.1 (17.9 to 18.7) | 19.9 (19.8 to 21.6) |
+| `--clients 1000 --syncs 10000 --concurrency 480 --keep-alive --processes 8` | Syncs per second | 793 (601 to 1,238) | 844 (844 to 1,201) |
+| | Server CPU per sync, ms | 7.62 (7.54 to 7.78) | 7.77 (7.66 to 8.15) |
+
+Only the first load's p50 and CPU time differ beyond the ranges, by 6% and 10%. An earlier comparison, of `f70414e`, gave 608 (493 to 1,331) syncs per second against 1,167 (740 to 1,486). That did not repeat.
