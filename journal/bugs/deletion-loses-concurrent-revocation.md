@@ -6,6 +6,8 @@
 
 **Cause.** The command logs the credentials and then deletes. Unlike `restore --replace`, it states no `credential_time_ms`, and its entry says that no other log is needed.
 
-**Open.** No fix was tried.
+**Fix.** The request names the `credential_time_ms` that the command read before it logged. The node and the state machine reject the deletion if it differs.
 
-**Test.** `test_undeletion_keeps_a_revocation_that_overlaps_the_deletion` is expected to fail.
+**Cost.** The command fails, with nothing changed, if a credential changes in that moment.
+
+**Test.** `test_undeletion_keeps_a_revocation_that_overlaps_the_deletion` in `tests/transfer/test_log_completeness.py`.

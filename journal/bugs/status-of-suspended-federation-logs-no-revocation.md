@@ -6,6 +6,8 @@
 
 **Cause.** For a suspended federation, `check_federation` logs only the changes during the suspension.
 
-**Open.** No fix was tried.
+**Fix.** If the federation has served in this cluster, the status logs every credential that its log lacks. So do a deletion and a replacement. A backup that was never resumed still adds only the changes during its suspension.
 
-**Test.** `test_status_logs_a_revocation_from_before_a_suspension` is expected to fail.
+**Cost.** None known.
+
+**Test.** `test_status_logs_a_revocation_from_before_a_suspension` in `tests/transfer/test_log_completeness.py`.

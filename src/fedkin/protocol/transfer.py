@@ -28,7 +28,7 @@ UnixTime: TypeAlias = Annotated[float, Meta(ge=0, le=1e11)]
 TargetPhase: TypeAlias = Literal["active", "paused", "moved", "suspended"]
 
 
-class ChangeLogInfo(Struct, frozen=True):
+class ChangeLogInfo(Struct, frozen=True, omit_defaults=True):
     """An administrator's change log, as the cluster knows it. An empty `path` stands for unlisted logs."""
 
     host: Annotated[str, Meta(max_length=256)]
@@ -36,6 +36,12 @@ class ChangeLogInfo(Struct, frozen=True):
     cluster_id: Annotated[str, Meta(max_length=64)]
     time_ms: Counter
     """Unix time of its last use, by its own clock. A copy without an entry of that time is outdated."""
+    renewal_time_ms: Counter = 0
+    """Unix time of a later use that keeps the log listed, but outdates no copy. 0 if there was none."""
+
+    @property
+    def last_use_time_ms(self) -> int:
+        return max(self.time_ms, self.renewal_time_ms)
 
     def get_key(self) -> tuple[str, str]:
         return self.host, self.path

@@ -41,7 +41,10 @@ from fedkin.protocol.transfer import ChangeLogInfo, PhaseStatus
 _IDLE_ENTRY_INTERVAL_S = 3600.0
 """A check that finds no change adds an entry this rarely, so that monitoring does not fill the log."""
 _REGISTRATION_INTERVAL_MS = 86_400_000
-"""A registration outdates the copies of the log, so `renew_registration` makes one this rarely."""
+"""`renew_registration` commits one renewal of a log in this interval."""
+_MAX_HOST_NAME_COUNT = 8
+"""`renew_registration` lists one log under at most this many host names, since each container has a new one.
+One name is not enough: a copy of the log under the same path on another machine must be listed too."""
 
 _logger = logging.getLogger("fedkin.client")
 
@@ -86,7 +89,7 @@ class ChangeTracker:
         if not self.path or not (status := self._admin.get_phase(name)).history_id:
             return
         if status.phase == "suspended":
-            self._log_overriding_changes(name, status)
+            self._log_suspended_credentials(name, status)
         elif status.phase == "moved":
             self._log_missing_move(name, status)
         if status.phase not in ("active", "paused"):
@@ -122,16 +125,26 @@ class ChangeTracker:
             return
         if (status := self._admin.get_phase(name)).phase != "active":
             return
-        min_time_ms = 1000 * time.time() - _REGISTRATION_INTERVAL_MS
-        writers = [entry.writer for entry in self.read_log(name, status).list_current_entries()]
-        if not any(
-            (each.host, each.path, each.cluster_id)
-            == (socket.gethostname(), str(self.path), status.cluster_id)
-            and each.time_ms > min_time_ms
-            and replace(each, cluster_id="") in writers
-            for each in status.change_logs
-        ):
+        time_ms = time.time_ns() // 1_000_000
+        logs = self._list_own_registrations(name, status)
+        due_logs = [each for each in logs if each.last_use_time_ms <= time_ms - _REGISTRATION_INTERVAL_MS]
+        # Nodes before release 0.4.0 ignore `renewal_time_ms`.
+        if not logs or (due_logs and status.phase_round_id is None):
             self.check_federation(name, registers=True)
+            return
+        for each in due_logs:
+            self._admin.register_change_log(name, replace(each, renewal_time_ms=time_ms))
+
+    def _list_own_registrations(self, name: str, status: PhaseStatus) -> list[ChangeLogInfo]:
+        writers = {entry.writer for entry in self.read_log(name, status).list_current_entries()}
+        logs = [
+            each
+            for each in status.change_logs
+            if (each.path, each.cluster_id) == (str(self.path), status.cluster_id)
+            and replace(each, cluster_id="", renewal_time_ms=0) in writers
+        ]
+        local_logs = [each for each in logs if each.host == socket.gethostname()]
+        return local_logs if local_logs or len(logs) < _MAX_HOST_NAME_COUNT else logs
 
     def check_enrollment(self, name: str, token_hashes: dict[str, str]) -> None:
         """Raises `RolledBackError`. After a rollback, an enrollment would outrank a logged revocation."""
@@ -151,7 +164,7 @@ class ChangeTracker:
                 self.check_federation(name)
                 status = replace(status, change_logs=[])  # This log has all their changes now.
         elif status and status.phase == "suspended":
-            self._log_overriding_changes(name, status)
+            self._log_suspended_credentials(name, status)
         elif status and status.phase == "moved" and status.history_id and not status.is_pending:
             self._log_missing_move(name, status)
         yield
@@ -274,9 +287,11 @@ class ChangeTracker:
         )
         self._append_entry(replace(entry, time_s=time_s), status)
 
-    def _log_overriding_changes(self, name: str, status: PhaseStatus) -> None:
-        """Log the credentials that were changed during the suspension, which no node may have logged."""
-        if clients := [client for client in self._admin.list_clients(name) if client.is_overriding]:
+    def _log_suspended_credentials(self, name: str, status: PhaseStatus) -> None:
+        """Log the changes during the suspension, and those before it if the federation has served here."""
+        if clients := [
+            each for each in self._admin.list_clients(name) if status.has_served or each.is_overriding
+        ]:
             own_entries = self.read_log(name, status).list_branch_entries(status.branches)
             entry = _create_entry(name, "restore", own_entries, status, clients, None)
             if entry.credentials:

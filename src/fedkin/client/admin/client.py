@@ -93,9 +93,10 @@ class AdminClient(AdminApi):
         """Delete a federation and all of its data irreversibly. `confirm` must be `name` again."""
         status = self.find_phase(name)
         if status and (status.phase != "moved" or status.generation):
-            path = _add_precondition(
-                get_path(name), status, status.generation, confirm=confirm, **self._get_log_parameters(status)
-            )
+            parameters = self._get_log_parameters(status)
+            if self.changes.path and status.phase_round_id is not None:  # Earlier nodes reject the parameter.
+                parameters["credential_time_ms"] = status.credential_time_ms
+            path = _add_precondition(get_path(name), status, status.generation, confirm=confirm, **parameters)
         else:  # The request only confirms a deletion, so it names a history that no federation has.
             path = add_query(get_path(name), confirm=confirm, history_id="deleted")
         with self.changes.track_end(name, "delete", status):

@@ -133,17 +133,23 @@ def apply_change_log(
     log, known_logs = record.change_log, federation.lifecycle.change_logs
     if log in known_logs:
         return Verdict.DUPLICATE
+    if log.renewal_time_ms and not any(
+        msgspec.structs.replace(each, renewal_time_ms=log.renewal_time_ms) == log for each in known_logs
+    ):
+        return Verdict.DUPLICATE  # A delayed renewal must not replace the `time_ms` of a later registration.
     # The logs of the cluster before a move or a restore get no further changes.
     others = [
         each
         for each in known_logs
         if each.get_key() != log.get_key()
         and (each.cluster_id == log.cluster_id or (format_version >= 6 and _may_continue(each, log)))
-        and each.time_ms > log.time_ms - _CHANGE_LOG_LIFETIME_MS
+        and each.last_use_time_ms > log.last_use_time_ms - _CHANGE_LOG_LIFETIME_MS
     ]
     if format_version >= 4 and len(others) >= _MAX_CHANGE_LOG_COUNT:
         # A restore must learn that the list is incomplete.
-        others[:2] = [ChangeLogInfo("", "", log.cluster_id, max(each.time_ms for each in others[:2]))]
+        others[:2] = [
+            ChangeLogInfo("", "", log.cluster_id, max(each.last_use_time_ms for each in others[:2]))
+        ]
     federation.lifecycle.change_logs = [*others, log][-_MAX_CHANGE_LOG_COUNT:]
     changes.federation_names.add(federation.name)
     return Verdict.APPLIED

@@ -72,7 +72,11 @@ class AdminRoutes:
         return request.admit_response(Response(body, SAFETENSORS_TYPE))
 
     @route(
-        "DELETE", FEDERATION_PATH, "admin", None, query=("confirm", "history_id", "generation", "is_logged")
+        "DELETE",
+        FEDERATION_PATH,
+        "admin",
+        None,
+        query=("confirm", "history_id", "generation", "is_logged", "credential_time_ms"),
     )
     async def delete_federation(self, request: Request) -> Response:
         """Delete a federation with its clients, uploads and history. Only an import can reuse its name."""
@@ -80,7 +84,9 @@ class AdminRoutes:
         if request.parameters.get("confirm") != name:
             raise InvalidRequestError(f"confirm must be the federation's name, {name!r}")
         is_logged = _is_logged(request)
-        await self._node.admin.delete_federation(name, _get_change_precondition(request))
+        await self._node.admin.delete_federation(
+            name, _get_change_precondition(request), get_credential_time(request)
+        )
         _logger.info("federation_deleted", federation=name)
         if not is_logged:
             await self._unlogged_changes.log_deletion(name)
@@ -286,6 +292,10 @@ def _get_change_precondition(request: Request) -> Precondition:
     """Call it after the body is received. A request that names no state expects that of its arrival."""
     is_named = {"history_id", "generation"} <= request.parameters.keys()
     return get_precondition(request, math.inf if is_named else time.monotonic() - request.get_age_s())
+
+
+def get_credential_time(request: Request) -> int | None:
+    return request.get_integer("credential_time_ms") if "credential_time_ms" in request.parameters else None
 
 
 def _is_logged(request: Request) -> bool:

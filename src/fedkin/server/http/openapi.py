@@ -32,7 +32,7 @@ _PARAMETERS: dict[str, tuple[str, dict[str, Any]]] = {
     "min_time_ms": ("Select the clients whose credential_time_ms is at least this.", _COUNTER),
     "source_id": ("The history_id of the federation that is being imported.", {"type": "string"}),
     "replaces": ("The history_id of a federation to delete for the import.", {"type": "string"}),
-    "credential_time_ms": ("The expected credential_time_ms of the replaced federation.", _COUNTER),
+    "credential_time_ms": ("The expected credential_time_ms of the deleted federation.", _COUNTER),
     "history_id": ("The expected history_id, from `/phase`. Any other is a conflict.", {"type": "string"}),
     "generation": ("The expected generation of the credential, the settings or the phase.", _COUNTER),
     "is_logged": ("1 if the sender updates a change log after the change.", _COUNTER | {"maximum": 1}),

@@ -22,7 +22,7 @@ from fedkin.protocol.transfer import (
     PhaseStatus,
     UploadBatch,
 )
-from fedkin.server.http.admin_routes import FEDERATION_PATH, get_precondition
+from fedkin.server.http.admin_routes import FEDERATION_PATH, get_credential_time, get_precondition
 from fedkin.server.http.exchange import Request, Response, create_json_response, decode_json
 from fedkin.server.http.routing import route
 from fedkin.server.node import Node
@@ -125,11 +125,9 @@ class TransferRoutes:
         if definition.name != name or not definition.source_id:
             raise InvalidRequestError(f"the export must have a source_id and the name {name!r}")
         replaced_history_id = request.parameters.get("replaces", "")
-        has_time = "credential_time_ms" in request.parameters
-        time_ms = request.get_integer("credential_time_ms") if has_time else None
         return _create_response(
             await self._importer.start_import(
-                definition, replaced_history_id, get_precondition(request), time_ms
+                definition, replaced_history_id, get_precondition(request), get_credential_time(request)
             )
         )
 

@@ -113,7 +113,9 @@ class AdminService:
         if name not in context.state.federations:
             raise UnavailableError(f"the ledger rejected the federation: {outcome.verdict.value}")
 
-    async def delete_federation(self, name: str, precondition: Precondition) -> None:
+    async def delete_federation(
+        self, name: str, precondition: Precondition, credential_time_ms: int | None = None
+    ) -> None:
         """Delete a federation with all of its data, unless it was deleted already."""
         await self.wait_until_current()
         if name not in self._context.state.cluster.deleted_federations:
@@ -128,7 +130,15 @@ class AdminService:
             )
             status = create_phase_status(self._context.config, self._context.state, federation)
             log_entry = _create_deletion_entry(name, status) if status.has_served else None
-            await self.commit_record(create_deletion_record(federation, log_entry))
+            if credential_time_ms not in (None, status.credential_time_ms):
+                raise ConflictError(
+                    f"federation {name!r} was not deleted, because its credentials have changed meanwhile: "
+                    "repeat the command"
+                )
+            record = create_deletion_record(federation, log_entry)
+            await self.commit_record(
+                msgspec.structs.replace(record, expected_credential_time_ms=credential_time_ms)
+            )
 
     async def list_deletions(self) -> list[Entry]:
         await self.wait_until_current()
