@@ -494,3 +494,17 @@ def test_footer_does_not_make_the_report_a_section(write_export, title):
 def test_word_with_a_total_above_the_first_header_is_a_section(write_export, header):
     path = write_export(f"Voids,,4|Date,SKU,Qty|18,A,4|Sales,,15|{header}18,A,5|19,A,5|20,A,5")
     assert check_answers(path)[0] == 15
+
+
+@pytest.mark.parametrize(
+    "first_rows",
+    [
+        "Voids,,4|Date,SKU,Qty|18,A,4|Returns,,0|Sales,,15",
+        "Voids,,4|Date,SKU,Qty|18,A,4|Returns,,0|Date,SKU,Qty|Sales,,15",
+        "Date,SKU,Qty|Voids,,4|18,A,4",
+    ],
+    ids=["above an empty section", "above an empty section with a header", "above a repeated header"],
+)
+def test_voids_with_a_total_are_not_summed(write_export, first_rows):
+    result = inspect_file(write_export(f"{first_rows}|Date,SKU,Qty|18,A,5|19,A,5|20,A,5"))
+    assert result.exit_code == 1 and "the rows under ['Voids']" in result.output

@@ -78,10 +78,16 @@ def add_first_title(
     filtered_titles, has_sales_title = _list_filtered_titles(options), False
     # A footer has no product below it, and so begins no section.
     rows = table.cells["row"]
-    rows = rows if product_index is None else rows.filter(table.get_column(product_index).is_not_null())
-    last_row = rows.filter(~rows.is_in(titles["row"].implode())).max() or 0
-    has_later_section = (titles["row"] < last_row).any()
-    precedes_sales = any(_find_title_kind(title) == "sale" for title in titles["title"].head(1).drop_nulls())
+    if product_index is not None:
+        products = table.get_column(product_index)
+        is_header = match_values(products, [table.header.cells[product_index]])
+        rows = rows.filter(products.is_not_null() & ~is_header)
+    rows = rows.filter(~rows.is_in(titles["row"].implode()))
+    later_rows = rows.filter(titles["row"].search_sorted(rows) > 0)
+    has_later_section = not later_rows.is_empty()
+    # Empty sections can lie between the first section and the sales.
+    next_titles = titles.filter(pl.col("row") < later_rows[0]) if has_later_section else titles.head(1)
+    precedes_sales = any(_find_title_kind(title) == "sale" for title in next_titles["title"].drop_nulls())
     for index, row in reversed(list(enumerate(table.header.title_rows))):
         cells = [cell for cell in row if cell]
         if precedes_sales and _is_non_sale_total(row):
@@ -117,18 +123,22 @@ def _find_summing_titles(candidates: pl.DataFrame, table: Table, dates: pl.Serie
     has_first_total = any(map(_is_non_sale_total, table.header.title_rows))
     if candidates.is_empty() or (candidates["is_sale"].all() and not has_first_total):
         return candidates.clear()
-    is_in_run = match_pattern(dates, r"\d") | match_values(dates, [table.header.cells[int(dates.name)]])
+    is_header = match_values(dates, [table.header.cells[int(dates.name)]])
+    is_in_run = match_pattern(dates, r"\d") | is_header
     is_candidate = table.cells["row"].is_in(candidates["row"].implode())
     rows = pl.DataFrame({"row": table.cells["row"], "run": (~is_in_run).cum_sum(), "is_total": is_candidate})
+    # A repeated header either ends the summed rows or begins their next page.
+    rows = rows.with_columns(can_end_section=(is_header | ~is_in_run).shift(-1, fill_value=True))
     value, summing_rows, nonzero_rows = pl.col("value").abs(), [], []
+    difference = (value.fill_null(0).cum_sum() - 2 * value.first()).filter("can_end_section").abs().min()
     for column in table.cells.select(pl.selectors.enum()).drop(dates.name):
         if column.filter(is_candidate).count():
             runs = (
                 rows.with_columns(value=parse_other_numbers(column))
                 .group_by("run")
-                .agg(pl.first("row", "is_total", "value"), difference=value.sum() - 2 * value.first())
+                .agg(pl.first("row", "is_total", "value"), difference=difference)
             )
-            summing_rows += runs.filter("is_total", pl.col("difference").abs() < 0.005)["row"].to_list()
+            summing_rows += runs.filter("is_total", pl.col("difference") < 0.005)["row"].to_list()
             nonzero_rows += runs.filter("is_total", value > 0)["row"].to_list()
     # A summary line with 0 and no rows directly below it has their sum too.
     is_title = pl.col("row").is_in(summing_rows).all() & pl.col("row").is_in(nonzero_rows).any()
