@@ -209,3 +209,33 @@ def test_state_that_a_load_hook_derives_follows_the_loaded_parameters(federation
     module[0].weight.data.fill_(3)
     adapter.sync()
     assert module[1].state == {"scale": 3}
+
+
+@pytest.mark.parametrize("uses_hook", [False, True], ids=["method", "pre-hook"])
+@pytest.mark.parametrize("clears_in_place", [False, True], ids=["assignment", "in place"])
+def test_sync_keeps_an_extra_state_that_a_load_clears_first(federation, uses_hook, clears_in_place):
+    class Layer(StateLayer):
+        def __init__(self):
+            super().__init__({})
+            if uses_hook:
+                self.register_load_state_dict_pre_hook(Layer.clear_state)
+
+        def clear_state(self, *arguments):
+            if clears_in_place:
+                self.state.clear()
+            else:
+                self.state = {}
+
+        def set_extra_state(self, state):
+            self.state.update(state)
+
+        def _load_from_state_dict(self, *arguments):
+            if not uses_hook:
+                self.clear_state()
+            super()._load_from_state_dict(*arguments)
+
+    module, restarted = (nn.Sequential(nn.Linear(4, 1), Layer()) for _ in range(2))
+    adapter = TorchAdapter(federation.create_client(), module)
+    module[1].state["milk"] = 0
+    adapter.sync()
+    assert module[1].state == restart(federation, restarted)[1].state == {"milk": 0}

@@ -394,9 +394,8 @@ class TorchAdapter:
             for value in state_dict.values()
         )
         state_dict.update(tensors)
-        layers = ModuleStructure(self._module).list_extra_state_layers()
         try:
-            with preserve_extra_states(layers), torch.inference_mode(has_inference_tensor):
+            with preserve_extra_states(self._module), torch.inference_mode(has_inference_tensor):
                 self._module.load_state_dict(state_dict)
         except RuntimeError as error:
             raise ConfigurationError(f"the module does not accept its tensors: {error}") from error

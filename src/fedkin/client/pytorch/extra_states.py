@@ -4,17 +4,17 @@ An extra state that is a single tensor is a buffer to this package, and is not h
 """
 
 import copy
-import functools
 import io
 import pickle
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from typing import Any, TypeAlias
 
 import blake3
 import torch
 
-from fedkin.client.pytorch.digests import compute_tensor_digest
+from fedkin.client.pytorch.digests import compute_tensor_digest, is_readable
+from fedkin.client.pytorch.structure import ModuleStructure, list_own_tensors
 from fedkin.protocol.errors import ConfigurationError
 
 SavedStates: TypeAlias = dict[str, tuple[torch.Tensor, torch.Tensor]]
@@ -76,29 +76,72 @@ def set_extra_states(
 
 
 @contextmanager
-def preserve_extra_states(layers: Mapping[str, torch.nn.Module]) -> Iterator[None]:
-    """Make `load_state_dict` pass each layer its current state.
-
-    One that was read before the call can contain earlier values of the tensors that have just been loaded.
-    """
-    for layer in layers.values():
-        vars(layer)["set_extra_state"] = functools.partial(_reload_state, layer)
+def preserve_extra_states(module: torch.nn.Module) -> Iterator[None]:
+    """Make `load_state_dict` pass each layer its state from before the call, since a load may clear it."""
+    layers = ModuleStructure(module).list_extra_state_layers().values()
+    tensors = [*module.parameters(), *module.buffers()] if layers else []
+    addresses = {tensor.untyped_storage().data_ptr() for tensor in tensors if is_readable(tensor)}
     try:
+        for layer in layers:
+            vars(layer)["set_extra_state"] = _create_state_setter(layer, addresses)
         yield
     finally:
-        for layer in layers.values():
+        for layer in layers:
             vars(layer).pop("set_extra_state", None)
 
 
-def _reload_state(layer: torch.nn.Module, earlier_state: object) -> None:
-    """A layer that refills its state in place empties it when it gets that object, so a copy follows."""
-    state = state_copy = layer.get_extra_state()
-    encoded_state = _encode_for_digest(state)
+def _create_state_setter(layer: torch.nn.Module, addresses: set[int]) -> Callable[[object], None]:
+    """The program may share the state, so `layer` gets a copy only if the load modifies that object."""
+    state = layer.get_extra_state()
+    encoded_state, state_copy = _encode_for_digest(state), _copy_state(state, addresses)
+
+    def is_modified() -> bool:
+        # Loaded tensors change in both `state` and `state_copy`, which is no modification.
+        encoded = _encode_for_digest(state)
+        return encoded != encoded_state and encoded != _encode_for_digest(state_copy)
+
+    def set_state(passed_state: object) -> None:
+        with _preserve_loaded_tensors(layer):
+            if not is_modified():
+                type(layer).set_extra_state(layer, state)
+            if is_modified():  # A refill in place empties the object in the call above.
+                type(layer).set_extra_state(layer, _copy_state(state_copy, addresses))
+
+    return set_state
+
+
+@contextmanager
+def _preserve_loaded_tensors(layer: torch.nn.Module) -> Iterator[None]:
+    """An extra state can contain earlier values of the tensors that `layer` has just loaded."""
+    copies = [
+        (name, tensor, tensor.detach().clone())
+        for name, tensor in list_own_tensors(layer).items()
+        if is_readable(tensor) and name not in layer._non_persistent_buffers_set
+    ]
+    yield
+    for name, tensor, values in copies:
+        tensor.detach().copy_(values)
+        if getattr(layer, name, None) is not tensor:
+            setattr(layer, name, tensor)
+
+
+def _copy_state(state: object, addresses: set[int]) -> object:
+    """Return a deep copy that shares the tensors whose storage is at `addresses`, or `state` on failure."""
+    memo: dict[int, object] = {}
+
+    class TensorCollector(pickle.Pickler):
+        def persistent_id(self, value: object) -> object:
+            if not isinstance(value, torch.Tensor):
+                return None
+            if is_readable(value) and value.untyped_storage().data_ptr() in addresses:
+                memo[id(value)] = value
+            return id(value)
+
+    with suppress(Exception):  # `__reduce__` may raise any type.
+        TensorCollector(io.BytesIO()).dump(state)
     with suppress(Exception):  # `__deepcopy__` may raise any type.
-        state_copy = copy.deepcopy(state)
-    type(layer).set_extra_state(layer, state)
-    if state_copy is not state and _encode_for_digest(state) != encoded_state:
-        type(layer).set_extra_state(layer, state_copy)
+        return copy.deepcopy(state, memo)
+    return state
 
 
 class _DigestPickler(pickle.Pickler):
