@@ -97,9 +97,8 @@ def _find_distant_runs(
     levels = unit_sums / exposure_sums
     ratios, plain_ratios = levels / levels[:, -1:], unit_sums / unit_sums[:, -1:]
     expected_units, min_count = exposures * levels[:, -1:], _MIN_DISTANT_COUNTS[period_days]
-    max_units = _TRANSITION_RATIO * np.maximum(expected_units, unit_sums[:, -1:] / run_length)
     is_higher = np.minimum(ratios, plain_ratios) >= _MIN_FALL_RATIO
-    is_higher &= sum_runs(units > max_units) >= min_count
+    is_higher &= sum_runs(units > expected_units * _TRANSITION_RATIO) >= min_count
     is_lower = np.maximum(ratios, plain_ratios) <= 1 / _MIN_RISE_RATIO
     is_lower &= sum_runs(units < expected_units / _TRANSITION_RATIO) >= min_count
     is_distant = (is_higher | is_lower) & (exposures[:, : levels.shape[1]] > 0)
