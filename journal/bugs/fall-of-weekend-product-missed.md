@@ -19,7 +19,7 @@
 
 **Cost.** The error of 6 of M5's 66,000 daily forecasts changes by more than 5% plus one unit.
 
-**Remaining cases.** An eightfold fall to 0.5 units on weak weekdays, with 40% daily noise, still gives a median order of about four times the demand after 21 days. The cause was not examined;
-zeros that [pass for a stock-out](ended-peak-inflates-order.md) would explain it. With that noise, about a tenth or more of the sixfold falls to 2 units are missed too.
+**Open,** without an attempt. An eightfold fall to 0.5 units on weak weekdays, with 40% daily noise, still gives a median order of about four times the demand after 21 days. The cause is unknown:
+with `in_stock` true it is 2.5 times, so zeros that [pass for a stock-out](ended-peak-inflates-order.md) explain only a part. With that noise, about a tenth or more of the sixfold falls to 2 units are missed too.
 
-**Test.** `test_order_follows_the_fall_of_a_weekend_product`.
+**Test.** `test_order_follows_the_fall_of_a_weekend_product`. The open case is `test_order_follows_the_fall_of_a_slow_noisy_weekend_product`.
