@@ -13,3 +13,5 @@ Two simpler rules were rejected. Registering only after a logged change is too l
 **Cost.** Each of the first 8 host names outdates the copies of the log. A copy of a log with 8 such names, under the same path on another machine, is not listed by a status. Backups and changes still register each host name, as in 0.3.0.
 
 **Test.** `test_status_under_changing_host_names_does_not_block_a_resume` in `tests/transfer/test_log_completeness.py`.
+
+**Undone, and open again.** The limit [let `resume` undo a revocation](log-of-ninth-host-name-is-unlisted.md), which is worse than this refusal. The test is expected to fail again.

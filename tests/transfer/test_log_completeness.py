@@ -85,14 +85,6 @@ def test_undeletion_keeps_a_revocation_that_overlaps_the_deletion(cluster, backu
     assert not restore_and_resume(backup_path, cluster.admin.change_log_path, undelete=True)
 
 
-def test_status_under_changing_host_names_does_not_block_a_resume(cluster, backup_path):
-    for index in range(65):
-        with patch_host_name(f"container-{index}"):
-            run_status(cluster.admin_path)
-    transfer.back_up_federation(cluster.admin, "chain", backup_path)
-    assert restore_and_resume(backup_path, cluster.admin.change_log_path)
-
-
 def test_status_without_a_change_does_not_outdate_a_copy_of_the_log(cluster, backup_path, tmp_path):
     admin_path, get_time_ns = tmp_path / "workstation.toml", time.time_ns
     with patch_host_name("workstation"), open_admin_copy(cluster, admin_path) as admin:
@@ -132,3 +124,45 @@ def test_delayed_renewal_keeps_a_later_registration(cluster):
     expected = cluster.admin.get_phase("chain").change_logs
     cluster.admin.register_change_log("chain", replace(log, renewal_time_ms=time.time_ns() // 10**6))
     assert cluster.admin.get_phase("chain").change_logs == expected
+
+
+def patch_clock(day_offset):
+    get_time_ns = time.time_ns
+    return patch("time.time_ns", lambda: get_time_ns() + day_offset * 86_400 * 10**9)
+
+
+def back_up_in_containers(cluster, backup_path, container_indexes):
+    for index in container_indexes:
+        with patch_host_name(f"container-{index}"):
+            transfer.back_up_federation(cluster.admin, "chain", backup_path)
+
+
+def test_status_lets_unused_host_names_expire(cluster, backup_path):
+    with patch_clock(-120):
+        back_up_in_containers(cluster, backup_path, range(40))
+    with patch_clock(-60), patch_host_name("monitoring"):
+        run_status(cluster.admin_path)
+    back_up_in_containers(cluster, backup_path, range(40, 65))
+    assert restore_and_resume(backup_path, cluster.admin.change_log_path)
+
+
+def test_resume_requires_the_log_of_a_ninth_host_name(cluster, backup_path, tmp_path):
+    back_up_in_containers(cluster, backup_path, range(7))
+    log_path = cluster.admin.change_log_path
+    remote_path = shutil.copy(log_path, tmp_path / "remote-log")
+
+    def run_remote_status():
+        """The other machine has its own copy of the log under `log_path`."""
+        local_path = shutil.move(log_path, tmp_path / "local-log")
+        shutil.move(remote_path, log_path)
+        with patch_host_name("monitoring"):
+            run_status(cluster.admin_path)
+        shutil.move(log_path, remote_path)
+        shutil.move(local_path, log_path)
+
+    run_remote_status()
+    transfer.back_up_federation(cluster.admin, "chain", backup_path)
+    with patch_host_name("laptop"), open_admin_copy(cluster, tmp_path / "laptop.toml") as admin:
+        admin.revoke_client("chain", "a")
+    run_remote_status()
+    assert not restore_and_resume(backup_path, log_path)

@@ -42,9 +42,6 @@ _IDLE_ENTRY_INTERVAL_S = 3600.0
 """A check that finds no change adds an entry this rarely, so that monitoring does not fill the log."""
 _REGISTRATION_INTERVAL_MS = 86_400_000
 """`renew_registration` commits one renewal of a log in this interval."""
-_MAX_HOST_NAME_COUNT = 8
-"""`renew_registration` lists one log under at most this many host names, since each container has a new one.
-One name is not enough: a copy of the log under the same path on another machine must be listed too."""
 
 _logger = logging.getLogger("fedkin.client")
 
@@ -137,14 +134,13 @@ class ChangeTracker:
 
     def _list_own_registrations(self, name: str, status: PhaseStatus) -> list[ChangeLogInfo]:
         writers = {entry.writer for entry in self.read_log(name, status).list_current_entries()}
-        logs = [
+        return [
             each
             for each in status.change_logs
-            if (each.path, each.cluster_id) == (str(self.path), status.cluster_id)
+            if (each.host, each.path, each.cluster_id)
+            == (socket.gethostname(), str(self.path), status.cluster_id)
             and replace(each, cluster_id="", renewal_time_ms=0) in writers
         ]
-        local_logs = [each for each in logs if each.host == socket.gethostname()]
-        return local_logs if local_logs or len(logs) < _MAX_HOST_NAME_COUNT else logs
 
     def check_enrollment(self, name: str, token_hashes: dict[str, str]) -> None:
         """Raises `RolledBackError`. After a rollback, an enrollment would outrank a logged revocation."""
