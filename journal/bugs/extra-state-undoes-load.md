@@ -12,5 +12,4 @@
 
 **Tests.** `test_parameter_that_is_also_in_the_state_gets_the_blend`, `test_state_that_a_load_hook_derives_follows_the_loaded_parameters`.
 
-**Open.** If `set_extra_state` assigns a parameter object from the state, a restart replaces that object, and an optimizer that was created before the adapter no longer trains it
-(`test_restored_extra_state_keeps_the_parameter_objects`). Release 0.3.0 restored no extra state. No fix was tried.
+**Later.** [The current rule](sync-resets-derived-buffer.md) replaced this one, and a restart [keeps the parameter objects](extra-state-replaces-parameter-object.md).

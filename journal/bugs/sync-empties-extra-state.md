@@ -8,6 +8,6 @@
 
 **Fix.** If loading has changed a state's digest, the layer gets a copy from before. Always passing a copy would detach objects that the program shares with the layer, and omitting the key would skip what `set_extra_state` recomputes.
 
-**Cost.** One deep copy and two digests of each extra state in each sync. An object that `copy.deepcopy` refuses is not protected.
+**Cost.** One deep copy and two digests of each extra state in each sync. An object that `copy.deepcopy` refuses was [protected later](sync-empties-uncopyable-extra-state.md).
 
 **Test.** `test_state_that_its_layer_refills_in_place_survives_a_sync_and_a_restart`.

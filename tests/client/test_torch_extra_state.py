@@ -1,5 +1,6 @@
 """An object from `get_extra_state()` survives a restart once it has changed, or the restart is refused."""
 
+import gc
 import threading
 
 import pytest
@@ -239,3 +240,34 @@ def test_sync_keeps_an_extra_state_that_a_load_clears_first(federation, uses_hoo
     module[1].state["milk"] = 0
     adapter.sync()
     assert module[1].state == restart(federation, restarted)[1].state == {"milk": 0}
+
+
+@pytest.mark.parametrize(
+    "create_member", [threading.Lock, lambda: 2 * torch.ones(1, requires_grad=True)], ids=["lock", "non-leaf"]
+)
+def test_sync_keeps_a_refilled_state_that_deepcopy_rejects(federation, create_member):
+    class Layer(StateLayer):
+        def set_extra_state(self, state):
+            self.state.threshold.clear()
+            self.state.threshold.update(state.threshold)
+
+    expected = {"milk": 3, "member": create_member()}
+    module = nn.Sequential(nn.Linear(4, 1), Layer(Calibration({})))
+    adapter = TorchAdapter(federation.create_client(), module)
+    module[1].state.threshold.update(expected)
+    adapter.sync()
+    assert module[1].state.threshold == expected
+
+
+def test_sync_closes_no_file_of_an_extra_state(federation, tmp_path):
+    class FileOwner:
+        def __init__(self, file):
+            self.file = file
+
+        def __del__(self):
+            self.file.close()
+
+    with (tmp_path / "log").open("w") as file:
+        _, module = sync_state(federation, FileOwner(file))
+        gc.collect()
+        assert not module[1].state.file.closed

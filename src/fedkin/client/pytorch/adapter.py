@@ -395,7 +395,7 @@ class TorchAdapter:
         )
         state_dict.update(tensors)
         try:
-            with preserve_extra_states(self._module), torch.inference_mode(has_inference_tensor):
+            with preserve_extra_states(self._module, tensors), torch.inference_mode(has_inference_tensor):
                 self._module.load_state_dict(state_dict)
         except RuntimeError as error:
             raise ConfigurationError(f"the module does not accept its tensors: {error}") from error

@@ -7,7 +7,7 @@ import copy
 import io
 import pickle
 from collections.abc import Callable, Collection, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from typing import Any, TypeAlias
 
 import blake3
@@ -65,8 +65,14 @@ def set_extra_states(
     layers: Mapping[str, torch.nn.Module], states: Mapping[str, Any], ignores_errors: bool
 ) -> None:
     for name, state in states.items():
+        layer = layers[name]
         try:
-            layers[name].set_extra_state(state)
+            with _preserve_parameter_objects(layer) as replacements:
+                layer.set_extra_state(state)
+            if replacements:  # `layer` may hold further references to the saved parameter objects.
+                memo = {id(assigned): original for assigned, original in replacements}
+                with _preserve_parameter_objects(layer):
+                    layer.set_extra_state(copy.deepcopy(state, memo))
         except Exception as error:  # The method is the program's.
             if not ignores_errors:
                 raise ConfigurationError(
@@ -76,72 +82,111 @@ def set_extra_states(
 
 
 @contextmanager
-def preserve_extra_states(module: torch.nn.Module) -> Iterator[None]:
-    """Make `load_state_dict` pass each layer its state from before the call, since a load may clear it."""
-    layers = ModuleStructure(module).list_extra_state_layers().values()
+def preserve_extra_states(module: torch.nn.Module, loaded: Mapping[str, torch.Tensor]) -> Iterator[None]:
+    """Make `load_state_dict` pass each layer the state that it has with the `loaded` tensors, by key.
+
+    The state is read before the load, which may clear it, and with the new values, which it may contain.
+    """
+    structure = ModuleStructure(module)
+    layers = structure.list_extra_state_layers().values()
     tensors = [*module.parameters(), *module.buffers()] if layers else []
     addresses = {tensor.untyped_storage().data_ptr() for tensor in tensors if is_readable(tensor)}
+    values_by_id = {id(tensor): loaded[key] for key, tensor in structure.tensors.items() if key in loaded}
     try:
         for layer in layers:
-            vars(layer)["set_extra_state"] = _create_state_setter(layer, addresses)
+            with _substitute_values(layer, values_by_id):
+                vars(layer)["set_extra_state"] = _create_state_setter(layer, addresses)
         yield
     finally:
         for layer in layers:
             vars(layer).pop("set_extra_state", None)
 
 
+@contextmanager
+def _substitute_values(layer: torch.nn.Module, values_by_id: Mapping[int, torch.Tensor]) -> Iterator[None]:
+    """Overwrite the own tensors of `layer` in place until the context exits."""
+    with ExitStack() as stack:
+        for tensor in list_own_tensors(layer).values():
+            values = values_by_id.get(id(tensor))
+            if values is not None and _has_same_shape(tensor, values):
+                stack.callback(_overwrite_tensor, tensor, tensor.detach().clone())
+                _overwrite_tensor(tensor, values)
+        yield
+
+
+def _overwrite_tensor(tensor: torch.Tensor, values: torch.Tensor) -> None:
+    with torch.inference_mode(tensor.is_inference()):
+        tensor.detach().copy_(values)
+
+
+def _has_same_shape(first: torch.Tensor, second: torch.Tensor) -> bool:
+    return is_readable(first) and is_readable(second) and first.shape == second.shape
+
+
 def _create_state_setter(layer: torch.nn.Module, addresses: set[int]) -> Callable[[object], None]:
     """The program may share the state, so `layer` gets a copy only if the load modifies that object."""
     state = layer.get_extra_state()
-    encoded_state, state_copy = _encode_for_digest(state), _copy_state(state, addresses)
+    shared_objects: dict[int, object] = {}
+
+    class SharingPickler(_DigestPickler):
+        def persistent_id(self, value: object) -> object:
+            if not _is_shared_with_copies(value, addresses):
+                return super().persistent_id(value) if isinstance(value, torch.Tensor) else None
+            shared_objects[id(value)] = value
+            return "shared"
+
+    def copy_state(source: object) -> object:
+        with suppress(Exception):  # `__deepcopy__` may raise any type.
+            return copy.deepcopy(source, dict(shared_objects))
+        return source
+
+    encoded_state = _encode_for_digest(state, SharingPickler)
+    state_copy = copy_state(state)
 
     def is_modified() -> bool:
-        # Loaded tensors change in both `state` and `state_copy`, which is no modification.
-        encoded = _encode_for_digest(state)
-        return encoded != encoded_state and encoded != _encode_for_digest(state_copy)
+        return _encode_for_digest(state, SharingPickler) != encoded_state
 
     def set_state(passed_state: object) -> None:
-        with _preserve_loaded_tensors(layer):
+        with _preserve_parameter_objects(layer):
             if not is_modified():
                 type(layer).set_extra_state(layer, state)
             if is_modified():  # A refill in place empties the object in the call above.
-                type(layer).set_extra_state(layer, _copy_state(state_copy, addresses))
+                type(layer).set_extra_state(layer, copy_state(state_copy))
 
     return set_state
 
 
-@contextmanager
-def _preserve_loaded_tensors(layer: torch.nn.Module) -> Iterator[None]:
-    """An extra state can contain earlier values of the tensors that `layer` has just loaded."""
-    copies = [
-        (name, tensor, tensor.detach().clone())
-        for name, tensor in list_own_tensors(layer).items()
-        if is_readable(tensor) and name not in layer._non_persistent_buffers_set
-    ]
-    yield
-    for name, tensor, values in copies:
-        tensor.detach().copy_(values)
-        if getattr(layer, name, None) is not tensor:
-            setattr(layer, name, tensor)
-
-
-def _copy_state(state: object, addresses: set[int]) -> object:
-    """Return a deep copy that shares the tensors whose storage is at `addresses`, or `state` on failure."""
-    memo: dict[int, object] = {}
-
-    class TensorCollector(pickle.Pickler):
-        def persistent_id(self, value: object) -> object:
-            if not isinstance(value, torch.Tensor):
-                return None
-            if is_readable(value) and value.untyped_storage().data_ptr() in addresses:
-                memo[id(value)] = value
-            return id(value)
-
+def _is_shared_with_copies(value: object, addresses: set[int]) -> bool:
+    """True for a tensor whose storage is at `addresses`, and for what cannot be copied, such as a lock."""
+    if isinstance(value, torch.Tensor):
+        return not value.is_leaf or (is_readable(value) and value.untyped_storage().data_ptr() in addresses)
+    if value is None or isinstance(value, str | int | float):
+        return False
     with suppress(Exception):  # `__reduce__` may raise any type.
-        TensorCollector(io.BytesIO()).dump(state)
-    with suppress(Exception):  # `__deepcopy__` may raise any type.
-        return copy.deepcopy(state, memo)
-    return state
+        value.__reduce_ex__(4)
+        return hasattr(value, "__del__")  # The finalizer of a copy could close a shared file.
+    return True
+
+
+@contextmanager
+def _preserve_parameter_objects(module: torch.nn.Module) -> Iterator[list[tuple[torch.Tensor, torch.Tensor]]]:
+    """Move the data of each newly assigned parameter into the original object, which an optimizer may hold.
+
+    After the exit, the yielded list has those pairs of an assigned and an original parameter.
+    """
+    slots = [(layer, *item) for layer in module.modules() for item in layer._parameters.items()]
+    original_ids = {id(original) for _, _, original in slots}
+    replacements: list[tuple[torch.Tensor, torch.Tensor]] = []
+    yield replacements
+    for layer, name, original in slots:
+        assigned = layer._parameters.get(name)
+        if original is None or assigned is None or id(assigned) in original_ids:
+            continue
+        if _has_same_shape(original, assigned) and original.dtype == assigned.dtype:
+            original.data = assigned.data.to(original.device)
+            original.requires_grad_(assigned.requires_grad)
+            layer._parameters[name] = original
+            replacements.append((assigned, original))
 
 
 class _DigestPickler(pickle.Pickler):
@@ -152,11 +197,11 @@ class _DigestPickler(pickle.Pickler):
         return sorted(map(_encode_for_digest, value)) if isinstance(value, set | frozenset) else None
 
 
-def _encode_for_digest(value: object) -> bytes:
+def _encode_for_digest(value: object, pickler_type: type[pickle.Pickler] = _DigestPickler) -> bytes:
     """Without the memo, the bytes do not depend on which objects are identical. A cycle needs it."""
     for omits_memo in (True, False):
         with suppress(Exception):  # `__reduce__` may raise any type.
-            pickler = _DigestPickler(file := io.BytesIO(), protocol=4)
+            pickler = pickler_type(file := io.BytesIO(), protocol=4)
             pickler.fast = omits_memo
             pickler.dump(value)
             return file.getvalue()
