@@ -19,8 +19,6 @@ Independent testers (models) and developers left these while they tested the com
 | Admin | A status that registers its log may stall at etcd's quota, and with a clock over 90 days ahead would unlist all other logs | Read |
 | Admin | The upgrade's margin of 64 MiB for the ledger also counts against `max_fragment_bytes` | Read |
 | Admin | The status of a suspended federation registers no log, and `resume` ignores the list of logs and the settings in its entry | Read |
-| Client | After `keep_module=True` and a sync without a batch, a restart replaces statistics from later unrecorded forward passes | Seen; the parent of `5016e67` kept them |
-| Client | A sync may lose an extra state that cannot be deep-copied, if a load clears it in place | Read |
 | Weights | With `fedaghn` and unlisted statistics, other groups get 84 to 95% of a model soon after an upgrade from 0.3.0, against 55% without one. The error is 2.4 to 4 times higher, and falls over about eight passes | Two runs |
 | Agent | With 3 to 5 periods of history, beside products that sell a million units, a steady 9 is forecast as about 70 | Through the library only |
 | Agent | Mature stores of weekly M5 and orange juice have 3 to 4% more error than with 0.3.0 | One seed, not traced |
