@@ -1,5 +1,6 @@
 """`verify-backup` accepts a file exactly if it restores, and `backup` writes no other."""
 
+import errno
 import math
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -11,8 +12,8 @@ from fedkin import save_parameters
 from fedkin.client import transfer
 from fedkin.client.admin.audit import audit_model, audit_uploads
 from fedkin.client.credentials import load_credentials
-from fedkin.client.transfer.backup_file import read_backup
-from fedkin.client.transfer.page_streams import ImportStream
+from fedkin.client.transfer.backup_file import read_backup, write_backup
+from fedkin.client.transfer.page_streams import ExportStream, ImportStream
 from fedkin.protocol.errors import ConflictError, ExpiredError, FedkinError, InvalidRequestError
 from fedkin.protocol.names import hash_token
 from fedkin.protocol.transfer import ExportDefinition, PageRows, PhaseChange, PhaseStatus, UploadBatch
@@ -294,3 +295,37 @@ def test_restore_replaces_nothing_in_a_cluster_of_an_earlier_release(first, name
     with pytest.raises(ConflictError, match="upgrade the cluster"):
         transfer.restore_federation(first.admin, tmp_path / "backup", replaces=True)
     assert first.admin.get_phase(name).phase == "active"
+
+
+def test_overlapping_backup_to_the_same_file_is_refused_and_the_first_completes(
+    first, name, tmp_path, monkeypatch
+):
+    create_history(first, name)
+    path, outputs, read_page = tmp_path / "backup", [], ExportStream.read_page
+
+    def run_other_backups(export):
+        monkeypatch.setattr(ExportStream, "read_page", read_page)
+        transfer.back_up_federation(first.admin, name, tmp_path / "other")
+        for _ in range(2):
+            try:
+                transfer.back_up_federation(first.admin, name, path)
+            except ConflictError as error:
+                outputs.append(str(error))
+        return read_page(export)
+
+    monkeypatch.setattr(ExportStream, "read_page", run_other_backups)
+    assert transfer.back_up_federation(first.admin, name, path) == transfer.verify_backup(path)[1]
+    assert ["another backup is writing" in output for output in outputs] == [True, True]
+    assert sorted(each.name for each in tmp_path.iterdir()) == ["backup", "other"]
+
+
+def test_backup_needs_no_file_locks(first, name, tmp_path, monkeypatch):
+    def set_lock(descriptor, is_locked):
+        raise OSError(errno.ENOLCK, "No locks available")
+
+    create_history(first, name)
+    summary = transfer.back_up_federation(first.admin, name, tmp_path / "backup")
+    with monkeypatch.context() as patches:
+        patches.setattr("fedkin.protocol.file_lock._set_lock", set_lock)
+        write_backup(tmp_path / "copy", read_backup(tmp_path / "backup"))
+    assert transfer.verify_backup(tmp_path / "copy")[1] == summary

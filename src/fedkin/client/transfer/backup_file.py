@@ -9,14 +9,15 @@ import os
 import shutil
 import struct
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
-from typing import TypeAlias
+from typing import BinaryIO, TypeAlias
 
 import blake3
 import msgspec
 
-from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.errors import ConfigurationError, ConflictError
+from fedkin.protocol.file_lock import FileLock
 from fedkin.protocol.files import open_atomically, remove_temporary_files
 from fedkin.protocol.transfer import ExportDefinition, ExportedUpload, PageRows, UploadBatch
 
@@ -30,8 +31,7 @@ _HEADER = struct.Struct("<BQ32s")
 def write_backup(path: Path, frames: Iterable[Frame]) -> None:
     """Create or replace `path`, only once all frames are on disk."""
     try:
-        remove_temporary_files(path.parent, path.name)
-        with open_atomically(path, mode=0o600) as file:
+        with _open_exclusively(path) as file:
             file.write(_FIRST_LINE)
             for frame in frames:
                 content = msgspec.msgpack.encode(frame)
@@ -40,6 +40,25 @@ def write_backup(path: Path, frames: Iterable[Frame]) -> None:
                 file.write(content)
     except OSError as error:
         raise ConfigurationError(f"cannot write the backup {path}: {error}") from error
+
+
+@contextmanager
+def _open_exclusively(path: Path) -> Iterator[BinaryIO]:
+    """The lock tells the temporary file of a running backup from that of a killed one."""
+    lock_path = path.with_name(f".{path.name}.lock")
+
+    def remove_lock_file() -> None:
+        with suppress(OSError):  # Windows keeps an open file.
+            lock_path.unlink()
+
+    with ExitStack() as resources:
+        with suppress(OSError):  # A file system without locks must still take a backup.
+            if not (lock := FileLock.try_acquire(lock_path)):
+                raise ConflictError(f"another backup is writing {path}: wait for it, or choose another file")
+            resources.callback(lock.close)
+            resources.callback(remove_lock_file)
+        remove_temporary_files(path.parent, path.name)
+        yield resources.enter_context(open_atomically(path, mode=0o600))
 
 
 def is_backup(path: Path) -> bool:
