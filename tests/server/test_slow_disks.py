@@ -1,6 +1,7 @@
 """A large upload gets the time of its bytes on slow disks, and a timely refusal on hanging ones."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
@@ -35,3 +36,20 @@ def test_large_upload_is_saved_on_a_disk_that_needs_longer_than_a_refusal():
         client, body = enroll_client(cluster, size=size), create_body(1, size)
         wait_until(lambda: client.send("PUT", "/uploads/1", body).status == 200, "it is saved")
         assert client.send("GET", "/uploads/1").body.endswith(body[-4 * size :])
+
+
+def test_node_whose_fragment_reads_hang_keeps_answering_from_its_peers():
+    """`read_count` exceeds the 32 threads that the event loop's default executor has at most."""
+    read_count = 40
+    with LocalCluster(3, node_command=FAULTY_NODE_COMMAND) as cluster, ThreadPoolExecutor(8) as executor:
+        client, body = enroll_client(cluster, size=1000), create_body(1, 1000)
+        with inject_fault(cluster, [2], "delay_frames"):  # Reads prefer the nodes that made it durable.
+            wait_until(lambda: client.send("PUT", "/uploads/1", body).status == 200, "it is saved")
+        wait_until(lambda: cluster.admin.verify_uploads()[0].holders == [0, 1, 2], "all nodes hold it")
+
+        def read_upload():
+            wait_until(lambda: client.send("GET", "/uploads/1").body.endswith(body[-4000:]), "it is read")
+
+        with inject_fault(cluster, [0], "freeze_reads"):
+            done, pending = wait([executor.submit(read_upload) for _ in range(read_count)], timeout=60)
+        assert (len(pending), {each.exception() for each in done}) == (0, {None})

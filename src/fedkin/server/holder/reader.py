@@ -4,6 +4,7 @@ import asyncio
 import random
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from typing import Protocol, TypeAlias
 
@@ -103,6 +104,8 @@ class UploadReader:
     def __init__(self, context: NodeContext, create_old_layout: Callable[[FragmentCodec], Layout]) -> None:
         self._context = context
         self._create_old_layout = create_old_layout
+        # A read that hangs keeps its thread. The default executor must stay free to decode peers' fragments.
+        self._executor = ThreadPoolExecutor(thread_name_prefix="fragment-request")
         context.peers.register(ReadFragments, self._serve_fragments)
 
     async def read_payload(self, upload: Upload) -> Bytes:
@@ -218,7 +221,7 @@ class UploadReader:
             copy_ranges(get_row_addresses(data) + sizes.cumsum() - sizes, fragments.addresses, sizes)
             return sizes.tolist(), [data[0]]
 
-        return await asyncio.to_thread(read_fragments)
+        return await asyncio.get_running_loop().run_in_executor(self._executor, read_fragments)
 
 
 def _verify_payload(upload: Upload, payload: Bytes) -> Bytes | FedkinError:
