@@ -24,6 +24,25 @@ with contextlib.closing(process.LogWriter(1)) as writer:
     process._configure_logging(types.SimpleNamespace(node_index=2), writer)
     process.uvloop.run(report_error())
 """
+SHUTDOWN_NODE = """
+import asyncio
+from fedkin.cli import main
+from fedkin.server import process
+
+class FailingFinalizer:
+    def __del__(self):
+        raise RuntimeError("the finalizer has failed")
+
+survivors = []
+
+async def serve_and_leave_objects(*arguments, original=process.serve_http):
+    await original(*arguments)
+    asyncio.sleep(0), FailingFinalizer()
+    survivors.extend([asyncio.wait([]), FailingFinalizer()])
+
+process.serve_http = serve_and_leave_objects
+main()
+"""
 
 
 def test_error_that_the_event_loop_reports_is_one_json_line():
@@ -65,3 +84,12 @@ def test_refusal_to_start_is_one_json_line_without_a_traceback():
         wait_until(lambda: not cluster.is_node_running(0), "the node has exited")
         event = read_last_event(cluster)
     assert event["event"] == "node_failed" and "ledger.sqlite" in event["cause"] and "exception" not in event
+
+
+def test_warnings_and_errors_of_finalizers_at_a_shutdown_are_json_lines():
+    with LocalCluster(1, node_command=[sys.executable, "-c", SHUTDOWN_NODE]) as cluster:
+        cluster.stop_node(0)
+        text = cluster.get_log_path(0).read_text()
+    assert [line for line in text.splitlines() if not line.startswith("{")] == []
+    assert "node_stopped" in [json.loads(line)["event"] for line in text.splitlines()]
+    assert "coroutine 'sleep' was never awaited" in text and "the finalizer has failed" in text

@@ -84,6 +84,8 @@ def _configure_logging(config: NodeConfig, log_writer: LogWriter) -> None:
     renderer, handler = structlog.processors.JSONRenderer(), logging.StreamHandler(file)
     handler.setFormatter(structlog.stdlib.ProcessorFormatter(renderer, foreign_pre_chain=processors))
     logging.basicConfig(handlers=[handler])  # asyncio reports errors through `logging`.
+    logging.captureWarnings(True)
+    sys.unraisablehook = _log_unraisable_error
     structlog.contextvars.bind_contextvars(node_index=config.node_index)
     structlog.configure(
         processors=[*processors, renderer],
@@ -91,6 +93,11 @@ def _configure_logging(config: NodeConfig, log_writer: LogWriter) -> None:
         logger_factory=structlog.WriteLoggerFactory(file),
         cache_logger_on_first_use=True,
     )
+
+
+def _log_unraisable_error(arguments: "sys.UnraisableHookArgs") -> None:
+    """A finalizer can run while its thread is logging, and only the lock of `logging` is reentrant."""
+    logging.getLogger(__name__).warning("finalizer_failed", exc_info=arguments.exc_value)
 
 
 def _raise_open_file_limit() -> None:
