@@ -1,0 +1,22 @@
+"""An import never makes an applied upload count as never applied."""
+
+from fedkin.client import transfer
+from fedkin.testing.node_process import wait_until
+from tests.http.raw_client import RawClient, create_parameters
+from tests.http.test_closed_gaps import send_request, send_uploads
+
+
+def test_filled_gap_whose_receipt_has_expired_stays_expired_after_a_move(first, second, name):
+    """Upload 3 has skipped sequence 2, and keeps its receipt as the client's latest."""
+    first.create_federation(name, create_parameters(size=4), upload_retention_s=1, history_retention_s=1)
+    client = RawClient.enroll(first, name)
+    send_uploads(client, [1, 3, 2])
+    wait_until(lambda: send_request(client, "PUT", 2).status == 410, "the receipt has expired", 120)
+    # With a longer log at the destination, the imported round ids are above its history horizon.
+    second.create_federation(f"{name}-other", create_parameters(size=4))
+    send_uploads(
+        RawClient.enroll(second, f"{name}-other"), range(1, first.admin.get_phase(name).round_id + 50)
+    )
+    first.admin.update_settings(name, {"history_retention_s": 3600})
+    transfer.move_federation(first.admin, second.admin, name, second.endpoints, None)
+    send_request(RawClient(second, client.token, client.prefix), "PUT", 2).assert_error(410, "expired")
