@@ -90,6 +90,29 @@ async def test_checkpoint_with_rows_of_a_later_one_is_damaged(tmp_path):
         database.load_state()
 
 
+async def test_copy_below_the_write_ahead_log_of_a_later_crash_is_damaged(tmp_path):
+    """A copy from a clean stop has no write-ahead log, so a restore in place keeps the existing one."""
+    path, wal_path = tmp_path / "ledger", tmp_path / "ledger-wal"
+    replica = open_replica(path)
+    driver, contents = LedgerDriver(3, replica.machine), []
+    for sequences in (range(1, 3), range(3, 5)):
+        add_syncs(driver, sequences)
+        await replica.write_checkpoint()
+        replica.database._writer.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        contents.append(path.read_bytes())
+    driver.report_clock(0, 1.0)
+    await replica.write_checkpoint()
+    late_frames = wal_path.read_bytes()
+    replica.database.close()
+    path.write_bytes(contents[0])
+    wal_path.write_bytes(late_frames)
+    with (
+        pytest.raises(DamagedDatabaseError, match="different checkpoints"),
+        contextlib.closing(Database(path, 3, is_copy=True)) as database,
+    ):
+        database.load_state()
+
+
 def test_node_that_assigns_other_upload_ids_stops_and_is_rebuilt():
     with LocalCluster(3) as cluster:
         cluster.create_federation("chain", create_parameters(size=4))

@@ -56,7 +56,7 @@ class Checkpoint(NamedTuple):
 def create_checkpoint(state: LedgerState, changes: Changes) -> Checkpoint:
     federations = [state.federations[name] for name in changes.federation_names & state.federations.keys()]
     rows: dict[str, list[tuple[Any, ...]]] = {
-        "cluster": [(0, encode_row(ClusterRow(state.cluster, _count_clients(state))))],
+        "cluster": [(0, encode_row(ClusterRow(state.cluster, _count_clients(state), _sum_changes(state))))],
         "federations": [(each.name, _encode_federation(each)) for each in federations],
         "clients": [(*key, encode_row(client)) for key, client in changes.clients.items()],
         "uploads": [_encode_upload(each, state.cluster.position) for each in changes.uploads.values()],
@@ -116,8 +116,9 @@ def read_state(reader: sqlite3.Connection, path: Path, node_count: int) -> Ledge
     """Return the last checkpoint's state. `path` names the file in errors."""
     state = create_state(node_count)
     client_counts: dict[str, int] = {}
+    change_sum = None
     for (data,) in reader.execute("SELECT data FROM cluster"):
-        state.cluster, client_counts = decode_row("cluster", data, ClusterRow)
+        state.cluster, client_counts, change_sum = decode_row("cluster", data, ClusterRow)
     if len(state.cluster.nodes) != node_count:
         raise ConfigurationError(
             f"{path} belongs to a cluster of {len(state.cluster.nodes)} nodes, "
@@ -141,6 +142,8 @@ def read_state(reader: sqlite3.Connection, path: Path, node_count: int) -> Ledge
         raise InvalidRowError("a row of table cluster, federations or clients is missing")
     if _has_later_rows(reader, state):
         raise InvalidRowError(f"it has rows from after its checkpoint at position {state.cluster.position}")
+    if change_sum not in (None, _sum_changes(state)):
+        raise InvalidRowError("it has rows of different checkpoints, as after a restore over existing files")
     return state
 
 
@@ -181,6 +184,15 @@ def _encode_federation(federation: Federation) -> bytes:
 def _encode_upload(upload: Upload, position: int) -> tuple[Any, ...]:
     key = (upload.upload_id, upload.federation, upload.client_id, upload.sequence)
     return *key, encode_row(upload), None if upload.attempt_id else position
+
+
+def _sum_changes(state: LedgerState) -> int:
+    """Return a number that differs after any change of a client, the settings or the phase."""
+    total = 0
+    for federation in state.federations.values():
+        total += federation.settings_generation + federation.lifecycle.generation
+        total += sum(client.changed_round_id for client in federation.clients_by_index)
+    return total % 2**63
 
 
 def _count_clients(state: LedgerState) -> dict[str, int]:

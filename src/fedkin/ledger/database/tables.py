@@ -53,6 +53,8 @@ class ClusterRow(NamedTuple):
     cluster: ClusterState
     client_counts: dict[str, int]
     """By federation. It reveals a missing row."""
+    change_sum: int | None = None
+    """It reveals a row of another checkpoint. None in the checkpoint of an earlier release."""
 
 
 class FederationRow(NamedTuple):
