@@ -111,8 +111,10 @@ def test_status_keeps_a_log_listed_for_90_days(cluster):
         cluster.admin.register_change_log("chain", other)
         return {each.get_key(): each.time_ms for each in cluster.admin.get_phase("chain").change_logs}
 
+    with patch_clock(-100):
+        cluster.admin.changes.check_federation("chain", registers=True)
     (log,) = cluster.admin.get_phase("chain").change_logs
-    with patch("time.time_ns", return_value=time.time_ns() + 2 * 86_400 * 10**9):
+    with patch_clock(-98):
         cluster.admin.changes.renew_registration("chain")
     assert register_other_log(91)[log.get_key()] == log.time_ms
     assert log.get_key() not in register_other_log(93)

@@ -1,12 +1,24 @@
 """The change log of a workstation that runs only `cluster status`."""
 
 import shutil
+from unittest.mock import patch
 
 import pytest
 
+from fedkin.client.admin import AdminClient
+from fedkin.protocol.errors import UnavailableError
+from fedkin.testing import LocalCluster
 from tests.http.raw_client import RawClient
 from tests.transfer.backups import create_history
-from tests.transfer.commands import get_client_states, get_status, resume_federation, run_command
+from tests.transfer.commands import (
+    copy_data_directory,
+    get_client_states,
+    get_status,
+    resume_federation,
+    run_command,
+    suspend_federation,
+)
+from tests.transfer.test_log_completeness import patch_clock
 
 
 @pytest.fixture
@@ -18,8 +30,8 @@ def admin_path(first, name, tmp_path):
 
 def test_resume_requires_the_log_of_a_status(first, second, name, admin_path, tmp_path, monkeypatch):
     def get_remote_status():
-        with monkeypatch.context() as patch:
-            patch.setattr("socket.gethostname", lambda: "workstation")
+        with monkeypatch.context() as patches:
+            patches.setattr("socket.gethostname", lambda: "workstation")
             get_status(first, "--admin-file", admin_path)
 
     get_remote_status()
@@ -48,3 +60,36 @@ def test_status_registers_no_log_that_it_cannot_write(first, name, admin_path, c
     get_status(first, "--admin-file", admin_path)
     assert "cannot append" in caplog.text
     assert first.admin.get_phase(name).change_logs == logs
+
+
+def test_status_with_a_clock_far_ahead_unlists_no_log(first, name, admin_path):
+    logs = first.admin.get_phase(name).change_logs
+    with patch_clock(100):
+        output = get_status(first, "--admin-file", admin_path)
+    assert first.admin.get_phase(name).change_logs == logs
+    assert "100 days ahead" in output
+
+
+def test_status_checks_every_federation_while_registrations_fail(first, name, admin_path):
+    """A cluster at etcd's quota answers reads, and commits nothing."""
+    create_history(first, f"{name}-other")
+    error = UnavailableError("the quota is exceeded")
+    with patch.object(AdminClient, "register_change_log", side_effect=error) as register_change_log:
+        assert "cannot register" in get_status(first, "--admin-file", admin_path)
+    assert register_change_log.call_count == 1
+    assert f"{name}-other" in admin_path.with_name("admin.changes.jsonl").read_text()
+
+
+def test_repetition_of_an_interrupted_resume_registers_the_log(name, tmp_path):
+    with LocalCluster(1) as cluster:
+        create_history(cluster, name)
+        copy_data_directory(cluster, cluster.get_data_directory(0), tmp_path / "copy")
+        copy_data_directory(cluster, tmp_path / "copy", cluster.get_data_directory(0))
+        with patch.object(AdminClient, "register_change_log", side_effect=UnavailableError("no quorum")):
+            resume_federation(cluster, name, exit_code=1)
+        resume_federation(cluster, name)
+        caller = RawClient(cluster, cluster.admin_token, f"/v1/federations/{name}")
+        assert caller.send("DELETE", "/clients/a/credential").status == 204
+        get_status(cluster)
+        suspend_federation(cluster, name)
+        resume_federation(cluster, name)

@@ -3,6 +3,7 @@
 import shlex
 import signal
 import time
+from collections.abc import Callable
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -17,7 +18,14 @@ from fedkin.cluster.config import Member, is_loopback, load_config
 from fedkin.cluster.etcd.member_state import write_bootstrap_marker
 from fedkin.cluster.local.nodes import LocalNodes
 from fedkin.cluster.provision import ClusterDirectory, create_member
-from fedkin.protocol.errors import ConfigurationError, FederationMovedError, NotFoundError
+from fedkin.protocol.errors import (
+    ConfigurationError,
+    ConflictError,
+    FederationMovedError,
+    NotFoundError,
+    OutcomeUnknownError,
+    UnavailableError,
+)
 from fedkin.protocol.files import write_atomically
 from fedkin.protocol.messages import MAX_NODE_COUNT, ClusterStatus
 
@@ -216,21 +224,34 @@ def show_status(admin: AdminClient, as_json: bool) -> None:
 
 def _report_rollbacks(admin: AdminClient) -> bool:
     """Compare each federation with the change log, and update that. Return whether one is older."""
-    is_rolled_back = False
-    for federation in admin.list_federations():
-        try:
-            admin.changes.check_federation(federation.name)
-            admin.changes.renew_registration(federation.name)
-        except RolledBackError as error:
-            click.echo(f"ROLLED BACK: {error}.", err=True)
-            is_rolled_back = True
-        except (ConfigurationError, NotFoundError, FederationMovedError) as error:
-            click.echo(f"Warning: {error}", err=True)
+    names, changes = [federation.name for federation in admin.list_federations()], admin.changes
+    rolled_back_names = [name for name in names if _report_rollback(changes.check_federation, name)]
     try:
-        admin.changes.log_deletions()
+        absent_names = sorted(changes.list_logged_names() - set(names))
+        rolled_back_names += [
+            name for name in absent_names if _report_rollback(changes.check_absent_federation, name)
+        ]
+        changes.log_deletions()
     except ConfigurationError as error:
         click.echo(f"Warning: {error}", err=True)
-    return is_rolled_back
+    # Only the registrations need a commit, so their failure must not prevent the checks.
+    try:
+        for name in sorted(set(names) - set(rolled_back_names)):
+            _report_rollback(changes.renew_registration, name)
+    except (UnavailableError, OutcomeUnknownError) as error:
+        click.echo(f"Warning: cannot register the change log {changes.path}: {error}", err=True)
+    return bool(rolled_back_names)
+
+
+def _report_rollback(check_federation: Callable[[str], None], name: str) -> bool:
+    try:
+        check_federation(name)
+    except RolledBackError as error:
+        click.echo(f"ROLLED BACK: {error}.", err=True)
+        return True
+    except (ConfigurationError, ConflictError, NotFoundError, FederationMovedError) as error:
+        click.echo(f"Warning: {error}", err=True)
+    return False
 
 
 def _parse_address(address: str) -> Member:

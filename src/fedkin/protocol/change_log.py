@@ -43,6 +43,8 @@ class Entry(msgspec.Struct, frozen=True, tag_field="format_version", tag=3, omit
     """Whether it was read from a backup, and so has every change up to its time."""
     move_generation: int = 0
     """The phase's generation in a `move`. It is 0 before release 0.4.0."""
+    dismissed_erasures: list[tuple[str, int]] = []
+    """The client_id and `erased_time_ms` of the erasures that the operator has declared a rehearsal's."""
 
     @property
     def cluster_id(self) -> str:

@@ -6,7 +6,14 @@ The clusters assign the branches. Clocks never order changes here: they can only
 import math
 from dataclasses import dataclass
 
-from fedkin.client.admin.change_log import LogContent, Version2Entry, find_last_event, find_last_location
+from fedkin.client.admin.change_log import (
+    LogContent,
+    Version2Entry,
+    find_last_event,
+    find_last_location,
+    merge_credentials,
+)
+from fedkin.protocol.admin import ClientSummary
 from fedkin.protocol.change_log import Entry
 from fedkin.protocol.transfer import PhaseStatus, get_cluster_id
 
@@ -116,6 +123,42 @@ def list_rollback_entries(log: LogContent, status: PhaseStatus) -> list[Entry]:
     return [entry for entry in entries if entry.history_id not in discarded_ids] + later_entries
 
 
+def find_erasures_in_copies(
+    entries: list[Entry], status: PhaseStatus, clients: list[ClientSummary]
+) -> dict[tuple[str, int], str]:
+    """Return the branch id by client_id and `erased_time_ms`, for erasures only in copies of these disks.
+
+    Each start from copies raises the restore count. Disks with a lower one have either been rolled back, or
+    are the originals of a rehearsal: only the operator knows.
+    """
+    restore_count = get_restore_count(status.history_id)
+
+    def is_copy(entry: Entry) -> bool:
+        return entry.cluster_id == status.cluster_id and get_restore_count(entry.history_id) > restore_count
+
+    times_ms = {client.client_id: client.erased_time_ms for client in clients}
+    for client_id, state in merge_credentials(entry for entry in entries if not is_copy(entry)).items():
+        if client_id in times_ms:
+            times_ms[client_id] = max(times_ms[client_id], state.erased_time_ms)
+    return {
+        (client_id, state.erased_time_ms): entry.branch_id
+        for entry in filter(is_copy, entries)
+        for client_id, state in entry.credentials.items()
+        if state.erased_time_ms > times_ms.get(client_id, math.inf)
+    }
+
+
+def is_later_history(entry: Entry, status: PhaseStatus) -> bool:
+    """Whether the same disks began the history of `entry` after the last restore or `resume` of `status`."""
+    history_id = entry.history_id
+    return (
+        entry.cluster_id == status.cluster_id
+        and get_restore_count(history_id) == get_restore_count(status.history_id)
+        and get_import_position(history_id) >= get_import_position(status.history_id)
+        and get_start_time_ms(history_id) > max(get_start_time_ms(status.history_id), status.counter_floor)
+    )
+
+
 def is_related(entry: Entry, status: PhaseStatus) -> bool:
     own_ids = {branch.branch_id for branch in status.branches}
     return any(branch.branch_id in own_ids for branch in entry.list_branches())
@@ -134,6 +177,11 @@ def _list_discarded_histories(entries: list[Entry]) -> set[str]:
 def get_start_time_ms(history_id: str) -> int:
     suffix = history_id.partition(".")[2]
     return int(suffix) if suffix.isdecimal() else 0
+
+
+def get_restore_count(history_id: str) -> int:
+    count = history_id.partition("-")[2].partition("-")[0]
+    return int(count) if count.isdecimal() else 0
 
 
 def get_import_position(history_id: str) -> int:

@@ -53,7 +53,9 @@ class LogContent:
     """The branches that the operator has named as the federation's successors. They are not stored."""
 
     def list_current_entries(self) -> list[Entry]:
-        return [entry for entry in self.entries if isinstance(entry, Entry)]
+        """Return them without the dismissed erasures."""
+        entries = [entry for entry in self.entries if isinstance(entry, Entry)]
+        return remove_erasures(entries, {each for entry in entries for each in entry.dismissed_erasures})
 
     def list_branch_entries(self, branches: list[Branch]) -> list[Entry]:
         """Return those of the last of `branches`, which is empty for a node before release 0.4.0."""
@@ -70,6 +72,19 @@ class LogContent:
         self.damaged_lines |= other.damaged_lines
         self.accepted_branch_ids |= other.accepted_branch_ids
         return new_entries
+
+
+def remove_erasures(entries: list[Entry], erasures: set[tuple[str, int]]) -> list[Entry]:
+    """Turn each of `erasures`, a client_id with an `erased_time_ms`, into a revocation."""
+
+    def convert_entry(entry: Entry) -> Entry:
+        credentials = {
+            key: replace(state, erased_time_ms=0) if (key, state.erased_time_ms) in erasures else state
+            for key, state in entry.credentials.items()
+        }
+        return replace(entry, credentials=credentials)
+
+    return list(map(convert_entry, entries)) if erasures else entries
 
 
 def find_last_event(entries: Iterable[Entry]) -> Entry | None:
@@ -102,10 +117,10 @@ def get_change_log_path(admin_path: str | os.PathLike[str]) -> Path:
     return Path(admin_path).absolute().with_suffix(SUFFIX)
 
 
-def read_change_log(path: Path, federation: str, origin_id: str | None) -> LogContent:
+def read_change_log(path: Path, federation: str | None, origin_id: str | None) -> LogContent:
     """A missing file has no entries, which a restore takes as unknown changes.
 
-    An `origin_id` of None matches all. Entries of release 0.2.0 have none, so they match by their name.
+    None matches every `federation` or `origin_id`. Entries of release 0.2.0 match by their name alone.
     """
     try:
         lines = path.read_bytes().removeprefix(b"\xef\xbb\xbf").splitlines()
@@ -124,7 +139,7 @@ def read_change_log(path: Path, federation: str, origin_id: str | None) -> LogCo
         if not undated_lines or entry.time_s >= previous_time_s:
             content.damaged_lines |= dict.fromkeys(undated_lines, entry.time_s)
             undated_lines, previous_time_s = [], entry.time_s
-        if entry.federation == federation and (
+        if federation in (None, entry.federation) and (
             isinstance(entry, Version1Entry) or origin_id in (None, entry.origin_id)
         ):
             content.entries.append(entry)

@@ -5,6 +5,7 @@ import math
 import os
 import socket
 import time
+from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from operator import attrgetter
@@ -15,11 +16,18 @@ from msgspec.structs import replace
 
 from fedkin.client.admin.admin_file import load_admin_file
 from fedkin.client.admin.api import AdminApi
-from fedkin.client.admin.branches import Selection, get_import_position, list_rollback_entries, select_entries
+from fedkin.client.admin.branches import (
+    Selection,
+    get_import_position,
+    get_start_time_ms,
+    list_rollback_entries,
+    select_entries,
+)
 from fedkin.client.admin.change_log import (
     AnyEntry,
     LogContent,
     find_last_event,
+    find_last_location,
     merge_credentials,
     read_change_log,
 )
@@ -32,6 +40,8 @@ from fedkin.client.admin.missing_changes import (
     get_credential_times,
     list_changed_ids,
     list_required_logs,
+    list_unlogged_ids,
+    select_new_credentials,
 )
 from fedkin.protocol.admin import ClientSummary
 from fedkin.protocol.change_log import SUFFIX, Entry, Event, append_entries, list_local_paths
@@ -85,16 +95,14 @@ class ChangeTracker:
         """Log all credentials that the log lacks. Raises `RolledBackError` if the cluster lacks some."""
         if not self.path or not (status := self._admin.get_phase(name)).history_id:
             return
-        if status.phase == "suspended":
-            self._log_suspended_credentials(name, status)
-        elif status.phase == "moved":
-            self._log_missing_move(name, status)
         if status.phase not in ("active", "paused"):
+            self._log_inactive_federation(name, status)
             return
         log, time_s = self.read_log(name, status), time.time()
         if (status := self._admin.get_phase(name)).phase not in ("active", "paused"):
             return
-        clients = self._admin.list_clients(name)
+        if (clients := self._read_clients(name, status)) is None:
+            return self.check_federation(name, registers=registers)
         if cause := find_rollback(log, status, clients):
             raise RolledBackError(
                 f"federation {name!r} is older than the change log {self.path}: {cause}. "
@@ -159,11 +167,13 @@ class ChangeTracker:
             with suppress(RolledBackError):
                 self.check_federation(name)
                 status = replace(status, change_logs=[])  # This log has all their changes now.
-        elif status and status.phase == "suspended":
-            self._log_suspended_credentials(name, status)
-        elif status and status.phase == "moved" and status.history_id and not status.is_pending:
-            self._log_missing_move(name, status)
-        yield
+        elif status and not status.is_pending:
+            self._log_inactive_federation(name, status)
+        try:
+            yield
+        except NotFoundError:
+            if status or not self._log_interrupted_end(name, event, self.path):
+                raise
         if not status:
             self._log_interrupted_end(name, event, self.path)
         elif status.phase == "moved":
@@ -171,6 +181,31 @@ class ChangeTracker:
                 self.log_event(name, "move", status)
         elif status.has_served:
             self.log_event(name, event, status)
+
+    def list_logged_names(self) -> set[str]:
+        """Return the federations that the log has in some cluster, without a later move or deletion."""
+        entries = read_change_log(self.path, None, None).list_current_entries() if self.path else []
+        groups = defaultdict(list)
+        for entry in entries:
+            groups[entry.federation, entry.cluster_id].append(entry)
+        events = filter(None, map(find_last_event, groups.values()))
+        return {entry.federation for entry in events if entry.event in ("state", "replace")}
+
+    def check_absent_federation(self, name: str) -> None:
+        """Log the move of a deleted source. Raises `RolledBackError` if the cluster has lost `name`."""
+        try:
+            if (status := self._admin.get_phase(name)).phase == "moved":
+                self._log_missing_move(name, status)
+        except NotFoundError as error:
+            # A cluster keeps the names of all deleted federations, and answers "was deleted" for those.
+            if not self.path or f"{name!r} does not exist" not in str(error):
+                return
+            if self._find_last_state(name, self.path):
+                raise RolledBackError(
+                    f"federation {name!r} has served in this cluster according to the change log "
+                    f"{self.path}, but the cluster has no record of it. Restore a backup, or end this report "
+                    f"with 'fedkin federation delete {name} --confirm {name}'"
+                ) from None
 
     def log_deletions(self) -> None:
         """Log the deletions that were made by plain HTTP or with another log."""
@@ -181,6 +216,19 @@ class ChangeTracker:
 
     def log_event(self, name: str, event: Event, status: PhaseStatus) -> None:
         self._append_entry(_create_entry(name, event, [], status, [], None), status)
+
+    def log_erasure_decisions(self, name: str, status: PhaseStatus, missing: MissingChanges) -> None:
+        """Log which erasures in copies of the disks count, so that no later command asks again."""
+        if missing.dismissed_erasures or missing.accepted_erased_ids:
+            entry = replace(
+                _create_entry(name, "restore", [], status, [], None),
+                credentials={
+                    client_id: missing.states[client_id] for client_id in missing.accepted_erased_ids
+                },
+                credential_time_ms=0,
+                dismissed_erasures=missing.dismissed_erasures,
+            )
+            self._append_entry(entry, status)
 
     def log_move_arrival(self, name: str) -> None:
         """The copies that this cluster had before are not the moved federation, whatever they logged."""
@@ -283,39 +331,67 @@ class ChangeTracker:
         )
         self._append_entry(replace(entry, time_s=time_s), status)
 
-    def _log_suspended_credentials(self, name: str, status: PhaseStatus) -> None:
-        """Log the changes during the suspension, and those before it if the federation has served here."""
-        if clients := [
-            each for each in self._admin.list_clients(name) if status.has_served or each.is_overriding
-        ]:
-            own_entries = self.read_log(name, status).list_branch_entries(status.branches)
-            entry = _create_entry(name, "restore", own_entries, status, clients, None)
-            if entry.credentials:
-                self._append_entry(replace(entry, credential_time_ms=0), status)
+    def _read_clients(self, name: str, status: PhaseStatus) -> list[ClientSummary] | None:
+        """Return None if a restore has ended the history of `status`, so the clients may be another's."""
+        clients = self._admin.list_clients(name)
+        return clients if self._admin.get_phase(name).history_id == status.history_id else None
+
+    def _log_inactive_federation(self, name: str, status: PhaseStatus) -> None:
+        if status.phase == "moved" or (status.phase == "suspended" and status.hand_over):
+            self._log_missing_move(name, status)
+        if status.phase == "suspended":
+            self._log_suspended_state(name, status)
+
+    def _log_suspended_state(self, name: str, status: PhaseStatus) -> None:
+        """Log the credentials and the registered logs that the log lacks, if there are any."""
+        if (clients := self._read_clients(name, status)) is None:
+            return
+        log = self.read_log(name, status)
+        if not status.has_served:
+            # A needless entry would make a restore that is never resumed count as a copy that may serve.
+            unlogged_ids = list_unlogged_ids(log, status, clients)
+            clients = [each for each in clients if each.is_overriding or each.client_id in unlogged_ids]
+        entry = _create_entry(
+            name, "restore", log.list_branch_entries(status.branches), status, clients, None
+        )
+        if entry.credentials or _has_unlogged_registration(log, status):
+            self._append_entry(replace(entry, credential_time_ms=0), status)
 
     def _log_missing_move(self, name: str, status: PhaseStatus) -> None:
         """Log a move by another admin file. It is dated early, so it outdates no entry of the destination."""
         entries = self.read_log(name, status).list_current_entries()
-        last = find_last_event(entry for entry in entries if entry.cluster_id == status.cluster_id)
+        if self.path and not status.history_id:  # A deleted copy has no `origin_id`.
+            entries = read_change_log(self.path, name, None).list_current_entries()
+        entries = [entry for entry in entries if entry.cluster_id == status.cluster_id]
+        has_moved_history = status.phase == "moved" and status.history_id
+        last = find_last_event(entries) if has_moved_history else find_last_location(entries)
         if not last or last.event == "move":
             return
         if last.history_id == status.history_id and last.round_id > status.round_id:
-            return  # The move was cancelled after `status` was read.
-        entry = replace(
-            _create_entry(name, "move", [], status, [], None),
-            time_s=math.nextafter(last.time_s, math.inf),
-            round_id=status.phase_round_id or status.round_id,
-            change_logs=[],
-        )
-        self._append_to_log([entry])
+            return  # The move was cancelled, or the source was resumed, after `status` was read.
+        entry = _create_end(last, "move")
+        time_s = math.nextafter(last.time_s, math.inf)
+        if has_moved_history:
+            entry = _create_entry(name, "move", [], status, [], None)
+            entry = replace(entry, round_id=status.phase_round_id or status.round_id)
+        elif self._admin.get_phase(name).history_id != status.history_id:
+            return  # `last` may be that of a later import.
+        if entry.history_id != last.history_id:  # The move follows every backup of an earlier history.
+            time_s = max(time_s, get_start_time_ms(entry.history_id) / 1000)
+        self._append_to_log([replace(entry, time_s=time_s, change_logs=[])])
 
-    def _log_interrupted_end(self, name: str, event: Event, path: Path) -> None:
-        """An earlier run may have removed the federation, and ended before it logged that."""
+    def _log_interrupted_end(self, name: str, event: Event, path: Path) -> bool:
+        """An interrupted run or a rollback may have removed the federation. Return whether that is new."""
+        if last := self._find_last_state(name, path):
+            self._append_to_log([_create_end(last, event)])
+        return last is not None
+
+    def _find_last_state(self, name: str, path: Path) -> Entry | None:
+        """Return the last event of `name` in this cluster, unless that is an end."""
         cluster_id = self._admin.get_cluster_id()
         entries = read_change_log(path, name, None).list_current_entries()
         last = find_last_event(entry for entry in entries if entry.cluster_id == cluster_id)
-        if last and last.event == "state":
-            self._append_to_log([replace(last, time_s=time.time(), event=event, credentials={}, writer=None)])
+        return last if last and last.event == "state" else None
 
     def _append_entry(self, entry: Entry, status: PhaseStatus) -> None:
         """Also update the cluster's other logs on this machine, which may never see it otherwise.
@@ -358,6 +434,20 @@ class ChangeTracker:
             _logger.warning("%s", message)
 
 
+def _create_end(last: Entry, event: Event) -> Entry:
+    return replace(last, time_s=time.time(), event=event, credentials={}, writer=None)
+
+
+def _has_unlogged_registration(log: LogContent, status: PhaseStatus) -> bool:
+    """An empty log needs no entry for that, since `resume` does not accept it."""
+    entries = log.list_current_entries()
+    logs = [each for entry in entries for each in (*entry.change_logs, entry.writer) if each]
+    times_ms = {each.get_key(): each.time_ms for each in sorted(logs, key=attrgetter("time_ms"))}
+    return bool(entries) and any(
+        each.time_ms > times_ms.get(each.get_key(), -1) for each in status.change_logs
+    )
+
+
 def _list_missing_deletions(log: LogContent, deletions: list[Entry]) -> list[AnyEntry]:
     """Return those whose branch has no end in `log`. They follow its entries, whatever the node's clock."""
     get_key = attrgetter("federation", "origin_id", "cluster_id", "branch_id")
@@ -390,18 +480,12 @@ def _create_entry(
     writer: ChangeLogInfo | None,
 ) -> Entry:
     """`status` must be read before `clients`."""
-    known = merge_credentials(known_entries)
-    states = {client.client_id: client.get_credential() for client in clients}
     return Entry(
         time.time(),
         name,
         status.origin_id,
         event,
-        {
-            key: state
-            for key, state in states.items()
-            if key not in known or known[key].merge(state) != known[key]
-        },
+        select_new_credentials(merge_credentials(known_entries), clients),
         status.history_id,
         status.round_id,
         status.credential_time_ms,

@@ -243,6 +243,7 @@ class AdminClient(AdminApi):
                     "still serve it. Once that cluster is stopped for good, pass its log with --change-log"
                 )
             self.changes.save_added_logs(name, status)
+            self.changes.log_erasure_decisions(name, status, missing)
             self._repeat_changes(name, status, missing)
             if status.has_preconditions:
                 log, report = self.changes.read_log(name, status), self.get_restore_report(name)
@@ -252,6 +253,8 @@ class AdminClient(AdminApi):
         if status.phase != "active":
             self.change_phase(name, change)
             self.changes.check_federation(name, registers=True, dismissed_times_ms=missing.dismissed_times_ms)
+        else:  # An earlier run may have been interrupted before it registered the log.
+            self.changes.renew_registration(name)
 
     def _repeat_changes(self, name: str, status: PhaseStatus, missing: MissingChanges) -> None:
         """Each erasure has a request of its own, since it reads the history."""

@@ -6,7 +6,9 @@ from operator import attrgetter
 import msgspec
 
 from fedkin.client.admin.branches import (
+    find_erasures_in_copies,
     get_start_time_ms,
+    is_later_history,
     is_related,
     list_rollback_entries,
     select_entries,
@@ -18,6 +20,7 @@ from fedkin.client.admin.change_log import (
     find_last_event,
     find_last_location,
     merge_credentials,
+    remove_erasures,
 )
 from fedkin.client.admin.old_changes import CLOCK_TOLERANCE_S, convert_old_entries
 from fedkin.protocol.admin import ClientSummary, CredentialState, RestoreReport
@@ -53,6 +56,10 @@ class MissingChanges(msgspec.Struct):
     """Unix time at which the federation was last seen."""
     dismissed_times_ms: dict[str, int] = {}
     """See `Entry`."""
+    dismissed_erasures: list[tuple[str, int]] = []
+    """See `Entry`."""
+    accepted_erased_ids: list[str] = []
+    """Those of `erased_ids` that count only because the operator has accepted copies of these disks."""
 
 
 def find_rollback(log: LogContent, status: PhaseStatus, clients: Iterable[ClientSummary]) -> str | None:
@@ -63,7 +70,12 @@ def find_rollback(log: LogContent, status: PhaseStatus, clients: Iterable[Client
     if end := find_logged_end(log, status):
         return end
     # A suspension begins another history, whose rounds and end cannot be compared with this one's.
-    if status.has_preconditions and any(entry.counter_floor > status.counter_floor for entry in entries):
+    if status.has_preconditions and any(
+        entry.counter_floor > status.counter_floor
+        # Release 0.3.0 logged no floor.
+        or (isinstance(entry, Version2Entry) and is_later_history(entry, status))
+        for entry in entries
+    ):
         return "it was resumed with higher versions"
     entries = [entry for entry in log.list_current_entries() if entry.history_id == status.history_id]
     if (round_id := max((entry.round_id for entry in entries), default=0)) > status.round_id:
@@ -91,6 +103,26 @@ def list_changed_ids(entries: list[Entry], clients: Iterable[ClientSummary]) -> 
     return _list_ids(_compare_credentials(merge_credentials(entries), clients))
 
 
+def list_unlogged_ids(log: LogContent, status: PhaseStatus, clients: list[ClientSummary]) -> set[str]:
+    """Return the clients with a change that `log` has for no branch of `status`."""
+    branch_ids = {branch.branch_id for branch in status.branches}
+    known = merge_credentials(
+        each for each in log.list_current_entries() if not branch_ids or each.branch_id in branch_ids
+    )
+    return set(select_new_credentials(known, clients))
+
+
+def select_new_credentials(
+    known: dict[str, CredentialState], clients: list[ClientSummary]
+) -> dict[str, CredentialState]:
+    states = {client.client_id: client.get_credential() for client in clients}
+    return {
+        key: state
+        for key, state in states.items()
+        if key not in known or known[key].merge(state) != known[key]
+    }
+
+
 def find_missing_changes(
     log: LogContent,
     status: PhaseStatus,
@@ -100,9 +132,12 @@ def find_missing_changes(
 ) -> MissingChanges:
     """Return what a suspended federation lacks, and why that may be incomplete."""
     selection = select_entries(log, status, backup_time_s)
-    states, last = merge_credentials(selection.proven), find_last_event(selection.proven)
-    old_entries = [entry for entry in log.entries if isinstance(entry, Version1Entry)]
     clients_by_id = {client.client_id: client for client in clients}
+    copy_erasures = find_erasures_in_copies(selection.proven, status, clients)
+    erasures = {key: each for key, each in copy_erasures.items() if each not in log.accepted_branch_ids}
+    states = merge_credentials(remove_erasures(selection.proven, set(erasures)))
+    last = find_last_event(selection.proven)
+    old_entries = [entry for entry in log.entries if isinstance(entry, Version1Entry)]
     old = convert_old_entries(old_entries, clients_by_id, states, backup_time_s, last.time_s if last else 0.0)
     states |= {
         client_id: state.merge(states.get(client_id, state)) for client_id, state in old.states.items()
@@ -140,6 +175,15 @@ def find_missing_changes(
             f"release 0.2.0 logged changes of {_format_ids(old.unproven_ids)} that may precede or follow the "
             "backup, and that are not repeated"
         )
+    for branch_id in sorted(set(erasures.values())):
+        client_ids = {client_id for (client_id, _), each in erasures.items() if each == branch_id}
+        missing.unknown_causes.append(
+            f"a cluster from copies of these disks, which may be a rehearsal, has erasures of "
+            f"{_format_ids(client_ids)} that are repeated only as revocations (if the real clients used "
+            f"those copies, '--accept-branch {branch_id}' repeats them)"
+        )
+    missing.dismissed_erasures = sorted(erasures)
+    missing.accepted_erased_ids = sorted({client_id for client_id, _ in copy_erasures.keys() - erasures})
     missing.unknown_causes += describe_disputes(selection.unproven, states, clients)
     missing.dismissed_times_ms = get_credential_times(selection.unproven)
     return missing
@@ -178,7 +222,26 @@ def list_required_logs(
     for last in _list_last_events(selection.unproven):
         if last.time_s >= backup_time_s - CLOCK_TOLERANCE_S:
             logs += [each for each in _list_open_logs(last) if each not in logs]
-    return logs
+    return logs + _list_suspension_logs(selection.proven, logs, backup_time_s)
+
+
+def _list_suspension_logs(
+    entries: list[Entry], known_logs: list[ChangeLogInfo], backup_time_s: float
+) -> list[ChangeLogInfo]:
+    """Return the uses of logs that were seen only during a suspension, and may follow the backup."""
+    last = find_last_event(entries)
+    seen_at_s = max(backup_time_s, last.time_s if last else 0.0)
+    event_logs = [each for entry in entries if entry.event != "restore" for each in entry.change_logs]
+    get_time = attrgetter("time_ms")
+    times_ms = {each.get_key(): each.time_ms for each in sorted(known_logs + event_logs, key=get_time)}
+    logs = [
+        each
+        for entry in entries
+        if not entry.is_backup and entry.time_s >= seen_at_s
+        for each in entry.change_logs
+        if each.time_ms > times_ms.get(each.get_key(), 1000 * (backup_time_s - CLOCK_TOLERANCE_S))
+    ]
+    return list({each.get_key(): each for each in sorted(logs, key=get_time)}.values())
 
 
 def _list_last_events(entries: list[Entry]) -> list[Entry]:

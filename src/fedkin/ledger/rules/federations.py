@@ -24,7 +24,7 @@ from fedkin.ledger.state import (
 from fedkin.protocol.schema import TensorSpec, compute_digest
 from fedkin.protocol.transfer import UNLOGGED_PATH, ChangeLogInfo, get_cluster_id
 
-_CHANGE_LOG_LIFETIME_MS = 90 * 86_400_000
+CHANGE_LOG_LIFETIME_MS = 90 * 86_400_000
 """A restore does not ask for a change log that has been unused for this long."""
 _MAX_CHANGE_LOG_COUNT = 64
 _MAX_DELETION_ENTRY_COUNT = 256
@@ -143,7 +143,7 @@ def apply_change_log(
         for each in known_logs
         if each.get_key() != log.get_key()
         and (each.cluster_id == log.cluster_id or (format_version >= 6 and _may_continue(each, log)))
-        and each.last_use_time_ms > log.last_use_time_ms - _CHANGE_LOG_LIFETIME_MS
+        and each.last_use_time_ms > log.last_use_time_ms - CHANGE_LOG_LIFETIME_MS
     ]
     if format_version >= 4 and len(others) >= _MAX_CHANGE_LOG_COUNT:
         # A restore must learn that the list is incomplete.

@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import BackupRecord, ChangeLogRecord, DeletionRecord, PhaseRecord
+from fedkin.ledger.rules.federations import CHANGE_LOG_LIFETIME_MS
 from fedkin.ledger.sequences import list_gaps
 from fedkin.ledger.state import Client, Federation
 from fedkin.protocol.admin import RestoreGap, RestoreReport
@@ -15,8 +16,11 @@ from fedkin.server.state.phases import (
     compute_counter_floor,
     create_phase_status,
     get_history_id,
+    get_time_ms,
     list_branches,
 )
+
+_DAY_MS = 86_400_000
 
 
 class LifecycleService:
@@ -100,6 +104,7 @@ class LifecycleService:
         lifecycle = (await self._admin.read_changeable_federation(name, precondition)).lifecycle
         if lifecycle.phase == "suspended":
             return  # The list names the logs that its restore still needs.
+        _check_registration_time(change_log, lifecycle.change_logs)
         change_log = replace(change_log, cluster_id=self._context.config.cluster_id)
         record = ChangeLogRecord(name, change_log, lifecycle.history_key)
         verdict = (await self._context.ledger.commit(record)).verdict
@@ -116,6 +121,19 @@ class LifecycleService:
             return None
         gaps = filter(None, map(_describe_restore_gap, federation.clients_by_index))
         return RestoreReport(*restore_point, list(gaps))
+
+
+def _check_registration_time(change_log: ChangeLogInfo, known_logs: list[ChangeLogInfo]) -> None:
+    """The ledger expires the other logs by the caller's clock, which must not be far ahead for that."""
+    time_ms, caller_time_ms = get_time_ms(), change_log.last_use_time_ms
+    for each in known_logs:
+        expiry_time_ms = each.last_use_time_ms + CHANGE_LOG_LIFETIME_MS
+        if each.get_key() != change_log.get_key() and time_ms + _DAY_MS < expiry_time_ms <= caller_time_ms:
+            raise ConflictError(
+                f"the clock of host {change_log.host} is {(caller_time_ms - time_ms) / _DAY_MS:,.0f} days "
+                f"ahead of the node's, so backups would no longer list the change log {each.path}: correct "
+                "the clock"
+            )
 
 
 def _get_import_id(history_id: str) -> str:
