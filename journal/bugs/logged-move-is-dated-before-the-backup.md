@@ -6,6 +6,8 @@
 
 **Cause.** The status dates the move just after its log's last entry, which precedes the backup. The move is in another branch, and `find_missing_changes` skips such events up to the backup's time.
 
-**Open.** No fix was tried.
+**Fix.** A move in another history than the log's last entry is dated no earlier than that history's start. The cluster's clock gives both that start and the backup's time.
 
-**Test.** `test_resume_notices_a_logged_move_that_follows_an_unlogged_restore` is expected to fail.
+**Cost.** If that clock is ahead of the workstation's, the entry can outdate the destination's first ones, and `resume` refuses with both logs.
+
+**Test.** `test_resume_notices_a_logged_move_that_follows_an_unlogged_restore`.

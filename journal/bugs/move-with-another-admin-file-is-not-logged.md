@@ -10,6 +10,6 @@
 
 **Cost.** The status reads the log for moved federations too.
 
-**Open.** If the second admin file also deletes the copy first, the cluster keeps no entry of it. No fix was tried.
+**Second fix.** The move was still missed if the second admin file had deleted or suspended the source's copy. The cluster keeps the redirect or the hand-over, so the status now logs the move from those, as the end of its log's last state in that cluster. It asks for each federation that the log has and the cluster does not list, at one request each.
 
-**Tests.** `test_move_with_another_admin_file_is_logged`, `test_cancellation_with_another_admin_file_is_no_rollback`. `test_status_logs_a_move_whose_source_is_deleted` is expected to fail.
+**Tests.** `test_move_with_another_admin_file_is_logged`, `test_cancellation_with_another_admin_file_is_no_rollback`, `test_status_logs_a_move_whose_source_is_deleted`, `test_move_from_an_ended_history_needs_the_log_of_its_destination`.

@@ -6,6 +6,8 @@
 
 **Cause.** The status compares only the cluster's federations with the change log.
 
-**Open.** No fix was tried. The status could report a federation whose last logged event in this cluster is no end. It would have to tell that from a deletion of which neither the log nor the cluster has an entry, such as one by plain HTTP in 0.3.0.
+**Fix.** The status also reports a federation whose last logged event in this cluster is a state, and of which the cluster has no record. A cluster keeps the names of all deleted federations, also in 0.3.0, so an unlogged deletion is not reported. A restore ends the report, and so does `federation delete`, which logs the end.
 
-**Test.** `test_status_reports_a_rollback_to_before_a_federation_existed` is expected to fail.
+**Cost.** The status reads the log once more.
+
+**Tests.** `test_status_reports_a_rollback_to_before_a_federation_existed`, with the controls `test_deletion_without_any_entry_is_no_rollback` and `test_federation_of_another_cluster_is_no_rollback`.

@@ -8,6 +8,6 @@
 
 **Fix.** The status also compares the counter floor with the logged ones. Each `resume` raises it above all of those, so the report then ends, whatever the clocks say. It has no cost.
 
-**Limit.** Entries of 0.3.0 have no floor.
+**Second fix.** Entries of 0.3.0 have no floor, as a tester saw in the code. For those the status compares the start of the history, within one cluster and restore count.
 
-**Test.** `test_status_reports_a_rollback_to_before_a_resume`.
+**Tests.** `test_status_reports_a_rollback_to_before_a_resume`, `test_status_reports_a_rollback_to_before_a_resume_by_release_0_3_0`.

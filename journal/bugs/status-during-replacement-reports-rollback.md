@@ -6,6 +6,8 @@
 
 **Cause.** `check_federation` reads the old federation's phase and then the new one's clients.
 
-**Open.** No fix was tried.
+**Fix.** The history id is read again after the clients, and the check starts over if it has changed. The status of a suspended federation had the same race, and could log the new one's clients in the old branch.
 
-**Test.** `test_status_during_a_replacement_reports_no_rollback` is expected to fail.
+**Cost.** One more request for each check.
+
+**Test.** `test_status_during_a_replacement_reports_no_rollback`.

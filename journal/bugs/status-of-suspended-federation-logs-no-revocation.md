@@ -6,7 +6,7 @@
 
 **Cause.** For a suspended federation, `check_federation` logs only the changes during the suspension.
 
-**Fix.** If the federation has served in this cluster, the status logs every credential that its log lacks. So do a deletion and a replacement. A backup that was never resumed still adds only the changes during its suspension.
+**Fix.** If the federation has served in this cluster, the status logs every credential that its log lacks. So do a deletion and a replacement. A backup that was never resumed needed [another fix](status-after-replacement-logs-no-revocation.md).
 
 **Cost.** None known.
 

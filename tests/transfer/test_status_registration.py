@@ -71,7 +71,7 @@ def test_status_with_a_clock_far_ahead_unlists_no_log(first, name, admin_path):
 
 
 def test_status_checks_every_federation_while_registrations_fail(first, name, admin_path):
-    """A cluster at etcd's quota answers reads, and commits nothing."""
+    """Commits can begin to fail after the status has found a quorum."""
     create_history(first, f"{name}-other")
     error = UnavailableError("the quota is exceeded")
     with patch.object(AdminClient, "register_change_log", side_effect=error) as register_change_log:

@@ -145,3 +145,20 @@ def test_resume_requires_a_log_that_only_the_copied_disks_list(cluster, tmp_path
     copy_data_directory(cluster, tmp_path / "copy", cluster.get_data_directory(0))
     assert "on host laptop" in resume_federation(cluster, "chain", exit_code=1)
     assert "revoked: a" in resume_federation(cluster, "chain", "--change-log", log_path)
+
+
+@pytest.mark.parametrize("is_own_change", [False, True])
+def test_restore_lists_a_setting_that_was_seen_only_during_a_suspension(
+    is_own_change, cluster, backup_path, tmp_path
+):
+    transfer.back_up_federation(cluster.admin, "chain", backup_path)
+    cluster.admin.suspend_federation("chain")
+    if is_own_change:
+        cluster.admin.update_settings("chain", {"neighbor_count": 3})
+    else:
+        with patch_host_name("laptop"), open_admin_copy(cluster, tmp_path / "laptop.toml") as admin:
+            admin.update_settings("chain", {"neighbor_count": 3})
+        run_status(cluster.admin_path)
+    with LocalCluster(1) as replacement:
+        transfer.restore_federation(replacement.admin, backup_path)
+        assert replacement.admin.find_missing_changes("chain").settings == {"neighbor_count": 3}

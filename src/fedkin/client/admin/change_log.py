@@ -105,6 +105,12 @@ def find_last_location(entries: Iterable[Entry]) -> Entry | None:
     return find_last_event(entry for entry in entries if entry.event in ("state", "move"))
 
 
+def find_last_settings_entry(entries: Iterable[Entry]) -> Entry | None:
+    return max(
+        reversed([entry for entry in entries if entry.settings]), key=attrgetter("time_s"), default=None
+    )
+
+
 def merge_credentials(entries: Iterable[Entry]) -> dict[str, CredentialState]:
     states: dict[str, CredentialState] = {}
     for entry in entries:

@@ -28,6 +28,7 @@ from fedkin.client.admin.change_log import (
     LogContent,
     find_last_event,
     find_last_location,
+    find_last_settings_entry,
     merge_credentials,
     read_change_log,
 )
@@ -351,10 +352,11 @@ class ChangeTracker:
             # A needless entry would make a restore that is never resumed count as a copy that may serve.
             unlogged_ids = list_unlogged_ids(log, status, clients)
             clients = [each for each in clients if each.is_overriding or each.client_id in unlogged_ids]
-        entry = _create_entry(
-            name, "restore", log.list_branch_entries(status.branches), status, clients, None
-        )
-        if entry.credentials or _has_unlogged_registration(log, status):
+        own_entries = log.list_branch_entries(status.branches)
+        entry = _create_entry(name, "restore", own_entries, status, clients, None)
+        last = find_last_settings_entry(own_entries)
+        has_new_settings = last and last.settings != status.settings and last.time_s <= entry.time_s
+        if entry.credentials or has_new_settings or _has_unlogged_registration(log, status):
             self._append_entry(replace(entry, credential_time_ms=0), status)
 
     def _log_missing_move(self, name: str, status: PhaseStatus) -> None:

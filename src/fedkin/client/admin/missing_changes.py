@@ -19,6 +19,7 @@ from fedkin.client.admin.change_log import (
     Version2Entry,
     find_last_event,
     find_last_location,
+    find_last_settings_entry,
     merge_credentials,
     remove_erasures,
 )
@@ -152,8 +153,15 @@ def find_missing_changes(
         and entry.time_s >= (last.time_s if last else backup_time_s - CLOCK_TOLERANCE_S)
         for entry in old_entries
     )
-    if last and last.time_s >= backup_time_s:
-        missing.settings = _compare_settings(last, status)
+    # The entries of a restore that was never resumed, which is another branch, have its backup's settings.
+    latest = find_last_settings_entry(
+        each
+        for each in selection.proven
+        if last and (each is last or (each.event, each.branch_id) == ("restore", last.branch_id))
+    )
+    for entry in filter(None, (last, latest)):  # A suspended copy of old disks must hide no change of `last`.
+        if entry.time_s >= backup_time_s:
+            missing.settings |= _compare_settings(entry, status)
 
     missing.unknown_causes = _list_unknown_causes(log, status, backup_time_s, backup_round_id)
     for event in _list_last_events(selection.unproven):
