@@ -12,13 +12,9 @@ Independent testers (models) and developers left these while they tested the com
 | Core | A stand-in now copies while all live holders are merely behind | The cost in an overloaded, large fleet is not measured |
 | Core | With hanging reads on a slice's holders, calls take 4 to 7 s, and up to 39.5 s | Measured; none of 3,759 failed |
 | Core | An unretrieved `ConnectionResetError` in a node's log; warnings at a shutdown are no JSON | Seen once; read |
-| Admin | After restores from copies, `resume` refused for "a caller without a change log", although the log was on the nodes' machine | Seen twice |
 | Admin | `audit model` failed on an erased or expired input | Seen once |
 | Admin | Of two concurrent backups to one file, one fails with ENOENT; the file stays intact | Seen |
-| Admin | A `resume` by 0.3.0 logs no counter floor, so the status misses a rollback to before it | Read |
-| Admin | A status that registers its log may stall at etcd's quota, and with a clock over 90 days ahead would unlist all other logs | Read |
 | Admin | The upgrade's margin of 64 MiB for the ledger also counts against `max_fragment_bytes` | Read |
-| Admin | The status of a suspended federation registers no log, and `resume` ignores the list of logs and the settings in its entry | Read |
 | Weights | With `fedaghn` and unlisted statistics, other groups get 84 to 95% of a model soon after an upgrade from 0.3.0, against 55% without one. The error is 2.4 to 4 times higher, and falls over about eight passes | Two runs |
 | Agent | With 3 to 5 periods of history, beside products that sell a million units, a steady 9 is forecast as about 70 | Through the library only |
 | Agent | Mature stores of weekly M5 and orange juice have 3 to 4% more error than with 0.3.0 | One seed, not traced |
