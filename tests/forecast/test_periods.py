@@ -313,6 +313,34 @@ def test_leftover_unit_does_not_relist_a_product(load_store):
     assert get_orders(load_store(rows))["a"]["mean_units"] < 7
 
 
+def create_rows_after_break(latest_units, period_days=1):
+    """Product 'a' sells 20 units per period, nothing for about 200 days, and then `latest_units`."""
+    dates = list(map(add_days, range(-280, 0, period_days)))
+    rows = create_rows(dates, 20, products=PRODUCTS[1:])
+    rows += create_rows(dates[: 77 // period_days], 20, products="a")
+    return rows + [(dates[index], "a", latest_units[index]) for index in range(-len(latest_units), 0)]
+
+
+@pytest.mark.parametrize("period_days", [1, 7])
+@pytest.mark.parametrize("latest_units", [[20], [3, 20], [3, 20, 20]])
+def test_earlier_demand_after_a_break_is_no_bulk_sale(load_store, latest_units, period_days):
+    store = load_store(create_rows_after_break(latest_units, period_days))
+    assert get_orders(store)["a"]["mean_units"] == pytest.approx(140 / period_days, rel=0.3)
+    assert not store.list_bulk_sales()
+
+
+def test_bulk_sale_after_a_break_is_left_out(load_store):
+    store = load_store(create_rows_after_break([3, 500]))
+    assert [sale.units for sale in store.list_bulk_sales()] == [500]
+
+
+@pytest.mark.parametrize("week_count", [2, 3, 5])
+def test_partial_first_week_of_a_store_is_no_low_demand(load_store, week_count):
+    first_date, *dates = map(add_days, range(-7 * week_count, 0, 7))
+    store = load_store(create_rows([first_date], 30) + create_rows(dates, 140), "week start,product,units")
+    assert get_orders(store)["a"]["mean_units"] == pytest.approx(140, rel=0.05)
+
+
 def test_unlisted_codes_that_differ_in_a_zero_are_two_products(load_store):
     rows = create_rows(map(add_days, range(-30, 0)), 20, products=["a", "042", "42"])
     assert len(get_orders(load_store(rows))) == 3

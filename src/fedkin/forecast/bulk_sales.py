@@ -6,6 +6,7 @@ import numpy as np
 from dateutil.easter import easter
 from numpy.typing import NDArray
 
+from fedkin.forecast.availability import ZeroRuns
 from fedkin.forecast.history import Floats, Indexes, SalesHistory
 
 MAX_UNCONFIRMED_AGE_DAYS = 300
@@ -39,6 +40,7 @@ def find_bulk_sales(history: SalesHistory) -> BulkSales:
 
     A peak is no bulk sale if few earlier periods had as good an offer, or if it is shared by the store's
     other products, continues a rise, is at least the third of its size lately, or occurred a year earlier.
+    Nor is the product's earlier demand after a break.
     """
     length = _REFERENCE_LENGTHS[history.period_days]
     parts = [(np.zeros(0, np.int64), np.zeros(0, np.int64), np.zeros(0, np.float32))]
@@ -59,7 +61,22 @@ def find_bulk_sales(history: SalesHistory) -> BulkSales:
             is_observed = ~np.isnan(history.units[row])
             totals += sign * np.where(is_observed, history.units[row], 0)
             counts += sign * is_observed
-    return BulkSales(*map(np.concatenate, zip(*parts, strict=True)))
+    return _remove_resumed_sales(history, BulkSales(*map(np.concatenate, zip(*parts, strict=True))))
+
+
+def _remove_resumed_sales(history: SalesHistory, peaks: BulkSales) -> BulkSales:
+    """Remove the `peaks` that are high only against the zeros of a stock-out or an off-season."""
+    columns, indexes = np.unique(peaks.columns, return_inverse=True)
+    history, length = history.select_columns(columns), _REFERENCE_LENGTHS[history.period_days]
+    is_unavailable = ZeroRuns(history).find_unavailable_cells(0, history.period_count)
+    is_kept = np.ones(len(indexes), np.bool_)
+    for index, (period, column) in enumerate(zip(peaks.periods.tolist(), indexes.tolist(), strict=True)):
+        if is_unavailable[:period, column][-length:].any():
+            earlier = history.units[:period, column]
+            earlier = earlier[~np.isnan(earlier) & ~is_unavailable[:period, column]][-length:]
+            min_units = MIN_MEAN_RATIOS[history.period_days] * _compute_usual_units(earlier)
+            is_kept[index] = history.units[period, column] > min_units
+    return BulkSales._make(values[is_kept] for values in peaks)
 
 
 def clear_bulk_prices(history: SalesHistory, bulk_sales: BulkSales) -> Floats:
@@ -81,7 +98,7 @@ def _judge_peaks(
     rows = slice(max(0, period - _REFERENCE_LENGTHS[history.period_days]), period)
     reference, units = history.units[rows, columns], history.units[period, columns]
     second_largest, largest = np.sort(np.nan_to_num(reference), axis=0)[-2:]
-    means = (np.nansum(reference, axis=0) - largest) / ((~np.isnan(reference)).sum(axis=0) - 1)
+    means = _compute_usual_units(reference)
     may_be_rise = units / store_factor / _MAX_RISE_RATIOS[history.period_days] <= means
     peaks = np.fmax(second_largest, np.fmax.reduce(reference[-2:]) * may_be_rise)
     is_bulk = units / store_factor - means > np.maximum(MIN_PEAK_RATIO * (peaks - means), MIN_EXCESS_UNITS)
@@ -108,6 +125,12 @@ def _judge_peaks(
     is_recent = (history.period_count - period) * history.period_days <= MAX_UNCONFIRMED_AGE_DAYS
     is_unrepeated = anniversary_peaks - means < _MIN_REPEATED_SHARE * (units - means)
     return means, is_bulk & np.where(np.isnan(anniversary_peaks), is_recent, is_unrepeated)
+
+
+def _compute_usual_units(reference: Floats) -> Floats:
+    """Return the mean of the observed periods without the largest, which may be a bulk sale."""
+    totals = np.nansum(reference, axis=0) - np.nan_to_num(reference).max(axis=0)
+    return np.asarray(totals / ((~np.isnan(reference)).sum(axis=0) - 1).clip(1))
 
 
 def _list_anniversaries(history: SalesHistory, period: int) -> Indexes:

@@ -36,12 +36,14 @@ class PartialWeeks:
             return
         periods = np.flatnonzero(history.is_open)
         totals, follows_closure = np.nansum(history.units[periods], axis=1), np.diff(periods) > 1
-        for start in range(1, len(periods) - 1):
-            earlier_units = np.median(totals[max(0, start - _REFERENCE_WEEK_COUNT) : start])
+        for start in range(len(periods) - 1):
+            earlier = totals[max(0, start - _REFERENCE_WEEK_COUNT) : start]
+            # A store can open, and an export begin, within the first week.
+            earlier_units = min(np.median(earlier), earlier[-1]) if start else np.inf
             for stop in range(start + 1, min(start + 3, len(periods))):
-                has_closure = bool(follows_closure[start - 1 : stop].any())
+                has_closure = bool(follows_closure[max(0, start - 1) : stop].any())
                 units = totals[start:stop].max()
-                usual_units = min(earlier_units, totals[start - 1], totals[stop])
+                usual_units = min(earlier_units, totals[stop])
                 if (
                     units < _MAX_PARTIAL_WEEK_SHARES[has_closure] * usual_units
                     and usual_units**0.5 - units**0.5 >= _MIN_ROOT_DIFFERENCE
