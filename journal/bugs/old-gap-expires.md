@@ -20,4 +20,14 @@ would repeat a refused upload forever. The fault checker accepts it for an uncom
 **Cost.** One byte in most rows, and one lookup before each `expired` for a sequence.
 
 **Test.** `tests/http/test_closed_gaps.py`. The open part is `test_upload_in_an_imported_closed_gap_gets_a_conflict` in `tests/known_issues`.
-No fix of it was attempted. It needs `gap_start` in the export, the backup and the import's record, and must allow for a receipt that expires during the export. Rows of earlier versions never had the field.
+
+**Failed attempts at the open part.** Each answered "never applied" for an applied upload, whose client would then apply it twice.
+
+| Attempt | Result |
+|---|---|
+| Carry `gap_start` through the export, the backup and the import's record | A gap that was filled, and whose receipt had expired at the source, got the conflict (`tests/transfer/test_imported_gaps.py`) |
+| Export it only above the source's history horizon | The same if the gap is filled, and that receipt expires, between two pages. The known case still failed, since imported rounds were below the destination's horizon |
+| Also trust imported rows until the destination's first expiry | The known case passed, for a move and a restore. The wrong answer between two pages remained |
+
+A correct fix must keep the source's horizon at the last page in the replicated state, which needs a new log version. Rows from before log version 6 cannot be fixed once receipts have expired:
+nothing then tells a closed gap from an expired upload.
