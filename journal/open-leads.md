@@ -10,18 +10,14 @@ Independent testers (models) and developers left these while they tested the com
 | Core | A nearly full stand-in that refuses catch-up batches is not replaced | Read |
 | Core | A node keeps repairing into an active segment that it cannot read | Read |
 | Core | A stand-in now copies while all live holders are merely behind | The cost in an overloaded, large fleet is not measured |
-| Core | With hanging reads on a slice's holders, calls take 4 to 7 s, and up to 39.5 s | Measured; none of 3,759 failed |
-| Core | An unretrieved `ConnectionResetError` in a node's log; warnings at a shutdown are no JSON | Seen once; read |
-| Admin | `audit model` failed on an erased or expired input | Seen once |
-| Admin | Of two concurrent backups to one file, one fails with ENOENT; the file stays intact | Seen |
-| Admin | The upgrade's margin of 64 MiB for the ledger also counts against `max_fragment_bytes` | Read |
+| Core | An unretrieved `ConnectionResetError` in a node's log | Seen once; [12,000 connections](last-leads-operations.md) did not reproduce it |
 | Weights | With `fedaghn` and unlisted statistics, other groups get 84 to 95% of a model soon after an upgrade from 0.3.0, against 55% without one. The error is 2.4 to 4 times higher, and falls over about eight passes | Two runs |
 | Agent | With 3 to 5 periods of history, beside products that sell a million units, a steady 9 is forecast as about 70 | Through the library only |
 | Agent | Mature stores of weekly M5 and orange juice have 3 to 4% more error than with 0.3.0 | One seed, not traced |
 
 ## Tests that failed on an overloaded machine
 
-Each failed once on overloaded cores, passed afterwards, and was not traced. The two compatibility tests may have shared their fixed ports with another checkout's run.
+Each failed once on overloaded cores, passed afterwards, and was not traced; see [the runs under CPU load](last-leads-operations.md#tests-under-cpu-load). The two compatibility tests may have shared their fixed ports with another checkout's run.
 
 - `test_node_that_assigns_other_upload_ids_stops_and_is_rebuilt`, whose 30 s include a node's start
 - `test_models_are_complete_while_all_holders_of_a_slice_are_down_and_after_their_return`, on nine nodes
@@ -29,4 +25,4 @@ Each failed once on overloaded cores, passed afterwards, and was not traced. The
 - `test_released_history_opens_whole`, with 504, and one in `test_upgrade_order.py`
 - Probably one in `test_grid.py`, whose report was lost
 
-The restore scenario once failed 2 of 112,729 cases, both for one 503 of a rotation that had waited 1.2 s. `tests/compatibility` has not run on etcd 3.6, which pytest uses only with `FEDKIN_ETCD`.
+`tests/compatibility` has not run on etcd 3.6, which pytest uses only with `FEDKIN_ETCD`.
