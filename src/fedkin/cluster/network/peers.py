@@ -31,6 +31,8 @@ HEARTBEAT_INTERVAL_S = 0.1
 DEAD_TICK_COUNT = 5
 # After a partition TCP may wait long before it retransmits, so a silent link is replaced.
 RECONNECT_TICK_COUNT = 20
+# A running node is reachable again after this, even if its link had to be replaced.
+_RETURN_TICK_COUNT = 2 * RECONNECT_TICK_COUNT
 
 ReplyT = TypeVar("ReplyT")
 Call: TypeAlias = asyncio.Future[tuple[ReplyT, list[Bytes]]]
@@ -75,7 +77,7 @@ class PeerStatus(msgspec.Struct, frozen=True, array_like=True):
     is_store_stalled: bool = False
     """Whether its disk makes no progress with the frames that it has received."""
     has_disk_fault: bool = False
-    """Whether a read of a fragment has failed recently, or a write of any origin makes no progress."""
+    """Whether a read of a fragment has failed recently, or a write makes no progress or does not fit."""
 
 
 class _Link(OutboundConnection):
@@ -114,6 +116,7 @@ class Peers:
         self._inbound: dict[int, InboundConnection] = {}
         self._subscribers: set[Channel] = set()
         self._reachable: set[int] = set()
+        self._unreachable_tick_counts = [0] * config.node_count
         self._tasks: set[asyncio.Task[Any]] = set()
         self.register_channel("requests", self._serve_requests)
         self.register_channel("replies", self._serve_replies)
@@ -155,6 +158,14 @@ class Peers:
 
     def is_alive(self, node_index: int) -> bool:
         return self.get_status(node_index) is not None
+
+    async def wait_until_alive(self, node_index: int) -> bool:
+        """Return False if the node is not alive within `_RETURN_TICK_COUNT` ticks of its failure."""
+        while not self.is_alive(node_index):
+            if self._unreachable_tick_counts[node_index] >= _RETURN_TICK_COUNT:
+                return False
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+        return True
 
     def get_status(self, node_index: int) -> PeerStatus | None:
         """Return the status in the node's last heartbeat, or None if the node is unreachable."""
@@ -242,6 +253,8 @@ class Peers:
         if (is_alive := self.is_alive(node_index)) != (node_index in self._reachable):
             self._reachable ^= {node_index}
             _logger.info("peer_reachable" if is_alive else "peer_unreachable", peer_index=node_index)
+        tick_counts = self._unreachable_tick_counts
+        tick_counts[node_index] = 0 if is_alive else tick_counts[node_index] + 1
 
     def _run_link(self, node_index: int, link: _Link) -> None:
         def open_channel(name: str) -> Channel:

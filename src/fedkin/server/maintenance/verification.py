@@ -3,6 +3,7 @@
 import asyncio
 import functools
 from collections.abc import Iterator
+from contextlib import suppress
 from itertools import compress, islice
 
 import numpy as np
@@ -18,6 +19,8 @@ from fedkin.protocol.schema import Bytes
 from fedkin.server.holder.catch_up import BATCH_BYTES, get_keys
 from fedkin.server.holder.reader import ReadFragments, UploadReader
 from fedkin.server.state.context import NodeContext
+
+_CALL_ATTEMPT_COUNT = 2
 
 
 async def verify_uploads(
@@ -79,7 +82,13 @@ def _create_report(context: NodeContext, upload: Upload, holders: list[int] | No
 async def _find_holders(
     context: NodeContext, reader: UploadReader, uploads: list[Upload]
 ) -> dict[Upload, list[int]]:
-    """Return, for each readable upload, the nodes whose disks have their fragments correct."""
+    """Return, for each readable upload, the nodes whose disks have their fragments correct.
+
+    A late heartbeat or one failed call says nothing about a disk, so such a node is awaited and asked again.
+    """
+    peers, nodes = context.peers, range(context.config.node_count)
+    for node in nodes:
+        await peers.wait_until_alive(node)
     try:
         codec = context.registry.get_runtime(uploads[0].federation).codec
         results = zip(uploads, await reader.read_payloads(uploads), strict=True)
@@ -96,13 +105,15 @@ async def _find_holders(
         )
 
     async def check_node(node: int) -> list[bool]:
-        try:
-            fragments = await reader.request_fragments(node, request, len(payloads) * codec.payload_size)
-        except PeerError:
-            return [False] * len(payloads)
-        return await asyncio.to_thread(list, map(functools.partial(is_correct, node), payloads, fragments))
+        for _ in range(_CALL_ATTEMPT_COUNT):
+            if not (payloads and await peers.wait_until_alive(node)):
+                break
+            with suppress(PeerError):
+                fragments = await reader.request_fragments(node, request, len(payloads) * codec.payload_size)
+                checks = map(functools.partial(is_correct, node), payloads, fragments)
+                return await asyncio.to_thread(list, checks)
+        return [False] * len(payloads)
 
-    nodes = list(filter(context.peers.is_alive, range(context.config.node_count))) if payloads else []
     columns = await asyncio.gather(*map(check_node, nodes))
     return {
         upload: list(compress(nodes, row))
