@@ -138,7 +138,7 @@ async def test_successor_that_opens_no_connections_is_not_asked_before_its_heart
         EtcdError("leader", "", "", was_sent=True),
     ]
     connections = [
-        Mock(call=AsyncMock(side_effect=[each] * 2), timeouts=EtcdTimeouts(60)) for each in statuses
+        Mock(call=AsyncMock(side_effect=[each] * 3), timeouts=EtcdTimeouts(60)) for each in statuses
     ]
     election = EarlyElection(SimpleNamespace(node_count=3, node_index=1, certificate_files=None), connections)
     election.request_election, election.can_lead = AsyncMock(), AsyncMock(side_effect=[False, True])
@@ -166,3 +166,28 @@ async def test_member_of_a_partitioned_node_is_not_selected_although_it_commits_
     selector = MemberSelector(members, 0, lambda: None, AsyncMock(), lambda index: index == 1)
     assert await selector.get_connection(30) is members[2]
     await selector.close()
+
+
+@pytest.mark.parametrize(
+    ("later_status", "election_count"),
+    [
+        (create_status(1), 1),
+        (create_status(1, raft_index=101), 0),
+        (create_status(1, leader=2), 0),
+        (EtcdError("successor", "", "", was_sent=True), 0),
+    ],
+)
+async def test_successor_is_asked_only_if_it_still_answers_and_its_log_is_stalled(
+    later_status, election_count
+):
+    """The leader is silent only towards this node, as it is while their connection is being opened."""
+    replies = [
+        [create_status(1), later_status],
+        [create_status(2)],
+        EtcdError("leader", "", "", was_sent=True),
+    ]
+    connections = [Mock(call=AsyncMock(side_effect=each), timeouts=EtcdTimeouts(60)) for each in replies]
+    election = EarlyElection(SimpleNamespace(node_count=3, node_index=1, certificate_files=None), connections)
+    election.request_election = AsyncMock()
+    await election.replace_silent_leader(0)
+    assert election.request_election.await_count == election_count

@@ -10,7 +10,7 @@ from typing import Protocol
 import structlog
 
 from fedkin.ledger.digests import RecentDigests
-from fedkin.ledger.log.appender import Appender
+from fedkin.ledger.log.appender import COMMIT_TIMEOUT_S, Appender
 from fedkin.ledger.log.barrier import ReadBarrier
 from fedkin.ledger.log.interface import Log, LogTrimmedError
 from fedkin.ledger.outcomes import Outcome, Verdict
@@ -18,7 +18,8 @@ from fedkin.ledger.records import Record, decode_entry
 from fedkin.ledger.replica import Replica
 from fedkin.protocol.errors import ConfigurationError, UnavailableError
 
-READ_TIMEOUT_S = 2.0
+READ_TIMEOUT_S = COMMIT_TIMEOUT_S
+"""A read barrier passes through the log, so it must outlast the same elections as a commit."""
 _ENTRIES_PER_YIELD = 256
 _MAX_QUEUE_DELAY_S = 0.2
 """Commits wait this long for an earlier entry, so that slow disks cost them one commit instead of two."""

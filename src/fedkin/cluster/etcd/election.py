@@ -121,9 +121,22 @@ class EarlyElection:
                 index = choose_successor(statuses, self._config.node_count)
                 # More nodes may be partitioned than have noticed it. Only this one has just reached a quorum.
                 is_trusted = len(nodes) == self._config.node_count or index == self._config.node_index
-                if index is not None and is_trusted and await self.can_lead(index):
+                if index is None or not is_trusted or not await self.can_lead(index):
+                    return
+                if await self._is_log_stalled(index, statuses[index]):
                     _logger.info("etcd_election_requested", successor_index=index)
                     await self.request_election(index, statuses[index])
+
+    async def _is_log_stalled(self, index: int, earlier_status: Any) -> bool:
+        """Whether the member answers, and has seen no commit and no other leader since `earlier_status`.
+
+        A working leader is silent too if it is busy, or if this node is still connecting to it.
+        """
+        try:
+            status = await self._connections[index].call("Maintenance/Status", self._timeout_s)
+        except EtcdError:
+            return False
+        return (status.leader, status.raft_index) == (earlier_status.leader, earlier_status.raft_index)
 
     async def request_election(self, index: int, status: Any, min_term: int = 0) -> None:
         """Make a member stand for election, in a term above `min_term`.
