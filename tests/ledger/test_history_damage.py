@@ -13,6 +13,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from fedkin.client.transfer import move_federation
 from fedkin.ledger import lookups
 from fedkin.ledger.database import Database
 from fedkin.ledger.database.damage import DamagedDatabaseError
@@ -188,6 +189,26 @@ def test_single_node_answers_expired_only_for_a_lineage_that_is_old():
         assert wait_until(read_failure, "the node reads the database").status == 503
         cluster.admin.update_settings("f", {"upload_retention_s": 1, "history_retention_s": 1})
         wait_until(lambda: read_failure().status == 410, "the lineage expires")
+
+
+def test_single_node_answers_expired_for_a_moved_model_whose_erased_input_has_expired():
+    """The model keeps its round id from the source, which is far above the destination's history horizon."""
+    with LocalCluster(1) as source, LocalCluster(1) as destination:
+        source.create_federation("f", create_parameters(size=10))
+        erased, client = RawClient.enroll(source, "f", "erased"), RawClient.enroll(source, "f")
+        for index in range(500):
+            source.admin.update_settings("f", {"upload_retention_s": 1000 + index})
+        for each in erased, client:
+            sync_model(each, 1)
+        # Unlike `erase_client`, the route alone rebuilds no model.
+        admin = RawClient(source, source.admin_token, erased.prefix)
+        assert admin.send("DELETE", "/data?confirm=erased").json == [client.client_id]
+        move_federation(source.admin, destination.admin, "f", destination.endpoints, None)
+        client.cluster = destination
+        assert client.send("GET", "/models/1/lineage").status == 200
+        destination.admin.update_settings("f", {"upload_retention_s": 1, "history_retention_s": 1})
+        wait_until(lambda: client.send("GET", "/models/1/lineage").status != 200, "the receipt expires")
+        client.send("GET", "/models/1/lineage").assert_error(410, "expired")
 
 
 @pytest.mark.parametrize("table", ["uploads", "models"])

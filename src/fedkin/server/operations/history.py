@@ -63,7 +63,13 @@ class HistoryFinder:
         return [found[upload_id] for upload_id in upload_ids]
 
     def _check_input_expiry(self, runtime: FederationRuntime, model: Model, upload_id: int) -> None:
-        """A receipt outlasts the lineages that list it. An import gives an expired input the id 0."""
+        """A receipt outlasts the lineages that list it. An import gives an expired input the id 0.
+
+        A current model can outlast an erased input, and after a move its round id is the source's.
+        """
+        client = runtime.federation.clients[model.client_id]
+        if client.has_erased_input and client.version == model.version:
+            return
         is_retained = model.round_id > runtime.federation.retention.history_horizon
         if self._context.peers.node_count == 1 and is_retained and upload_id:
             raise UnavailableError(
