@@ -6,6 +6,7 @@ import os
 import resource
 import shutil
 import sqlite3
+import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -168,6 +169,15 @@ def test_start_on_a_full_disk_names_the_cause(tmp_path):
             open_replica(path)
     finally:
         resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+
+
+def test_start_with_a_write_error_does_not_report_a_full_disk(tmp_path):
+    open_replica(path := tmp_path / "ledger").database.close()
+    script = f"import pathlib, fedkin.ledger.database as module; module.Database(pathlib.{path!r}, 3)"
+    options = ["-e", "trace=pwrite64", "-e", "inject=pwrite64:error=EIO", f"-P{path}-shm"]
+    command = ["strace", "-qq", "-o", os.devnull, *options, sys.executable, "-c", script]
+    message = subprocess.run(command, capture_output=True, text=True).stderr.splitlines()[-1]
+    assert f"cannot open {path}, because a write failed" in message
 
 
 @pytest.mark.parametrize("error_number", [errno.EDQUOT, errno.EIO])

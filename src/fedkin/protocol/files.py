@@ -81,7 +81,7 @@ def can_allocate(directory: Path, size_bytes: int) -> bool:
         with tempfile.TemporaryFile(dir=directory) as file:
             os.posix_fallocate(file.fileno(), 0, size_bytes)
     except OSError as error:
-        return error.errno not in NO_SPACE_ERRORS
+        return error.errno not in (*NO_SPACE_ERRORS, errno.EFBIG)
     return True
 
 

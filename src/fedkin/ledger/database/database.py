@@ -72,9 +72,12 @@ class Database:
             try:
                 self._writer = self._open_connection()
             except sqlite3.OperationalError as error:
-                if is_disk_full(error):
-                    raise ConfigurationError(f"cannot open {path}, because its disk is full") from error
-                raise
+                if not is_disk_full(error):
+                    raise
+                # SQLite has one code for every failure to extend its shared-memory file.
+                has_space = can_allocate(path.parent, _SPACE_PROBE_BYTES)
+                cause = f"a write failed ({error})" if has_space else "its disk is full"
+                raise ConfigurationError(f"cannot open {path}, because {cause}") from error
             try:
                 self._prepare_file(is_copy)
             except BaseException:
