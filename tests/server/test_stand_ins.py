@@ -65,3 +65,18 @@ def test_next_node_replaces_a_stand_in_with_a_disk_fault(fault):
         with inject_fault(cluster, [2], fault):
             wait_for_model(client)
         assert audit_model(cluster.admin, "f", client.client_id).problems == []
+
+
+def test_next_node_replaces_a_stand_in_without_space_for_a_full_copy():
+    """Node 2 does not count as full, because an upload of the small federation fits."""
+    with create_uncached_cluster(9) as cluster:
+        enroll_client(cluster, "small")
+        client, body = enroll_client(cluster, size=300_000), create_body(1, 300_000)
+        cluster.stop_node(2)
+        path = cluster.get_data_directory(2).with_name("node.toml")
+        path.write_text(f"max_fragment_bytes = {2**20}\n{path.read_text()}")
+        cluster.start_node(2, wait=False)
+        wait_until(lambda: count_nodes(cluster, "disk_full") == 1, "node 2 serves")
+        wait_until(lambda: client.send("PUT", "/uploads/1", body).status == 200, "it is saved")
+        kill_nodes(cluster, [1, 4, 7])
+        wait_for_model(client)

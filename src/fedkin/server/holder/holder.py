@@ -63,11 +63,12 @@ class Holder:
 
     @property
     def has_disk_fault(self) -> bool:
-        """Whether the catch-up's copies may not reach a blend, because reads fail or a write hangs."""
+        """Whether the catch-up's copies may not reach a blend: reads fail, or writes hang or do not fit."""
         store, now = self._context.fragments, time.monotonic()
         return (
             now - store.unreadable.added_at < BLEND_TIMEOUT_S
             or now - max(store.write_started_at, store.synced_at) > TRANSFER_TIMEOUT_S
+            or store.needs_space
         )
 
     def _store_batch(self, federation_ids: Integers, uploads: Uploads, batch: RecordBatch) -> int:
