@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from fedkin.server.maintenance.scrubbing import scrub_fragments
+from fedkin.storage import fragments as fragments_module
 from fedkin.storage.compaction import compact_segments
 from fedkin.storage.segments import Segment
 from fedkin.testing import LocalCluster
@@ -233,3 +234,21 @@ def test_purge_waits_for_a_segment_that_is_temporarily_absent(
             monkeypatch.setattr("fedkin.storage.unreadable.READ_ERROR_TIMEOUT_S", 0)
         assert compact_segments(store, should_purge=True)
         assert list_stored_numbers(directory, range(4)) == kept_numbers * does_return
+
+
+def test_repair_goes_to_a_new_segment_but_repeated_errors_create_no_more(tmp_path, monkeypatch):
+    def read_records(segment, *arguments, original=fragments_module.read_records):
+        return (False, True) if segment.number in failing_numbers else original(segment, *arguments)
+
+    monkeypatch.setattr(fragments_module, "read_records", read_records)
+    with closing(open_store(tmp_path)) as store:
+        write_fragments(store, [0])
+        failing_numbers = set(store.segments)
+        assert not store.read_fragments(create_keys([0])).sizes.any()
+        write_fragments(store, [0])
+        assert store.read_fragments(create_keys([0])).sizes.all()
+        for _ in range(5):
+            failing_numbers.update(store.segments)
+            assert not store.read_fragments(create_keys([0])).sizes.any()
+            write_fragments(store, [0])
+        assert len(store.segments) == 2

@@ -70,6 +70,9 @@ class SegmentAppender:
         self._size = 0
         self._entries: list[Entries] = []
 
+    def is_segment_open(self, number: int) -> bool:
+        return self._segment is not None and self._segment.number == number
+
     def append_batch(self, batch: RecordBatch) -> tuple[Segment, int, Entries]:
         """Write and sync `batch`. Return its segment, that one's new size, and its entries."""
         if self._size >= self._segment_bytes:

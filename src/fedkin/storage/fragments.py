@@ -25,7 +25,7 @@ from fedkin.storage.segments import (
     list_segments,
     split_entries,
 )
-from fedkin.storage.unreadable import UnreadableRecords
+from fedkin.storage.unreadable import READ_ERROR_TIMEOUT_S, UnreadableRecords
 
 READER_THREAD_COUNT = 8
 _RECOVERY_BATCH_BYTES = 16 * 2**20
@@ -75,6 +75,8 @@ class FragmentStore:
         self._stop_reason: str | None = None
         self._refused_bytes = 0
         self._has_space_error = False
+        self._last_failing_number = 0
+        self._sealed_failing_at = -math.inf
         self.min_batch_bytes: int | None = None
         """The size of the smallest batch that may follow, if it is known."""
         self._restore_repairs(entries)
@@ -211,6 +213,7 @@ class FragmentStore:
                 f"bytes, max_fragment_bytes is {space.max_bytes} and disk_reserve_bytes is "
                 f"{space.reserve_bytes}"
             )
+        self._seal_failing_segment()
         segment, size, entries = self._appender.append_batch(batch)
         self.segments[segment.number] = segment, size
         if predecessors is None:
@@ -218,6 +221,13 @@ class FragmentStore:
             self.index.add_entries(entries)
         else:
             self.index.move_entries(entries, predecessors)
+
+    def _seal_failing_segment(self) -> None:
+        """A repair must not go to a file whose reads fail. The interval bounds the number of files."""
+        is_due = time.monotonic() - self._sealed_failing_at > READ_ERROR_TIMEOUT_S
+        if is_due and self._appender.is_segment_open(self._last_failing_number):
+            self._appender.seal_segment()
+            self._sealed_failing_at = time.monotonic()
 
     def _read_entries(self, entries: Entries, thread_count: int) -> Fragments:
         offsets, sizes = entries["offset"].astype(np.int64), entries["size"].astype(np.int64)
@@ -244,6 +254,7 @@ class FragmentStore:
             )
             fragments.sizes[run] *= is_intact
             if has_error:
+                self._last_failing_number = max(self._last_failing_number, number)
                 self.unreadable.record_read_error(number)
 
 
