@@ -84,23 +84,27 @@ async def test_start_without_a_quorum_replaces_a_readable_file_with_a_damaged_pa
     assert not get_suspicion_path(path).exists()
 
 
-def test_intermittent_read_errors_discard_no_ledger_while_no_peer_has_one():
+def start_with_intermittent_read_errors(directory):
     """One read covers the whole file, so only SQLite's many small reads meet an error."""
+    options = ["-e", "trace=pread64", "-e", "inject=pread64:error=EIO:when=8+8"]
+    options += [f"-P{directory}/ledger.sqlite{suffix}" for suffix in ("", "-wal")]
+    command = [sys.executable, "-m", "fedkin", "serve", "--config", directory.with_name("node.toml")]
+    with subprocess.Popen(["strace", "-qq", "-o", os.devnull, *options, *command]) as tracer:
+        try:
+            wait_until(lambda: tracer.poll() or (directory / "damaged").exists(), "the start ends", 120)
+        finally:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                for child in [] if tracer.poll() else psutil.Process(tracer.pid).children(recursive=True):
+                    child.kill()
+
+
+def test_intermittent_read_errors_discard_no_ledger_while_no_peer_has_one():
     with LocalCluster(3) as cluster:
         create_synced_client(cluster)
         for index in range(3):
             cluster.stop_node(index)
         directory = cluster.get_data_directory(0)
-        options = ["-e", "trace=pread64", "-e", "inject=pread64:error=EIO:when=8+8"]
-        options += [f"-P{directory}/ledger.sqlite{suffix}" for suffix in ("", "-wal")]
-        command = [sys.executable, "-m", "fedkin", "serve", "--config", directory.with_name("node.toml")]
-        with subprocess.Popen(["strace", "-qq", "-o", os.devnull, *options, *command]) as tracer:
-            try:
-                wait_until(lambda: tracer.poll() or (directory / "damaged").exists(), "the start ends", 120)
-            finally:
-                with contextlib.suppress(psutil.NoSuchProcess):
-                    for child in [] if tracer.poll() else psutil.Process(tracer.pid).children(recursive=True):
-                        child.kill()
+        start_with_intermittent_read_errors(directory)
         assert not (directory / "damaged").exists()
         assert get_suspicion_path(directory / "ledger.sqlite").exists()
 
