@@ -329,7 +329,8 @@ Each run had at most eight cores, beside other tests on the same disk. The sourc
 | 3 nodes, int8 | 52 | 36,396 | 46 | [The cluster stopped](bugs/power-cut-after-start-from-copies.md) |
 | 5 nodes, int8 | 136 | 65,147 | 8 | No violation |
 | 9 nodes, int8 | 113 | 41,586 | 11 | [13 refusals](bugs/models-refused-beside-read-errors.md) |
-| 9 nodes, int8, `2b5d53a`, 12 cores | 113 | 40,165 | 43 | [35 uploads without one holder](bugs/audit-misses-a-holder-after-combined-faults.md), and two refusals after 2 s as four nodes failed, including the leader |
+| 9 nodes, int8, `2b5d53a`, 12 cores | 113 | 40,165 | 43 | [35 uploads without one holder](bugs/audit-misses-a-holder-after-combined-faults.md), and [two refusals after 2 s](bugs/working-leader-is-deposed.md) as four nodes failed, including the leader |
+| The same, `1bf1886`, 7 cores | 99 | 40,015 | 24 | No violation. It had its syncs before the episode of that audit |
 | `fedamp`, 7 nodes | 84 | 25,802 | 5 | No violation |
 | `large`, 3 nodes | 71 | 653 | 5 | 7 commits while all disks were filled, see below |
 | `large`, only episodes with `fill_disk_reserve`, corrected check | 24 | 111 | 0 | No violation |

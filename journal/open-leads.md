@@ -4,11 +4,6 @@ Independent testers (models) and developers left these while they tested the com
 
 | Part | Lead | Evidence |
 |---|---|---|
-| Core | A one-node cluster may answer "restore a backup" for a lineage whose erased input has expired | Read; one attempt did not reproduce it |
-| Core | A write that fails with EIO at a start is reported as a full disk | Seen once |
-| Core | A peer behind the trim point briefly counts as having the whole history, so a node may give up a suspected ledger | Read |
-| Core | A nearly full stand-in that refuses catch-up batches is not replaced | Read |
-| Core | A node keeps repairing into an active segment that it cannot read | Read |
 | Core | A stand-in now copies while all live holders are merely behind | The cost in an overloaded, large fleet is not measured |
 | Core | An unretrieved `ConnectionResetError` in a node's log | Seen once; [12,000 connections](last-leads-operations.md) did not reproduce it |
 | Weights | With `fedaghn` and unlisted statistics, other groups get 84 to 95% of a model soon after an upgrade from 0.3.0, against 55% without one. The error is 2.4 to 4 times higher, and falls over about eight passes | Two runs |
