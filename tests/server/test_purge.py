@@ -68,11 +68,19 @@ async def wait_for_condition(is_met):
 
 
 def test_node_with_an_unreadable_purged_count_starts_and_purges_again(tmp_path, monkeypatch):
-    (tmp_path / "purged-count.1").write_bytes(b"1")
+    (tmp_path / "purged-count.2").write_bytes(b"1")
     monkeypatch.setattr(Path, "read_bytes", Mock(side_effect=OSError(errno.EIO, "Input/output error")))
     node = PurgingNode(tmp_path)
     node.cluster.erasure_count = 1
     assert node.get_state() == "pending"
+
+
+@pytest.mark.parametrize(("file_version", "expected"), [(1, "pending"), (2, "finished")])
+def test_purge_of_an_earlier_release_is_repeated(file_version, expected, tmp_path):
+    (tmp_path / f"purged-count.{file_version}").write_bytes(b"1")
+    node = PurgingNode(tmp_path)
+    node.cluster.erasure_count = 1
+    assert node.get_state() == expected
 
 
 async def test_purge_finishes_only_after_a_pass_that_began_after_the_last_erasure(node):

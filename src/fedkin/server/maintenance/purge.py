@@ -17,8 +17,8 @@ from fedkin.protocol.files import sync_directory, write_atomically
 from fedkin.protocol.messages import PurgeState
 from fedkin.server.state.context import NodeContext
 
-_COUNT_FILE_NAME = "purged-count.1"
-"""The number of deletions and erasures that are purged. The 1 is the format version."""
+_COUNT_FILE_NAME = "purged-count.2"
+"""The number of purged deletions and erasures. Version 1 is not read, since 0.3.0 counted failed purges."""
 SNAPSHOT_DIRECTORY_NAME = "snapshots"
 _POLL_INTERVAL_S = 1.0
 _RETRY_DELAY_S = 10.0

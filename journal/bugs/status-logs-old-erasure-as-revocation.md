@@ -1,0 +1,13 @@
+# The status logs an erasure of 0.2.0 as a revocation (open)
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**Symptom.** Under 0.2.0, a client is erased with another admin file, or before a move, which then copied no log. After the upgrade and a `cluster status`, the `resume` of an earlier backup revokes the client, but serves its erased uploads. So does 0.3.0.
+With the other log in `--change-log`, the erasure holds.
+
+**Cause.** Release 0.2.0 stored no time of an erasure, and a logged credential shows an erasure only by its time. Its backups list no logs.
+
+**Why it is open.** Two fixes were examined and not written. The status could log the time 1 for such an erasure. An earlier node or workstation would compare that with its own 0, and erase a readmitted client's later uploads.
+`resume` could refuse if the generation has risen by two without a time. But two rotations do that too, and a restore under 0.2.0 assigns generations again. A fix needs `erased_sequence` in the log's format.
+
+**Test.** `test_status_logs_an_erasure_of_release_0_2_0`, which is expected to fail.
