@@ -8,6 +8,15 @@
 
 **Fix.** One suffices if it is the section's only day that follows a repeated header or another row without a sale.
 
-**Open.** Without a header, or with one for every day, the file equals that of a [store that was closed on the last day](section-ends-inside-another-store.md), which must be read.
+**Test.** `test_single_report_appended_below_an_excluded_store_is_refused`.
 
-**Test.** `test_single_report_appended_below_an_excluded_store_is_refused`, and the expected failure `test_single_day_appended_below_an_excluded_store_is_not_dropped`.
+## Without a header, or with one for every day
+
+That file equals the one of a [store that was closed on the last day](section-ends-inside-another-store.md), and the day was dropped.
+
+**Fix.** The export is refused if such a day ends the file. The exception is a store that its units identify: both that day and the section's median day exceed twice the largest kept day.
+
+**Cost.** If the excluded store comes last, and alone has sales on the last day, the export is refused until the kept store has a sale on that day or a later one, or `--count-unknown 'section title'` is passed.
+An appended day of over twice the store's record, below a store that is as large, is still dropped.
+
+**Test.** `test_single_day_appended_below_an_excluded_store_is_not_dropped`.

@@ -1,5 +1,6 @@
 """Asks about the titled sections of a report, such as 'Voids' or 'Store: South', before they are summed."""
 
+import itertools
 import re
 
 import polars as pl
@@ -31,6 +32,10 @@ _NON_SALE_KINDS = ("void", "other", "return", "refunded")
 _MIN_APPENDED_ROW_COUNT, _MIN_APPENDED_FRACTION = 20, 0.25
 _MAX_CANDIDATE_COUNT = 1000
 """More distinct texts in sparse rows are notes or names, and no titles."""
+_REPORT_NAME_PATTERN = r"(?i)purchase|\d[.,]\d\d(\s|$)|:.*\d"
+"""Above a header, a text such as 'Customer Purchases' or 'Refunds: 0' describes the whole report."""
+_MIN_STORE_SIZE_RATIO = 2.0
+"""A store whose days exceed this multiple of the kept sections' largest day is recognized by its units."""
 
 
 def find_section_titles(table: Table, date_index: int | None, product_index: int | None) -> pl.DataFrame:
@@ -44,7 +49,10 @@ def find_section_titles(table: Table, date_index: int | None, product_index: int
     titles = pl.concat([titles, summing_titles.select("row", "title")])
     candidates = candidates.filter(~pl.col("is_sale"), ~pl.col("row").is_in(summing_titles["row"].implode()))
     if product_index is not None and not candidates.is_empty():
-        candidates = _remove_product_summaries(candidates, table, table.get_column(product_index))
+        products = table.get_column(product_index)
+        if product_index < date_index:  # Labels such as 'Total' are then in the column of products.
+            products = pl.select(pl.when(match_pattern(dates, r"\d")).then(products)).to_series()
+        candidates = _remove_product_summaries(candidates, table, products)
     if titles.is_empty() and candidates.is_empty():
         return titles
     has_date = match_pattern(dates, r"\d") & ~table.cells["row"].is_in(title_rows.implode())
@@ -77,11 +85,13 @@ def add_first_title(
     """
     filtered_titles, has_sales_title = _list_filtered_titles(options), False
     # A footer has no product below it, and so begins no section.
-    rows = table.cells["row"]
+    rows, first_page = table.cells["row"], table.cells.clear()
     if product_index is not None:
         products = table.get_column(product_index)
         is_header = match_values(products, [table.header.cells[product_index]])
         rows = rows.filter(products.is_not_null() & ~is_header)
+        if is_header.any():
+            first_page = table.cells.filter(products.is_not_null() & (is_header.cum_sum() == 0))
     rows = rows.filter(~rows.is_in(titles["row"].implode()))
     later_rows = rows.filter(titles["row"].search_sorted(rows) > 0)
     has_later_section = not later_rows.is_empty()
@@ -90,7 +100,8 @@ def add_first_title(
     precedes_sales = any(_find_title_kind(title) == "sale" for title in next_titles["title"].drop_nulls())
     for index, row in reversed(list(enumerate(table.header.title_rows))):
         cells = [cell for cell in row if cell]
-        if precedes_sales and _is_non_sale_total(row):
+        can_end = precedes_sales or _is_page_title(row, first_page)
+        if can_end and _is_non_sale_total(row):
             cells = cells[:1]
         if not (len(cells) == 1 or (len(cells) == 2 and cells[0].endswith(":"))):
             continue
@@ -99,11 +110,24 @@ def add_first_title(
         has_sales_title |= kind == "sale"
         if has_sales_title and kind in _NON_SALE_KINDS:
             continue  # That section is empty.
-        if title.lower() in filtered_titles or (
-            kind in _NON_SALE_KINDS and (has_later_section or precedes_sales)
-        ):
+        if title.lower() in filtered_titles or (kind in _NON_SALE_KINDS and (has_later_section or can_end)):
             return pl.concat([pl.DataFrame({"row": [index + 1], "title": [title]}, titles.schema), titles])
     return titles
+
+
+def _is_page_title(row: Cells, page: pl.DataFrame) -> bool:
+    """Whether `row` may apply only to `page`, the cells above the first repeated header.
+
+    A value in `row` must be the row count of `page` or the sum of a column, and is otherwise a summary.
+    """
+    cells = [cell for cell in row if cell]
+    if page.is_empty():
+        return False
+    if not _is_non_sale_total(row):
+        return not re.search(_REPORT_NAME_PATTERN, " ".join(cells))
+    value = parse_other_numbers(encode_texts(pl.Series(cells[1:]))).abs()
+    totals = [parse_other_numbers(column).abs().sum() for column in page.select(pl.selectors.enum())]
+    return any(((value - total).abs() < 0.005).any() for total in (page.height, *totals) if total)
 
 
 def _is_non_sale_total(row: Cells) -> bool:
@@ -118,7 +142,7 @@ def _list_filtered_titles(options: SalesOptions) -> set[str]:
 
 
 def _find_summing_titles(candidates: pl.DataFrame, table: Table, dates: pl.Series) -> pl.DataFrame:
-    """Return the `candidates` whose total always sums the rows directly below, as no summary line's does."""
+    """Return the `candidates` whose total always sums or counts the rows directly below, unlike a summary."""
     candidates = candidates.filter("has_total")
     has_first_total = any(map(_is_non_sale_total, table.header.title_rows))
     if candidates.is_empty() or (candidates["is_sale"].all() and not has_first_total):
@@ -131,24 +155,34 @@ def _find_summing_titles(candidates: pl.DataFrame, table: Table, dates: pl.Serie
     rows = rows.with_columns(can_end_section=(is_header | ~is_in_run).shift(-1, fill_value=True))
     value, summing_rows, nonzero_rows = pl.col("value").abs(), [], []
     difference = (value.fill_null(0).cum_sum() - 2 * value.first()).filter("can_end_section").abs().min()
-    for column in table.cells.select(pl.selectors.enum()).drop(dates.name):
-        if column.filter(is_candidate).count():
-            runs = (
-                rows.with_columns(value=parse_other_numbers(column))
-                .group_by("run")
-                .agg(pl.first("row", "is_total", "value"), difference=difference)
-            )
-            summing_rows += runs.filter("is_total", pl.col("difference") < 0.005)["row"].to_list()
-            nonzero_rows += runs.filter("is_total", value > 0)["row"].to_list()
+    rows = rows.with_columns(has_date=is_in_run & ~is_header)
+    rows = rows.join(candidates.select("row", "total"), on="row", how="left", maintain_order="left")
+    columns = map(parse_other_numbers, table.cells.select(pl.selectors.enum()).drop(dates.name))
+    for column in itertools.chain(columns, [pl.when("has_date").then(1.0)]):
+        runs = (
+            rows.with_columns(value=pl.coalesce(column, "total"))
+            .group_by("run")
+            .agg(pl.first("row", "is_total", "value"), difference=difference)
+        )
+        summing_rows += runs.filter("is_total", pl.col("difference") < 0.005)["row"].to_list()
+        nonzero_rows += runs.filter("is_total", value > 0)["row"].to_list()
     # A summary line with 0 and no rows directly below it has their sum too.
     is_title = pl.col("row").is_in(summing_rows).all() & pl.col("row").is_in(nonzero_rows).any()
-    titles = candidates.filter(is_title.over("title"))
+    # If the sales have such a title, any other word directly above rows is one too, whatever its total.
+    leading_rows = rows.filter("is_total", pl.col("has_date").any().over("run"))["row"]
+    has_sales_title = (is_title.over("title") & pl.col("is_sale")).any()
+    titles = candidates.filter(
+        is_title.over("title") | (has_sales_title & pl.col("row").is_in(leading_rows.implode()))
+    )
     # A word such as 'Sales' is needed only to end one of the other sections.
     return titles.clear() if titles["is_sale"].all() and not has_first_total else titles
 
 
 def _remove_product_summaries(candidates: pl.DataFrame, table: Table, products: pl.Series) -> pl.DataFrame:
-    """Drop each word with a total that only new products follow. Voids would repeat earlier products."""
+    """Drop each word with a total that only new products follow. Voids would repeat earlier products.
+
+    A report that prints a summary of 0 prints it for each product, so a single such word is kept.
+    """
     sections = _find_sections(table.cells, candidates)
     rows = pl.DataFrame({"row": table.cells["row"], "section": sections, "product": products})
     repeating_sections = (
@@ -163,7 +197,7 @@ def _remove_product_summaries(candidates: pl.DataFrame, table: Table, products: 
     is_summary = pl.col("has_total") & (pl.int_range(pl.len()) + 1).is_in(
         new_sections.cast(pl.Int64).implode()
     )
-    return candidates.filter(~is_summary)
+    return candidates.filter(~is_summary | (pl.col("total").eq_missing(0) & pl.col("title").is_unique()))
 
 
 def _find_appended_reports(rows: pl.DataFrame, titles: pl.DataFrame) -> pl.DataFrame:
@@ -196,20 +230,22 @@ def _find_appended_reports(rows: pl.DataFrame, titles: pl.DataFrame) -> pl.DataF
 
 
 def _find_kind_words(table: Table, dates: pl.Series) -> pl.DataFrame:
-    """Return the rows with only a word such as 'Voids', or with that word in place of a date and a total."""
+    """Return the rows with only a word such as 'Voids', or with it as a first cell or date, and a total."""
     cells = table.cells.select("row", pl.selectors.enum())
     filled_count = pl.sum_horizontal(pl.exclude("row").is_not_null().cast(pl.UInt16))
-    words = cells.filter(
-        ~match_pattern(dates, r"\d"), filled_count <= 1 + dates.is_not_null().cast(pl.UInt16)
-    ).select(
+    has_label = dates.is_not_null() | cells.to_series(1).is_not_null()
+    words = cells.filter(~match_pattern(dates, r"\d"), filled_count <= 1 + has_label.cast(pl.UInt16)).select(
         "row",
         title=pl.coalesce(pl.col(dates.name).cast(pl.String), pl.exclude("row").cast(pl.String)),
         has_total=filled_count == 2,
+        total=pl.coalesce(pl.col(name).cast(pl.String) for name in reversed(cells.columns[1:])),
     )
     texts = words["title"].drop_nulls().value_counts(sort=True)["title"].head(_MAX_CANDIDATE_COUNT)
     kinds = {text: kind for text in texts if (kind := _find_title_kind(text)) in (*_NON_SALE_KINDS, "sale")}
-    return words.filter(pl.col("title").is_in(list(kinds))).with_columns(
-        is_sale=pl.col("title").is_in([text for text in kinds if kinds[text] == "sale"])
+    words = words.filter(pl.col("title").is_in(list(kinds)))
+    return words.with_columns(
+        parse_other_numbers(encode_texts(words["total"])).alias("total"),
+        is_sale=pl.col("title").is_in([text for text in kinds if kinds[text] == "sale"]),
     )
 
 
@@ -255,7 +291,7 @@ def check_excluded_sections(rows: pl.DataFrame, titles: pl.DataFrame, options: S
     `rows` comes from `arrange_cells`. Under an unknown title, which can be a store with other opening days,
     only the day of the section's last row counts. A title such as 'Store: South' is a store, so the day
     before must be its own too, or the title must recur within that day, or only that day must follow a
-    row without a sale, such as a header.
+    row without a sale, such as a header, or the day must end the file with units that a kept day could have.
     """
     row_filters = [
         each for each in map(RowFilter.from_text, options.filters) if each.header == SECTION_HEADER
@@ -270,10 +306,10 @@ def check_excluded_sections(rows: pl.DataFrame, titles: pl.DataFrame, options: S
     sales = rows.select("row", "date", "product", "units").drop_nulls()
     sales = sales.filter(match_pattern(sales["date"], r"\d"))
     days = (
-        sales.with_columns(section=_find_sections(sales, titles))
+        sales.with_columns(section=_find_sections(sales, titles), units=parse_other_numbers(sales["units"]))
         .with_columns(follows_gap=(pl.col("row").diff() > 1) & (pl.col("section").diff() == 0))
         .group_by("section", day=edit_texts(sales["date"], _remove_times))
-        .agg(pl.max("row"), pl.first("follows_gap"), row_count=pl.len())
+        .agg(pl.max("row"), pl.first("follows_gap"), pl.sum("units"), row_count=pl.len())
         .sort("row")
     )
     days = days.with_columns(title=_list_titles(titles).gather(days["section"]).cast(pl.String))
@@ -283,7 +319,13 @@ def check_excluded_sections(rows: pl.DataFrame, titles: pl.DataFrame, options: S
         is_recurring=pl.col("is_own").shift().over("section") | (pl.len().over("title", "day") > 1),
     )
     follows_only_gap = pl.col("follows_gap") & (pl.col("follows_gap").sum().over("section") == 1)
-    days = days.with_columns(pl.col("is_recurring") | follows_only_gap)
+    units = pl.col("units")
+    max_kept_units = units.filter(~is_excluded).sum().over("day").max()
+    min_units = pl.min_horizontal(units, units.median().over("section"))
+    can_be_appended = (pl.col("row") == pl.max("row")) & (min_units <= _MIN_STORE_SIZE_RATIO * max_kept_units)
+    # With a column per date, one row holds several days, and none of them is appended.
+    can_be_appended &= pl.col("row").is_unique()
+    days = days.with_columns(pl.col("is_recurring") | follows_only_gap | can_be_appended)
     for day in days.filter("is_own").iter_rows(named=True):
         is_doubtful = _find_title_kind(day["title"]) in _NON_SALE_KINDS or (
             day["is_last"] and (day["is_recurring"] or not re.search(_LABELED_TITLE_PATTERN, day["title"]))

@@ -1,0 +1,94 @@
+"""Sections without a title that ends them or a total that sums them. The notation is test_row_meaning's."""
+
+import pytest
+
+from tests.forecast.answers import check_answers, check_refusal, read_total
+from tests.forecast.test_row_meaning import write_export
+
+__all__ = ["write_export"]
+
+HEADER, SALE_ROWS = "Date,SKU,Qty", "18,A,5|19,A,5|20,A,5"
+SALES = f"{HEADER}|{SALE_ROWS}"
+STORE_FILTER = "--where 'section title!=Store: South'"
+
+
+@pytest.mark.parametrize("title", ["Voids", "Voided Items", "Waste", "Returns (1)", "Voids,,4", "Voids,1"])
+def test_first_section_of_voids_above_untitled_sales_is_not_summed(write_export, title):
+    path, word = write_export(f"{title}|{HEADER}|18,A,4|{SALES}"), title.split(",")[0]
+    check_refusal(path, f"the rows under {[word]}")
+    check_refusal(path, "no other section has", f"--where 'section title!={word}'")
+
+
+@pytest.mark.parametrize(
+    "title",
+    ["Item Sales", "Customer Purchases", "Revenue", "Refunds: 0.00", "Refunds 12.50", "Returns,7", "Voids,,0",
+     "Voids|Sales"],
+)  # fmt: skip
+def test_report_title_above_several_pages_needs_no_question(write_export, title):
+    assert read_total(write_export(f"{title}|{SALES}|{HEADER}|20,A,1|21,A,4")) == 20
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        f"Voids,1|{HEADER}|18,A,4|Sales,3|{SALES}",
+        f"{HEADER}|Voids,1|18,A,4|Sales,3|{SALE_ROWS}",
+        f"{SALES}|Voids,1|18,C,4",
+    ],
+)
+def test_voids_with_a_row_count_are_not_summed(write_export, text):
+    assert check_answers(write_export(text))[0] == 15
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        f"{SALES}|Voids,,0|{HEADER}|18,C,4",
+        f"{SALES}|Voids,,0.00|18,C,4",
+        f"{HEADER}|Voids,,0|18,A,4|Sales,,15|{SALE_ROWS}",
+        f"{HEADER}|Voids,,0|18,A,4|Returns,,0|Sales,,15|{SALES}",
+    ],
+)
+def test_voids_with_a_total_of_zero_are_not_summed(write_export, text):
+    assert check_answers(write_export(text))[0] == 15
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        f"{SALES}|Voids,,0|18,C,4|Voids,,0",
+        f"{SALES}|Voids,,0|21,C,4",
+        f"{SALES}|Returns,,2|18,C,4",
+        f"{HEADER}|Voids,,0|Sales,,15|{SALE_ROWS}|Voids,,0|Sales,,4|18,C,4",
+    ],
+)
+def test_summary_figures_between_groups_need_no_question(write_export, text):
+    assert read_total(write_export(text)) == 19
+
+
+@pytest.mark.parametrize("separator", ["|", f"|{HEADER}|"], ids=["one header", "daily headers"])
+@pytest.mark.parametrize(("other_units", "last_units"), [(30, 5), (5, 5), (1, 5), (5, 40)])
+def test_single_day_appended_below_an_excluded_store_is_not_dropped(
+    write_export, separator, other_units, last_units
+):
+    days = ["19,A,5|Store: South", f"18,A,{other_units}", f"19,A,{other_units}", f"20,A,{last_units}|"]
+    path = write_export(separator.join([f"{HEADER}|18,A,5", *days]))
+    check_refusal(path, "'2024-03-20', which no other section has", STORE_FILTER)
+    assert read_total(path, f"{STORE_FILTER} --count-unknown 'section title'") == 10
+
+
+def test_last_day_of_an_excluded_store_above_the_kept_one_needs_no_question(write_export):
+    path = write_export(f"{HEADER}|Store: South|{SALE_ROWS}|Store: North|18,A,5|19,A,5")
+    assert read_total(path, f"--where 'section title=Store: North' {STORE_FILTER}") == 10
+
+
+@pytest.mark.parametrize("title", ["Voids,,4", "Voids,,0", "Voids,,,4"])
+def test_title_with_a_total_in_the_column_of_products_is_a_section(write_export, title):
+    text = f"SKU,Date,Qty,Note|A,2024-03-18,5|A,2024-03-19,5|{title}|C,2024-03-18,4"
+    assert check_answers(write_export(text))[0] == 10
+
+
+def test_summary_figures_in_the_column_of_products_need_no_question(write_export):
+    rows = "|".join(f"{{0}},2024-03-{day},5" for day in range(10, 30))
+    group = f"SKU,Date,Qty|{rows}|Sales,,100|Voids,,0|Total,,100|"
+    assert read_total(write_export("".join(map(group.format, "ABC")))) == 300
