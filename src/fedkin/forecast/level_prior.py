@@ -9,6 +9,7 @@ from fedkin.forecast.history import Floats
 from fedkin.forecast.priors import Priors
 
 _MIN_SPREAD, _MIN_SHARED_SPREAD = 0.1, 0.03
+_MAX_PRIOR_DEVIATION_COUNT = 3
 # The regression of a store's log levels on the shared ones: its priors, each as heavy as this many products.
 _PRIOR_PRODUCT_COUNT = 3
 _PRIOR_SLOPE = 0.9
@@ -70,5 +71,7 @@ def _shrink_levels(levels: Floats, errors: Floats, min_spread: float) -> Floats:
     """Return posterior means under a gamma prior fitted to `levels`, with relative variances `errors`."""
     mean = levels.mean()
     spread = np.mean(np.square(levels / mean) / (1 + errors)) - 1
-    shape = 1 / (max(spread, 0) + min_spread + 1 / len(levels))
+    # The gamma's tails are too thin for a level far from all others, so its prior widens to include it.
+    outlier_spreads = np.square(np.log(levels / mean) / _MAX_PRIOR_DEVIATION_COUNT) - errors
+    shape = 1 / np.maximum(max(spread, 0) + min_spread + 1 / len(levels), outlier_spreads)
     return np.asarray((shape + 1 / errors) / (shape / mean + 1 / (errors * levels)))
