@@ -23,7 +23,17 @@ Orange juice has frequent promotions, which the second and third rules took for 
 **Cost.** The rule applies to 1 to 2.5% of the daily forecasts and 6 to 10% of the weekly ones, instead of at most 2%. Where it lowers Favorita's, their error falls by 59% (weekly: 43%). Where it raises the weekly ones, their error grows by 16%.
 After a peak, the level rests on the days since then alone.
 
-**Open.** After a fall to about one unit a day, zeros can pass for a stock-out, and the rule waits for 10 other days: the order was 43 for 7. I tried no change of the stock-out rule.
-A rise whose days vary widely is not followed either (191 for 508). Dropping that condition [doubled January's orders](lasting-rise-followed-slowly.md) on real sales.
+**Open.** A rise whose days vary widely is not followed (191 for 508). Dropping that condition [doubled January's orders](lasting-rise-followed-slowly.md) on real sales, and [wider tolerances](rise-of-noisy-product-missed.md) raised the error too.
 
 **Test.** `test_order_follows_the_level_after_a_peak`, and the expected failure `test_order_follows_an_irregular_new_level`.
+
+## Zeros after a fall
+
+**Symptom.** After a fall from 10 units a day to about one, the order was 43 for 7.
+
+**Cause.** Five zeros were improbable at the earlier level, and so a stock-out. Too few observed days remained for the new level.
+
+**Fix.** A run of daily zeros is demand if at least seven days after it sell at most a quarter of the days before it, and make the run probable. The order is now 8.
+After generated stock-outs of 5 to 25 days without a fall, at 0.3 to 20 units a day, the mean order changes by at most 1% of the demand. The [error on real sales](fall-of-weekend-product-missed.md#slow-noisy-products) falls slightly.
+
+**Tests.** `test_order_follows_a_fall_with_a_run_of_zeros`, `test_zeros_are_a_stock_out_unless_a_known_fall_explains_them`.

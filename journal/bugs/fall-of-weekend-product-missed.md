@@ -19,7 +19,25 @@
 
 **Cost.** The error of 6 of M5's 66,000 daily forecasts changes by more than 5% plus one unit.
 
-**Open,** without an attempt. An eightfold fall to 0.5 units on weak weekdays, with 40% daily noise, still gives a median order of about four times the demand after 21 days. The cause is unknown:
-with `in_stock` true it is 2.5 times, so zeros that [pass for a stock-out](ended-peak-inflates-order.md) explain only a part. With that noise, about a tenth or more of the sixfold falls to 2 units are missed too.
+**Test.** `test_order_follows_the_fall_of_a_weekend_product`.
 
-**Test.** `test_order_follows_the_fall_of_a_weekend_product`. The open case is `test_order_follows_the_fall_of_a_slow_noisy_weekend_product`.
+## Slow, noisy products
+
+**Symptom.** An eightfold fall to 0.5 units on weak weekdays, with 40% daily noise, still gave a median order of four times the demand after 21 days.
+
+**Cause.** The fall was found, and rejected as recurring peaks: days with a mean of 4 units often cross the boundary between both levels by chance.
+
+**Fix.** A period within one Poisson deviation of the boundary is no crossing. Of 200 such products, 3% instead of 71% get over twice their demand, and the median is 1.06.
+
+The change of the error, from the untrained model, with that of [zeros after a fall](ended-peak-inflates-order.md#zeros-after-a-fall):
+
+| | Favorita | Weekly | M5 | Weekly | Orange juice |
+|---|---|---|---|---|---|
+| A crossing must be 2.5 deviations from the other level | 0.000% | -0.001% | -0.241% | -0.128% | 0.000% |
+| **One deviation from the boundary** | -0.007% | -0.005% | -0.303% | -0.202% | -0.006% |
+| **With the zeros after a fall** | -0.009% | -0.005% | -0.383% | -0.202% | -0.006% |
+| The same at other origins, which chose nothing | -0.009% | -0.014% | -0.550% | -0.268% | +0.002% |
+
+**Cost.** Rises of slow products are followed more often too. The error of the raised daily forecasts grows by 8 to 14%, and that of the lowered ones, which are more, falls by about 20%. With only 2 to 14 weeks of M5, the error grows by 0.02%.
+
+**Test.** `test_order_follows_the_fall_of_a_slow_noisy_weekend_product`.

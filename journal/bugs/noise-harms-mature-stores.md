@@ -41,3 +41,20 @@ The quantiles are calibrated on past forecasts with the blend's season, since th
 
 The whole evaluation, with the other fixes of uploads and weights, gives 4.59 against 4.62 for local training on Rossmann, and 6.97 against 7.53 on Favorita. Release 0.3.0 had 4.56 and 7.03.
 New products on Favorita have 38.1, against 37.4 before, probably from the [precisions](precisions-show-store-size.md). A cycle with 3,000 products took 26 s instead of 23, at the same peak memory (one run of three cycles each).
+
+## Open: weekly stores with few seasons
+
+Mature stores' `total_error` in percent, for the seeds 1, 2 and 3:
+
+| | 0.3.0 | With the noise |
+|---|---|---|
+| M5, weekly | 29.66, 30.57, 30.47 | 30.83, 31.28, 31.51 |
+| Orange juice, 40 stores | 39.32, 37.86, 39.15 | 40.45, 38.91, 40.10 |
+
+The untrained models of both releases differ by at most 0.13. On weekly M5 with seed 1, the error is 29.77 without the noise, 29.81 without the shared product seasons, and 30.58 without the shared store season.
+So the cause there is the noise in the product seasons. I did not trace orange juice separately.
+
+**Attempt.** Halving the shared product seasons of a mature store gave 30.09, but a real peak fell to 30 units where `test_mature_store_keeps_the_shared_peaks_of_its_own_and_of_new_products` requires 35. I did not keep it.
+Less noise would [show weekly sales](daily-sales-in-upload.md).
+
+**Test.** `test_noise_of_shared_seasons_does_not_raise_the_error_of_weekly_stores`, an expected failure.

@@ -11,11 +11,3 @@ def test_order_follows_the_rise_of_a_noisy_product():
     means = 15 * np.random.default_rng(0).gamma(6.25, 0.16, (DAY_COUNT, SHIFTED_COUNT))
     means[-21:] *= 7
     assert compute_median_forecast(means) == pytest.approx(105, rel=0.25)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the forecast stays near the earlier level")
-def test_order_follows_the_fall_of_a_slow_noisy_weekend_product():
-    means = np.tile([4.0] * 5 + [40.0] * 2, DAY_COUNT // 7)
-    means[-21:] /= 8
-    noise = np.random.default_rng(0).gamma(6.25, 0.16, (DAY_COUNT, SHIFTED_COUNT))
-    assert compute_median_forecast(means[:, None] * noise) == pytest.approx(means[-7:].mean(), rel=0.3)

@@ -7,6 +7,7 @@ from fedkin.forecast.features import FeatureTable
 from fedkin.forecast.history import SalesHistory
 from fedkin.forecast.model import forecast_demand
 from fedkin.forecast.pooling.tables import PROMOTION_KINDS_NAME
+from tests.forecast.test_level_prior import STEADY_UNITS, forecast_steady_product
 from tests.forecast.test_periods import (
     add_days,
     compute_bundle_lift_ratios,
@@ -69,14 +70,15 @@ def test_one_store_cannot_double_the_first_promotion_of_another():
     assert compute_poisoned_ratio(PROMOTION_KINDS_NAME, 400, 3, has_promotions=False) < 1.3
 
 
-@mark_open("Zeros after a fall look like a stock-out, and an uneven rise like a holiday")
-@pytest.mark.parametrize(
-    "units",
-    [[1] * 100 + [10] * 60 + [2, 0, 0, 0, 0, 0, 1, 2, 1, 1, 2, 1, 3, 1], [5] * 160 + [35, 70, 110, 65] * 4],
-    ids=["fall with zeros", "uneven rise"],
-)
-def test_order_follows_an_irregular_new_level(load_store, units):
+@mark_open("An uneven rise looks like a holiday")
+def test_order_follows_an_irregular_new_level(load_store):
+    units = [5] * 160 + [35, 70, 110, 65] * 4
     dates = list(map(add_days, range(-len(units), 0)))
     rows = [(date, "a", count) for date, count in zip(dates, units, strict=True)]
     orders = get_orders(load_store(rows + create_rows(dates, 20, products="bcdefgh")))
     assert orders["a"]["mean_units"] == pytest.approx(sum(units[-14:]) / 2, rel=0.3)
+
+
+@mark_open("Three days do not show that a product varies less than the others")
+def test_erratic_products_do_not_raise_a_steady_one_in_the_first_days():
+    assert forecast_steady_product(3, 100) == pytest.approx(STEADY_UNITS, rel=0.3)

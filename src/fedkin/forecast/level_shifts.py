@@ -25,6 +25,8 @@ _MIN_ROOT_DIFFERENCE = 3.5
 _TRANSITION_RATIO = 2.0
 # Of the observed periods. Sales that alternate between both levels more often have recurring peaks.
 _MAX_CROSSING_SHARE = 0.2
+# Of the square root of a period's units from the boundary between both levels: one Poisson deviation.
+_MIN_CROSSING_ROOT_DIFFERENCE = 0.5
 
 
 def compute_shift_factors(window: Window, factors: Floats, period_days: int) -> Floats:
@@ -68,13 +70,17 @@ def _find_shifts(units: Floats, exposures: Floats, period_days: int) -> tuple[In
     # A holiday's sales form a peak. After a rise they stay near one level.
     roots = np.sqrt(exposures * levels)
     is_distant = np.abs(np.sqrt(units) - roots) > np.hypot(_ROOT_TOLERANCE * roots, _POISSON_ROOT_TOLERANCE)
-    is_high = units > exposures * np.sqrt(levels * earlier_levels)
+    boundary_differences = np.sqrt(units) - np.sqrt(exposures * np.sqrt(levels * earlier_levels))
+    is_high = boundary_differences > 0
     counts = (exposures > 0).sum(axis=1, keepdims=True)
     # High sales end a dip, but do not restore a peak.
     is_usually_high = 2 * is_high.sum(axis=1, keepdims=True) > counts
     is_outlier = is_later & is_distant & (is_rise | (is_high & is_usually_high))
     is_shift &= is_outlier.sum(axis=1) <= _MAX_OUTLIER_SHARE * is_later.sum(axis=1)
     is_shift &= ~is_outlier[:, -_LATEST_PERIOD_COUNTS[period_days] :].any(axis=1)
+    # Small counts cross the boundary by chance, so a period near it keeps the side of the previous one.
+    is_decisive = np.abs(boundary_differences) > _MIN_CROSSING_ROOT_DIFFERENCE
+    is_high = np.take_along_axis(is_high, np.maximum.accumulate(indexes * is_decisive, axis=1), axis=1)
     is_shift &= np.diff(is_high).sum(axis=1) <= 2 + _MAX_CROSSING_SHARE * counts[:, 0]  # One peak has 2.
     return rows[is_shift], np.take_along_axis(periods, splits, axis=1)[is_shift, 0]
 
