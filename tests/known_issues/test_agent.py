@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.forecast.answers import read_total
+from tests.forecast.answers import inspect_file, read_total
 from tests.forecast.test_periods import add_days, create_rows, load_store
 from tests.forecast.test_row_meaning import write_export
 
@@ -45,3 +45,10 @@ def test_product_that_returns_to_its_group_needs_no_question(write_export):
         for index, group in enumerate(["Bakery", "Dairy", "Frozen"] * 4)
     )
     assert read_total(write_export("|".join(["Date,SKU,Product Group,Qty", *lines]))) == 480
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the day's units are those of the other store")
+def test_record_day_appended_below_a_larger_store_is_not_dropped(write_export):
+    path = write_export("Date,SKU,Qty|18,A,5|19,A,5|Store: South|18,A,30|19,A,30|20,A,30")
+    result = inspect_file(path, "--where 'section title!=Store: South'")
+    assert result.exit_code == 1 or "total units: 40\n" in result.output
