@@ -7,8 +7,6 @@ Independent testers (models) and developers left these while they tested the com
 | Core | A stand-in now copies while all live holders are merely behind | The cost in an overloaded, large fleet is not measured |
 | Core | An unretrieved `ConnectionResetError` in a node's log | Seen once; [12,000 connections](last-leads-operations.md) did not reproduce it |
 | Weights | With `fedaghn` and unlisted statistics, other groups get 84 to 95% of a model soon after an upgrade from 0.3.0, against 55% without one. The error is 2.4 to 4 times higher, and falls over about eight passes | Two runs |
-| Agent | With 3 to 5 periods of history, beside products that sell a million units, a steady 9 is forecast as about 70 | Through the library only |
-| Agent | Mature stores of weekly M5 and orange juice have 3 to 4% more error than with 0.3.0 | One seed, not traced |
 
 ## Tests that failed on an overloaded machine
 
