@@ -158,7 +158,7 @@ def _find_summing_titles(candidates: pl.DataFrame, table: Table, dates: pl.Serie
     rows = rows.with_columns(has_date=is_in_run & ~is_header)
     rows = rows.join(candidates.select("row", "total"), on="row", how="left", maintain_order="left")
     columns = map(parse_other_numbers, table.cells.select(pl.selectors.enum()).drop(dates.name))
-    for column in itertools.chain(columns, [pl.when("has_date").then(1.0)]):
+    for column in itertools.chain(columns, rows.select(pl.when("has_date").then(1.0))):
         runs = (
             rows.with_columns(value=pl.coalesce(column, "total"))
             .group_by("run")
