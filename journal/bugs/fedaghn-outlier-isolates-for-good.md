@@ -7,7 +7,7 @@
 **Cause.** The rule's weights ignore distances, so the outlier was blended. The next gradient step took `p` to 1000, where all neighbors are dropped and the gradient is 0.
 
 **Fix.** An upload over ten times as distant as both the median candidate and the initial parameters is no neighbor. A step at most doubles 1 + `p` and 1 + `q`, and learning does not raise `p` above 100.
-The upgrade [resets stored states](fedaghn-ignores-new-parameters.md).
+The upgrade [resets states with a larger `p`](upgrade-resets-fedaghn.md).
 
 My first bound was 0 for an untrained client with one candidate, which then got no neighbor. An existing test of the PyTorch adapter showed it. Such a client now drops nobody.
 

@@ -6,6 +6,7 @@ import pytest
 from fedkin.attention.profiles import PROFILE_SIZE
 from fedkin.protocol.messages import FederationSettings
 from tests.attention.fleet import AttentionDriver, draw_groups
+from tests.attention.test_tensors import TensorDriver
 
 
 def create_driver(**parameters):
@@ -44,3 +45,52 @@ def test_state_of_release_0_3_0_or_a_truncated_one_fails_no_sync(state_size):
     stored = b"\2\0" + profile[2:2744] + profile[PROFILE_SIZE:][:state_size]
     driver.attention.set_profile(5, stored, ordinal)
     assert driver.sync_all(draw_uploads()).min() > 0
+
+
+def remove_stored_settings(attention):
+    """Give each state the size that it had in 0.3.0."""
+    with attention.table.lock_arrays(0):
+        suffixes = attention.table.suffixes
+        suffixes.update({client: suffix[:1036] for client, suffix in suffixes.items()})
+
+
+@pytest.mark.parametrize("changes_projection", [False, True])
+def test_upgrade_keeps_the_learned_separation_of_groups(monkeypatch, changes_projection):
+    generator = np.random.default_rng(0)
+    optima = generator.normal(size=(4, 2000)) + generator.normal(size=2000)
+    initial = {"bn.var": np.ones(32, np.float32), "kernel": np.zeros(2000, np.float32)}
+    driver, models = TensorDriver(initial, weighting_rule="fedaghn"), [initial] * 24
+
+    def sync_clients():
+        """Return the largest weight of other groups in a model."""
+        unrelated_weights = []
+        for client in generator.permutation(24).tolist():
+            target = optima[client % 4] + 0.5 * generator.normal(size=2000)
+            kernel = np.float32(0.7 * models[client]["kernel"] + 0.3 * target)
+            models[client], weights = driver.sync(client, initial | {"kernel": kernel})
+            unrelated_weights.append(sum(weight for other, weight in weights.items() if (other - client) % 4))
+        return max(unrelated_weights)
+
+    sketcher = driver.attention.sketcher
+    if changes_projection:
+        monkeypatch.setattr("fedkin.attention.sketch.find_unlisted_statistics", lambda *_: {})
+        driver.attention.sketcher = TensorDriver(initial).attention.sketcher
+    assert [sync_clients() for _ in range(25)][-1] < 0.2
+    driver.attention.sketcher = sketcher
+    remove_stored_settings(driver.attention)
+    assert max(sync_clients() for _ in range(4)) < 0.3
+
+
+@pytest.mark.parametrize("parameters", [{"q": 0.0}, {"learning_rate": 0.0}])
+def test_explicit_parameters_replace_the_q_of_release_0_3_0(parameters):
+    driver, draw_uploads = create_driver(q=50.0, learning_rate=0.0)
+    remove_stored_settings(driver.attention)
+    driver.attention.settings = FederationSettings(weighting_rule="fedaghn", rule_parameters=parameters)
+    assert driver.sync_all(draw_uploads()).max() < 0.4
+
+
+def test_upgrade_resets_a_p_that_an_outlier_has_raised():
+    driver, draw_uploads = create_driver(p=1000.0, learning_rate=0.0)
+    remove_stored_settings(driver.attention)
+    driver.attention.settings = FederationSettings(weighting_rule="fedaghn")
+    np.testing.assert_allclose(driver.sync_all(draw_uploads()).diagonal(), 0.05 / 1.05)

@@ -170,6 +170,8 @@ class Attention:
                 compute_fedamp_weights if settings.weighting_rule == "fedamp" else compute_fedaghn_weights
             )
             weights, suffix = compute(self.table, query, count, **get_rule_parameters(settings))
+        elif not query.update.any():  # The learned state survives a change of the projection.
+            suffix = self.table.suffixes.get(client_index, b"")
         neighbors, values = _record_weights(query.update, weights, has_model, profiles[0])
         return self._create_selection(neighbors, values, _get_bytes(profiles, 0) + suffix)
 

@@ -76,7 +76,7 @@ def compute_fedaghn_weights(
     state = np.zeros(1, _FEDAGHN_DTYPE)[0]
     state["settings"] = p, q, learning_rate
     previous = np.frombuffer(_get_fedaghn_state(table, query.client_index), _FEDAGHN_DTYPE)[0]
-    if (previous["settings"] == state["settings"]).all():
+    if _get_learning_settings(previous) == state["settings"].tolist():
         row, max_p = table.arrays.rows[query.client_index], max(p, _MAX_LEARNED_P)
         p, q = float(previous["p"]), float(previous["q"])
         # The step for an upload is taken once, also if its model is built later.
@@ -113,6 +113,16 @@ def compute_fedaghn_weights(
     state["q_derivative_scale"] = quantize_vector(derivative, state["q_derivative"])
     offset = compute_mean_offset(table.arrays.rows, neighbors, shares, query.sketch)
     return Weights(neighbors, shares, 1 / (1 + p), offset), state.tobytes()
+
+
+def _get_learning_settings(state: np.void) -> list[float]:
+    """Return the settings under which `state` was learned.
+
+    A state of 0.3.0 has none. The defaults are assumed, unless it is empty or an outlier has raised its p.
+    """
+    if state["settings"].any() or not 0 < state["p"] <= _MAX_LEARNED_P:
+        return list(state["settings"].tolist())
+    return [float(np.float32(parameter.default)) for parameter in RULE_PARAMETERS["fedaghn"].values()]
 
 
 def _get_fedaghn_state(table: ProfileTable, client_index: int) -> bytes:
