@@ -6,7 +6,6 @@ Independent testers (models) and developers left these while they tested the com
 |---|---|---|
 | Core | A stand-in now copies while all live holders are merely behind | The cost in an overloaded, large fleet is not measured |
 | Core | An unretrieved `ConnectionResetError` in a node's log | Seen once; [12,000 connections](last-leads-operations.md) did not reproduce it |
-| Weights | With `fedaghn` and unlisted statistics, other groups get 84 to 95% of a model soon after an upgrade from 0.3.0, against 55% without one. The error is 2.4 to 4 times higher, and falls over about eight passes | Two runs |
 
 ## Tests that failed on an overloaded machine
 
