@@ -20,3 +20,5 @@ No test was changed. The earlier failures stay untraced.
 | `test_models_are_complete_while_all_holders_of_a_slice_are_down_and_after_their_return` | Passed on 7 and 9 nodes | Passed on 9 |
 | The move under load with a kill | Passed | Passed |
 | `test_upgrade_order.py` | 3 passed | Not run |
+| The other tests of `test_grid.py` | Not run | 11 passed |
+| `test_released_history_opens_whole` on 9 nodes | Not run | The first of 3 cases passed; the run's limit of 240 s ended the second |
