@@ -8,3 +8,5 @@
 | A clock over 90 days ahead unlists all other logs | Shown and [fixed](bugs/clock-ahead-unlists-logs.md) |
 | `resume` ignores the logs and the settings in the entry of a suspended federation | Shown and [fixed](bugs/resume-ignores-logs-seen-in-suspension.md) |
 | The status of a suspended federation registers no log | Shown and [open](bugs/resume-ignores-logs-seen-in-suspension.md) |
+
+The reproduction of the move that never ends under load exceeded its 100 s in two of three runs after these fixes, and in neither of two runs of `1bf1886`, on three cores of an overloaded machine. The copy was about as fast as the uploads. The fixes change neither the copy nor its backlog rule; the difference was not traced.
