@@ -1,6 +1,6 @@
 # A node that was restored over its crashed directory served old versions
 
-**Found by** an independent tester (a model) of the core.
+**Found by** an independent tester (a model) of the core. Release 0.3.0 has it too.
 
 **Symptom.** One of three nodes crashed while the cluster was idle, and an earlier copy was put over its directory with `cp -a`. It became `ready`, served version 2 to a client that had 7, and accepted a revoked token.
 

@@ -1,5 +1,6 @@
 import errno
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -363,6 +364,21 @@ def test_temporary_read_error_at_the_start_keeps_the_larger_of_two_fragments(tmp
         assert compact_segments(store)
         store.recover_fragments()
         assert read_all(store) == {1: create_fragment(1, 2**16)}
+
+
+def test_restore_over_segments_with_the_same_numbers_hides_no_fragment(tmp_path):
+    restored_path = tmp_path / "restored"
+    for number in (1, 2, 3):
+        with closing(open_store(tmp_path / str(number))) as store:
+            write_fragments(store, [number], 128)
+        shutil.copytree(tmp_path / str(number), restored_path, dirs_exist_ok=True)
+    with closing(open_store(restored_path)) as store:
+        write_fragments(store, [4], 128)
+    with closing(open_store(restored_path)) as store:
+        assert read_all(store) == {number: create_fragment(number, 128) for number in (1, 2, 3, 4)}
+        store.delete_keys(store.copy_keys())
+        assert compact_segments(store, should_purge=True)
+    assert not list(restored_path.iterdir())
 
 
 def test_repair_of_a_larger_corrupt_fragment_survives_a_restart_and_a_compaction(tmp_path):

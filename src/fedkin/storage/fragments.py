@@ -23,6 +23,7 @@ from fedkin.storage.segments import (
     Segment,
     SegmentReadError,
     list_segments,
+    renumber_duplicate_segments,
     split_entries,
 )
 from fedkin.storage.unreadable import READ_ERROR_TIMEOUT_S, UnreadableRecords
@@ -49,6 +50,7 @@ class FragmentStore:
         on_fatal_error: Callable[[BaseException], None],
     ) -> None:
         create_directory(directory)
+        renumber_duplicate_segments(directory)
         sync_directory(directory.parent)
         sync_directory(directory)
         segments = list_segments(directory)

@@ -20,6 +20,7 @@ import re
 import secrets
 import struct
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
 from typing import Any, Self, TypeAlias
 
@@ -93,7 +94,7 @@ class Segment:
     @classmethod
     def from_number(cls, directory: Path, number: int) -> Self:
         salt = secrets.randbits(60)
-        return cls(number, salt, directory / f"{number:010d}-{salt:015x}.segment")
+        return cls(number, salt, directory / _format_name(number, salt))
 
     @property
     def index_path(self) -> Path:
@@ -228,3 +229,16 @@ def list_segments(directory: Path, version: int = FORMAT_VERSION) -> list[Segmen
     """Return the segments in `directory`, oldest first."""
     matches = filter(None, map(_NAME_PATTERN.fullmatch, sorted(os.listdir(directory))))
     return [Segment(int(match[1]), int(match[2], 16), directory / match[0], version) for match in matches]
+
+
+def renumber_duplicate_segments(directory: Path) -> None:
+    """A restore over existing files can leave several segments with one number. No record depends on it."""
+    segments = list_segments(directory)
+    duplicates = [later for earlier, later in pairwise(segments) if earlier.number == later.number]
+    for offset, segment in enumerate(duplicates, 1):
+        segment.index_path.unlink(missing_ok=True)
+        segment.path.rename(directory / _format_name(segments[-1].number + offset, segment.salt))
+
+
+def _format_name(number: int, salt: int) -> str:
+    return f"{number:010d}-{salt:015x}.segment"
