@@ -4,7 +4,6 @@ Independent testers (models) and developers left these while they tested the com
 
 | Part | Lead | Evidence |
 |---|---|---|
-| Core | A stand-in now copies while all live holders are merely behind | The cost in an overloaded, large fleet is not measured |
 | Core | An unretrieved `ConnectionResetError` in a node's log | Seen once; [12,000 connections](last-leads-operations.md) did not reproduce it |
 
 ## Tests that failed on an overloaded machine

@@ -17,10 +17,12 @@ So the causes below are shown, but not that they were those of that run.
 |---|---|---|---|---|
 | Before | 37 | 46 | | 0 |
 | After | 31 | 11 | 44 | 0 |
+| After, at `20ff5c8`, for 200 s | 25 | 7 | 27 | 0 |
 
 The runs do not show that stalls became shorter: the machine's load was near 57 on 32 cores in the second. In it, a barrier of a healthy node took 2.2 s as four disks froze, including the leader's, which
 the old timeout would have refused. **That run failed** `default_timeout` 44 times. The five listed syncs overlap one audit, which took 29 s instead of 6 to 12. The recorder took no resource sample for 24 s of it,
-no election was requested, and syncs through the library took at most 4.1 s, which suggests a lack of CPU time.
+no election was requested, and syncs through the library took at most 4.1 s, which suggests a lack of CPU time. The third run, at a load of 35, had no violation,
+and its longest barrier on a healthy node took 1.2 s.
 
 **Limits.** A leader that commits nothing during the check is still deposed, and a stall of over 2.5 s still gives retryable errors.
 
