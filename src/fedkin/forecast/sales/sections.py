@@ -44,10 +44,12 @@ def find_section_titles(table: Table, date_index: int | None, product_index: int
     title_rows, titles = titles["row"], titles.filter(~pl.col("title").str.contains(_PAGE_PATTERN))
     if date_index is None or not isinstance((dates := table.get_column(date_index)).dtype, pl.Enum):
         return titles
-    candidates = _find_kind_words(table, dates).filter(~pl.col("row").is_in(title_rows.implode()))
+    candidates = _find_kind_words(table, dates, product_index)
+    candidates = candidates.filter(~pl.col("row").is_in(title_rows.implode()))
     summing_titles = _find_summing_titles(candidates, table, dates)
     titles = pl.concat([titles, summing_titles.select("row", "title")])
     candidates = candidates.filter(~pl.col("is_sale"), ~pl.col("row").is_in(summing_titles["row"].implode()))
+    candidates = candidates.filter(~pl.col("has_several_totals"))  # Without a matching sum, it is a summary.
     if product_index is not None and not candidates.is_empty():
         products = table.get_column(product_index)
         if product_index < date_index:  # Labels such as 'Total' are then in the column of products.
@@ -131,9 +133,10 @@ def _is_page_title(row: Cells, page: pl.DataFrame) -> bool:
 
 
 def _is_non_sale_total(row: Cells) -> bool:
-    """Whether `row` has only a word such as 'Voids', without a colon, and a value."""
+    """Whether `row` has only a word such as 'Voids', without a colon, and totals."""
     cells = [cell for cell in row if cell]
-    return len(cells) == 2 and not cells[0].endswith(":") and _find_title_kind(cells[0]) in _NON_SALE_KINDS
+    has_totals = len(cells) > 1 and all(re.search(r"\d", cell) for cell in cells[2:])
+    return has_totals and not cells[0].endswith(":") and _find_title_kind(cells[0]) in _NON_SALE_KINDS
 
 
 def _list_filtered_titles(options: SalesOptions) -> set[str]:
@@ -229,22 +232,27 @@ def _find_appended_reports(rows: pl.DataFrame, titles: pl.DataFrame) -> pl.DataF
     )
 
 
-def _find_kind_words(table: Table, dates: pl.Series) -> pl.DataFrame:
-    """Return the rows with only a word such as 'Voids', or with it as a first cell or date, and a total."""
+def _find_kind_words(table: Table, dates: pl.Series, product_index: int | None) -> pl.DataFrame:
+    """Return the rows with only a word such as 'Voids', or with it as a first cell or date, and totals."""
     cells = table.cells.select("row", pl.selectors.enum())
     filled_count = pl.sum_horizontal(pl.exclude("row").is_not_null().cast(pl.UInt16))
     has_label = dates.is_not_null() | cells.to_series(1).is_not_null()
-    words = cells.filter(~match_pattern(dates, r"\d"), filled_count <= 1 + has_label.cast(pl.UInt16)).select(
+    has_totals = filled_count == 2
+    if product_index is not None:
+        has_totals |= dates.is_null() | table.get_column(product_index).is_null()
+    words = cells.filter(~match_pattern(dates, r"\d"), (filled_count <= 1) | (has_totals & has_label)).select(
         "row",
         title=pl.coalesce(pl.col(dates.name).cast(pl.String), pl.exclude("row").cast(pl.String)),
-        has_total=filled_count == 2,
+        has_total=filled_count > 1,
+        has_several_totals=filled_count > 2,
         total=pl.coalesce(pl.col(name).cast(pl.String) for name in reversed(cells.columns[1:])),
     )
     texts = words["title"].drop_nulls().value_counts(sort=True)["title"].head(_MAX_CANDIDATE_COUNT)
     kinds = {text: kind for text in texts if (kind := _find_title_kind(text)) in (*_NON_SALE_KINDS, "sale")}
     words = words.filter(pl.col("title").is_in(list(kinds)))
     return words.with_columns(
-        parse_other_numbers(encode_texts(words["total"])).alias("total"),
+        # One of several totals applies only to its own column.
+        total=pl.when(~pl.col("has_several_totals")).then(parse_other_numbers(encode_texts(words["total"]))),
         is_sale=pl.col("title").is_in([text for text in kinds if kinds[text] == "sale"]),
     )
 
@@ -383,6 +391,8 @@ def check_sections(rows: pl.DataFrame, titles: pl.DataFrame, options: SalesOptio
     answered = _list_filtered_titles(options)
     if not (doubtful := [title for title in doubtful if title.lower() not in answered]):
         return
+    # An answer must keep the sales. If they still overlap without the other sections, a question follows.
+    doubtful = [title for title in doubtful if kinds[title] != "sale"] or doubtful
     listed = doubtful[:_MAX_LISTED_TITLE_COUNT]
     answers = [SalesOptions(filters=tuple(f"{SECTION_HEADER}!={title}" for title in listed))]
     answers += [SalesOptions(accepted_headers=(SECTION_HEADER,))]

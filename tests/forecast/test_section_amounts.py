@@ -1,0 +1,38 @@
+"""Section titles and summary lines that have a total of both units and money."""
+
+import pytest
+
+from tests.forecast.answers import inspect_file, read_total
+from tests.forecast.test_row_meaning import write_export
+
+__all__ = ["write_export"]
+
+HEADER, SALES = "Date,SKU,Qty,Amount", "18,A,2,4.00|18,B,3,6.00|19,A,2,4.00|19,B,3,6.00|20,A,5,10.00"
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        f"{HEADER}|Sales,,15,30.00|{SALES}|Voids,,4,8.00|18,A,4,8.00",
+        f"{HEADER}|Voids,,4,8.00|18,A,4,8.00|Sales,,15,30.00|{SALES}",
+        f"Voids,,4,8.00|{HEADER}|18,A,4,8.00|Sales,,15,30.00|{HEADER}|{SALES}",
+    ],
+    ids=["last", "first", "above the header"],
+)
+def test_voids_with_two_totals_are_not_summed(write_export, rows):
+    result = inspect_file(path := write_export(rows))
+    assert result.exit_code == 1 and "section title!=Voids" in result.output
+    assert read_total(path, "--where 'section title!=Voids'") == 15
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        f"{HEADER}|{SALES}|Sales,,15,30.00|Voids,,4,8.00",
+        f"Sales,,15,30.00|Voids,,4,8.00|{HEADER}|{SALES}",
+        f"{HEADER}|{SALES.replace('|19,B', '|Sales,,7,14.00|Voids,,1,2.00|19,B')}",
+    ],
+    ids=["below", "above", "within a day"],
+)
+def test_summary_with_two_totals_is_no_section(write_export, rows):
+    assert read_total(write_export(rows)) == 15
