@@ -5,7 +5,7 @@ import json
 import pytest
 
 from fedkin.client.admin.change_log import LogContent, read_change_log
-from fedkin.client.admin.missing_changes import find_missing_changes
+from fedkin.client.admin.missing_changes import find_missing_changes, find_rollback
 from fedkin.protocol.admin import ClientSummary
 from fedkin.protocol.transfer import Branch, PhaseStatus
 
@@ -128,6 +128,36 @@ def test_changes_of_release_0_2_0_are_repeated_only_if_their_order_is_proven(cas
 def test_changes_of_an_old_workstation_are_not_ignored(tmp_path):
     changes = [create_reported_entry(900, [5, 1, "1", 0], "origin"), (1100, "erase", None)]
     assert compare_logs(tmp_path, [changes], create_client("1"), "origin") == ("1", False, True)
+
+
+def list_changes_with_a_repeated_erasure(erased_time_ms):
+    """A resume at the time 2000 has logged `erased_time_ms`. The erasure of release 0.2.0 gets 500,250."""
+    changes = [(100, "enroll", "1"), (500.25, "erase", None), (600, "set_credentials", "2")]
+    return [*changes, create_reported_entry(2000, [600_000, 4, "2", erased_time_ms])]
+
+
+@pytest.mark.parametrize(
+    ("client", "erased_time_ms", "is_erased"),
+    [
+        (create_client("2", erased_sequence=1), 500_250, False),
+        (create_client("2", erased_sequence=1), 1_500_000, True),
+        (create_client("1", erased_sequence=1), 500_250, True),
+        (create_client("1"), 500_250, True),
+        (create_client("unlogged"), 500_250, True),
+    ],
+)
+def test_erasure_of_release_0_2_0_is_not_repeated_on_a_backup_that_has_it(
+    client, erased_time_ms, is_erased, tmp_path
+):
+    changes = list_changes_with_a_repeated_erasure(erased_time_ms)
+    assert compare_logs(tmp_path, [changes], client) == ("2", is_erased, False)
+
+
+@pytest.mark.parametrize("erased_sequence", [0, 1])
+def test_undated_erasure_is_no_rollback(erased_sequence, tmp_path):
+    log = read_change_log(write_log(tmp_path / "log", list_changes_with_a_repeated_erasure(500_250)), "f", "")
+    status = PhaseStatus("cluster", "active", 1, None, None, history_id="cluster-0-0")
+    assert bool(find_rollback(log, status, [create_client("2", erased_sequence)])) == (not erased_sequence)
 
 
 def test_deleted_rehearsal_of_release_0_3_0_is_not_repeated(tmp_path):

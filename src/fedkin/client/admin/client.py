@@ -4,6 +4,7 @@ import os
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, Self
 
@@ -24,6 +25,7 @@ from fedkin.protocol.admin import (
 )
 from fedkin.protocol.errors import (
     ConflictError,
+    ExpiredError,
     InvalidRequestError,
 )
 from fedkin.protocol.messages import (
@@ -165,9 +167,9 @@ class AdminClient(AdminApi):
         with self.changes.track_changes(federation):
             path = self._prepare_client_path(federation, client_id, "data", confirm=confirm)
             dependent_ids = self._fetch_message(Request("DELETE", path), list[str])
-        self._rebuild_models(federation, dependent_ids)
+        rebuilt_ids = self._rebuild_models(federation, dependent_ids)
         self.wait_for_stale_reads()
-        return dependent_ids
+        return rebuilt_ids
 
     def rebuild_erased_model(self, federation: str, client_id: str) -> None:
         """Rebuild the client's current model if it has an erased input, as the client's next read would."""
@@ -176,7 +178,8 @@ class AdminClient(AdminApi):
             if (
                 client := self.find_client(federation, entry.client_id)
             ) and entry.sequence <= client.erased_sequence:
-                return self._rebuild_models(federation, [client_id])
+                self._rebuild_models(federation, [client_id])
+                return
 
     def find_missing_changes(self, name: str) -> MissingChanges:
         """Return the changes in the change logs that a suspended federation lacks."""
@@ -313,12 +316,17 @@ class AdminClient(AdminApi):
         generations = {client.client_id: client.credential_generation for client in clients if client}
         return {client_id: generations.get(client_id, 0) for client_id in client_ids}
 
-    def _rebuild_models(self, federation: str, client_ids: list[str]) -> None:
-        def rebuild_model(client_id: str) -> None:
-            self._fetch_response(Request("GET", f"{get_path(federation, client_id)}/model"))
+    def _rebuild_models(self, federation: str, client_ids: list[str]) -> list[str]:
+        """Return `client_ids` without those whose latest upload is lost: no node serves their models."""
+
+        def rebuild_model(client_id: str) -> str | None:
+            with suppress(ExpiredError):
+                self._fetch_response(Request("GET", f"{get_path(federation, client_id)}/model"))
+                return client_id
+            return None
 
         with ThreadPoolExecutor(_CONCURRENT_REBUILD_COUNT) as executor:
-            list(executor.map(rebuild_model, client_ids))
+            return list(filter(None, executor.map(rebuild_model, client_ids)))
 
 
 def _add_precondition(

@@ -23,7 +23,11 @@ from fedkin.client.admin.change_log import (
     merge_credentials,
     remove_erasures,
 )
-from fedkin.client.admin.old_changes import CLOCK_TOLERANCE_S, convert_old_entries
+from fedkin.client.admin.old_changes import (
+    CLOCK_TOLERANCE_S,
+    convert_old_entries,
+    remove_assigned_erasure_times,
+)
 from fedkin.protocol.admin import ClientSummary, CredentialState, RestoreReport
 from fedkin.protocol.change_log import Entry
 from fedkin.protocol.transfer import UNLOGGED_PATH, ChangeLogInfo, PhaseStatus
@@ -63,9 +67,9 @@ class MissingChanges(msgspec.Struct):
     """Those of `erased_ids` that count only because the operator has accepted copies of these disks."""
 
 
-def find_rollback(log: LogContent, status: PhaseStatus, clients: Iterable[ClientSummary]) -> str | None:
+def find_rollback(log: LogContent, status: PhaseStatus, clients: list[ClientSummary]) -> str | None:
     """Return the evidence that a serving federation is older than `log`, which must be read before it."""
-    entries = list_rollback_entries(log, status)
+    entries = list_rollback_entries(remove_assigned_erasure_times(log, clients), status)
     if client_ids := list_changed_ids(entries, clients):
         return f"it lacks credential changes of {len(client_ids):,} clients, such as {client_ids[0]}"
     if end := find_logged_end(log, status):
@@ -132,6 +136,7 @@ def find_missing_changes(
     backup_round_id: int = 0,
 ) -> MissingChanges:
     """Return what a suspended federation lacks, and why that may be incomplete."""
+    log = remove_assigned_erasure_times(log, clients)
     selection = select_entries(log, status, backup_time_s)
     clients_by_id = {client.client_id: client for client in clients}
     copy_erasures = find_erasures_in_copies(selection.proven, status, clients)
@@ -314,7 +319,7 @@ def _list_unknown_causes(
     proven = select_entries(log, status, backup_time_s).proven
     later_backups = [entry for entry in proven if entry.is_backup and entry.time_s > backup_time_s]
     causes = [f"{line} is damaged" for line, time_s in log.damaged_lines.items() if time_s > backup_time_s]
-    writers = [entry.writer for entry in log.list_current_entries() if entry.writer]
+    writers = [(entry.writer, entry.event) for entry in log.list_current_entries() if entry.writer]
     # A later backup replaces no log, since commands may have followed it.
     backup_logs = [each for entry in later_backups for each in entry.change_logs]
     required_logs = list_required_logs(log, status, backup_time_s, backup_round_id)
@@ -323,7 +328,13 @@ def _list_unknown_causes(
             "tokens were revoked or rotated by a caller without a change log, which may have gone on"
         )
     for required in required_logs:
-        times_ms = [each.time_ms for each in writers if each.get_key() == required.get_key()]
+        # A later `restore` entry was read from a suspended federation, which may lack the same changes.
+        times_ms = [
+            each.time_ms
+            for each, event in writers
+            if each.get_key() == required.get_key()
+            and (event != "restore" or each.time_ms <= required.time_ms)
+        ]
         if not required.path:
             causes.append("more change logs were in use than the cluster can list")
         elif required.path != UNLOGGED_PATH and max(times_ms, default=-1) < required.time_ms:

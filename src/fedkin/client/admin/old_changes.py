@@ -4,11 +4,13 @@ Their order is proven only within one log, and only after the entry that issued 
 """
 
 from collections import defaultdict
-from collections.abc import Mapping
-from dataclasses import dataclass, field
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
-from fedkin.client.admin.change_log import Version1Entry
+from msgspec import structs
+
+from fedkin.client.admin.change_log import AnyEntry, LogContent, Version1Entry
 from fedkin.protocol.admin import ClientSummary, CredentialState
 
 CLOCK_TOLERANCE_S = 300.0
@@ -54,6 +56,32 @@ def convert_old_entries(
         if state:
             result.states[client_id] = state.merge(CredentialState(0, 0, None, erased_time_ms))
     return result
+
+
+def remove_assigned_erasure_times(log: LogContent, clients: Iterable[ClientSummary]) -> LogContent:
+    """Return `log` without the times that a `resume` assigned to erasures which `clients` may already have.
+
+    Release 0.2.0 stored an erasure with the time 0, so only its own entries show whether a backup has it.
+    """
+    erased_ids = {client.client_id for client in clients if client.erased_sequence}
+    erasures = {
+        (client_id, int(1000 * entry.time_s))
+        for entry in log.entries
+        if isinstance(entry, Version1Entry) and entry.action == "erase"
+        for client_id in entry.token_hashes.keys() & erased_ids
+    }
+
+    def convert_entry(entry: AnyEntry) -> AnyEntry:
+        if isinstance(entry, Version1Entry):
+            return entry
+        states = {
+            client_id: structs.replace(state, erased_time_ms=0)
+            for client_id, state in entry.credentials.items()
+            if (client_id, state.erased_time_ms) in erasures
+        }
+        return structs.replace(entry, credentials=entry.credentials | states)
+
+    return replace(log, entries=list(map(convert_entry, log.entries))) if erasures else log
 
 
 def _find_credential(
