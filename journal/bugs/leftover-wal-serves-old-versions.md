@@ -13,3 +13,5 @@ Leaving an empty write-ahead log at each stop was rejected, since it covers no c
 **Cost.** Each checkpoint visits every client. A checkpoint of an earlier release has no sum, and earlier commits cannot read the new row, also in a snapshot.
 
 **Test.** `tests/ledger/test_divergence.py`: `test_copy_below_the_write_ahead_log_of_a_later_crash_is_damaged`.
+
+The fix first kept version 6, so that `1bf1886` would have taken the longer row for damage. `ledger.sqlite` and the peer protocol have version 7 for that reason. Log entries keep version 6.

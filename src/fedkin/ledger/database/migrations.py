@@ -1,4 +1,4 @@
-"""Upgrades a file of an earlier format version. Versions 2 to 6 only add trailing fields to rows."""
+"""Upgrades a file of an earlier format version. Versions 2 to 7 only add trailing fields to rows."""
 
 import sqlite3
 from pathlib import Path
@@ -20,7 +20,7 @@ def prepare_tables(writer: sqlite3.Connection, path: Path, version: int) -> None
     """Create or upgrade the tables of the file `path`, which has the format `version`, or 0 if it is new."""
     if version == 0:
         writer.executescript(f"BEGIN; {SCHEMA} PRAGMA user_version = {FORMAT_VERSION}; COMMIT;")
-    elif version in (1, 2, 3, 4, 5):
+    elif 0 < version < FORMAT_VERSION:
         with writer:
             writer.execute("BEGIN IMMEDIATE")
             if version < 3:
