@@ -271,3 +271,36 @@ def test_sync_closes_no_file_of_an_extra_state(federation, tmp_path):
         _, module = sync_state(federation, FileOwner(file))
         gc.collect()
         assert not module[1].state.file.closed
+
+
+class AttributeDict(dict):
+    __getattr__ = dict.get
+
+
+class CopyableDict(dict):
+    def __deepcopy__(self, memo):
+        return type(self)(self)
+
+
+class StrictAttributeDict(CopyableDict):
+    __getattr__ = dict.__getitem__
+
+
+class UnpicklableDict(CopyableDict):
+    def __reduce_ex__(self, protocol):
+        raise TypeError("cannot pickle UnpicklableDict")
+
+
+class DictRefillingLayer(StateLayer):
+    def set_extra_state(self, state):
+        self.state.clear()
+        self.state.update(state)
+
+
+@pytest.mark.parametrize("state_type", [AttributeDict, StrictAttributeDict, UnpicklableDict])
+def test_sync_keeps_a_refilled_state_that_deepcopy_accepts(federation, state_type):
+    module = nn.Sequential(nn.Linear(4, 1), DictRefillingLayer(state_type()))
+    adapter = TorchAdapter(federation.create_client(), module)
+    module[1].state["milk"] = 3
+    adapter.sync()
+    assert module[1].state == {"milk": 3}

@@ -123,3 +123,34 @@ def test_restored_extra_state_can_tie_parameters(single_node, create_federation)
     adapter.sync()
     TorchAdapter(client, restarted := Network(), keep_module=False)
     assert restarted[1].weight is restarted[0].weight
+
+
+def check_restart_unties_parameters(create_client, exclude):
+    class Head(nn.Linear):
+        is_tied = True
+
+        def get_extra_state(self):
+            return {"is_tied": self.is_tied}
+
+        def set_extra_state(self, state):
+            if self.is_tied and not state["is_tied"]:
+                self.weight, self.is_tied = nn.Parameter(self.weight.detach().clone()), False
+
+    def create_module():
+        module = nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 4), Head(4, 4))
+        module[2].weight = module[0].weight
+        return module
+
+    client = create_client(export_parameters(create_module(), exclude=exclude))
+    adapter = TorchAdapter(client, module := create_module())
+    module[2].set_extra_state({"is_tied": False})
+    module[2].weight.data += 1
+    adapter.sync()
+    TorchAdapter(client, restarted := create_module(), keep_module=False)
+    torch.testing.assert_close(dict(restarted.named_parameters()), dict(module.named_parameters()))
+
+
+def test_restored_extra_state_can_untie_parameters(single_node, create_federation):
+    check_restart_unties_parameters(
+        lambda parameters: create_federation(single_node, parameters).create_client(), exclude=["0", "2"]
+    )

@@ -318,7 +318,7 @@ class TorchAdapter:
         initial = {} if sequence else self._owner.cloud_tensors
         self._start_values.add_tensors(parameters, buffers | self._extra_states.initial_digests, initial)
         self._extra_states.trained_names |= newer_names & self._extra_states.initial_digests.keys()
-        set_extra_states(structure.list_extra_state_layers(), extra_states, keep_unsaved_tensors)
+        set_extra_states(structure, extra_states, keep_unsaved_tensors)
         self._local.add_trained_buffers(
             [
                 name

@@ -6,6 +6,7 @@ An extra state that is a single tensor is a buffer to this package, and is not h
 import copy
 import io
 import pickle
+from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
 from typing import Any, TypeAlias
@@ -61,17 +62,21 @@ class ExtraStates:
         return states, causes
 
 
-def set_extra_states(
-    layers: Mapping[str, torch.nn.Module], states: Mapping[str, Any], ignores_errors: bool
-) -> None:
+def set_extra_states(structure: ModuleStructure, states: Mapping[str, Any], ignores_errors: bool) -> None:
+    """A tied parameter object is not preserved, since the state may untie it."""
+    layers = structure.list_extra_state_layers()
+    slot_counts = Counter(
+        id(parameter) for layer in structure.layers[""].modules() for parameter in layer._parameters.values()
+    )
+    tied_ids = {parameter_id for parameter_id, count in slot_counts.items() if count > 1}
     for name, state in states.items():
         layer = layers[name]
         try:
-            with _preserve_parameter_objects(layer) as replacements:
+            with _preserve_parameter_objects(layer, tied_ids) as replacements:
                 layer.set_extra_state(state)
             if replacements:  # `layer` may hold further references to the saved parameter objects.
                 memo = {id(assigned): original for assigned, original in replacements}
-                with _preserve_parameter_objects(layer):
+                with _preserve_parameter_objects(layer, tied_ids):
                     layer.set_extra_state(copy.deepcopy(state, memo))
         except Exception as error:  # The method is the program's.
             if not ignores_errors:
@@ -162,14 +167,17 @@ def _is_shared_with_copies(value: object, addresses: set[int]) -> bool:
         return not value.is_leaf or (is_readable(value) and value.untyped_storage().data_ptr() in addresses)
     if value is None or isinstance(value, str | int | float):
         return False
-    with suppress(Exception):  # `__reduce__` may raise any type.
-        value.__reduce_ex__(4)
-        return hasattr(value, "__del__")  # The finalizer of a copy could close a shared file.
+    with suppress(Exception):  # `__getattr__` and `__reduce__` may raise any type.
+        if isinstance(value, type) or getattr(value, "__deepcopy__", None) is None:
+            value.__reduce_ex__(4)
+        return hasattr(type(value), "__del__")  # The finalizer of a copy could close a shared file.
     return True
 
 
 @contextmanager
-def _preserve_parameter_objects(module: torch.nn.Module) -> Iterator[list[tuple[torch.Tensor, torch.Tensor]]]:
+def _preserve_parameter_objects(
+    module: torch.nn.Module, excluded_ids: Collection[int] = ()
+) -> Iterator[list[tuple[torch.Tensor, torch.Tensor]]]:
     """Move the data of each newly assigned parameter into the original object, which an optimizer may hold.
 
     After the exit, the yielded list has those pairs of an assigned and an original parameter.
@@ -180,7 +188,12 @@ def _preserve_parameter_objects(module: torch.nn.Module) -> Iterator[list[tuple[
     yield replacements
     for layer, name, original in slots:
         assigned = layer._parameters.get(name)
-        if original is None or assigned is None or id(assigned) in original_ids:
+        if (
+            original is None
+            or assigned is None
+            or id(assigned) in original_ids
+            or id(original) in excluded_ids
+        ):
             continue
         if _has_same_shape(original, assigned) and original.dtype == assigned.dtype:
             original.data = assigned.data.to(original.device)
