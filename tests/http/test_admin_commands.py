@@ -1,6 +1,8 @@
 """`fedkin federation` and `fedkin client` against a running cluster."""
 
+import errno
 import json
+import os
 import stat
 import subprocess
 import sys
@@ -156,6 +158,16 @@ def test_repeated_enrollment_finishes_an_interrupted_one_and_changes_no_token(
     assert files.items() < read_files(directory).items()
     *earlier, interrupted, _ = cluster.admin.list_clients(federation)
     assert (earlier, interrupted.token_hash) == (clients, hash_token(unregistered.token))
+
+
+def test_enrollment_with_a_failed_write_back_enrolls_nobody(cluster, run_command, federation, monkeypatch):
+    def fail_for_files(descriptor):
+        if os.readlink(f"/proc/self/fd/{descriptor}").endswith("/a.toml"):
+            raise OSError(errno.EIO, "Input/output error")
+
+    monkeypatch.setattr(os, "fsync", fail_for_files)
+    assert "Input/output error" in run_command(f"client enroll {federation} a", 1)
+    assert cluster.admin.list_clients(federation) == []
 
 
 def test_failed_enrollment_enrolls_nobody_and_keeps_other_files(cluster, run_command, federation, tmp_path):

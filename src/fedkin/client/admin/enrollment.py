@@ -106,10 +106,6 @@ def _save_in_bulk(credentials: Sequence[Credentials], output_directory: Path) ->
     """Write all files durably and each atomically, with one sync instead of two for each file."""
     if not credentials:
         return
-    if not hasattr(os, "sync"):  # Windows
-        for item in credentials:
-            save_credentials(item, _get_path(output_directory, item.client_id))
-        return
     staging_directory = output_directory / ".staging"
     shutil.rmtree(staging_directory, ignore_errors=True)
     staging_directory.mkdir(mode=0o700)
@@ -117,7 +113,8 @@ def _save_in_bulk(credentials: Sequence[Credentials], output_directory: Path) ->
         path = _get_path(staging_directory, item.client_id)
         with open(path, "xb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
             file.write(encode_credentials(item))
-    os.sync()
+            file.flush()
+            os.fsync(file.fileno())  # Unlike `os.sync`, it reports a failed write.
     for path in staging_directory.iterdir():
         path.rename(output_directory / path.name)
     staging_directory.rmdir()
