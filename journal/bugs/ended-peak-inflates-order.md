@@ -33,7 +33,7 @@ After a peak, the level rests on the days since then alone.
 
 **Cause.** Five zeros were improbable at the earlier level, and so a stock-out. Too few observed days remained for the new level.
 
-**Fix.** A run of daily zeros is demand if at least seven days after it sell at most a quarter of the days before it, and make the run probable. The order is now 8.
-After generated stock-outs of 5 to 25 days without a fall, at 0.3 to 20 units a day, the mean order changes by at most 1% of the demand. The [error on real sales](fall-of-weekend-product-missed.md#slow-noisy-products) falls slightly.
+**Open.** An attempt took a run of daily zeros for demand if at least seven days after it sold at most a quarter of the days before it, and made the run probable.
+The order was then 8, but the rule [ended the orders during a stock-out](stock-out-taken-as-a-fall.md), and was undone.
 
-**Tests.** `test_order_follows_a_fall_with_a_run_of_zeros`, `test_zeros_are_a_stock_out_unless_a_known_fall_explains_them`.
+**Test.** `test_order_follows_a_fall_with_a_run_of_zeros`, an expected failure.

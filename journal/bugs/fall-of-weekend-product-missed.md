@@ -35,7 +35,7 @@ The change of the error, from the untrained model, with that of [zeros after a f
 |---|---|---|---|---|---|
 | A crossing must be 2.5 deviations from the other level | 0.000% | -0.001% | -0.241% | -0.128% | 0.000% |
 | **One deviation from the boundary** | -0.007% | -0.005% | -0.303% | -0.202% | -0.006% |
-| **With the zeros after a fall** | -0.009% | -0.005% | -0.383% | -0.202% | -0.006% |
+| With the zeros after a fall, since undone | -0.009% | -0.005% | -0.383% | -0.202% | -0.006% |
 | The same at other origins, which chose nothing | -0.009% | -0.014% | -0.550% | -0.268% | +0.002% |
 
 **Cost.** Rises of slow products are followed more often too. The error of the raised daily forecasts grows by 8 to 14%, and that of the lowered ones, which are more, falls by about 20%. With only 2 to 14 weeks of M5, the error grows by 0.02%.

@@ -12,7 +12,7 @@ and `section title=Store: North` kept only the first page. All had exit status 0
 
 **Cost.** A store that was closed on the other's last two days, or has that much waste, needs `--count-unknown 'section title'`.
 
-**What no rule can decide.** One day appended below another store's single section is the same file as one in which [this store was closed on that day](section-ends-inside-another-store.md). It is now [refused](single-day-dropped-below-another-store.md).
+**What no rule can decide.** One day appended below another store's single section is the same file as one in which [this store was closed on that day](section-ends-inside-another-store.md). It is [still dropped](single-day-dropped-below-another-store.md).
 A few appended rows of a known day are the same file as a second page of voids.
 
 **Test.** `test_second_report_of_a_day_below_excluded_voids_is_refused`, `test_excluded_section_with_days_of_its_own_is_refused`, `test_filter_for_the_untitled_section_drops_no_appended_days`,

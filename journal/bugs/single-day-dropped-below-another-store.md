@@ -12,11 +12,10 @@
 
 ## Without a header, or with one for every day
 
-That file equals the one of a [store that was closed on the last day](section-ends-inside-another-store.md), and the day was dropped.
+**Open.** That file equals the one of a [store that was closed on the last day](section-ends-inside-another-store.md), and the day is dropped.
 
-**Fix.** The export is refused if such a day ends the file. The exception is a store that its units identify: both that day and the section's median day exceed twice the largest kept day.
+**Attempt.** The export was refused if such a day ended the file, unless the excluded store sold over twice the largest kept day.
+An independent tester (a model) of the store agent's last fixes showed that this refused an ordinary export of two stores after each closed day of the kept one, such as every Sunday, so that store got no order.
+The dropped day costs less: it counts as closed until the next day's export is refused. The rule was undone.
 
-**Cost.** If the excluded store comes last, and alone has sales on the last day, the export is refused until the kept store has a sale on that day or a later one, or `--count-unknown 'section title'` is passed.
-An appended day of over twice the store's record, below a store that is as large, is still dropped (`test_record_day_appended_below_a_larger_store_is_not_dropped`, an expected failure). With daily headers, that is the very file that `test_section_of_another_store_continues_on_a_closed_day` requires to be read.
-
-**Test.** `test_single_day_appended_below_an_excluded_store_is_not_dropped`.
+**Tests.** `test_kept_store_can_be_closed_on_the_last_day`, and the expected failure `test_single_day_appended_below_an_excluded_store_is_not_dropped`.

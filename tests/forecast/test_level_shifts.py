@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 
-from fedkin.forecast.availability import ZeroRuns
 from fedkin.forecast.features import FeatureTable
 from fedkin.forecast.model import create_initial_parameters, forecast_demand
 from tests.forecast.test_periods import add_days, create_rows, get_orders, load_store
@@ -37,21 +36,20 @@ def test_order_follows_the_fall_of_a_slow_noisy_weekend_product():
     assert compute_median_forecast(means[:, None] * noise) == pytest.approx(means[-7:].mean(), rel=0.3)
 
 
-def test_order_follows_a_fall_with_a_run_of_zeros(load_store):
-    units = [1] * 100 + [10] * 60 + [2, 0, 0, 0, 0, 0, 1, 2, 1, 1, 2, 1, 3, 1]
+def compute_order(load_store, units):
+    """Return the mean order for a product that sold `units` until yesterday, beside steady ones."""
     dates = list(map(add_days, range(-len(units), 0)))
     rows = [(date, "a", count) for date, count in zip(dates, units, strict=True)]
-    orders = get_orders(load_store(rows + create_rows(dates, 20, products="bcdefgh")))
-    assert orders["a"]["mean_units"] == pytest.approx(sum(units[-14:]) / 2, rel=0.3)
+    return get_orders(load_store(rows + create_rows(dates, 20, products="bcdefgh")))["a"]["mean_units"]
 
 
-@pytest.mark.parametrize(
-    ("later_units", "expected_count"),
-    [([10] * 8, 5), ([1] * 3, 5), ([1] * 8, 0)],
-    ids=["same level", "three low days", "fall"],
-)
-def test_zeros_are_a_stock_out_unless_a_known_fall_explains_them(later_units, expected_count):
-    units = [10] * 60 + [0] * 5 + later_units
-    history = create_history(np.full((len(units) + 14, 2), 20), 0)
-    history.units[:, 0] = units + [1] * 14
-    assert ZeroRuns(history).find_unavailable_cells(0, len(units)).sum() == expected_count
+@pytest.mark.parametrize("later_units", [[0] * 10, [0] * 14 + [20] * 3], ids=["out of stock", "restocked"])
+def test_stock_out_with_a_leftover_unit_is_no_fall(load_store, later_units):
+    units = [20] * 200 + [0] * 15 + [1] + later_units
+    assert compute_order(load_store, units) == pytest.approx(140, rel=0.15)
+
+
+def test_bulk_sale_ten_days_after_a_break_does_not_raise_the_order(load_store):
+    units = [20] * 140 + [0] * 100 + [2] * 10
+    expected = compute_order(load_store, [*units, 2, 2, 2])
+    assert compute_order(load_store, [*units, 60, 2, 2]) == pytest.approx(expected, rel=0.15)

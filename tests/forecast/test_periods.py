@@ -341,6 +341,11 @@ def test_partial_first_week_of_a_store_is_no_low_demand(load_store, week_count):
     assert get_orders(store)["a"]["mean_units"] == pytest.approx(140, rel=0.05)
 
 
+def test_two_whole_weeks_before_a_peak_are_not_partial(load_store):
+    rows = create_rows([add_days(-21), add_days(-14)], 100) + create_rows([add_days(-7)], 350)
+    assert get_orders(load_store(rows, "week start,product,units"))["a"]["mean_units"] < 250
+
+
 def test_unlisted_codes_that_differ_in_a_zero_are_two_products(load_store):
     rows = create_rows(map(add_days, range(-30, 0)), 20, products=["a", "042", "42"])
     assert len(get_orders(load_store(rows))) == 3

@@ -36,3 +36,27 @@ def test_voids_with_two_totals_are_not_summed(write_export, rows):
 )
 def test_summary_with_two_totals_is_no_section(write_export, rows):
     assert read_total(write_export(rows)) == 15
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        f"{HEADER}|Revenue,30.00|{SALES}",
+        f"{HEADER}|Revenue,,15,30.00|{SALES}",
+        "SKU,Date,Qty,Amount|Revenue,,,30|A,2024-03-18,5,10|A,2024-03-19,5,10|A,2024-03-20,5,10",
+    ],
+    ids=["second column", "two totals", "products first"],
+)
+def test_revenue_above_its_sales_is_no_section(write_export, rows):
+    assert read_total(write_export(rows)) == 15
+
+
+def test_summary_with_a_tax_of_zero_is_no_section(write_export):
+    rows = f"{HEADER},Tax|18,A,5,10,0|19,A,5,10,0|Refunds,,1,2,0|20,A,5,10,0|Refunds,,2,4,0"
+    assert read_total(write_export(rows)) == 15
+
+
+def test_summaries_above_each_header_are_no_sections(write_export):
+    rows = f"Returns,,1,2.00|Sales,,15,30.00|{HEADER}|{SALES}"
+    rows += f"|Returns,,2,4.00|Sales,,5,10.00|{HEADER}|21,A,5,10.00"
+    assert read_total(write_export(rows)) == 20

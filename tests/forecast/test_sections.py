@@ -22,7 +22,7 @@ def test_first_section_of_voids_above_untitled_sales_is_not_summed(write_export,
 @pytest.mark.parametrize(
     "title",
     ["Item Sales", "Customer Purchases", "Revenue", "Refunds: 0.00", "Refunds 12.50", "Returns,7", "Voids,,0",
-     "Voids|Sales"],
+     "Voids|Sales", "Refunds (0)", "Refunds:,-", "Test Store", "Target Store 17", "Sales Forecast"],
 )  # fmt: skip
 def test_report_title_above_several_pages_needs_no_question(write_export, title):
     assert read_total(write_export(f"{title}|{SALES}|{HEADER}|20,A,1|21,A,4")) == 20
@@ -59,6 +59,7 @@ def test_voids_with_a_total_of_zero_are_not_summed(write_export, text):
         f"{SALES}|Voids,,0|18,C,4|Voids,,0",
         f"{SALES}|Voids,,0|21,C,4",
         f"{SALES}|Returns,,2|18,C,4",
+        f"Voids,,0|{SALES}|Voids,,0|{HEADER}|18,C,4",
         f"{HEADER}|Voids,,0|Sales,,15|{SALE_ROWS}|Voids,,0|Sales,,4|18,C,4",
     ],
 )
@@ -67,14 +68,11 @@ def test_summary_figures_between_groups_need_no_question(write_export, text):
 
 
 @pytest.mark.parametrize("separator", ["|", f"|{HEADER}|"], ids=["one header", "daily headers"])
-@pytest.mark.parametrize(("other_units", "last_units"), [(30, 5), (5, 5), (1, 5), (5, 40)])
-def test_single_day_appended_below_an_excluded_store_is_not_dropped(
-    write_export, separator, other_units, last_units
-):
-    days = ["19,A,5|Store: South", f"18,A,{other_units}", f"19,A,{other_units}", f"20,A,{last_units}|"]
-    path = write_export(separator.join([f"{HEADER}|18,A,5", *days]))
-    check_refusal(path, "'2024-03-20', which no other section has", STORE_FILTER)
-    assert read_total(path, f"{STORE_FILTER} --count-unknown 'section title'") == 10
+@pytest.mark.parametrize("other_units", [1, 5, 30])
+def test_kept_store_can_be_closed_on_the_last_day(write_export, separator, other_units):
+    days = ["19,A,5|Store: South", *(f"{day},A,{other_units}" for day in (18, 19, 20))]
+    path = write_export(separator.join([f"{HEADER}|18,A,5", *days]) + "|")
+    assert read_total(path, STORE_FILTER) == 10
 
 
 def test_last_day_of_an_excluded_store_above_the_kept_one_needs_no_question(write_export):

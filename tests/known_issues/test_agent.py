@@ -47,8 +47,8 @@ def test_product_that_returns_to_its_group_needs_no_question(write_export):
     assert read_total(write_export("|".join(["Date,SKU,Product Group,Qty", *lines]))) == 480
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the day's units are those of the other store")
-def test_record_day_appended_below_a_larger_store_is_not_dropped(write_export):
-    path = write_export("Date,SKU,Qty|18,A,5|19,A,5|Store: South|18,A,30|19,A,30|20,A,30")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="this store may have been closed on that day")
+def test_single_day_appended_below_an_excluded_store_is_not_dropped(write_export):
+    path = write_export("Date,SKU,Qty|18,A,5|19,A,5|Store: South|18,A,30|19,A,30|20,A,5")
     result = inspect_file(path, "--where 'section title!=Store: South'")
-    assert result.exit_code == 1 or "total units: 40\n" in result.output
+    assert result.exit_code == 1 or "total units: 15\n" in result.output

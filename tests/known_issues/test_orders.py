@@ -8,6 +8,7 @@ from fedkin.forecast.history import SalesHistory
 from fedkin.forecast.model import forecast_demand
 from fedkin.forecast.pooling.tables import PROMOTION_KINDS_NAME
 from tests.forecast.test_level_prior import STEADY_UNITS, forecast_steady_product
+from tests.forecast.test_level_shifts import compute_order
 from tests.forecast.test_periods import (
     add_days,
     compute_bundle_lift_ratios,
@@ -82,3 +83,14 @@ def test_order_follows_an_irregular_new_level(load_store):
 @mark_open("Three days do not show that a product varies less than the others")
 def test_erratic_products_do_not_raise_a_steady_one_in_the_first_days():
     assert forecast_steady_product(3, 100) == pytest.approx(STEADY_UNITS, rel=0.3)
+
+
+@mark_open("Zeros after a fall look like a stock-out")
+def test_order_follows_a_fall_with_a_run_of_zeros(load_store):
+    units = [1] * 100 + [10] * 60 + [2, 0, 0, 0, 0, 0, 1, 2, 1, 1, 2, 1, 3, 1]
+    assert compute_order(load_store, units) == pytest.approx(sum(units[-14:]) / 2, rel=0.3)
+
+
+@mark_open("A clearance looks like a return to sale and a stock-out")
+def test_clearance_does_not_relist_a_discontinued_product(load_store):
+    assert compute_order(load_store, [20] * 140 + [0] * 100 + [60] + [0] * 10) < 70

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedkin.forecast.history import Floats, Indexes, SalesHistory
+from fedkin.forecast.history import Floats, SalesHistory
 
 MIN_SURPRISAL = 9.0
 """A run counts as out of stock from this negative log probability: about once in 8,000 runs by chance."""
@@ -20,8 +20,6 @@ _HALF_LIVES = {1: 56, 7: 26}
 _PRIOR_SHAPE = 4.0
 _PRIOR_LOG_ODDS = -6.0
 _MIN_AVAILABILITY = 0.02
-# A fall across a run of zeros: the days compared on each side, those that must be observed, and the ratio.
-_FALL_WINDOW_DAYS, _MIN_FALL_DAY_COUNT, _MIN_FALL_RATIO = 14, 7, 4.0
 
 
 class CurrentRuns(NamedTuple):
@@ -64,7 +62,7 @@ class ZeroRuns:
             totals = totals * decays + period_units
             surprisals[is_end] = lengths[is_end] = 0
             self._surprisals[period + 1], self._lengths[period + 1] = surprisals, lengths
-        self._units, self._is_zero, self._has_sale = units, is_zero, has_sale
+        self._is_zero, self._has_sale = is_zero, has_sale
 
     def find_unavailable_cells(self, start: int, origin: int) -> NDArray[np.bool_]:
         """Return, for the periods `start` to `origin`, which zeros belong to an improbable run."""
@@ -78,27 +76,7 @@ class ZeroRuns:
         is_in_run = np.zeros_like(is_improbable)
         next_sales = find_next_period(self._has_sale[start:origin, columns])
         is_in_run[:, columns] = find_next_period(is_improbable[:, columns]) < next_sales
-        if self._period_days == 1:
-            rows, indexes = np.nonzero(is_in_run[:-1, columns] & self._has_sale[start + 1 : origin, columns])
-            ends_fall = np.zeros((len(periods) + 1, len(columns)), np.bool_)
-            ends_fall[rows + 1, indexes] = self._find_falls(start + rows + 1, columns[indexes], origin)
-            is_in_run[:, columns] &= ~np.take_along_axis(ends_fall, next_sales, axis=0)
         return np.asarray(self._is_zero[start:origin] & is_in_run)
-
-    def _find_falls(self, stops: Indexes, columns: Indexes, origin: int) -> NDArray[np.bool_]:
-        """Return which runs before the days `stops` are probable at a far lower level that follows them."""
-        lengths = self._lengths[stops, columns]
-        days = np.stack([stops - lengths - _FALL_WINDOW_DAYS, stops])[..., None] + np.arange(
-            _FALL_WINDOW_DAYS
-        )
-        units = self._units[days.clip(0, origin - 1), columns[:, None]]
-        is_observed = (days >= 0) & (days < origin) & ~np.isnan(units)
-        counts = is_observed.sum(axis=2)
-        earlier_means, later_means = units.sum(axis=2, where=is_observed) / counts.clip(1)
-        is_fall = (counts >= _MIN_FALL_DAY_COUNT).all(axis=0) & (
-            earlier_means >= _MIN_FALL_RATIO * later_means
-        )
-        return np.asarray(is_fall & (later_means * lengths < MIN_SURPRISAL))
 
     def get_current_runs(self, origin: int) -> CurrentRuns:
         return CurrentRuns(

@@ -65,15 +65,18 @@ def find_bulk_sales(history: SalesHistory) -> BulkSales:
 
 
 def _remove_resumed_sales(history: SalesHistory, peaks: BulkSales) -> BulkSales:
-    """Remove the `peaks` that are high only against the zeros of a stock-out or an off-season."""
+    """Remove the `peaks` that are high only against the zeros of a stock-out or an off-season.
+
+    After `_MIN_REFERENCE_COUNTS` periods on sale, those periods show the current demand.
+    """
     columns, indexes = np.unique(peaks.columns, return_inverse=True)
     history, length = history.select_columns(columns), _REFERENCE_LENGTHS[history.period_days]
     is_unavailable = ZeroRuns(history).find_unavailable_cells(0, history.period_count)
     is_kept = np.ones(len(indexes), np.bool_)
     for index, (period, column) in enumerate(zip(peaks.periods.tolist(), indexes.tolist(), strict=True)):
-        if is_unavailable[:period, column][-length:].any():
-            earlier = history.units[:period, column]
-            earlier = earlier[~np.isnan(earlier) & ~is_unavailable[:period, column]][-length:]
+        rows = np.flatnonzero(~np.isnan(history.units[:period, column]))
+        if is_unavailable[rows[-_MIN_REFERENCE_COUNTS[history.period_days] :], column].any():
+            earlier = history.units[rows[~is_unavailable[rows, column]][-length:], column]
             min_units = MIN_MEAN_RATIOS[history.period_days] * _compute_usual_units(earlier)
             is_kept[index] = history.units[period, column] > min_units
     return BulkSales._make(values[is_kept] for values in peaks)

@@ -40,7 +40,7 @@ class PartialWeeks:
             earlier = totals[max(0, start - _REFERENCE_WEEK_COUNT) : start]
             # A store can open, and an export begin, within the first week.
             earlier_units = min(np.median(earlier), earlier[-1]) if start else np.inf
-            for stop in range(start + 1, min(start + 3, len(periods))):
+            for stop in range(start + 1, min(start + 3 if start else 2, len(periods))):
                 has_closure = bool(follows_closure[max(0, start - 1) : stop].any())
                 units = totals[start:stop].max()
                 usual_units = min(earlier_units, totals[stop])

@@ -32,10 +32,8 @@ _NON_SALE_KINDS = ("void", "other", "return", "refunded")
 _MIN_APPENDED_ROW_COUNT, _MIN_APPENDED_FRACTION = 20, 0.25
 _MAX_CANDIDATE_COUNT = 1000
 """More distinct texts in sparse rows are notes or names, and no titles."""
-_REPORT_NAME_PATTERN = r"(?i)purchase|\d[.,]\d\d(\s|$)|:.*\d"
+_REPORT_NAME_PATTERN = r"(?i)purchase|budget|forecast|plan|target|test|draft|\d[.,]\d\d(\s|$)|\b0\b|:.*[\d-]"
 """Above a header, a text such as 'Customer Purchases' or 'Refunds: 0' describes the whole report."""
-_MIN_STORE_SIZE_RATIO = 2.0
-"""A store whose days exceed this multiple of the kept sections' largest day is recognized by its units."""
 
 
 def find_section_titles(table: Table, date_index: int | None, product_index: int | None) -> pl.DataFrame:
@@ -102,6 +100,7 @@ def add_first_title(
     precedes_sales = any(_find_title_kind(title) == "sale" for title in next_titles["title"].drop_nulls())
     for index, row in reversed(list(enumerate(table.header.title_rows))):
         cells = [cell for cell in row if cell]
+        has_sales_title |= len(cells) > 2 and _find_title_kind(cells[0]) == "sale"
         can_end = precedes_sales or _is_page_title(row, first_page)
         if can_end and _is_non_sale_total(row):
             cells = cells[:1]
@@ -167,8 +166,9 @@ def _find_summing_titles(candidates: pl.DataFrame, table: Table, dates: pl.Serie
             .group_by("run")
             .agg(pl.first("row", "is_total", "value"), difference=difference)
         )
-        summing_rows += runs.filter("is_total", pl.col("difference") < 0.005)["row"].to_list()
-        nonzero_rows += runs.filter("is_total", value > 0)["row"].to_list()
+        runs = runs.filter("is_total", pl.col("difference") < 0.005)
+        summing_rows += runs["row"].to_list()
+        nonzero_rows += runs.filter(value > 0)["row"].to_list()
     # A summary line with 0 and no rows directly below it has their sum too.
     is_title = pl.col("row").is_in(summing_rows).all() & pl.col("row").is_in(nonzero_rows).any()
     # If the sales have such a title, any other word directly above rows is one too, whatever its total.
@@ -200,7 +200,9 @@ def _remove_product_summaries(candidates: pl.DataFrame, table: Table, products: 
     is_summary = pl.col("has_total") & (pl.int_range(pl.len()) + 1).is_in(
         new_sections.cast(pl.Int64).implode()
     )
-    return candidates.filter(~is_summary | (pl.col("total").eq_missing(0) & pl.col("title").is_unique()))
+    first_labels = pl.Series(itertools.chain(*table.header.title_rows), dtype=pl.String)
+    is_single = pl.col("title").is_unique() & ~pl.col("title").is_in(first_labels.implode())
+    return candidates.filter(~is_summary | (pl.col("total").eq_missing(0) & is_single))
 
 
 def _find_appended_reports(rows: pl.DataFrame, titles: pl.DataFrame) -> pl.DataFrame:
@@ -245,11 +247,16 @@ def _find_kind_words(table: Table, dates: pl.Series, product_index: int | None) 
         title=pl.coalesce(pl.col(dates.name).cast(pl.String), pl.exclude("row").cast(pl.String)),
         has_total=filled_count > 1,
         has_several_totals=filled_count > 2,
+        is_in_date_column=pl.col(dates.name).is_not_null(),
         total=pl.coalesce(pl.col(name).cast(pl.String) for name in reversed(cells.columns[1:])),
     )
     texts = words["title"].drop_nulls().value_counts(sort=True)["title"].head(_MAX_CANDIDATE_COUNT)
     kinds = {text: kind for text in texts if (kind := _find_title_kind(text)) in (*_NON_SALE_KINDS, "sale")}
-    words = words.filter(pl.col("title").is_in(list(kinds)))
+    # A revenue sums ordinary sales too, so only one total beside the date column's word can make a title.
+    is_revenue = pl.col("title").str.contains("(?i)revenue") & pl.col("has_total")
+    can_be_title = ~is_revenue | (pl.col("is_in_date_column") & ~pl.col("has_several_totals"))
+    words = words.filter(pl.col("title").is_in(list(kinds)), can_be_title)
+    words = words.with_columns(total=pl.when(~is_revenue).then("total"))
     return words.with_columns(
         # One of several totals applies only to its own column.
         total=pl.when(~pl.col("has_several_totals")).then(parse_other_numbers(encode_texts(words["total"]))),
@@ -299,7 +306,7 @@ def check_excluded_sections(rows: pl.DataFrame, titles: pl.DataFrame, options: S
     `rows` comes from `arrange_cells`. Under an unknown title, which can be a store with other opening days,
     only the day of the section's last row counts. A title such as 'Store: South' is a store, so the day
     before must be its own too, or the title must recur within that day, or only that day must follow a
-    row without a sale, such as a header, or the day must end the file with units that a kept day could have.
+    row without a sale, such as a header.
     """
     row_filters = [
         each for each in map(RowFilter.from_text, options.filters) if each.header == SECTION_HEADER
@@ -314,10 +321,10 @@ def check_excluded_sections(rows: pl.DataFrame, titles: pl.DataFrame, options: S
     sales = rows.select("row", "date", "product", "units").drop_nulls()
     sales = sales.filter(match_pattern(sales["date"], r"\d"))
     days = (
-        sales.with_columns(section=_find_sections(sales, titles), units=parse_other_numbers(sales["units"]))
+        sales.with_columns(section=_find_sections(sales, titles))
         .with_columns(follows_gap=(pl.col("row").diff() > 1) & (pl.col("section").diff() == 0))
         .group_by("section", day=edit_texts(sales["date"], _remove_times))
-        .agg(pl.max("row"), pl.first("follows_gap"), pl.sum("units"), row_count=pl.len())
+        .agg(pl.max("row"), pl.first("follows_gap"), row_count=pl.len())
         .sort("row")
     )
     days = days.with_columns(title=_list_titles(titles).gather(days["section"]).cast(pl.String))
@@ -327,13 +334,7 @@ def check_excluded_sections(rows: pl.DataFrame, titles: pl.DataFrame, options: S
         is_recurring=pl.col("is_own").shift().over("section") | (pl.len().over("title", "day") > 1),
     )
     follows_only_gap = pl.col("follows_gap") & (pl.col("follows_gap").sum().over("section") == 1)
-    units = pl.col("units")
-    max_kept_units = units.filter(~is_excluded).sum().over("day").max()
-    min_units = pl.min_horizontal(units, units.median().over("section"))
-    can_be_appended = (pl.col("row") == pl.max("row")) & (min_units <= _MIN_STORE_SIZE_RATIO * max_kept_units)
-    # With a column per date, one row holds several days, and none of them is appended.
-    can_be_appended &= pl.col("row").is_unique()
-    days = days.with_columns(pl.col("is_recurring") | follows_only_gap | can_be_appended)
+    days = days.with_columns(pl.col("is_recurring") | follows_only_gap)
     for day in days.filter("is_own").iter_rows(named=True):
         is_doubtful = _find_title_kind(day["title"]) in _NON_SALE_KINDS or (
             day["is_last"] and (day["is_recurring"] or not re.search(_LABELED_TITLE_PATTERN, day["title"]))
