@@ -8,7 +8,7 @@
 The existing check found only rows that are [newer than the cluster's](damaged-wal-diverges-ledger.md).
 
 **Fix.** The cluster's row holds the sum of the clients' last round ids and the federations' generations. A file with another sum is damaged: the node copies a peer's, and a single node refuses to start.
-Leaving an empty write-ahead log at each stop was rejected, since it covers no copy of a running node.
+Leaving an empty write-ahead log at each stop was rejected at first, and [added later](leftover-wal-hides-history.md).
 
 **Cost.** Each checkpoint visits every client. A checkpoint of an earlier release has no sum, and earlier commits cannot read the new row, also in a snapshot.
 

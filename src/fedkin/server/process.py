@@ -1,12 +1,14 @@
 """Runs one node as a process: logging, signals and the shutdown order."""
 
 import asyncio
+import atexit
 import gc
 import logging
 import resource
 import signal
 import sys
-from contextlib import closing
+from contextlib import closing, suppress
+from pathlib import Path
 from typing import TextIO, cast
 
 import structlog
@@ -37,6 +39,7 @@ def run_node(config: NodeConfig) -> None:
     _raise_open_file_limit()
     if not IS_CACHE_WRITABLE:
         _logger.warning("kernel_cache_unwritable", hint="set NUMBA_CACHE_DIR, or every start compiles")
+    atexit.register(_create_empty_wal_files, config.data_path)
     with closing(log_writer):
         try:
             sync_data_directory(config.data_path)
@@ -44,6 +47,16 @@ def run_node(config: NodeConfig) -> None:
         except Exception as error:
             _log_fatal_error(error)
             sys.exit(1)
+
+
+def _create_empty_wal_files(data_path: Path) -> None:
+    """Let a copy of `data_path` overwrite a later crash's write-ahead logs, which SQLite would apply to it.
+
+    SQLite deletes them when the last thread's connection closes, so this must run after the threads end.
+    """
+    for path in (*data_path.glob("*.sqlite"), *data_path.glob("etcd/*.sqlite")):
+        with suppress(OSError):
+            path.with_name(f"{path.name}-wal").touch(0o600, exist_ok=False)
 
 
 def _log_fatal_error(error: Exception) -> None:

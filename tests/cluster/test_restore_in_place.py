@@ -1,0 +1,28 @@
+"""A copy from a clean stop is restored over the data directory of a later crash."""
+
+import shutil
+
+import numpy as np
+import pytest
+
+from fedkin.testing import LocalCluster
+from fedkin.testing.node_process import wait_until
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_copy_from_a_clean_stop_overwrites_the_write_ahead_logs_of_a_crash(tmp_path, node_count):
+    with LocalCluster(node_count) as cluster:
+        cluster.create_federation("f", {"w": np.zeros(64, np.float32)})
+        client, data_directory = cluster.create_client("f", "a"), cluster.get_data_directory(0)
+        client.sync({"w": np.full(64, 1, np.float32)})
+        cluster.stop_node(0)
+        shutil.copytree(data_directory, tmp_path / "copy")
+        cluster.start_node(0)
+        client.sync({"w": np.full(64, 2, np.float32)})
+        wait_until(lambda: (data_directory / "ledger.sqlite-wal").stat().st_size, "a checkpoint is written")
+        cluster.kill_node(0)
+        wal_paths = list(data_directory.rglob("*.sqlite-wal"))
+        shutil.copytree(tmp_path / "copy", data_directory, dirs_exist_ok=True)
+        assert not any(path.stat().st_size for path in wal_paths)
+        cluster.start_node(0)
+        assert cluster.admin.get_upload("f", "a", 1)["w"][0] == 1
