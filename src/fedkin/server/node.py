@@ -47,6 +47,7 @@ from fedkin.server.maintenance.verification import verify_uploads
 from fedkin.server.operations.admin import AdminService
 from fedkin.server.operations.credentials import CredentialService
 from fedkin.server.operations.history import HistoryFinder
+from fedkin.server.operations.lineage_check import LineageCheck
 from fedkin.server.operations.models import ModelReader
 from fedkin.server.operations.service import SyncService
 from fedkin.server.state.context import NodeContext
@@ -109,7 +110,8 @@ class Node:
         self._links = Links(peers, holder, max(1, len(os.sched_getaffinity(0)) // 2))
         self.coordinator = Coordinator(context, self._links)
         history = HistoryFinder(context)
-        self._models = ModelReader(context, self.coordinator, history)
+        lineages = LineageCheck(context, self.reader, history)
+        self._models = ModelReader(context, self.coordinator, history, lineages)
         self.service = SyncService(context, self.coordinator, self._models, self.reader, history)
         self.admin = AdminService(self.context)
         self.credentials = CredentialService(self.context, self.admin)

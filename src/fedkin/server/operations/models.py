@@ -9,6 +9,7 @@ import structlog
 
 from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S
 from fedkin.ledger.records import ModelRecord
+from fedkin.ledger.rules.lifecycle import accepts_changes
 from fedkin.ledger.state import Client, Model, Upload
 from fedkin.protocol.errors import (
     ConflictError,
@@ -21,6 +22,7 @@ from fedkin.protocol.messages import LineageEntry, ModelEnvelope, ModelInfo
 from fedkin.protocol.schema import Bytes
 from fedkin.server.holder.reader import UploadLostError
 from fedkin.server.operations.history import HistoryFinder
+from fedkin.server.operations.lineage_check import LineageCheck
 from fedkin.server.state.authentication import Caller, get_client
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRuntime
@@ -42,6 +44,13 @@ class ModelReply:
     payload: Bytes
 
 
+class _DigestMismatchError(UnavailableError):
+    def __init__(self, model: Model, digest: str) -> None:
+        super().__init__(f"version {model.version} was recomputed with another digest")
+        self.model = model
+        self.digest = digest
+
+
 def describe_model(model: Model, inputs: list[Upload]) -> ModelInfo:
     lineage = [
         LineageEntry(upload.client_id, upload.sequence, upload.round_id, upload.digest, weight)
@@ -51,10 +60,13 @@ def describe_model(model: Model, inputs: list[Upload]) -> ModelInfo:
 
 
 class ModelReader:
-    def __init__(self, context: NodeContext, coordinator: Coordinator, history: HistoryFinder) -> None:
+    def __init__(
+        self, context: NodeContext, coordinator: Coordinator, history: HistoryFinder, lineages: LineageCheck
+    ) -> None:
         self._context = context
         self._coordinator = coordinator
         self._history = history
+        self._lineages = lineages
 
     async def get_model(self, caller: Caller, min_version: int | None) -> ModelReply:
         """Read linearizably. Without a quorum, if `min_version` is stated, read this node's version."""
@@ -89,7 +101,7 @@ class ModelReader:
         while True:
             runtime, client = get_client(self._context, caller)
             version = client.version
-            read_model = self._build_model if client.needs_model else self._recompute_model
+            read_model = self._build_model if client.needs_model else self._recompute_or_replace_model
             cause = UnavailableError(f"the model of client {caller.client_id!r} changed during each read")
             try:
                 if result := await read_model(runtime, client):
@@ -122,6 +134,21 @@ class ModelReader:
             raise ExpiredError(f"the lineage of version {version} is older than history_retention_s")
         return describe_model(model, await self._find_inputs(runtime, model))
 
+    async def _recompute_or_replace_model(
+        self, runtime: FederationRuntime, client: Client
+    ) -> CloudModel | None:
+        """Build a new version only if a quorum confirms that the current one's lineage has another digest."""
+        try:
+            return await self._recompute_model(runtime, client)
+        except _DigestMismatchError as error:
+            model, can_commit = error.model, accepts_changes(runtime.federation)
+            if not (can_commit and await self._lineages.confirm_digest(runtime, model, error.digest)):
+                raise
+        if client.model is not model or self._context.registry.runtimes.get(model.federation) is not runtime:
+            return None
+        _logger.warning("model_lineage_invalid", client_id=model.client_id, version=model.version)
+        return await self._build_model(runtime, client)
+
     async def _recompute_model(self, runtime: FederationRuntime, client: Client) -> CloudModel:
         if not (model := client.model):
             info = _describe_initial_model(runtime, client, client.version)
@@ -132,7 +159,7 @@ class ModelReader:
         if digest != model.blend.digest:
             self._coordinator.blends.remove_blend(inputs[0].attempt_id)
             _logger.error("model_digest_mismatch", client_id=model.client_id, version=model.version)
-            raise UnavailableError(f"version {model.version} was recomputed with another digest")
+            raise _DigestMismatchError(model, digest)
         return CloudModel(describe_model(model, inputs), payload)
 
     async def _build_model(self, runtime: FederationRuntime, client: Client) -> CloudModel | None:
