@@ -383,3 +383,43 @@ async def test_ledger_is_not_compared_with_those_of_another_history(tmp_path):
     for history_id, has_digest in [("copies", True), ("parent", False)]:
         reply, _ = await handle_request(SimpleNamespace(position=9, history_id=history_id), ())
         assert (reply.digest is not None) == has_digest
+
+
+def elect_leader_with_conflicting_log(cluster):
+    """Nodes 0 and 1 commit on older copies within the same history, as under 0.3.0. Then node 2 leads."""
+    for config in cluster.configs:
+        state_file = StateFile(config)
+        state_file.state.history = History("")
+        asyncio.run(state_file.save())
+    start_nodes(cluster, range(3))
+    copies = create_cold_copies(cluster)
+    for _ in range(4):  # Node 2 commits in a term that the first leader of the copies does not reach.
+        start_nodes(cluster, range(3))
+        cluster.commit_entries(2, 10)
+        for index in range(3):
+            cluster.kill_node(index)
+    cluster.acknowledged.clear()
+    for index in (0, 1):
+        shutil.copy(cluster.get_data_directory(index) / "etcd" / "membership", copies[index] / "etcd")
+        replace_files(copies[index], cluster.get_data_directory(index))
+    start_nodes(cluster, (0, 1))
+    cluster.commit_entries(0, 200)
+    cluster.kill_node(1)
+    directory = cluster.get_data_directory(2) / "etcd" / "member"
+    last_entry = read_log_end(directory).last_entry
+    cluster.start_node(2, wait=False)
+    wait_until(lambda: read_log_end(directory).last_entry > last_entry, "node 2 is the leader", 60)
+    cluster.start_node(1, wait=False)
+
+
+def test_member_whose_committed_entries_conflict_with_the_leader_is_replaced():
+    with contextlib.closing(LogCluster()) as cluster:
+        elect_leader_with_conflicting_log(cluster)
+        cluster.kill_node(2)
+        cluster.wait_until_ready([0, 1])
+        cluster.commit_entries(0)
+
+        cluster.start_node(2, wait=False)
+        cluster.wait_until_ready([2], timeout_s=60)
+        assert "its committed entries conflict" in cluster.get_log_path(2).read_text()
+        cluster.assert_consistent()

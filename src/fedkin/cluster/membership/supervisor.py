@@ -28,6 +28,7 @@ from fedkin.cluster.etcd.version import EtcdProgram, find_etcd
 from fedkin.cluster.etcd.wal import read_log_end
 from fedkin.cluster.etcd.wal_edits import create_empty_wal, derive_cluster_id, distinguish_learner_urls
 from fedkin.cluster.membership.diagnosis import find_environment_fault
+from fedkin.cluster.membership.log_conflict import wait_for_log_conflict
 from fedkin.cluster.membership.member_check import verify_member
 from fedkin.cluster.membership.replacement import Learner, MemberReplacement, get_address, get_plain_url
 from fedkin.cluster.membership.start_order import StartOrder
@@ -219,7 +220,7 @@ class EtcdSupervisor:
         ):
             return await self._abandon_member("the cluster has removed the member")
         if not (status := await _wait_for_first(self._wait_for_status(), self._wait_until_overtaken())):
-            return await self._abandon_member("its copy has entries that the leader of the copies lacks")
+            return await self._abandon_member("its committed entries conflict with the leader's log")
         for connection in self.connections:
             connection.cluster_id = status.header.cluster_id
         if status.is_learner and not await self._replacement.promote_learner(status.header.member_id):
@@ -291,11 +292,13 @@ class EtcdSupervisor:
             await asyncio.sleep(_MIN_BACKOFF_S)
 
     async def _wait_until_overtaken(self) -> None:
-        """Return if the member is a founder with extra entries, and the others commit without it.
+        """Return if the member has entries that a majority on copies lacks, and that commits without it.
 
         Raft never replaces an entry that a member has committed, so that member would never start.
         """
         history, directory = self._state.history, get_member_directory(self._config)
+        if history and not history.id:
+            return await wait_for_log_conflict(directory, self._replacement.has_remote_quorum)
         while history and history.last_raft_entry:
             had_quorum = await self._replacement.has_remote_quorum()
             await asyncio.sleep(self.connections[0].timeouts.silence_s)
