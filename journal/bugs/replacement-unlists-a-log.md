@@ -1,4 +1,4 @@
-# `restore --replace` unlists a change log that is in use (open)
+# `restore --replace` unlists a change log that is in use
 
 **Found by** an independent tester (a model) of the last fixes of the admin client.
 
@@ -6,6 +6,10 @@
 
 **Cause.** The restored federation lists only the backup's logs, and `list_required_logs` takes the list of the last entry.
 
-**No fix was attempted.** It was found too late for an independent check of one. `resume` could register the logs that it has required.
+**Fix.** `list_required_logs` also takes the last list of each earlier proven branch. It keeps the logs that the cluster would still list without the restore: those of the same cluster that have not expired. The replacement itself logs that list.
 
-**Test.** `test_log_that_a_replaced_federation_has_listed_stays_required` is expected to fail.
+**Rejected.** `resume` could register the other logs again. That could overwrite a concurrent, later registration, an interruption would lose it, and a rehearsal from copied disks could append to the real logs.
+
+**Cost.** A replacement no longer ends the 90 days in which a lost log needs `--trust-credentials`. The client repeats the ledger's constant for that duration. The cluster's own list still lacks the log until its next use. No independent tester has checked the fix.
+
+**Tests.** `test_log_that_a_replaced_federation_has_listed_stays_required`, `test_log_that_a_replaced_federation_has_listed_expires`.

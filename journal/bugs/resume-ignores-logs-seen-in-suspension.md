@@ -14,4 +14,6 @@ The same holds for settings, which `restore` lists.
 
 **Open.** A log that is first used during a suspension is listed only at its next use. A registration drops the logs of the previous cluster, which the restore still needs, so the node skips it. Keeping them changes a rule of the state machine, which needs a new log version. That was not attempted.
 
+**Failed attempt.** The status was changed to register its log during a suspension too, and the test still failed: the node acknowledges that request and stores nothing. The backup and the other logs are then the same as without that status, so no rule in the client can require the log.
+
 **Tests.** `test_resume_requires_a_log_that_a_status_has_seen_only_during_a_suspension`, `test_resume_requires_a_log_that_only_the_copied_disks_list`, `test_restore_lists_a_setting_that_was_seen_only_during_a_suspension`. `test_log_that_is_first_used_during_a_suspension_is_required` is expected to fail.

@@ -30,8 +30,10 @@ from fedkin.client.admin.old_changes import (
 )
 from fedkin.protocol.admin import ClientSummary, CredentialState, RestoreReport
 from fedkin.protocol.change_log import Entry
-from fedkin.protocol.transfer import UNLOGGED_PATH, ChangeLogInfo, PhaseStatus
+from fedkin.protocol.transfer import UNLOGGED_PATH, ChangeLogInfo, PhaseStatus, get_cluster_id
 
+_CHANGE_LOG_LIFETIME_MS = 90 * 86_400_000
+"""The ledger lists a log for this duration after its last use."""
 _COUNTER_MARGIN = 10**6
 """The versions that a client is assumed to have received since a restore that no clock has reached yet."""
 _MAX_LISTED_ID_COUNT = 100
@@ -232,10 +234,32 @@ def list_required_logs(
     """Return the logs that were in use when the federation, or a copy that may be it, was last seen."""
     selection = select_entries(log, status, backup_time_s)
     logs = [*_list_last_logs(selection.proven, status, backup_time_s, backup_round_id)]
+    replaced_logs = _list_replaced_logs(selection.proven, logs)
     for last in _list_last_events(selection.unproven):
         if last.time_s >= backup_time_s - CLOCK_TOLERANCE_S:
             logs += [each for each in _list_open_logs(last) if each not in logs]
-    return logs + _list_suspension_logs(selection.proven, logs, backup_time_s)
+    logs += _list_suspension_logs(selection.proven, logs, backup_time_s)
+    return logs + [each for each in replaced_logs if each not in logs]
+
+
+def _list_replaced_logs(entries: list[Entry], last_logs: list[ChangeLogInfo]) -> list[ChangeLogInfo]:
+    """Return the unexpired logs that the cluster of `last_logs` listed before a restore replaced its list."""
+    keys = {each.get_key() for each in last_logs}
+    cluster_ids = {get_cluster_id(each.cluster_id) for each in last_logs if each.path != UNLOGGED_PATH}
+    min_time_ms = max((each.last_use_time_ms for each in last_logs), default=0) - _CHANGE_LOG_LIFETIME_MS
+    logs = [
+        each
+        for last in _list_last_events([entry for entry in entries if entry.change_logs])
+        for each in last.change_logs
+        if each.get_key() not in keys
+        and get_cluster_id(each.cluster_id) in cluster_ids
+        and each.last_use_time_ms > min_time_ms
+    ]
+    return _select_latest_uses(logs)
+
+
+def _select_latest_uses(logs: list[ChangeLogInfo]) -> list[ChangeLogInfo]:
+    return list({each.get_key(): each for each in sorted(logs, key=attrgetter("time_ms"))}.values())
 
 
 def _list_suspension_logs(
@@ -254,7 +278,7 @@ def _list_suspension_logs(
         for each in entry.change_logs
         if each.time_ms > times_ms.get(each.get_key(), 1000 * (backup_time_s - CLOCK_TOLERANCE_S))
     ]
-    return list({each.get_key(): each for each in sorted(logs, key=get_time)}.values())
+    return _select_latest_uses(logs)
 
 
 def _list_last_events(entries: list[Entry]) -> list[Entry]:
@@ -293,9 +317,7 @@ def _list_last_logs(
     # The removed copy was not compared with a log, so it may be outdated, and lack some of the logs.
     others = [each for each in entries if each is not last]
     earlier_logs = _list_last_logs(others, status, backup_time_s, backup_round_id)
-    return list(
-        {each.get_key(): each for each in sorted(earlier_logs + logs, key=attrgetter("time_ms"))}.values()
-    )
+    return _select_latest_uses(earlier_logs + logs)
 
 
 def _list_open_logs(last: Entry) -> list[ChangeLogInfo]:
