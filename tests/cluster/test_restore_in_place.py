@@ -7,6 +7,7 @@ import pytest
 
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
+from tests.transfer.commands import run_command
 
 
 @pytest.mark.parametrize("node_count", [1, 3])
@@ -15,6 +16,8 @@ def test_copy_from_a_clean_stop_overwrites_the_write_ahead_logs_of_a_crash(tmp_p
         cluster.create_federation("f", {"w": np.zeros(64, np.float32)})
         client, data_directory = cluster.create_client("f", "a"), cluster.get_data_directory(0)
         client.sync({"w": np.full(64, 1, np.float32)})
+        for _ in range(2 * node_count):  # Each read of the history can open a connection in another thread.
+            run_command(cluster, "audit", "uploads")
         cluster.stop_node(0)
         shutil.copytree(data_directory, tmp_path / "copy")
         cluster.start_node(0)

@@ -54,6 +54,9 @@ def _create_empty_wal_files(data_path: Path) -> None:
 
     SQLite deletes them when the last thread's connection closes, so this must run after the threads end.
     """
+    # An ended thread's connection stays open until it is collected, since its statement cache is a cycle.
+    gc.unfreeze()
+    gc.collect()
     for path in (*data_path.glob("*.sqlite"), *data_path.glob("etcd/*.sqlite")):
         with suppress(OSError):
             path.with_name(f"{path.name}-wal").touch(0o600, exist_ok=False)
