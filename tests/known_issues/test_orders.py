@@ -94,3 +94,9 @@ def test_order_follows_a_fall_with_a_run_of_zeros(load_store):
 @mark_open("A clearance looks like a return to sale and a stock-out")
 def test_clearance_does_not_relist_a_discontinued_product(load_store):
     assert compute_order(load_store, [20] * 140 + [0] * 100 + [60] + [0] * 10) < 70
+
+
+@mark_open("Each half of the cycle looks like a lasting level")
+def test_recurring_dip_of_14_days_is_no_new_level(load_store):
+    """The next week's demand is 350 units, and that of a mean week 192."""
+    assert compute_order(load_store, ([50] * 14 + [5] * 14) * 8) > 100

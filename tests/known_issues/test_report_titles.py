@@ -18,3 +18,13 @@ def test_first_section_of_a_budget_is_not_summed(write_export):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the figure is taken for a section's row count")
 def test_summary_that_equals_the_first_row_count_needs_no_question(write_export):
     assert read_total(write_export(f"Returns,3|{SALES}|{HEADER}|21,A,4")) == 19
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the header is taken for a repeated product")
+def test_refund_summary_below_each_product_needs_no_question(write_export):
+    pages = [
+        f"Category,Date,SKU,Qty,Amount|Food,2024-03-18,{product},2,4|Food,2024-03-19,{product},3,6"
+        f"|Refunds,,,,{amount}"
+        for product, amount in [("A", "1.50"), ("B", "0.00"), ("C", "0.00")]
+    ]
+    assert read_total(write_export("|".join(pages))) == 15
