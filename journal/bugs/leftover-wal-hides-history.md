@@ -10,7 +10,8 @@ and its current model, got 410. With the directory emptied first, all nodes list
 page of `clients` that had changed since the copy, and none of the history. The node restores only the clients' latest uploads, with `upload_rows_restored`, and its snapshots pass the gap on.
 
 **Fix.** A node leaves an empty write-ahead log beside each database when it exits, so a restore overwrites that of the crash. This had been rejected as not covering a copy of a running node, but such a copy has its own log.
-The first attempt missed the embedded log of a one-node cluster, which then refused to start. The second lost the file if a reader's connection was collected after its creation, which a tester's script of damaged headers showed by accident. The test is in `tests/cluster/test_restore_in_place.py`. It costs one or two empty files.
+The first attempt missed the embedded log of a one-node cluster, which then refused to start. The second lost the file if a reader's connection was collected after its creation, which a tester's script of damaged headers showed by accident.
+An independent tester (a model) of the last fixes then showed that one run as root left a file that the service's user could not open, so it now gets its database's owner and mode. The tests are in `tests/cluster/test_restore_in_place.py`. It costs one or two empty files.
 
 **What stays open.** The copy of a node that an earlier release stopped has no such file. One could take a missing row of a latest upload for damage if the checkpoint has a `change_sum`.
 That first needs a proof that no healthy ledger lacks one, also after a snapshot or the import of a lost upload, since a single node would refuse to start.

@@ -1,5 +1,6 @@
 """A copy from a clean stop is restored over the data directory of a later crash."""
 
+import os
 import shutil
 
 import numpy as np
@@ -29,3 +30,13 @@ def test_copy_from_a_clean_stop_overwrites_the_write_ahead_logs_of_a_crash(tmp_p
         assert not any(path.stat().st_size for path in wal_paths)
         cluster.start_node(0)
         assert cluster.admin.get_upload("f", "a", 1)["w"][0] == 1
+
+
+def test_empty_write_ahead_log_has_the_owner_and_mode_of_its_database():
+    with LocalCluster(1) as cluster:
+        path = cluster.get_data_directory(0) / "etcd" / "log.sqlite"
+        path.chmod(0o640)
+        os.chown(path, os.geteuid() or 65534, -1)
+        cluster.stop_node(0)
+        status, expected = path.with_name("log.sqlite-wal").stat(), path.stat()
+        assert (status.st_uid, status.st_mode) == (expected.st_uid, expected.st_mode)

@@ -4,6 +4,7 @@ import asyncio
 import atexit
 import gc
 import logging
+import os
 import resource
 import signal
 import sys
@@ -58,8 +59,11 @@ def _create_empty_wal_files(data_path: Path) -> None:
     gc.unfreeze()
     gc.collect()
     for path in (*data_path.glob("*.sqlite"), *data_path.glob("etcd/*.sqlite")):
-        with suppress(OSError):
-            path.with_name(f"{path.name}-wal").touch(0o600, exist_ok=False)
+        with suppress(OSError), path.with_name(f"{path.name}-wal").open("xb") as file:
+            # As SQLite does, so that the database's owner can open it after a run as root.
+            status = path.stat()
+            os.fchmod(file.fileno(), status.st_mode & 0o777)
+            os.fchown(file.fileno(), status.st_uid, status.st_gid)
 
 
 def _log_fatal_error(error: Exception) -> None:
