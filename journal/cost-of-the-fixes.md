@@ -11,3 +11,17 @@
 | | Server CPU per sync, ms | 7.62 (7.54 to 7.78) | 7.77 (7.66 to 8.15) |
 
 Only the first load's p50 and CPU time differ beyond the ranges, by 6% and 10%. An earlier comparison, of `f70414e`, gave 608 (493 to 1,331) syncs per second against 1,167 (740 to 1,486). That did not repeat.
+
+## Release 0.4.0
+
+The same method, for `503fe67`. No later commit changes the sync path.
+
+| Load | Measure | 0.3.0 | `503fe67` |
+|---|---|---|---|
+| The burst with a kill | p50, ms | 31.7 (31.0 to 40.1) | 32.2 (32.1 to 36.2) |
+| | p99, ms | 163 (147 to 247) | 261 (208 to 305) |
+| | Server CPU per sync, ms | 19.0 (18.4 to 21.6) | 20.1 (19.3 to 21.6) |
+| Saturation | Syncs per second | 1,421 (1,386 to 1,445) | 1,108 (1,080 to 1,196) |
+| | Server CPU per sync, ms | 6.91 (6.66 to 7.26) | 8.19 (7.94 to 8.24) |
+
+At saturation the throughput is 22% lower and a sync takes 19% more CPU time, both beyond the ranges. The cost is not attributed to single fixes.

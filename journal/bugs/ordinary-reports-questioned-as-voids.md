@@ -14,6 +14,7 @@
 
 **Cost.** A first section `Budget` or `Test` that only a repeated header ends is summed, as in 0.3.0: it is the same file as a report under that name.
 A summary figure that equals the first page's row count or sum remains a question, as does `Returns` without a figure, since summed voids are worse.
+A later tester showed the same question for `Refunds $12` and `Training Store`. A patch that compares a figure within the text with the first page fixed the former. It was left out, because it would sum a section `Voids 2026`.
 
 **Tests.** `test_report_title_above_several_pages_needs_no_question`, `test_revenue_above_its_sales_is_no_section`, `test_summary_figures_between_groups_need_no_question`,
 `test_summary_with_a_tax_of_zero_is_no_section`, `test_summaries_above_each_header_are_no_sections`, and the expected failures in `tests/known_issues/test_report_titles.py`.

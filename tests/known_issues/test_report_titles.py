@@ -28,3 +28,11 @@ def test_refund_summary_below_each_product_needs_no_question(write_export):
         for product, amount in [("A", "1.50"), ("B", "0.00"), ("C", "0.00")]
     ]
     assert read_total(write_export("|".join(pages))) == 15
+
+
+@pytest.mark.xfail(
+    strict=True, reason="a number within the title's cell may also belong to a section of voids"
+)
+@pytest.mark.parametrize("title", ["Refunds $12", "Refunds (7)", "Training Store"])
+def test_figure_within_a_report_title_needs_no_question(write_export, title):
+    assert read_total(write_export(f"{title}|{SALES}|{HEADER}|20,A,1|21,A,4")) == 20
