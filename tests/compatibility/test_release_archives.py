@@ -27,7 +27,7 @@ from tests.compatibility.write_release_fixture import (
 )
 from tests.transfer.commands import run_command
 
-RELEASES = ["0.2.0", "0.3.0", "9cf71ff", "6ea3d8a", "1bf1886"]
+RELEASES = ["0.2.0", "0.3.0", "9cf71ff", "6ea3d8a", "1bf1886", "0.4.0"]
 """The hashes are the commits that wrote versions 4 to 6 of the log, the ledger and the peer protocol."""
 # The values are below 1.1, and a step of the encoding int8 is at most 1/64 of that.
 TOLERANCES = {"float32": 0, "int8": 1.1 / 64}
