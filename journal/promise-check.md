@@ -469,8 +469,8 @@ A few syncs on healthy nodes got `model_pending`. Those that were read followed 
 
 ## Release 0.4.0
 
-An independent tester (a model) ran `af461f8`, one cluster at a time, on 14 shared cores of a machine whose load average was 44 to 153. Each run had both encodings, HTTP clients, the library,
-revocations and erasures, and ended by wiping f nodes and reading everything back. Two checkers without common code read each record; the second has no timing rules. No run was void or repeated.
+An independent tester (a model) ran `af461f8`, one cluster at a time, on 14 shared cores of a machine whose load average was 31 to 153. Each run had both encodings, HTTP clients, the library,
+revocations and erasures, and ended by wiping f nodes and reading everything back. Two checkers without common code read each record; the second has no timing rules. No run was void.
 Neither checker found a lost upload or a wrong answer, and `audit uploads` passed each time.
 
 | Nodes | Also | Faults | Requests | Result |
@@ -478,9 +478,11 @@ Neither checker found a lost upload or a wrong answer, and `audit uploads` passe
 | 5 | TLS, deleted federations, one restart of all nodes from copies | 9 | 16,413 | Both passed |
 | 3 | Short retention, full disks, I/O errors, a power cut | 12 | 29,060 | The first failed for 16 error lines in the logs, each during an injected disk fault on that node. The second passed |
 | 15 | Partitions, kills, pauses, read errors, a stopped majority | 15 | 6,379 | The first **failed on timing**, and for 16 error lines after injected read errors. The second passed |
+| 15 | A shorter control with stops, brief pauses and cut peer ports, often of a majority | 11 | 3,638 | Both passed |
 
-On 15 nodes, 21 errors took 5.3 to 7.9 s: two refusals (6.8 and 7.9 s), four `outcome_unknown` and 15 `model_pending`. So this run missed the 5 s of promise 6. All fell within about 30 s in which six or more nodes
-were stopped or starting, 19 of them with a failed majority. Seven wiped nodes took 57 s to become ready, against the checker's 45 s. The overloaded machine is the likely cause, but no control on idle cores was run.
+In the first run on 15 nodes, 21 errors took 5.3 to 7.9 s: two refusals (6.8 and 7.9 s), four `outcome_unknown` and 15 `model_pending`. So this run missed the 5 s of promise 6. All fell within about 30 s in which six or more nodes
+were stopped or starting, 19 of them with a failed majority. Seven wiped nodes took 57 s to become ready, against the checker's 45 s.
+The load average was 87 to 153. In the control, at 31 to 45, the slowest of 322 refusals took 2.5 s, and the wiped nodes 37 s. So overload is the likely cause, but the control had other faults and does not prove it.
 
 Five violations were planted in copies of the first record: a lost upload, a second round id, an applied refusal, a lower version and a removed neighbor. Both checkers reported each.
 
