@@ -365,3 +365,11 @@ A model that wrote none of these changes planted a fault for each, and ran the t
 
 No tightened test showed a new bug. The restore scenario's run without a planted fault, with three nodes and the recorder on two cores, failed 2 of 112,729 cases, both for one request.
 A rotation took 1.2 s beside an enrollment, and got the 503 that [the API](../docs/api.md) documents for a change that has waited. That check accepts no 503 from a healthy node, and is unchanged.
+
+## Release 0.4.0
+
+[The manual](../docs/promises.md#the-long-suite) has the six runs, of which [four failed](bugs/late-answers-in-the-release-suite.md). Before them, `2b5d53a` had no violation on three nodes in `int8`,
+with 181 faults and 95,444 syncs, of which 144 were late. The longest refusals of `59e7eb8` were 3.6 to 4.0 s.
+
+At `91f2205`, `move` and `restore` failed none of 690,292 and 719,931 cases. The stage `models` was not run. Of 14 upgrade scenarios from every release, including damaged clusters, 13 passed.
+The other was a rolling upgrade from `1bf1886`, which peer protocol 7 refuses with `upgrade_blocked`.
