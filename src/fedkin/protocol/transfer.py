@@ -19,6 +19,9 @@ MAX_BATCH_PAYLOAD_BYTES = 8 * 2**20
 PAUSE_TIMEOUT_S = 45.0
 """Ledger time after which a paused federation resumes, so that an interrupted move cannot block it."""
 
+CHANGE_LOG_LIFETIME_MS = 90 * 86_400_000
+"""A restore does not ask for a change log that has been unused for this long."""
+
 MAX_COUNTER = 2**62
 UNLOGGED_PATH = "(none)"
 """The `path` of a `ChangeLogInfo` that stands for callers who invalidate tokens without a log."""

@@ -30,10 +30,14 @@ from fedkin.client.admin.old_changes import (
 )
 from fedkin.protocol.admin import ClientSummary, CredentialState, RestoreReport
 from fedkin.protocol.change_log import Entry
-from fedkin.protocol.transfer import UNLOGGED_PATH, ChangeLogInfo, PhaseStatus, get_cluster_id
+from fedkin.protocol.transfer import (
+    CHANGE_LOG_LIFETIME_MS,
+    UNLOGGED_PATH,
+    ChangeLogInfo,
+    PhaseStatus,
+    get_cluster_id,
+)
 
-_CHANGE_LOG_LIFETIME_MS = 90 * 86_400_000
-"""The ledger lists a log for this duration after its last use."""
 _COUNTER_MARGIN = 10**6
 """The versions that a client is assumed to have received since a restore that no clock has reached yet."""
 _MAX_LISTED_ID_COUNT = 100
@@ -246,7 +250,7 @@ def _list_replaced_logs(entries: list[Entry], last_logs: list[ChangeLogInfo]) ->
     """Return the unexpired logs that the cluster of `last_logs` listed before a restore replaced its list."""
     keys = {each.get_key() for each in last_logs}
     cluster_ids = {get_cluster_id(each.cluster_id) for each in last_logs if each.path != UNLOGGED_PATH}
-    min_time_ms = max((each.last_use_time_ms for each in last_logs), default=0) - _CHANGE_LOG_LIFETIME_MS
+    min_time_ms = max((each.last_use_time_ms for each in last_logs), default=0) - CHANGE_LOG_LIFETIME_MS
     logs = [
         each
         for last in _list_last_events([entry for entry in entries if entry.change_logs])

@@ -22,10 +22,8 @@ from fedkin.ledger.state import (
     LedgerState,
 )
 from fedkin.protocol.schema import TensorSpec, compute_digest
-from fedkin.protocol.transfer import UNLOGGED_PATH, ChangeLogInfo, get_cluster_id
+from fedkin.protocol.transfer import CHANGE_LOG_LIFETIME_MS, UNLOGGED_PATH, ChangeLogInfo, get_cluster_id
 
-CHANGE_LOG_LIFETIME_MS = 90 * 86_400_000
-"""A restore does not ask for a change log that has been unused for this long."""
 _MAX_CHANGE_LOG_COUNT = 64
 _MAX_DELETION_ENTRY_COUNT = 256
 _MAX_PENDING_BYTES = 512 * 2**20

@@ -4,12 +4,18 @@ from msgspec.structs import replace
 
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import BackupRecord, ChangeLogRecord, DeletionRecord, PhaseRecord
-from fedkin.ledger.rules.federations import CHANGE_LOG_LIFETIME_MS
 from fedkin.ledger.sequences import list_gaps
 from fedkin.ledger.state import Client, Federation
 from fedkin.protocol.admin import RestoreGap, RestoreReport
 from fedkin.protocol.errors import ConflictError, InvalidRequestError, UnavailableError
-from fedkin.protocol.transfer import Branch, ChangeLogInfo, PhaseChange, PhaseStatus, get_cluster_id
+from fedkin.protocol.transfer import (
+    CHANGE_LOG_LIFETIME_MS,
+    Branch,
+    ChangeLogInfo,
+    PhaseChange,
+    PhaseStatus,
+    get_cluster_id,
+)
 from fedkin.server.node import Node
 from fedkin.server.operations.preconditions import Precondition, report_partial_change
 from fedkin.server.state.phases import (
