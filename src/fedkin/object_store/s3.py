@@ -1,0 +1,66 @@
+"""An object store in an S3-compatible bucket. Credentials come from the `AWS_*` environment variables."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from datetime import timedelta
+from typing import Any
+
+import obstore.exceptions
+import obstore.store
+
+from fedkin.object_store.store import OPERATION_TIMEOUT_S, ObjectStoreError
+
+
+class S3Store:
+    def __init__(self, url: str, bucket: str, prefix: str, options: dict[str, Any]) -> None:
+        self.url = url
+        with self._translate_errors():
+            self._client = obstore.store.S3Store(
+                bucket,
+                prefix=prefix or None,
+                # The scheme of the endpoint selects HTTP or HTTPS.
+                client_options={"allow_http": True, "timeout": timedelta(seconds=OPERATION_TIMEOUT_S)},
+                retry_config={"max_retries": 0},  # Callers retry, and report the outage meanwhile.
+                **options,
+            )
+
+    async def create_object(self, key: str, content: bytes) -> bool:
+        with self._translate_errors():
+            try:
+                await self._client.put_async(key, content, mode="create")
+            except obstore.exceptions.AlreadyExistsError:
+                # obstore also raises this for status 409, with which S3 reports a concurrent write that
+                # may yet fail.
+                await self._client.head_async(key)
+                return False
+        return True
+
+    async def overwrite_object(self, key: str, content: bytes) -> None:
+        with self._translate_errors():
+            await self._client.put_async(key, content)
+
+    async def read_object(self, key: str) -> bytes | None:
+        with self._translate_errors():
+            try:
+                response = await self._client.get_async(key)
+            except FileNotFoundError as error:
+                # A missing bucket and a server that is not S3 also respond with status 404.
+                if "NoSuchKey" in str(error):
+                    return None
+                raise
+            return bytes(await response.bytes_async())
+
+    async def list_names(self, prefix: str = "") -> list[str]:
+        with self._translate_errors():
+            listing = await self._client.list_with_delimiter_async(prefix or None)
+        keys = [*listing["common_prefixes"], *(entry["path"] for entry in listing["objects"])]
+        names = {key.rpartition("/")[2] for key in keys}
+        return sorted(name for name in names if not name.startswith("."))
+
+    @contextmanager
+    def _translate_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except (obstore.exceptions.BaseError, OSError) as error:
+            reason = str(error).partition("\n\nDebug source")[0]
+            raise ObjectStoreError(f"cannot access {self.url}: {reason}") from error
