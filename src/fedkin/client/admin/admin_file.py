@@ -18,6 +18,8 @@ class AdminFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     endpoints: Annotated[list[str], msgspec.Meta(min_length=1)]
     admin_token: str
     ca_certificate: str | None = None
+    node_endpoints: list[str] = []
+    """The nodes behind `endpoints`, if that is a load balancer."""
 
 
 def load_admin_file(path: str | os.PathLike[str]) -> AdminFile:

@@ -23,6 +23,8 @@ from fedkin.protocol.admin import (
 )
 from fedkin.protocol.change_log import Entry
 from fedkin.protocol.errors import (
+    AuthenticationError,
+    ConfigurationError,
     NotFoundError,
     OutcomeUnknownError,
     UnavailableError,
@@ -50,6 +52,7 @@ class AdminApi:
     """Blocking calls that retry and fail over until `timeout_s`. Every call is safe to repeat.
 
     `on_outage` gets a description when a call finds that no endpoint serves it, and goes on retrying.
+    With `node_endpoints`, the first call checks that `endpoints` lead to those nodes.
     """
 
     def __init__(
@@ -60,7 +63,9 @@ class AdminApi:
         *,
         timeout_s: float = DEFAULT_TIMEOUT_S,
         on_outage: Callable[[str], None] | None = None,
+        node_endpoints: Sequence[str] = (),
     ) -> None:
+        self._unverified_node_endpoints = set(node_endpoints)
         self.endpoints = list(endpoints)
         self.ca_certificate = ca_certificate
         self._on_outage = on_outage
@@ -264,7 +269,35 @@ class AdminApi:
         return self._send_request(request, lambda response: response)
 
     def _send_request(self, request: Request, parse: Callable[[Response], T]) -> T:
-        return run_blocking(self._transport.send(request, parse))
+        try:
+            if self._unverified_node_endpoints:
+                self._verify_node_endpoints()
+            return run_blocking(self._transport.send(request, parse))
+        except AuthenticationError as error:
+            raise AuthenticationError(
+                f"{error}: {', '.join(self.endpoints)} may lead to another cluster than the admin file's, as "
+                "a load balancer or DNS name does until it is switched to the new nodes"
+            ) from error
+
+    def _verify_node_endpoints(self) -> None:
+        """A copy of a cluster has the original's id, token and load balancer, but other node addresses.
+
+        A majority suffices, since `cluster move` changes one address before the nodes know of it.
+        """
+        call = self._transport.send(
+            Request("GET", "/v1/cluster"), lambda each: decode_json(each.body, ClusterStatus)
+        )
+        expected, found = (
+            self._unverified_node_endpoints,
+            {node.endpoint for node in run_blocking(call).nodes},
+        )
+        if len(expected - found) > len(expected) // 2:
+            raise ConfigurationError(
+                f"{', '.join(self.endpoints)} leads to another cluster than the admin file's: its nodes are "
+                f"{', '.join(sorted(found))}, but node_endpoints is {', '.join(sorted(expected))}. Switch "
+                "the load balancer, or set endpoints in the admin file to those nodes"
+            )
+        self._unverified_node_endpoints = set()
 
 
 def get_path(federation: str, client_id: str | None = None) -> str:

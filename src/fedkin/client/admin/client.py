@@ -52,9 +52,17 @@ class AdminClient(AdminApi):
         *,
         timeout_s: float = DEFAULT_TIMEOUT_S,
         on_outage: Callable[[str], None] | None = None,
+        node_endpoints: Sequence[str] = (),
         change_log_path: Path | None = None,
     ) -> None:
-        super().__init__(endpoints, admin_token, ca_certificate, timeout_s=timeout_s, on_outage=on_outage)
+        super().__init__(
+            endpoints,
+            admin_token,
+            ca_certificate,
+            timeout_s=timeout_s,
+            on_outage=on_outage,
+            node_endpoints=node_endpoints,
+        )
         self.changes = ChangeTracker(self, change_log_path)
 
     @property
@@ -76,6 +84,7 @@ class AdminClient(AdminApi):
             file.ca_certificate,
             timeout_s=timeout_s,
             on_outage=on_outage,
+            node_endpoints=file.node_endpoints,
             change_log_path=get_change_log_path(path),
         )
 
