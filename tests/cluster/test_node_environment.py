@@ -109,6 +109,9 @@ def test_node_and_commands_work_without_a_writable_numba_cache(tmp_path):
     }
     result = run_python(RUN_COMMAND, "client", "--help", env=os.environ | variables)
     assert result.returncode == 0, result.stderr
+    result = run_python(RUN_COMMAND, "compile", env=os.environ | variables)
+    assert result.returncode == 1
+    assert "set NUMBA_CACHE_DIR" in result.stderr
     node_command = ["env", *map("=".join, variables.items()), sys.executable, "-m", "fedkin"]
     with LocalCluster(1, node_command=node_command) as cluster:
         parameters = {"weight": np.ones(64, np.float32)}

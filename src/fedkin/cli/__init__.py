@@ -13,6 +13,7 @@ _COMMANDS = {
     "demo": ("all", "Train a synthetic fleet on a local cluster and compare with baselines."),
     "cluster": ("server", "Configure, start and inspect a cluster."),
     "serve": ("server", "Run one node."),
+    "compile": ("server", "Compile a node's kernels before its first start."),
     "federation": ("server", "Create, list, configure and delete federations."),
     "client": ("server", "Enroll clients, and rotate or revoke their credentials."),
     "store": ("forecast", "Read a store's sales, train, sync and forecast."),

@@ -1,6 +1,43 @@
-"""Whether numba can store compiled kernels. Every cached kernel passes `cache=IS_CACHE_WRITABLE`."""
+"""Where numba stores compiled kernels. Every cached kernel passes `cache=IS_CACHE_WRITABLE`.
+
+numba compiles imported constants and callees into a kernel, but validates its cache by the kernel's own file
+alone. So a kernel's cache files are named after all sources that it imports. See journal/kernel-cache.md.
+"""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, Self
 
 import numba
+from numba.core.caching import CacheImpl
+
+from fedkin.compiled.source_digest import PACKAGE_DIRECTORY, compute_source_digest
+
+_LOCATOR_CLASSES: list[Any] = CacheImpl._locator_classes
+_NUMBA_LOCATOR_CLASSES = tuple(_LOCATOR_CLASSES)
+
+
+class _SourceDigestLocator:
+    """Wraps the locator that numba would choose, for this package's kernels only."""
+
+    def __init__(self, locator: Any, source_path: Path) -> None:
+        self._locator = locator
+        self._source_digest = compute_source_digest(source_path)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._locator, name)
+
+    @classmethod
+    def from_function(cls, function: Callable[..., Any], source_file: str) -> Self | None:
+        if Path(source_file).is_relative_to(PACKAGE_DIRECTORY):
+            for locator_class in _NUMBA_LOCATOR_CLASSES:
+                if locator := locator_class.from_function(function, source_file):
+                    return cls(locator, Path(source_file))
+        return None
+
+    def get_disambiguator(self) -> str:
+        """numba puts it into the names of the kernel's index and data files."""
+        return f"{self._locator.get_disambiguator()}-{self._source_digest}"
 
 
 def _has_cache_directory() -> bool:
@@ -12,4 +49,5 @@ def _has_cache_directory() -> bool:
     return True
 
 
+_LOCATOR_CLASSES.insert(0, _SourceDigestLocator)
 IS_CACHE_WRITABLE = _has_cache_directory()

@@ -1,6 +1,5 @@
 """Compiles the numba kernels at start-up. Later, compilation would stall the event loop during a sync."""
 
-import importlib
 from contextlib import closing
 from pathlib import Path
 
@@ -19,6 +18,11 @@ def _probe_cache() -> None:
     """Compiled under the same lock as the kernels, so a cache hit means that they were compiled too."""
 
 
+def get_cache_directory() -> Path:
+    """numba has one directory for each package. This is the server's."""
+    return Path(str(_probe_cache.stats.cache_path))
+
+
 def compile_kernels() -> None:
     """Compile every kernel, which takes about a minute once for each installation, or load the cache.
 
@@ -28,7 +32,7 @@ def compile_kernels() -> None:
     if IS_CACHE_WRITABLE:
         # numba initializes itself for a second at its first use, for which no other node should wait.
         numba.njit("void()")(lambda: None)
-        with closing(FileLock.acquire(Path(str(_probe_cache.stats.cache_path)))):
+        with closing(FileLock.acquire(get_cache_directory())):
             _probe_cache()
             if not _probe_cache.stats.cache_hits:
                 _call_kernels()
@@ -36,10 +40,10 @@ def compile_kernels() -> None:
 
 
 def _call_kernels() -> None:
+    import fedkin.server.http  # noqa: F401
     from fedkin.attention.blend import blend_parameters, blend_stream
     from fedkin.compiled.memory import get_address
 
-    importlib.import_module("fedkin.server.http")
     parameters = {name: np.ones(4, DTYPES[name]) for name in [*FLOAT_DTYPES, "U8"]}
     schema = Schema.from_parameters(parameters)
     payload = schema.pack(parameters)
