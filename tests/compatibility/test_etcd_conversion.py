@@ -71,7 +71,10 @@ def test_conversion_leaves_node_toml_to_the_old_release_and_is_repeated_on_old_c
 
 @pytest.mark.parametrize(("release", "node_count"), [("0.2.0", 3)])
 @pytest.mark.parametrize("third_node", ["present", "late", "wiped"])
-def test_etcd_of_an_upgraded_loopback_cluster_requires_a_certificate(third_node, cluster, histories):
+def test_etcd_of_an_upgraded_loopback_cluster_requires_a_certificate(
+    third_node, cluster, histories, monkeypatch
+):
+    monkeypatch.delattr("os.memfd_create", raising=False)  # As in conda-forge's Python.
     if third_node == "wiped":
         cluster.wipe_node(2)
     start_nodes(cluster, range(2 if third_node == "late" else 3))

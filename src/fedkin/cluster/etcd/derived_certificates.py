@@ -3,6 +3,7 @@
 Every node derives the same CA key from `peer_secret`, so they need no exchange and no writable directory.
 """
 
+import ctypes
 import hmac
 import os
 
@@ -28,7 +29,10 @@ def add_derived_certificates(config: NodeConfig) -> NodeConfig:
 
 def _create_memory_file(content: str) -> str:
     """Return a path that only processes of the same user can open."""
-    descriptor = os.memfd_create("etcd-tls")
+    # `os` lacks this function if Python was built against glibc 2.26 or earlier. 1 is MFD_CLOEXEC.
+    descriptor = ctypes.CDLL(None, use_errno=True).memfd_create(b"etcd-tls", 1)
+    if descriptor < 0:
+        raise OSError(ctypes.get_errno(), "memfd_create failed")
     os.write(descriptor, content.encode())
     # Outside this process's PID namespace, /proc has another number for it than `os.getpid`.
     return f"{os.path.realpath('/proc/self')}/fd/{descriptor}"

@@ -64,6 +64,7 @@ THREAD_DTYPE = np.dtype(
 
 # Linux's and OpenSSL's constants, as plain integers.
 _EPOLL_CTL_ADD, _EPOLL_CTL_DEL, _LISTENER_KEY, _CHANNEL_KEY = 1, 2, -1, -2
+_EPOLLEXCLUSIVE = 1 << 28  # `select` lacks it if Python was built against glibc 2.23 or earlier.
 _ACCEPT_FLAGS = int(socket.SOCK_NONBLOCK | socket.SOCK_CLOEXEC)
 _MSG_TRUNC, _MSG_WAITALL, _SHUT_WR = int(socket.MSG_TRUNC), int(socket.MSG_WAITALL), int(socket.SHUT_WR)
 _USER_CANCELED_ALERT = np.array([21, 3, 3, 0, 2, 2, 90], np.uint8)  # RFC 8446: a record with a fatal alert.
@@ -369,7 +370,7 @@ def serve_connections(threads: Any, connections: Any, heads: Any) -> None:
             thread.resumed_at = now
         if now > scan_time:
             scan_time = now + HEARTBEAT_INTERVAL_S
-            _watch_descriptor(thread, thread.listener, select.EPOLLIN | select.EPOLLEXCLUSIVE, _LISTENER_KEY)
+            _watch_descriptor(thread, thread.listener, select.EPOLLIN | _EPOLLEXCLUSIVE, _LISTENER_KEY)
             for index, command in enumerate(commands):
                 if command.state != CLOSED and command.deadline < now:
                     _advance_connection(thread, connections[index], command, heads[index], 0)
@@ -385,7 +386,7 @@ def serve_connections(threads: Any, connections: Any, heads: Any) -> None:
                     break
             if descriptor < 0 and _get_errno_address()[0] not in (errno.EAGAIN, errno.ECONNABORTED):
                 continue  # An error such as EMFILE would repeat at once, so the next scan registers it.
-            _watch_descriptor(thread, thread.listener, select.EPOLLIN | select.EPOLLEXCLUSIVE, index)
+            _watch_descriptor(thread, thread.listener, select.EPOLLIN | _EPOLLEXCLUSIVE, index)
         elif index != _CHANNEL_KEY:
             _advance_connection(thread, connections[index], commands[index], heads[index], events)
         else:
