@@ -97,7 +97,7 @@ def test_release_3_6_needs_every_member_to_have_run_3_5_26(install_etcd):
         cluster.commit_entries(0)
 
 
-@pytest.mark.parametrize(("version", "started"), [((3, 6, 5), [3, 5]), ((3, 7, 0), [3, 6, 10])])
+@pytest.mark.parametrize(("version", "started"), [((3, 6, 5), [3, 5]), ((3, 6, 0), [3, 5, 25])])
 def test_upgrade_from_an_unknown_or_early_patch_release_is_refused(version, started):
     """State files of 0.2.0 record no patch release."""
     with pytest.raises(ConfigurationError, match="needs every member to have run"):
@@ -213,3 +213,18 @@ def test_frozen_etcd_is_restarted_but_not_an_idle_wrapper(install_etcd):
         assert cluster.get_member_id(1) == member_id
         assert [cluster.get_etcd_pid(index) == etcd_pids[index] for index in range(3)] == [True, False, True]
         cluster.assert_consistent()
+
+
+@pytest.mark.parametrize("version", ["3.8", "4.0"])
+def test_untested_series_is_refused(install_etcd, version):
+    install_etcd(version)
+    with pytest.raises(ConfigurationError, match=rf"up to 3\.6, .* is etcd {version}\.30, which is untested"):
+        find_etcd()
+
+
+def test_series_3_7_runs_only_in_a_cluster_that_has_its_data():
+    version = EtcdVersion(3, 7, 5)
+    for started_versions in ({}, {0: EtcdVersion(3, 6, 10)}, {0: EtcdVersion(3, 6, 18)}):
+        with pytest.raises(ConfigurationError, match=r"etcd 3\.7\.5 is untested"):
+            check_version(version, started_versions, is_complete=True)
+    check_version(version, {0: version, 1: EtcdVersion(3, 6, 18)}, is_complete=True)

@@ -30,9 +30,13 @@ class EtcdVersion(NamedTuple):
 
 
 MIN_VERSION = EtcdVersion(3, 4)
+MAX_TESTED_SERIES = EtcdVersion(3, 6)
+"""A node edits etcd's write-ahead log and reads its snapshots, whose formats a later series may change."""
+_MAX_STORED_SERIES = EtcdVersion(3, 7)
+"""Data of this series can exist, and etcd cannot be downgraded. So its clusters keep running."""
 _FIRST_SAFE_3_5_VERSION = EtcdVersion(3, 5, 3)
 """Earlier releases of 3.5 can lose committed writes when they are killed (etcd-io/etcd#13766)."""
-UPGRADE_PREREQUISITES = {EtcdVersion(3, 6): EtcdVersion(3, 5, 26), EtcdVersion(3, 7): EtcdVersion(3, 6, 11)}
+UPGRADE_PREREQUISITES = {EtcdVersion(3, 6): EtcdVersion(3, 5, 26)}
 """From etcd's upgrade guides: the release that every member of the previous series must have run.
 
 Earlier releases of 3.5 leave a promoted learner marked as one where 3.6 reads it, and each replaced disk
@@ -59,8 +63,9 @@ def find_etcd() -> EtcdProgram:
         raise _create_program_error(f"'{path} --version' failed ({error})") from error
     if not (match := re.search(rb"etcd Version: (\d+)\.(\d+)\.(\d+)", output)):
         raise _create_program_error(f"'{path} --version' prints no etcd version")
-    if (version := EtcdVersion(*map(int, match.groups()))) < MIN_VERSION:
-        raise _create_program_error(f"{path} is etcd {version}")
+    version = EtcdVersion(*map(int, match.groups()))
+    if not MIN_VERSION <= version.series <= _MAX_STORED_SERIES:
+        raise _create_program_error(f"{path} is etcd {version}, which is untested")
     if _FIRST_SAFE_3_5_VERSION.series <= version < _FIRST_SAFE_3_5_VERSION:
         raise ConfigurationError(
             f"{path} is etcd {version}, which can lose committed writes in a crash: "
@@ -84,6 +89,8 @@ def check_version(
     have started none yet: of two such nodes, the one with the newer release refuses.
     """
     started = [item.series for item in started_versions.values()]
+    if version.series > max([MAX_TESTED_SERIES, *started]):
+        raise _create_program_error(f"etcd {version} is untested")
     description = ", ".join(f"node {index}: {item}" for index, item in sorted(started_versions.items()))
     description = description or "installed on another node"
     lowest = min([*started, *waiting_versions], default=version).series
@@ -109,6 +116,6 @@ def check_version(
 
 def _create_program_error(cause: str) -> ConfigurationError:
     return ConfigurationError(
-        f"a cluster of several nodes needs etcd {MIN_VERSION} or later, but {cause}: "
-        f"install etcd {_INSTALL_HINT}"
+        f"a cluster of several nodes needs etcd {MIN_VERSION} or later, up to {MAX_TESTED_SERIES}, "
+        f"but {cause}: install etcd {_INSTALL_HINT}"
     )
