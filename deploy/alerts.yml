@@ -1,17 +1,25 @@
-# Example Prometheus alerts. They assume that every node is scraped under the job name "fedkin".
+# Example Prometheus alerts. They assume that every node is scraped under a job name that starts with "fedkin".
+# With several clusters, give each its own job or its own target label "cluster".
 # docs/recovery.md says what to do about failed nodes and full disks.
 groups:
   - name: fedkin
     rules:
+      # The second term covers clusters with equal labels, and the third a cluster whose nodes are all down.
       - alert: FedkinNoQuorum
-        expr: max(fedkin_has_quorum) == 0 or absent(fedkin_has_quorum)
+        expr: |
+          max by (job, cluster) (fedkin_has_quorum) == 0
+            or min by (job, cluster) (
+              max by (job, cluster, cluster_id) (fedkin_has_quorum * on (job, cluster, instance) group_right fedkin_node_info)
+            ) == 0
+            or max by (job, cluster) (up{job=~"fedkin.*"}) == 0
+            or (absent(fedkin_has_quorum) unless on () up{job=~"fedkin.*"})
         for: 30s
         labels: {severity: page}
         annotations:
           summary: No node has a quorum, so all uploads are refused.
 
       - alert: FedkinCannotAbsorbFailure
-        expr: max(fedkin_tolerable_failures) == 0 and max(fedkin_nodes) > 1
+        expr: max by (job, cluster) (fedkin_tolerable_failures) == 0 and max by (job, cluster) (fedkin_nodes) > 1
         for: 5m
         labels: {severity: page}
         annotations:
@@ -27,15 +35,15 @@ groups:
       # A client that has just started reads its status before its upload, so its sync can fail there.
       - alert: FedkinUploadsFailing
         expr: |
-          sum(rate(fedkin_request_errors_total{operation=~"put_upload|get_client_status", code=~"upload_refused|unavailable|outcome_unknown"}[10m]))
-            > 0.1 * sum(rate(fedkin_upload_duration_seconds_count[10m]) + rate(fedkin_sync_duration_seconds_count[10m]))
+          sum by (job, cluster) (rate(fedkin_request_errors_total{operation=~"put_upload|get_client_status", code=~"upload_refused|unavailable|outcome_unknown"}[10m]))
+            > 0.1 * sum by (job, cluster) (rate(fedkin_upload_duration_seconds_count[10m]) + rate(fedkin_sync_duration_seconds_count[10m]))
         for: 15m
         labels: {severity: page}
         annotations:
           summary: More than one upload attempt fails for every ten that succeed.
 
       - alert: FedkinModelsPending
-        expr: sum(rate(fedkin_request_errors_total{code="model_pending"}[10m])) > sum(rate(fedkin_sync_duration_seconds_count[10m]))
+        expr: sum by (job, cluster) (rate(fedkin_request_errors_total{code="model_pending"}[10m])) > sum by (job, cluster) (rate(fedkin_sync_duration_seconds_count[10m]))
         for: 15m
         labels: {severity: page}
         annotations:
@@ -54,7 +62,7 @@ groups:
           summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires within 60 days."
 
       - alert: FedkinNodeDown
-        expr: up{job="fedkin"} == 0 or fedkin_node_ready == 0
+        expr: up{job=~"fedkin.*"} == 0 or fedkin_node_ready == 0
         for: 5m
         labels: {severity: ticket}
         annotations:
@@ -75,62 +83,62 @@ groups:
           summary: "{{ $labels.instance }} has less than 15% free disk space."
 
       - alert: FedkinSlowSyncs
-        expr: histogram_quantile(0.99, sum by (le) (rate(fedkin_sync_duration_seconds_bucket[10m]))) > 1
+        expr: histogram_quantile(0.99, sum by (job, cluster, le) (rate(fedkin_sync_duration_seconds_bucket[10m]))) > 1
         for: 15m
         labels: {severity: ticket}
         annotations:
           summary: The 99th percentile of the sync latency is above 1 s.
 
       - alert: FedkinOverloaded
-        expr: sum(rate(fedkin_request_errors_total{code="overloaded"}[5m])) > 1
+        expr: sum by (job, cluster) (rate(fedkin_request_errors_total{code="overloaded"}[5m])) > 1
         for: 15m
         labels: {severity: ticket}
         annotations:
           summary: Nodes have been refusing requests for longer than a burst lasts.
 
       - alert: FedkinModelsIsolated
-        expr: min by (federation) (fedkin_model_signal{signal="self_weight", quantile="0.5"}) > 0.95
+        expr: min by (job, cluster, federation) (fedkin_model_signal{signal="self_weight", quantile="0.5"}) > 0.95
         for: 6h
         labels: {severity: ticket}
         annotations:
           summary: "Most models of {{ $labels.federation }} take almost nothing from their neighbors."
 
       - alert: FedkinRejectedTokens
-        expr: sum(rate(fedkin_request_errors_total{code="authentication_failed"}[15m])) > 1
+        expr: sum by (job, cluster) (rate(fedkin_request_errors_total{code="authentication_failed"}[15m])) > 1
         for: 15m
         labels: {severity: ticket}
         annotations:
           summary: Requests keep arriving with wrong or revoked tokens.
 
       - alert: FedkinLostUploads
-        expr: max(fedkin_lost_uploads) > 0
+        expr: max by (job, cluster) (fedkin_lost_uploads) > 0
         labels: {severity: page}
         annotations:
           summary: Acknowledged uploads are unrecoverable. "fedkin audit uploads" lists them.
 
       - alert: FedkinFederationSuspended
-        expr: max(fedkin_suspended_federations) > 0
+        expr: max by (job, cluster) (fedkin_suspended_federations) > 0
         for: 5m
         labels: {severity: page}
         annotations:
           summary: A restored federation refuses all clients. "fedkin cluster status" names it.
 
       - alert: FedkinMoveUnfinished
-        expr: max(fedkin_pending_moves) > 0
+        expr: max by (job, cluster) (fedkin_pending_moves) > 0
         for: 2m
         labels: {severity: page}
         annotations:
           summary: A federation was handed over, and may be served nowhere. Repeat "fedkin federation move".
 
       - alert: FedkinImportStuck
-        expr: max by (federation) (changes(fedkin_import_progress[5m]) and fedkin_import_progress) == 0
+        expr: max by (job, cluster, federation) (changes(fedkin_import_progress[5m]) and fedkin_import_progress) == 0
         for: 5m
         labels: {severity: page}
         annotations:
           summary: "The move or restore of {{ $labels.federation }} has stopped. Repeat its command."
 
       - alert: FedkinBackupOld
-        expr: time() - max by (federation) (fedkin_backup_timestamp_seconds) > 86400
+        expr: time() - max by (job, cluster, federation) (fedkin_backup_timestamp_seconds) > 86400
         for: 12h
         labels: {severity: ticket}
         annotations:
@@ -148,3 +156,10 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} cannot cache all its slices. Raise cache_bytes."
+
+      - alert: FedkinClustersShareLabels
+        expr: count by (job, cluster) (count by (job, cluster, cluster_id) (fedkin_node_info)) > 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: One cluster can hide the alerts of another. Give each its own target label "cluster".

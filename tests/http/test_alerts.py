@@ -1,6 +1,9 @@
-"""The example alerts select the series that real failures produce."""
+"""The example alerts select the series that real failures produce, in each cluster by itself."""
 
+import json
 import re
+import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -9,7 +12,86 @@ from fedkin import Client, FedkinError
 from fedkin.testing import LocalCluster
 from tests.http.raw_client import create_parameters, read_metrics
 
-RULES = (Path(__file__).parents[2] / "deploy" / "alerts.yml").read_text()
+RULES_PATH = Path(__file__).parents[2] / "deploy" / "alerts.yml"
+RULES = RULES_PATH.read_text()
+
+ERRORS = 'fedkin_request_errors_total{operation="put_upload",code="%s",'
+SYNC_COUNTS = {
+    "fedkin_sync_duration_seconds_count{": ("0+60000", "0+6"),
+    "fedkin_upload_duration_seconds_count{": ("0+0", "0+0"),
+}
+# For each series, the start and the increase per minute: in a healthy cluster, and in a failing one.
+FAILURES = [
+    ("FedkinNoQuorum", {"fedkin_has_quorum{": ("1+0", "0+0")}),
+    ("FedkinNoQuorum", {"up{": ("1+0", "0+0"), "fedkin_has_quorum{": ("1+0", "_")}),
+    (
+        "FedkinCannotAbsorbFailure",
+        {"fedkin_tolerable_failures{": ("1+0", "0+0"), "fedkin_nodes{": ("3+0", "3+0")},
+    ),
+    ("FedkinUploadsFailing", {ERRORS % "upload_refused": ("0+0", "0+60"), **SYNC_COUNTS}),
+    ("FedkinModelsPending", {ERRORS % "model_pending": ("0+0", "0+60"), **SYNC_COUNTS}),
+    (
+        "FedkinSlowSyncs",
+        {
+            'fedkin_sync_duration_seconds_bucket{le="0.5",': ("0+60000", "0+0"),
+            'fedkin_sync_duration_seconds_bucket{le="5.0",': ("0+60000", "0+6"),
+            'fedkin_sync_duration_seconds_bucket{le="+Inf",': ("0+60000", "0+6"),
+        },
+    ),
+    (
+        "FedkinModelsIsolated",
+        {'fedkin_model_signal{federation="a",signal="self_weight",quantile="0.5",': ("0.1+0", "1+0")},
+    ),
+    ("FedkinImportStuck", {'fedkin_import_progress{federation="a",': ("0+1", "1+0")}),
+    ("FedkinBackupOld", {'fedkin_backup_timestamp_seconds{federation="a",': ("0+60", "-90000+0")}),
+]
+requires_promtool = pytest.mark.skipif(not shutil.which("promtool"), reason="needs Prometheus's promtool")
+
+
+def check_firing_clusters(directory, alert, series, expected_labels):
+    test = {
+        "input_series": [{"series": name, "values": f"{values}x800"} for name, values in series.items()],
+        "promql_expr_test": [
+            {
+                "expr": f'count by (cluster) (ALERTS{{alertname="{alert}", alertstate="firing"}})',
+                "eval_time": "13h",
+                "exp_samples": [{"labels": labels, "value": 1} for labels in expected_labels],
+            }
+        ],
+    }
+    tests = {"rule_files": [str(RULES_PATH)], "tests": [{"interval": "1m", **test}]}
+    (path := directory / "test.yml").write_text(json.dumps(tests))
+    result = subprocess.run(["promtool", "test", "rules", path], capture_output=True, text=True)
+    assert result.returncode == 0, result.stdout + result.stderr
+
+
+@requires_promtool
+@pytest.mark.parametrize(("alert", "values_by_series"), FAILURES)
+def test_healthy_cluster_hides_no_alert_of_another(tmp_path, alert, values_by_series):
+    series = {
+        f'{prefix}job="fedkin",cluster="{cluster}",instance="{cluster}"}}': values[index]
+        for prefix, values in values_by_series.items()
+        for index, cluster in enumerate(["healthy", "failing"])
+    }
+    check_firing_clusters(tmp_path, alert, series, ['{cluster="failing"}'])
+
+
+@requires_promtool
+@pytest.mark.parametrize("alert", ["FedkinNoQuorum", "FedkinClustersShareLabels"])
+@pytest.mark.parametrize(("cluster_ids", "expected_labels"), [("aa", []), ("ab", ["{}"])])
+def test_clusters_without_labels_are_distinguished_by_their_ids(
+    tmp_path, alert, cluster_ids, expected_labels
+):
+    series = {}
+    for index, cluster_id in enumerate(cluster_ids):
+        labels = f'job="fedkin",instance="{index}"'
+        series[f"fedkin_has_quorum{{{labels}}}"] = f"{index}+0"
+        series[f'fedkin_node_info{{{labels},cluster_id="{cluster_id}"}}'] = "1+0"
+    check_firing_clusters(tmp_path, alert, series, expected_labels)
+
+
+def test_every_aggregation_keeps_the_cluster():
+    assert not re.findall(r"\b(?:sum|min|max|avg|count)\b(?! by \(job, cluster\b) ?(?:by )?\(.*", RULES)
 
 
 def test_alert_counts_the_sync_that_fails_before_its_upload(tmp_path):

@@ -2,12 +2,13 @@
 
 import asyncio
 import contextlib
+import importlib.metadata
 import shutil
 from collections.abc import Iterator
 
 import prometheus_client
 import psutil
-from prometheus_client import Counter, Gauge, Histogram
+from prometheus_client import Counter, Gauge, Histogram, Info
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
@@ -55,6 +56,8 @@ LOOP_DELAY = Histogram(
     "fedkin_event_loop_delay_seconds", "Lateness of a periodic timer.", buckets=DURATION_BUCKETS_S
 )
 
+_RELEASE = importlib.metadata.version("fedkin")
+_NODE_INFO = Info("fedkin_node", "The node's `cluster_id`, `node_index` and `release`.")
 _READY = Gauge("fedkin_node_ready", "1 if the node serves, votes and is repaired.")
 _DISK_FULL = Gauge("fedkin_disk_full", "1 if the node stores no new fragments.")
 _HAS_QUORUM = Gauge("fedkin_has_quorum", "1 if the node sees a quorum.")
@@ -125,6 +128,10 @@ async def update_node_metrics(node: Node) -> None:
     """Refresh the gauges before a scrape."""
     await asyncio.to_thread(_update_system_metrics, node)
     status = node.get_local_status()
+    config = node.config
+    _NODE_INFO.info(
+        {"cluster_id": config.cluster_id, "node_index": str(config.node_index), "release": _RELEASE}
+    )
     _READY.set(node.is_ready)
     _DISK_FULL.set(has_full_disk(node.context.peers.local_status))
     _APPLIED_POSITION.set(status.applied_position)
