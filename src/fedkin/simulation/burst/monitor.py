@@ -26,10 +26,15 @@ _COUNTER_FIELDS = {
 class ClusterMonitor:
     """Sums the increases of counters between scrapes, across restarts of a node."""
 
-    def __init__(self, target: AdminFile) -> None:
+    def __init__(self, target: AdminFile, node_endpoints: Sequence[str]) -> None:
+        """`node_endpoints` are the nodes' own. A load balancer would mix the counters of several nodes."""
         self._target = target
         self._previous: dict[str, dict[str, float]] = {}
-        self.nodes: Sequence[NodeUsage] = [NodeUsage(endpoint.rstrip("/")) for endpoint in target.endpoints]
+        self.nodes: Sequence[NodeUsage] = list(map(NodeUsage, node_endpoints))
+
+    @property
+    def has_samples(self) -> bool:
+        return bool(self._previous)
 
     async def scrape_nodes(self) -> None:
         await asyncio.gather(*map(self._scrape_node, self.nodes))

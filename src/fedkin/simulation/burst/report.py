@@ -156,6 +156,8 @@ def format_report(report: Report) -> str:
             f"{report.peer_bytes_per_sync:,.0f} between nodes "
             f"({report.peer_bytes_per_sync / payload_bytes:.2f} x the float32 model, without etcd)",
         ]
+    else:
+        lines += ["", "no server figures: only the first shard reads them, at each node's own address"]
     hub = f", hub in {report.hub_share:.0%}" if report.workload.has_hub else ""
     lines += [
         f"throughput: {report.syncs_per_s:.1f} syncs/s over {report.elapsed_s:.1f} s, "

@@ -25,6 +25,7 @@ from fedkin.simulation.burst.fleet import SyntheticFleet
 from fedkin.simulation.burst.generator import LoadGenerator
 from fedkin.simulation.burst.monitor import ClusterMonitor
 from fedkin.simulation.burst.results import Measurements, RunResult
+from fedkin.simulation.burst.target import list_node_endpoints
 from fedkin.simulation.burst.workload import Operation, Partition, Workload, create_schedule
 
 GeneratorFactory: TypeAlias = Callable[[AdminFile, Workload, SyntheticFleet, list[Operation]], LoadGenerator]
@@ -65,6 +66,7 @@ class BurstRunner:
         self._target = target
         self._workload = workload
         self._shard = shard
+        self._node_endpoints = list_node_endpoints(target)
         context = multiprocessing.get_context("spawn")
         # The workers exit when this process closes the pipe or dies, also in the middle of a run.
         self._exit_reader, self._exit_writer = context.Pipe(duplex=False)
@@ -86,7 +88,8 @@ class BurstRunner:
 
     def preload_clients(self) -> None:
         """Sync every client of the shard once. Raises `UnavailableError` if a sync fails or is wrong."""
-        measurements = asyncio.run(self._collect_measurements(_Worker.preload_clients))
+        node_count = len(self._node_endpoints)
+        measurements = asyncio.run(self._collect_measurements(_Worker.preload_clients, node_count))
         problems = measurements.violations + [
             sample.error for sample in measurements.samples if sample.error and not sample.input_count
         ]
@@ -110,7 +113,7 @@ class BurstRunner:
             start_time = time.time() + 2 * START_DELAY_S
         elif start_time < time.time():
             raise ConfigurationError(f"start_time passed {time.time() - start_time:.1f} s ago")
-        monitor = ClusterMonitor(self._target)
+        monitor = ClusterMonitor(self._target, self._node_endpoints)
         is_monitoring = self._shard.index == 0
         async with asyncio.TaskGroup() as tasks:
             scraper = tasks.create_task(_scrape_periodically(monitor, start_time)) if is_monitoring else None
@@ -129,7 +132,7 @@ class BurstRunner:
             start_time=start_time,
             fault=fault.description if fault else None,
             quorum_time_s=injection.result() if injection else None,
-            nodes=list(monitor.nodes) if is_monitoring else [],
+            nodes=list(monitor.nodes) if monitor.has_samples else [],
             measurements=measurements,
         )
 
@@ -184,15 +187,13 @@ class _Worker:
         self._fleet = SyntheticFleet(workload)
         self._received_models: dict[str, Model] = {}
 
-    def preload_clients(self) -> Measurements:
+    def preload_clients(self, node_count: int) -> Measurements:
         workload = msgspec.structs.replace(self._workload, keep_alive=True, time_limit_s=None)
         clients = self._partition.list_clients(workload.client_count)
         operations = [Operation(0.0, "sync", client_index) for client_index in clients]
         generator = self._create_generator(self._target, workload, self._fleet, operations)
         generator.received_models = self._received_models
-        concurrency = max(
-            1, self._partition.divide_total(PRELOAD_CONCURRENCY_PER_NODE * len(self._target.endpoints))
-        )
+        concurrency = max(1, self._partition.divide_total(PRELOAD_CONCURRENCY_PER_NODE * node_count))
         return uvloop.run(generator.run(time.time(), concurrency, stops_on_failure=True))
 
     def prepare_burst(self, workload: Workload) -> Measurements:

@@ -22,6 +22,15 @@ def derive_token(target: AdminFile, federation: str, client_index: int) -> str:
     return "fk1_" + hmac.digest(target.admin_token.encode(), subject.encode(), "sha256").hex()
 
 
+def list_node_endpoints(target: AdminFile) -> list[str]:
+    """Return one endpoint for each node: those of `target`, unless it names a load balancer."""
+    with AdminClient(target.endpoints, target.admin_token, target.ca_certificate) as admin:
+        nodes = admin.get_cluster_status().nodes
+    if len(target.endpoints) == len(nodes):
+        return [endpoint.rstrip("/") for endpoint in target.endpoints]
+    return [node.endpoint for node in nodes]
+
+
 def enroll_fleet(
     target: AdminFile, workload: Workload, shard: Partition, settings: FederationSettings
 ) -> None:
