@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import os
 import shutil
 import signal
@@ -21,7 +22,14 @@ from fedkin.ledger.database.tables import ClusterRow
 from fedkin.ledger.ledger import Ledger
 from fedkin.ledger.log.embedded import EmbeddedLog
 from fedkin.ledger.log.interface import LogUnavailableError
-from fedkin.ledger.records import IncarnationRecord, encode_entry, encode_record
+from fedkin.ledger.records import (
+    FORMAT_VERSION,
+    CredentialChange,
+    CredentialRecord,
+    IncarnationRecord,
+    encode_entry,
+    encode_record,
+)
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.server.node import Node
 from fedkin.testing import LocalCluster
@@ -277,3 +285,38 @@ async def test_superseded_node_applies_the_whole_entry_before_it_exits(tmp_path)
         Ledger(Mock(), replica, node, Mock())._apply_entry(1, entry)
     assert nodes[1].incarnation == 8
     assert replica.state.cluster.digest != initial_digest
+
+
+@pytest.mark.parametrize("format_version", [6, FORMAT_VERSION])
+async def test_copy_below_a_write_ahead_log_with_every_client_hides_no_upload(tmp_path, format_version):
+    await assert_hidden_uploads_are_damage(tmp_path, [1, 2], [3, 4], format_version)
+
+
+async def test_copy_below_a_write_ahead_log_hides_no_upload_that_filled_a_gap(tmp_path):
+    await assert_hidden_uploads_are_damage(tmp_path, [1, 4], [2, 3], FORMAT_VERSION)
+
+
+async def assert_hidden_uploads_are_damage(directory, copied_sequences, hidden_sequences, format_version):
+    path, wal_path = directory / "ledger", directory / "ledger-wal"
+    replica = open_replica(path)
+    replica.machine.apply = functools.partial(replica.machine.apply, format_version=format_version)
+    driver, contents = LedgerDriver(3, replica.machine), []
+    for sequences in (copied_sequences, hidden_sequences):
+        add_syncs(driver, sequences)
+        await replica.write_checkpoint()
+        replica.database._writer.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        contents.append(path.read_bytes())
+    driver.apply(CredentialRecord("f", [CredentialChange(client_id, 1, None) for client_id in "ab"]))
+    await replica.write_checkpoint()
+    late_frames = wal_path.read_bytes()
+    replica.database.close()
+
+    def load_copy(content):
+        path.write_bytes(content)
+        wal_path.write_bytes(late_frames)
+        with contextlib.closing(Database(path, 3, is_copy=True)) as database:
+            return database.load_state()
+
+    assert load_copy(contents[1]) == replica.state
+    with pytest.raises(DamagedDatabaseError, match="lacks its newest rows"):
+        load_copy(contents[0])

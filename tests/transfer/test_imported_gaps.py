@@ -1,4 +1,6 @@
-"""An import never makes an applied upload count as never applied."""
+"""A closed gap counts as never applied after an import too, and an applied upload never does."""
+
+import pytest
 
 from fedkin.client import transfer
 from fedkin.testing.node_process import wait_until
@@ -20,3 +22,24 @@ def test_filled_gap_whose_receipt_has_expired_stays_expired_after_a_move(first, 
     first.admin.update_settings(name, {"history_retention_s": 3600})
     transfer.move_federation(first.admin, second.admin, name, second.endpoints, None)
     send_request(RawClient(second, client.token, client.prefix), "PUT", 2).assert_error(410, "expired")
+
+
+@pytest.mark.parametrize("command", ["move", "restore"])
+def test_upload_in_an_imported_closed_gap_gets_a_conflict(command, first, second, name, tmp_path):
+    first.create_federation(name, create_parameters(size=4))
+    client = RawClient.enroll(first, name)
+    send_uploads(client, range(1, 132, 2))
+    send_request(client, "PUT", 2).assert_error(409, "sequence_conflict", "never applied")
+    client.cluster = transfer_federation(command, first, second, name, tmp_path)
+    send_request(client, "PUT", 2).assert_error(409, "sequence_conflict", "never applied")
+
+
+def transfer_federation(command, source, destination, name, directory):
+    """Move it to `destination`, or replace it by its backup. Return the cluster that serves it then."""
+    if command == "move":
+        transfer.move_federation(source.admin, destination.admin, name, destination.endpoints, None)
+        return destination
+    transfer.back_up_federation(source.admin, name, directory / "backup")
+    transfer.restore_federation(source.admin, directory / "backup", replaces=True)
+    source.admin.resume_federation(name, confirm=name)
+    return source

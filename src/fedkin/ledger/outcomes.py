@@ -39,6 +39,8 @@ class Changes:
     federation_names: set[str] = field(default_factory=set)
     clients: dict[tuple[str, int], Client] = field(default_factory=dict)
     uploads: dict[int, Upload] = field(default_factory=dict)
+    expiry_ages_s: dict[int, int] = field(default_factory=dict)
+    """By id, for those of `uploads` that had expired before their import."""
     models: list[Model] = field(default_factory=list)
     erased_clients: dict[tuple[str, int], Client] = field(default_factory=dict)
     imported_names: set[str] = field(default_factory=set)
@@ -58,6 +60,7 @@ class Changes:
         self.federation_names |= later.federation_names
         self.clients |= later.clients
         self.uploads |= later.uploads
+        self.expiry_ages_s |= later.expiry_ages_s
         self.models += later.models
         self.erased_clients |= later.erased_clients
 

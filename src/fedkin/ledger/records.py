@@ -14,9 +14,9 @@ from fedkin.protocol.change_log import Entry as LogEntry
 from fedkin.protocol.errors import InvalidRequestError
 from fedkin.protocol.messages import FederationSettings, Location, Phase
 from fedkin.protocol.schema import TensorSpec
-from fedkin.protocol.transfer import Branch, ChangeLogInfo, ExportCursor, ExportSummary
+from fedkin.protocol.transfer import Age, AgeMark, Branch, ChangeLogInfo, ExportCursor, ExportSummary
 
-FORMAT_VERSION = 6
+FORMAT_VERSION = 7
 """Each version adds record types and trailing fields, so an older entry decodes unchanged. A rule that
 changes with a version still applies an older entry as its release did."""
 ATTEMPT_ID_DTYPE = np.dtype([("start_position", ">u8"), ("nonce", "u8")])
@@ -88,6 +88,8 @@ class ModelRecord(_Record, frozen=True):
     basis: BlendBasis | None = None
     start_position: int = 0
     """The coordinator's position when it read the client's profile."""
+    time_ms: int = 0
+    """Unix time on the coordinator. It is displayed, and decides nothing."""
 
 
 class InitialChunkRecord(_Record, frozen=True):
@@ -217,6 +219,9 @@ class ImportedUpload(msgspec.Struct, frozen=True, array_like=True, gc=False):
     record: UploadRecord
     """Its `attempt_id` is empty if the bytes had expired or are lost."""
     is_lost: bool = False
+    gap_start: int = 0
+    expiry_age_s: Age = 0
+    """See `ExportedUpload`."""
 
 
 class ImportUploadsRecord(_Record, frozen=True):
@@ -233,6 +238,8 @@ class ImportRowsRecord(_Record, frozen=True):
     models: list[bytes]
     clients: list[bytes]
     history: HistoryKey | None = None
+    model_age_s: Age | None = None
+    """The least age of `models` and of all models before them."""
 
 
 class ImportPageRecord(_Record, frozen=True):
@@ -243,6 +250,8 @@ class ImportPageRecord(_Record, frozen=True):
     next_cursor: ExportCursor
     is_complete: bool
     history: HistoryKey | None = None
+    upload_ages: list[AgeMark] | None = None
+    """By the source's upload ids. None in entries up to version 6."""
 
 
 class CopiedDiskRecord(_Record, frozen=True):
@@ -300,7 +309,7 @@ Record: TypeAlias = (
 class Entry(msgspec.Struct, frozen=True, array_like=True):
     """One log entry: a round."""
 
-    format_version: Literal[1, 2, 3, 4, 5, 6]
+    format_version: Literal[1, 2, 3, 4, 5, 6, 7]
     batch_id: bytes
     records: list[Record]
 

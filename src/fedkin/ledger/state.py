@@ -10,7 +10,15 @@ from fedkin.protocol.admin import CredentialState
 from fedkin.protocol.change_log import Entry
 from fedkin.protocol.messages import ClientStatus, FederationSettings, Location, Phase, Receipt
 from fedkin.protocol.schema import TensorSpec
-from fedkin.protocol.transfer import Branch, ChangeLogInfo, ExportCursor, ExportSummary, HandOver
+from fedkin.protocol.transfer import (
+    MAX_COUNTER,
+    AgeMark,
+    Branch,
+    ChangeLogInfo,
+    ExportCursor,
+    ExportSummary,
+    HandOver,
+)
 
 _TOKEN_PREFIX_LENGTH = 12
 _MAX_RETIRED_TOKEN_COUNT = 8
@@ -41,7 +49,7 @@ class Upload(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return Receipt(self.client_id, self.sequence, self.round_id, self.digest)
 
 
-class Model(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class Model(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
     federation: str
     client_id: str
     version: int
@@ -49,6 +57,8 @@ class Model(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The position in this cluster's log."""
     own_upload_id: int
     blend: Blend
+    time_ms: int = 0
+    """Unix time of a model that was built after its upload's round. It is 0 before release 0.5.0."""
 
     def get_upload_ids(self) -> list[int]:
         return [self.own_upload_id, *memoryview(self.blend.neighbor_upload_ids).cast("q")]
@@ -154,8 +164,11 @@ class Retention(msgspec.Struct, frozen=True):
     pinned_upload_ids: bytes = b""
     """Sorted little-endian int64. A set of a million ids would block the event loop in each expiry."""
     history_horizon: int = 0
-    """The log position up to which lineages, and receipts of uploads expired by then, may be deleted."""
+    """The log position up to which lineages may be deleted."""
     expired_at_s: float = 0.0
+    receipt_horizon: int = -MAX_COUNTER
+    """The `expired_position` up to which receipts may be deleted. That of an upload which had expired before
+    its import is its negated `expiry_age_s`."""
 
     def is_retained(self, upload_id: int) -> bool:
         if upload_id > self.upload_horizon:
@@ -190,6 +203,12 @@ class ImportProgress(msgspec.Struct, array_like=True):
     """The uploads that the source could not read, by their ids here."""
     is_copied: bool = False
     """Whether the cluster has started from copies that hold the import, which may have served since."""
+    last_page_position: int = 0
+    """The position from which the following ages count on. See `fedkin.ledger.rules.ages`."""
+    upload_ages: list[AgeMark] = []
+    model_ages: list[AgeMark] = []
+    receipt_round_ids: dict[int, int] = {}
+    """By `expiry_age_s`, the highest round id of an imported upload."""
 
     def get_upload_id(self, source_upload_id: int) -> int:
         """Return the id here. For an upload that is not imported, it is 0 or no id of this federation."""
@@ -323,6 +342,8 @@ class ClusterState(msgspec.Struct):
     """The source ids of the imports that were deleted before they served, by federation."""
     deletion_entries: dict[str, Entry] = {}
     """By federation, the change log's entry for the last deletion of one that has served, oldest first."""
+    newest_uploads: dict[str, tuple[int, int]] = {}
+    """By federation, the id and the position of its last upload. They reveal missing rows."""
 
 
 @dataclass

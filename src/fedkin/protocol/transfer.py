@@ -28,6 +28,11 @@ UNLOGGED_PATH = "(none)"
 
 Counter: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_COUNTER)]
 UnixTime: TypeAlias = Annotated[float, Meta(ge=0, le=1e11)]
+Age: TypeAlias = Annotated[int, Meta(ge=0, le=10**11)]
+"""Seconds of ledger time."""
+AgeMark: TypeAlias = tuple[Counter, Age]
+"""A key and an age: all rows up to that key are at least that old. In a list, keys rise and ages fall."""
+AgeMarks: TypeAlias = Annotated[list[AgeMark], Meta(max_length=16_384)]
 TargetPhase: TypeAlias = Literal["active", "paused", "moved", "suspended"]
 
 
@@ -100,6 +105,10 @@ class ExportedUpload(Struct, frozen=True, array_like=True, gc=False):
     ordinal: Counter
     received_at_s: float
     is_retained: bool
+    gap_start: Annotated[int, Meta(ge=0)] = 0
+    """If not 0, the sequences from this one to below its own were unused when the upload was applied."""
+    expiry_age_s: Age = 0
+    """The least time since its bytes have expired, from which the retention of its receipt counts."""
 
 
 class ExportSummary(Struct, frozen=True):
@@ -116,6 +125,8 @@ class ExportSummary(Struct, frozen=True):
     """Of the previous backup."""
     counter_floor: Counter = 0
     """Of the last restore."""
+    receipt_round_id: Counter | None = None
+    """The export has the receipts of all uploads after this round. None before release 0.5.0."""
 
 
 class PageRows(Struct, frozen=True):
@@ -129,6 +140,10 @@ class PageRows(Struct, frozen=True):
     """Whether nothing that was committed up to `summary.round_id` remains to be exported."""
     file_position: tuple[int, int] | None = None
     """In a backup, the numbers of pages and of uploads before this frame, which reveal a missing frame."""
+    upload_ages: AgeMarks = []
+    """By upload id. Rows without an age are as old as their import."""
+    model_ages: AgeMarks = []
+    """By the `round_id` of `models`."""
 
 
 class ExportPage(Struct, frozen=True):

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from fedkin.ledger.database.damage import (
+    InvalidPageError,
     InvalidRowError,
     decode_row,
     encode_row,
@@ -16,6 +17,7 @@ from fedkin.ledger.database.deletion import (
     describe_erasure,
     erase_history,
 )
+from fedkin.ledger.database.history import read_gap
 from fedkin.ledger.database.tables import (
     ROWS_PER_STATEMENT,
     ClusterRow,
@@ -59,7 +61,10 @@ def create_checkpoint(state: LedgerState, changes: Changes) -> Checkpoint:
         "cluster": [(0, encode_row(ClusterRow(state.cluster, _count_clients(state), _sum_changes(state))))],
         "federations": [(each.name, _encode_federation(each)) for each in federations],
         "clients": [(*key, encode_row(client)) for key, client in changes.clients.items()],
-        "uploads": [_encode_upload(each, state.cluster.position) for each in changes.uploads.values()],
+        "uploads": [
+            _encode_upload(each, -changes.expiry_ages_s.get(upload_id, 0) or state.cluster.position)
+            for upload_id, each in changes.uploads.items()
+        ],
         "models": [
             (each.federation, each.client_id, each.version, each.round_id, encode_row(each))
             for each in changes.models
@@ -107,9 +112,28 @@ def list_missing_latest_uploads(reader: sqlite3.Connection, state: LedgerState) 
     """Return the rows that a damaged index kept out of a snapshot of release 0.3.0 or earlier."""
     clients = (client for each in state.federations.values() for client in each.clients_by_index)
     uploads = {client.upload.upload_id: client.upload for client in clients if client.upload}
-    source = "uploads WHERE upload_id IN (SELECT value FROM json_each(?))"
-    missing_ids = uploads.keys() - set(select_ids(reader, source, encode_ids(list(uploads))).tolist())
+    missing_ids = _find_missing_ids(reader, list(uploads))
     return [_encode_upload(uploads[upload_id], state.cluster.position) for upload_id in missing_ids]
+
+
+def verify_newest_uploads(reader: sqlite3.Connection, state: LedgerState) -> None:
+    """A copy below a leftover write-ahead log can have the state of the log, and the older table `uploads`.
+
+    `change_sum` does not reveal that. A checkpoint without one may lack rows for another reason: see above.
+    """
+    rows = reader.execute("SELECT data FROM cluster").fetchall()
+    if not rows or decode_row("cluster", rows[0][0], ClusterRow).change_sum is None:
+        return
+    gap_position = gap.last_position if (gap := read_gap(reader, "main")) else 0
+    upload_ids = [
+        upload_id
+        for name, (upload_id, position) in state.cluster.newest_uploads.items()
+        if (federation := state.federations.get(name))
+        and federation.retention.is_retained(upload_id)
+        and position > max(gap_position, federation.retention.history_horizon)
+    ]
+    if _find_missing_ids(reader, upload_ids) or list_missing_latest_uploads(reader, state):
+        raise InvalidPageError("table uploads lacks its newest rows, as after a restore over existing files")
 
 
 def read_state(reader: sqlite3.Connection, path: Path, node_count: int) -> LedgerState:
@@ -147,6 +171,11 @@ def read_state(reader: sqlite3.Connection, path: Path, node_count: int) -> Ledge
     return state
 
 
+def _find_missing_ids(reader: sqlite3.Connection, upload_ids: list[int]) -> set[int]:
+    source = "uploads WHERE upload_id IN (SELECT value FROM json_each(?))"
+    return set(upload_ids).difference(select_ids(reader, source, encode_ids(upload_ids)).tolist())
+
+
 def _has_later_rows(reader: sqlite3.Connection, state: LedgerState) -> bool:
     """SQLite drops its write-ahead log from a damaged frame on, and lays the rest over newer pages.
 
@@ -181,9 +210,10 @@ def _encode_federation(federation: Federation) -> bytes:
     )
 
 
-def _encode_upload(upload: Upload, position: int) -> tuple[Any, ...]:
+def _encode_upload(upload: Upload, expired_position: int) -> tuple[Any, ...]:
+    """`expired_position` applies only to an upload that was imported without its bytes."""
     key = (upload.upload_id, upload.federation, upload.client_id, upload.sequence)
-    return *key, encode_row(upload), None if upload.attempt_id else position
+    return *key, encode_row(upload), None if upload.attempt_id else expired_position
 
 
 def _sum_changes(state: LedgerState) -> int:

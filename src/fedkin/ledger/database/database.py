@@ -59,6 +59,7 @@ class Database:
         """The pages of a copy may date from different times, so it is checked in full."""
         self._path = path
         self._node_count = node_count
+        self._is_copy = is_copy
         self._thread_state = threading.local()
         self._write_lock = threading.Lock()
         self._cleanup = HistoryCleanup(self._write_transaction)
@@ -104,6 +105,9 @@ class Database:
         with self._detect_damage(), closing(self._open_connection()) as reader:
             reader.execute("BEGIN")
             state = checkpoints.read_state(reader, self._path, self._node_count)
+            # One node takes a copy for a restore, which gives up the uploads after the copy anyway.
+            if self._is_copy and self._node_count > 1:
+                checkpoints.verify_newest_uploads(reader, state)
             if rows := checkpoints.list_missing_latest_uploads(reader, state):
                 _logger.warning("upload_rows_restored", count=len(rows))
                 with self._write_lock, self._write_transaction() as writer:
@@ -244,6 +248,16 @@ class Database:
         """Return the first uploads in a range of ids. The cost is proportional to the range."""
         condition = "upload_id > ? AND upload_id <= ? AND +federation = ? ORDER BY upload_id LIMIT ?"
         return self._select_uploads(condition, (after_id, last_id, federation, limit))
+
+    def find_expired_positions(self, upload_ids: Sequence[int]) -> dict[int, int]:
+        """Return by id the `expired_position` of the uploads that have one. See `Retention`."""
+        with self._detect_damage():
+            ((found,),) = self._get_reader().execute(
+                "SELECT json_group_object(CAST(upload_id AS TEXT), expired_position) FROM uploads "
+                "WHERE upload_id IN (SELECT value FROM json_each(?)) AND +expired_position IS NOT NULL",
+                (encode_ids(upload_ids),),
+            )
+            return msgspec.json.decode(found, type=dict[int, int])
 
     def find_scan_end(self, after_id: int, last_id: int, row_count: int) -> int:
         """Return the id up to which the uploads of all federations are at most `row_count` rows."""

@@ -61,9 +61,12 @@ def delete_old_history(writer: sqlite3.Connection, federation: str, retention: R
     model can list that upload, so every remaining lineage finds the receipts of its inputs.
     """
     row_count = 0
-    for table, column in (("models", "round_id"), ("uploads", "expired_position")):
+    for table, column, horizon in (
+        ("models", "round_id", retention.history_horizon),
+        ("uploads", "expired_position", retention.receipt_horizon),
+    ):
         row_count += _delete_first_rows(
-            writer, table, federation, column, limit - row_count, f"{column} <= {retention.history_horizon:d}"
+            writer, table, federation, column, limit - row_count, f"{column} <= {horizon:d}"
         )
     return row_count
 

@@ -1,4 +1,4 @@
-"""Upgrades a file of an earlier format version. Versions 2 to 7 only add trailing fields to rows."""
+"""Upgrades a file of an earlier format version. Versions 2 to 8 only add trailing fields to rows."""
 
 import sqlite3
 from pathlib import Path

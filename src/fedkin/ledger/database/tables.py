@@ -19,7 +19,7 @@ from fedkin.ledger.state import (
 )
 from fedkin.protocol.messages import FederationSettings
 
-FORMAT_VERSION = 7
+FORMAT_VERSION = 8
 """See `fedkin.ledger.database.migrations`."""
 SCHEMA = f"""
 CREATE TABLE history_gap (data BLOB NOT NULL);

@@ -1,10 +1,14 @@
 """The rules for importing a federation. Records can repeat, and late ones change nothing."""
 
+import bisect
+from operator import itemgetter
+
 import msgspec
 from msgspec.structs import replace
 
 from fedkin.ledger.outcomes import Changes, Verdict
 from fedkin.ledger.records import ImportPageRecord, ImportRowsRecord, ImportUploadsRecord
+from fedkin.ledger.rules.ages import round_age
 from fedkin.ledger.rules.erasure import record_erasure
 from fedkin.ledger.rules.uploads import add_upload, check_fragments, get_holder_mask
 from fedkin.ledger.rules.validation import check_client, check_client_indexes, check_model
@@ -31,6 +35,7 @@ def start_import(state: LedgerState, changes: Changes, federation: Federation, s
     if federation.name in cluster.deleted_federations:
         cluster.deleted_federations.remove(federation.name)
         cluster.erasure_count += 1  # Nodes purge their files when the sum of both counts changes.
+    cluster.newest_uploads.pop(federation.name, None)
     federation.retention = Retention(cluster.last_upload_id)
     federation.lifecycle = Lifecycle(
         "importing", imported=ImportProgress(source_id), import_position=cluster.position
@@ -53,6 +58,21 @@ def _assign_upload_id(cluster: ClusterState, progress: ImportProgress, source_up
     progress.last_source_upload_id, progress.is_complete = source_upload_id, False
 
 
+def _convert_upload_horizon(progress: ImportProgress, source_upload_id: int) -> int:
+    """Return an id here such that all imported uploads up to it have at most `source_upload_id`."""
+    index = bisect.bisect_right(progress.id_offsets, source_upload_id, key=itemgetter(0))
+    limits = (first_id + offset - 1 for first_id, offset in progress.id_offsets[index : index + 1])
+    return min([progress.get_upload_id(min(source_upload_id, progress.last_source_upload_id)), *limits])
+
+
+def _add_model_age(progress: ImportProgress, position: int, age_s: int) -> None:
+    """Models arrive oldest first. Those of a repeated page get the lower age of their predecessors."""
+    marks, age_s = progress.model_ages, round_age(age_s)
+    while marks and (marks[-1][1] <= age_s or marks[-1][0] == position):
+        age_s = min(age_s, marks.pop()[1])
+    marks.append((position, age_s))
+
+
 def apply_uploads(state: LedgerState, changes: Changes, record: ImportUploadsRecord) -> Verdict:
     if not (progress := _find_progress(state, record.federation)):
         return Verdict.UNKNOWN_TARGET
@@ -73,7 +93,11 @@ def apply_uploads(state: LedgerState, changes: Changes, record: ImportUploadsRec
             upload.round_id,
             upload.ordinal,
             get_holder_mask(state, upload.record),
+            upload.gap_start,
         )
+        if age_s := round_age(upload.expiry_age_s):
+            changes.expiry_ages_s[state.cluster.last_upload_id] = age_s
+            progress.receipt_round_ids[age_s] = max(upload.round_id, progress.receipt_round_ids.get(age_s, 0))
         if upload.is_lost:
             progress.lost_upload_ids.append(state.cluster.last_upload_id)
     changes.federation_names.add(record.federation)
@@ -96,6 +120,8 @@ def apply_rows(state: LedgerState, changes: Changes, record: ImportRowsRecord) -
     clients = [CLIENT_DECODER.decode(row) for row in record.clients]
     models = [replace(MODEL_DECODER.decode(row), round_id=position) for row in record.models]
     check_rows(federation, models, clients)
+    if record.model_age_s is not None:
+        _add_model_age(progress, position, record.model_age_s)
     # A repeated page can have lineages of a client whose erasure a later page has imported.
     changes.models += [
         model
@@ -132,6 +158,11 @@ def apply_page(state: LedgerState, changes: Changes, record: ImportPageRecord) -
         return Verdict.DUPLICATE
     progress.summary, progress.cursor = summary, record.next_cursor
     progress.is_complete = record.is_complete and len(federation.clients) == summary.client_count
+    if record.upload_ages is not None:
+        progress.last_page_position = state.cluster.position
+        progress.upload_ages = [
+            (_convert_upload_horizon(progress, upload_id), age_s) for upload_id, age_s in record.upload_ages
+        ]
     federation.settings = summary.settings
     state.cluster.upload_counts[federation.name] = summary.upload_count
     changes.federation_names.add(federation.name)

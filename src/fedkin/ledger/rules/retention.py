@@ -1,15 +1,29 @@
 """Pure decisions on ledger time and on what has expired."""
 
+import math
+
 import numpy as np
 from numpy.typing import NDArray
 
-from fedkin.ledger.state import Client, ExpiryScan, Federation, LedgerState, Retention, TimeMark
+from fedkin.ledger.rules.ages import find_last_key, get_import_age
+from fedkin.ledger.state import (
+    Client,
+    ClusterState,
+    ExpiryScan,
+    Federation,
+    ImportProgress,
+    LedgerState,
+    Retention,
+    TimeMark,
+)
 from fedkin.protocol.messages import FederationSettings
 
 MAX_ATTEMPT_AGE_S = 20.0
 _MARK_INTERVAL_S = 1.0
 _MAX_MARK_LEAD_S = 30.0
 _MARKS_PER_AGE = 32
+_IMPORTED_RECEIPT_RETENTION_RATIO = 9 / 8
+"""A receipt must outlast the lineages that list it, whose imported ages are rounded independently."""
 CLIENTS_PER_STEP = 2048
 """Every node blocks its event loop for a step at the same time. See journal/scale.md."""
 
@@ -52,7 +66,7 @@ def advance_expiry(state: LedgerState) -> list[str]:
         # An import adds the clients, which pin uploads, after those uploads.
         can_start = name not in scans and federation.lifecycle.phase != "importing"
         if can_start and elapsed_s >= get_expiry_interval_s(federation.settings):
-            scans[name] = _create_scan(federation, cluster.time_marks, cluster.clock_s)
+            scans[name] = _create_scan(cluster, federation)
     finished_names = []
     remaining_count = CLIENTS_PER_STEP
     for name, scan in list(scans.items()):
@@ -65,7 +79,11 @@ def advance_expiry(state: LedgerState) -> list[str]:
         if scan.next_client_index < len(federation.clients_by_index):
             break
         federation.retention = Retention(
-            scan.upload_horizon, scan.pinned_upload_ids, scan.history_horizon, scan.started_at_s
+            scan.upload_horizon,
+            scan.pinned_upload_ids,
+            scan.history_horizon,
+            scan.started_at_s,
+            _get_receipt_horizon(cluster, federation, scan),
         )
         lifecycle = federation.lifecycle
         lifecycle.erased_upload_ids = [*filter(federation.retention.is_retained, lifecycle.erased_upload_ids)]
@@ -74,15 +92,45 @@ def advance_expiry(state: LedgerState) -> list[str]:
     return finished_names
 
 
-def _create_scan(federation: Federation, marks: list[TimeMark], now_s: float) -> ExpiryScan:
-    previous, settings = federation.retention, federation.settings
-    upload_mark = find_time_mark(marks, now_s - settings.upload_retention_s)
-    history_mark = find_time_mark(marks, now_s - settings.history_retention_s)
-    return ExpiryScan(
-        max(previous.upload_horizon, upload_mark.upload_id),
-        max(previous.history_horizon, history_mark.position),
-        now_s,
-    )
+def get_receipt_round_id(federation: Federation) -> int:
+    """Return a round id such that every upload of a later round has its receipt."""
+    retention, progress = federation.retention, federation.lifecycle.imported
+    round_id = federation.get_round_id(retention.history_horizon)
+    if not (progress and (summary := progress.summary)):
+        return round_id
+    if retention.history_horizon >= progress.last_page_position or summary.receipt_round_id is None:
+        return max(round_id, summary.round_id)
+    marks = ((round_id, age_s) for age_s, round_id in progress.receipt_round_ids.items())
+    return max(summary.receipt_round_id, find_last_key(marks, -retention.receipt_horizon))
+
+
+def _find_aging_import(federation: Federation) -> ImportProgress | None:
+    """Imported ages expire nothing during a suspension, since `resume` may bring a longer retention."""
+    return None if federation.lifecycle.phase == "suspended" else federation.lifecycle.imported
+
+
+def _create_scan(cluster: ClusterState, federation: Federation) -> ExpiryScan:
+    previous, settings, now_s = federation.retention, federation.settings, cluster.clock_s
+    upload_id = find_time_mark(cluster.time_marks, now_s - settings.upload_retention_s).upload_id
+    position = find_time_mark(cluster.time_marks, now_s - settings.history_retention_s).position
+    if progress := _find_aging_import(federation):
+        age_s = get_import_age(cluster, federation)
+        upload_id = max(upload_id, find_last_key(progress.upload_ages, settings.upload_retention_s - age_s))
+        model_position = find_last_key(progress.model_ages, settings.history_retention_s - age_s)
+        position = max(position, min(model_position, progress.last_page_position - 1))
+    return ExpiryScan(max(previous.upload_horizon, upload_id), max(previous.history_horizon, position), now_s)
+
+
+def _get_receipt_horizon(cluster: ClusterState, federation: Federation, scan: ExpiryScan) -> int:
+    """An import commits its receipts before its lineages, so a position within it dates only the latter."""
+    progress, previous = federation.lifecycle.imported, federation.retention.receipt_horizon
+    if not progress or scan.history_horizon >= progress.last_page_position:
+        return scan.history_horizon
+    if not _find_aging_import(federation):
+        return previous
+    age_s = get_import_age(cluster, federation) - (cluster.clock_s - scan.started_at_s)
+    retention_s = federation.settings.history_retention_s * _IMPORTED_RECEIPT_RETENTION_RATIO
+    return max(previous, min(0, math.floor(age_s - retention_s)))
 
 
 def _scan_clients(scan: ExpiryScan, clients: list[Client]) -> None:

@@ -46,6 +46,8 @@ def apply_upload(state: LedgerState, changes: Changes, record: UploadRecord, for
     upload = add_upload(
         state, changes, record, federation.get_round_id(cluster.position), ordinal, holder_mask, gap_start
     )
+    if format_version >= 7:
+        cluster.newest_uploads[federation.name] = upload.upload_id, cluster.position
     if format_version >= 4:
         lifecycle.record_closed_gap(client, record.sequence)
     client.used_sequences = add_sequence(client.used_sequences, record.sequence)
@@ -141,8 +143,9 @@ def _add_model(
         return None
     if (version := client.version) > MAX_COUNTER or not _pin_inputs(state, federation, blend):
         return None
+    time_ms = record.time_ms if isinstance(record, ModelRecord) else 0
     client.model = Model(
-        federation.name, client.client_id, version + 1, cluster.position, upload.upload_id, blend
+        federation.name, client.client_id, version + 1, cluster.position, upload.upload_id, blend, time_ms
     )
     client.has_erased_input = False
     changes.models.append(client.model)

@@ -38,7 +38,7 @@ from fedkin.protocol.int8 import create_schema
 from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.names import MAX_SEQUENCE, validate_name, validate_sequence
 from fedkin.protocol.schema import Schema, TensorSpec
-from fedkin.protocol.transfer import MAX_COUNTER
+from fedkin.protocol.transfer import MAX_COUNTER, UnixTime
 
 VALIDATION_ERRORS = (InvalidRequestError, ValueError, RecursionError, msgspec.DecodeError)
 """What the functions of this module raise."""
@@ -53,6 +53,7 @@ def check_record(state: LedgerState, record: Record) -> None:
             _check_attempt_id(record.attempt_id)
             upgrade_profile(0, record.profile)
         case ModelRecord():
+            msgspec.convert(record.time_ms / 1000, UnixTime)
             upgrade_profile(0, record.profile)
         case ProgressRecord():
             if not math.isfinite(record.clock_s):
@@ -110,6 +111,7 @@ def check_model(federation: str, model: Model) -> None:
     if model.federation != federation:
         raise ValueError(f"a model of client {model.client_id!r} has the federation {model.federation!r:.80}")
     check_counters(version=model.version, round_id=model.round_id, own_upload_id=model.own_upload_id)
+    msgspec.convert(model.time_ms / 1000, UnixTime)
     _check_blend(model.blend)
 
 

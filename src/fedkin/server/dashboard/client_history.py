@@ -1,6 +1,7 @@
 """One client's retained versions, by number or by time, from this node's replica.
 
-The time of a version is that of its newest input: the client's own upload, unless it was built later.
+A version has the time of its own upload, or its own if it was built later. Releases before 0.5.0 stored none
+for the latter, so the newest input is a lower bound.
 A restore or `resume` numbers a version anew with the Unix time in milliseconds, which then is its time.
 """
 
@@ -164,7 +165,7 @@ class HistoryReader:
         """A number from a clock that was ahead must not date the versions of later uploads."""
         if model.round_id + self._round_offset == newest_input.round_id:
             return newest_input.received_at_s
-        return max(newest_input.received_at_s, min(model.version / 1000, time.time()))
+        return max(newest_input.received_at_s, model.time_ms / 1000, min(model.version / 1000, time.time()))
 
     async def _list_models(self, max_version: int, limit: int) -> list[Model]:
         return await lookups.list_models(self._replica, self._federation, self._client, max_version, limit)

@@ -9,6 +9,7 @@ import structlog
 from fedkin.ledger import lookups
 from fedkin.ledger.ledger import READ_TIMEOUT_S
 from fedkin.ledger.outcomes import Verdict
+from fedkin.ledger.rules.retention import get_receipt_round_id
 from fedkin.ledger.sequences import MAX_RANGE_COUNT, contains_sequence
 from fedkin.ledger.state import Upload
 from fedkin.protocol.errors import (
@@ -204,8 +205,7 @@ class SyncService:
         replica = self._context.replica
         upload = await lookups.find_skipping_upload(replica, caller.federation, caller.client_id, sequence)
         federation = get_client(self._context, caller)[0].federation
-        horizon = federation.get_round_id(federation.retention.history_horizon)
-        return upload is not None and upload.round_id > horizon
+        return upload is not None and upload.round_id > get_receipt_round_id(federation)
 
     async def _find_upload(self, caller: Caller, sequence: int) -> Upload | None:
         """Return None if the sequence is unused according to this node's state."""

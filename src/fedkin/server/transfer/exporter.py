@@ -7,6 +7,8 @@ import time
 import msgspec
 
 from fedkin.ledger.database import Database
+from fedkin.ledger.rules import ages
+from fedkin.ledger.rules.retention import get_receipt_round_id
 from fedkin.ledger.state import Federation, Upload
 from fedkin.protocol.errors import ConflictError, InvalidRequestError, UnavailableError
 from fedkin.protocol.transfer import (
@@ -97,8 +99,15 @@ class Exporter:
                 client_cursor, upload_id=last_id, model_position=model_position, model_key=model_key
             )
             rows = PageRows(
-                models, clients, summary, next_cursor, has_all_clients and model_position == position
+                models,
+                clients,
+                summary,
+                next_cursor,
+                has_all_clients and model_position == position,
+                upload_ages=ages.list_upload_ages(cluster, federation) if model_position == position else [],
+                model_ages=ages.list_model_ages(cluster, federation) if models else [],
             )
+        expiry_ages_s = await self._read_expiry_ages(federation, uploads)
         self._context.registry.get_runtime(name)  # A deletion may have removed rows meanwhile.
         if replica.state.cluster is not cluster:
             raise UnavailableError("this node installed a snapshot while it read the page")
@@ -109,7 +118,10 @@ class Exporter:
         )
         if has_expired or current.history_horizon > position or cluster.erasure_count != erasure_count:
             rows = msgspec.structs.replace(rows, is_complete=False)
-        return ExportPage(list(map(self._describe_upload, uploads)), rows, payload_size_bytes)
+        # This is read last, so that it covers the receipts that were deleted during the page.
+        summary = msgspec.structs.replace(summary, receipt_round_id=get_receipt_round_id(federation))
+        descriptions = [self._describe_upload(each, expiry_ages_s.get(each.upload_id, 0)) for each in uploads]
+        return ExportPage(descriptions, msgspec.structs.replace(rows, summary=summary), payload_size_bytes)
 
     async def read_payloads(self, name: str, upload_ids: list[int]) -> dict[int, memoryview | None]:
         """Return the bytes of those uploads that are still retained, and None for one that is lost."""
@@ -156,10 +168,28 @@ class Exporter:
             )  # This copy is frozen, and no backup of the federation.
         return federation
 
-    def _describe_upload(self, upload: Upload) -> ExportedUpload:
+    async def _read_expiry_ages(self, federation: Federation, uploads: list[Upload]) -> dict[int, int]:
+        """Return by id the least number of seconds since the bytes have expired."""
+        database, cluster = self._context.replica.database, self._context.state.cluster
+        positions = await asyncio.to_thread(
+            database.find_expired_positions, [each.upload_id for each in uploads]
+        )
+        marks, import_age_s = ages.list_position_ages(cluster), ages.get_import_age(cluster, federation)
+        return {
+            upload_id: ages.find_age(marks, position) if position >= 0 else import_age_s - position
+            for upload_id, position in positions.items()
+        }
+
+    def _describe_upload(self, upload: Upload, expiry_age_s: int) -> ExportedUpload:
         is_retained = self._context.is_retained(upload)
         return ExportedUpload(
-            upload.upload_id, upload.get_receipt(), upload.ordinal, upload.received_at_s, is_retained
+            upload.upload_id,
+            upload.get_receipt(),
+            upload.ordinal,
+            upload.received_at_s,
+            is_retained,
+            upload.gap_start,
+            expiry_age_s,
         )
 
 

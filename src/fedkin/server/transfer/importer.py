@@ -1,6 +1,7 @@
 """Checks what an import sends, stores its payloads and commits its rows. Every step can be repeated."""
 
 import asyncio
+import itertools
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 
@@ -16,6 +17,7 @@ from fedkin.ledger.records import (
     Record,
     UploadRecord,
 )
+from fedkin.ledger.rules.ages import find_age
 from fedkin.ledger.rules.export_checks import check_batch, check_export_definition, decode_rows
 from fedkin.ledger.rules.imports import check_rows
 from fedkin.ledger.rules.validation import VALIDATION_ERRORS
@@ -91,7 +93,15 @@ class Importer:
             records[upload_id] = msgspec.structs.replace(records[upload_id], **each)
         await self._wait_for_upload(name, history, batch.after_upload_id)
         imported = [
-            ImportedUpload(key, each.receipt.round_id, each.ordinal, record, batch.is_lost(each))
+            ImportedUpload(
+                key,
+                each.receipt.round_id,
+                each.ordinal,
+                record,
+                batch.is_lost(each),
+                each.gap_start,
+                each.expiry_age_s,
+            )
             for each, (key, record) in zip(uploads, records.items(), strict=True)
         ]
         await self._commit_record(ImportUploadsRecord(name, batch.after_upload_id, imported, history))
@@ -108,14 +118,18 @@ class Importer:
                 convert_rows, replica.database, name, progress, models, clients
             )
             check_rows(federation, [], clients)
-        for group in _encode_rows(models):
-            await self._commit_record(ImportRowsRecord(name, group, [], history))
+        # A lineage expires by its position here, so each age needs an entry of its own.
+        for age_s, run in itertools.groupby(models, lambda each: find_age(rows.model_ages, each.round_id)):
+            for group in _encode_rows(list(run)):
+                await self._commit_record(ImportRowsRecord(name, group, [], history, age_s))
         for group in _encode_rows(clients):
             await self._commit_record(ImportRowsRecord(name, [], group, history))
         if rows.is_complete:
             await self._check_complete(name, rows.summary.client_count)
         await self._commit_record(
-            ImportPageRecord(name, rows.summary, rows.next_cursor, rows.is_complete, history)
+            ImportPageRecord(
+                name, rows.summary, rows.next_cursor, rows.is_complete, history, rows.upload_ages
+            )
         )
 
     async def _check_complete(self, name: str, client_count: int) -> None:
