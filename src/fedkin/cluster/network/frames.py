@@ -14,7 +14,7 @@ import numpy as np
 from fedkin.cluster.network.channel import NO_EXTENTS, Channel, ProtocolError, get_extents
 from fedkin.protocol.schema import MAX_PAYLOAD_BYTES, Buffer, Bytes
 
-PROTOCOL_VERSION = 7
+PROTOCOL_VERSION = 8
 """Also raise it in a release that converts stored data, since `upgrade_check` tells releases apart by it."""
 MAX_FRAME_BYTES = 3 * MAX_PAYLOAD_BYTES
 _PREFIX = struct.Struct("<BBHIQ")  # version, kind, attachment count, message size, call id
