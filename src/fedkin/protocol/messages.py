@@ -11,6 +11,8 @@ from fedkin.protocol.schema import Encoding, TensorSpec
 WeightingRule = Literal["adaptive", "fedamp", "fedaghn"]
 Phase = Literal["active", "importing", "suspended", "paused", "moved"]
 """Only an active federation serves clients. It is suspended after a restore, and paused during a move."""
+ArchiveState = Literal["none", "archived", "pending", "unowned", "rehearsal"]
+"""Whether the archive has a federation's changes. Those of an `unowned` one follow when it is resumed."""
 NodeState = Literal[
     "ready",
     "repairing",
@@ -133,6 +135,19 @@ class NodeStatus(Struct, frozen=True):
     """`finished`: no file of the node holds the bytes of any erasure or deletion so far."""
 
 
+class ArchiveStatus(Struct, frozen=True):
+    url: str | None
+    """As the answering node has it. None if its configuration lacks the archive that the cluster has used."""
+    errors: dict[int, str] = {}
+    """By node index, why the node cannot use the archive, or what the archive lacks."""
+    pending_federations: list[str] = []
+    """Federations with changes that are not archived yet, including a deletion."""
+    is_start_waiting: bool = False
+    """Whether the answering node waits for the archive before it serves."""
+    is_start_unchecked: bool = False
+    """Whether that wait was skipped, and the archive has not been reachable since."""
+
+
 class ClusterStatus(Struct, frozen=True):
     nodes: list[NodeStatus]
     has_quorum: bool
@@ -146,6 +161,12 @@ class ClusterStatus(Struct, frozen=True):
     """Federations that this cluster has handed over, and whose destination may not serve them yet."""
     paused_federations: list[str] = []
     """Federations whose clients wait for a move out of this cluster."""
+    archive: ArchiveStatus | None = None
+    """None if the cluster has no archive."""
+    rehearsal_federations: list[str] = []
+    """Federations that were resumed as a rehearsal."""
+    fenced_federations: list[str] = []
+    """Those of `suspended_federations` of which the archive has shown a rollback or another owner."""
 
 
 class FragmentReport(Struct, frozen=True):

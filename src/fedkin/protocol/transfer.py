@@ -8,7 +8,7 @@ from typing import Annotated, Literal, TypeAlias
 
 from msgspec import Meta, Struct
 
-from fedkin.protocol.messages import FederationSettings, Location, Phase, Receipt
+from fedkin.protocol.messages import ArchiveState, FederationSettings, Location, Phase, Receipt
 from fedkin.protocol.schema import TensorSpec
 
 MSGPACK_TYPE = "application/vnd.msgpack"
@@ -207,6 +207,8 @@ class PhaseStatus(Struct, frozen=True):
     the first."""
     phase_round_id: int | None = None
     """Of the last change of the phase. None from a node before release 0.4.0."""
+    archive_state: ArchiveState | None = None
+    """None from a node before release 0.5.0."""
 
     @property
     def has_served(self) -> bool:

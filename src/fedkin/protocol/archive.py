@@ -1,0 +1,174 @@
+"""The objects of the archive, and the messages of its routes. See journal/control-archive.md.
+
+    identity                                    `ArchiveIdentity`, create-only
+    federations/NAME/ORIGIN_ID/control/INDEX    `ControlRecord`, create-only
+    writers/WRITER_ID/starts/COUNT              `WriterStart`, create-only
+    writers/WRITER_ID/progress                  `WriterProgress`, overwritten
+
+A writer is one history of a cluster's log: a cluster that is copied or rolled back becomes another writer.
+An object is one line of JSON, followed by a line with its digest.
+"""
+
+from typing import Annotated, Literal, TypeAlias, TypeVar
+
+import msgspec
+from msgspec import Meta, Struct
+
+from fedkin.protocol.admin import CredentialState, StaleReads, TokenHash
+from fedkin.protocol.messages import ArchiveState, FederationSettings, Location
+from fedkin.protocol.schema import compute_digest
+from fedkin.protocol.transfer import MAX_COUNTER, Counter, PhaseStatus
+
+IDENTITY_KEY = "identity"
+
+RandomId: TypeAlias = Annotated[str, Meta(pattern=r"^[0-9a-f]{32}\Z")]
+CounterFloor: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_COUNTER // 2)]
+ArchivedPhase: TypeAlias = Literal["active", "suspended", "moved", "deleted"]
+"""A paused federation counts as active, and one that a restore has replaced as suspended."""
+
+
+class ArchiveObject(Struct, frozen=True, kw_only=True):
+    format_version: Literal[1] = 1
+
+
+class ArchiveIdentity(ArchiveObject, frozen=True):
+    archive_id: RandomId
+
+
+class WriterStart(ArchiveObject, frozen=True):
+    """A start of all nodes. Disks from before it cannot create the same object."""
+
+    nonce: str
+
+
+class WriterProgress(ArchiveObject, frozen=True):
+    position: Counter
+    last_upload_id: Counter
+    time_ms: Counter
+    interval_s: Annotated[float, Meta(gt=0, le=60)]
+    """The time until the writer overwrites this object."""
+
+
+class ArchivedCredential(Struct, frozen=True, array_like=True, gc=False):
+    """A `CredentialState`, with `erased_sequence` because an erasure by release 0.2.0 has no time."""
+
+    time_ms: Counter
+    generation: Counter
+    token_hash: TokenHash | None
+    erased_time_ms: Counter
+    erased_sequence: Annotated[int, Meta(ge=0)]
+
+
+class ControlRecord(ArchiveObject, frozen=True):
+    """One link of a federation's chain. The writer of the last one owns the federation."""
+
+    federation: str
+    origin_id: str
+    index: Counter
+    nonce: str
+    writer_id: RandomId
+    history_id: str
+    round_id: Counter
+    phase: ArchivedPhase
+    location: Location | None
+    """The destination, if `phase` is `moved`."""
+    settings: FederationSettings
+    counter_floor: Counter
+    credential_time_ms: Counter
+    credentials: dict[str, ArchivedCredential]
+    """By client_id, those that have changed. A new owner first writes all, in as many records as needed."""
+    base_index: Counter | None
+    """The records from this index on hold every client. None until the owner has written them all."""
+    time_ms: Counter = 0
+    """Unix time of the write. It is the only field in which two nodes' copies of a record differ."""
+
+
+class PendingChanges(Struct, frozen=True):
+    """What the committed changes of a federation still wait for."""
+
+    archive_state: ArchiveState
+    archive_error: str
+    stale_reads: StaleReads | None
+    """None if the nodes were not asked."""
+    is_complete: bool
+
+
+class TakeOverPlan(Struct, frozen=True):
+    """What the archive knows of a suspended federation, and what its resumption would repeat."""
+
+    chain_state: Literal["no_archive", "unreachable", "no_chain", "incomplete", "complete"]
+    """Only a `complete` chain has every change that was reported as complete."""
+    cause: str = ""
+    """Why the chain is unreachable or incomplete."""
+    record_count: int = 0
+    head: ControlRecord | None = None
+    """The last readable record, without its credentials."""
+    is_owner_running: bool = False
+    """Whether another cluster serves the federation and still writes to the archive."""
+    last_write_time_ms: int = 0
+    """Unix time at which the owner last wrote to the archive."""
+    changes: dict[str, CredentialState] = {}
+    """By client_id, the resulting credential of each client that is added, erased or gets another token."""
+    erased_ids: list[str] = []
+    """Those of `changes` whose data would be erased."""
+
+
+class TakeOverRequest(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    expected_generation: Counter
+    history_id: str = ""
+    is_rehearsal: bool = False
+    """Detach this copy for good, under a new `origin_id`, instead of taking the federation over."""
+    expected_record_count: Counter | None = None
+    """Of the plan that the operator has confirmed."""
+    skipped_erasure_ids: list[str] = []
+    """These clients get the archive's credential, but keep their data."""
+    trusts_credentials: bool = False
+    """Accept a chain that is incomplete, or that ends with a move."""
+    undeletes: bool = False
+    min_counter_floor: CounterFloor = 0
+
+
+class TakeOverResult(Struct, frozen=True):
+    status: PhaseStatus
+    dependent_ids: list[str]
+    """The clients whose current model has an erased input."""
+
+
+ObjectType = TypeVar("ObjectType", bound=ArchiveObject)
+
+
+class DamagedObjectError(ValueError):
+    """An object of the archive is corrupt, or has an unknown format."""
+
+
+def encode_object(value: ArchiveObject) -> bytes:
+    line = msgspec.json.encode(value)
+    return b"%s\n%s\n" % (line, compute_digest(line).encode())
+
+
+def decode_object(content: bytes, object_type: type[ObjectType]) -> ObjectType:
+    line, _, digest = content.partition(b"\n")
+    if digest.strip() != compute_digest(line).encode():
+        raise DamagedObjectError("its digest does not match its content")
+    try:
+        return msgspec.json.decode(line, type=object_type)
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise DamagedObjectError(str(error)[:200]) from error
+
+
+def get_chain_prefix(federation: str, origin_id: str) -> str:
+    """An `origin_id` is empty before release 0.3.0, and an import can set any text."""
+    is_plain = origin_id.isascii() and origin_id.isalnum()
+    return f"federations/{federation}/{origin_id if is_plain else '_' + origin_id.encode().hex()}/control"
+
+
+def get_record_key(federation: str, origin_id: str, index: int) -> str:
+    return f"{get_chain_prefix(federation, origin_id)}/{index:012d}"
+
+
+def get_start_key(writer_id: str, start_count: int) -> str:
+    return f"writers/{writer_id}/starts/{start_count:012d}"
+
+
+def get_progress_key(writer_id: str) -> str:
+    return f"writers/{writer_id}/progress"
