@@ -81,7 +81,7 @@ class ClusterDirectory:
         configs = [_convert_config({**common_fields, "node_index": i}) for i in range(max(1, len(members)))]
         admin_fields = {
             "format_version": 1,
-            "endpoints": _get_endpoints(configs[0]),
+            **_get_endpoint_fields(configs[0]),
             "admin_token": admin_token,
         }
         if has_certificates:
@@ -129,7 +129,8 @@ class ClusterDirectory:
         if new_config.certificate_files:
             self._write_certificate(new_config, self._get_host_names(old_config)[1:])
         admin_fields = self.load_admin_file()
-        admin_fields["endpoints"] = _get_endpoints(new_config)
+        admin_fields.pop("node_endpoints", None)
+        admin_fields |= _get_endpoint_fields(new_config)
         _write_secret(self.admin_path, msgspec.toml.encode(admin_fields))
 
     def _write_authority(self, authority: KeyPair) -> None:
@@ -169,10 +170,11 @@ def _validate_names(extra_names: Sequence[str]) -> None:
             raise ConfigurationError(f"extra name {name!r} is not an ASCII host name or IP address") from None
 
 
-def _get_endpoints(config: NodeConfig) -> list[str]:
+def _get_endpoint_fields(config: NodeConfig) -> dict[str, Any]:
+    endpoints = [config.get_endpoint(index) for index in range(config.node_count)]
     if config.public_endpoint:
-        return [config.public_endpoint]
-    return [config.get_endpoint(index) for index in range(config.node_count)]
+        return {"endpoints": [config.public_endpoint], "node_endpoints": endpoints}
+    return {"endpoints": endpoints}
 
 
 def _convert_config(fields: Mapping[str, Any]) -> NodeConfig:
