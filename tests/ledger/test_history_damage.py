@@ -99,11 +99,13 @@ def find_row(replica, table, client_id, key):
     return replica.find_model("f", client, key)
 
 
-async def check_flipped_bits(directory, table, select_flips):
+async def check_flipped_bits(directory, table, select_flips, sequences=range(1, 51)):
     """`select_flips` gets the file and the offsets of the pages of a two-level index, the root's first."""
     with contextlib.closing(sqlite3.connect(path := directory / "ledger")) as connection:
         connection.executescript("PRAGMA page_size = 512; VACUUM")
-    replica = await create_replica(path, 50)
+    replica = open_replica(path)
+    add_syncs(LedgerDriver(3, replica.machine), sequences)
+    await replica.write_checkpoint()
     writer = replica.database._writer
     writer.execute(f"DELETE FROM {table} WHERE rowid <= 6")
     writer.execute("PRAGMA wal_checkpoint(TRUNCATE)")
@@ -146,6 +148,31 @@ async def test_flipped_bit_in_a_unique_index_hides_no_row(tmp_path, monkeypatch,
         return select_header_flips(content, starts) + random.Random(0).sample(flips, 400)
 
     await check_flipped_bits(tmp_path, table, select_flips)
+
+
+@pytest.mark.parametrize("table", ["uploads", "models"])
+async def test_damaged_page_header_hides_no_row_of_a_client_that_syncs_rarely(tmp_path, monkeypatch, table):
+    monkeypatch.setattr("fedkin.ledger.database.database.MAX_ROUTINE_CHECK_BYTES", 0)
+    monkeypatch.setattr("fedkin.ledger.database.integrity.MAX_SCANNED_ROWS", 1)
+    await check_flipped_bits(tmp_path, table, select_header_flips)
+
+
+async def test_damaged_page_header_hides_no_upload_that_filled_a_gap(tmp_path, monkeypatch):
+    monkeypatch.setattr("fedkin.ledger.database.database.MAX_ROUTINE_CHECK_BYTES", 0)
+    await check_flipped_bits(tmp_path, "uploads", select_header_flips, [1, 2, 3, *range(50, 3, -1)])
+
+
+async def test_scan_that_outlasts_its_request_answers_the_retry(tmp_path, monkeypatch):
+    replica, release_event = open_replica(tmp_path / "ledger", 1), threading.Event()
+    add_syncs(driver := LedgerDriver(1, replica.machine), [1, 3])
+    await replica.write_checkpoint()
+    scan_table = Mock(side_effect=lambda *arguments: release_event.wait(60))
+    monkeypatch.setattr(replica.database._absence_check, "_scan_table", scan_table)
+    with pytest.raises(UnavailableError):
+        await lookups.find_upload(replica, "f", driver.federation.clients["a"], 2)
+    release_event.set()
+    assert await lookups.find_upload(replica, "f", driver.federation.clients["a"], 2) is None
+    scan_table.assert_called_once()
 
 
 async def test_checks_of_misses_do_not_delay_the_lookup_of_a_models_inputs(tmp_path):

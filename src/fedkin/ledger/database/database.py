@@ -15,6 +15,7 @@ import structlog
 from numpy.typing import NDArray
 
 from fedkin.ledger.database import checkpoints, deletion, integrity, snapshots
+from fedkin.ledger.database.absence import AbsenceCheck
 from fedkin.ledger.database.checkpoints import Checkpoint
 from fedkin.ledger.database.cleanup import HistoryCleanup
 from fedkin.ledger.database.damage import (
@@ -63,6 +64,7 @@ class Database:
         self._thread_state = threading.local()
         self._write_lock = threading.Lock()
         self._cleanup = HistoryCleanup(self._write_transaction)
+        self._absence_check = AbsenceCheck()
         self.damage: DamagedDatabaseError | None = None
         """Set once damage is found, if the node has peers to recover from."""
         with self._detect_damage():
@@ -98,6 +100,7 @@ class Database:
         prepare_tables(writer, self._path, version)
 
     def close(self) -> None:
+        self._absence_check.discard_results()
         with self._write_lock:
             self._writer.close()
 
@@ -128,6 +131,8 @@ class Database:
                 checkpoints.write_checkpoint(writer, checkpoint)
                 for name in set(checkpoint.deleted_federations) - self._cleanup.purged_names:
                     deletion.delete_federation_state(writer, name)
+            if checkpoint.imported_names:
+                self._absence_check.discard_results()
             self._clean_history(checkpoint.retentions, checkpoint.position, checkpoint.deleted_federations)
 
     def load_history_gap(self) -> HistoryGap | None:
@@ -206,9 +211,12 @@ class Database:
 
     def verify_row_is_absent(self, table: str, key: tuple[str, str, int]) -> None:
         """Call it after a lookup by (federation, client_id, sequence or version) has found no row."""
-        with self._detect_damage(), self._get_reader() as reader:
-            reader.execute("BEGIN")
-            integrity.verify_row_is_absent(reader, table, key)
+        with self._detect_damage():
+            with self._get_reader() as reader:
+                reader.execute("BEGIN")
+                last_row_id = integrity.verify_row_is_absent(reader, table, key)
+            if self._node_count == 1:
+                self._absence_check.verify_row_is_absent(reader, table, key, last_row_id)
 
     def find_uploads(self, upload_ids: Sequence[int]) -> list[Upload]:
         return self._select_uploads(

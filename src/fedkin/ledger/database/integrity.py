@@ -29,7 +29,7 @@ RowKey = tuple[int | str, ...]
 MAX_SCANNED_ROWS = 2**18
 """`verify_row_is_absent` reads at most this many rows of a table."""
 
-_UNIQUE_COLUMNS = {"uploads": "sequence", "models": "version"}
+UNIQUE_COLUMNS = {"uploads": "sequence", "models": "version"}
 """By table, the last column of its unique index, after `federation` and `client_id`."""
 _ROW_TYPES: dict[str, type[Upload | Model]] = {"uploads": Upload, "models": Model}
 _IDS_PER_STATEMENT = 8192
@@ -129,13 +129,14 @@ def verify_row_is_indexed(connection: sqlite3.Connection, row: Upload | Model) -
         raise InvalidRowError(f"table {table} and its unique index differ in a row")
 
 
-def verify_row_is_absent(connection: sqlite3.Connection, table: str, key: tuple[str, str, int]) -> None:
+def verify_row_is_absent(connection: sqlite3.Connection, table: str, key: tuple[str, str, int]) -> int:
     """Check that no damage of the table's unique index hides `key`. The caller begins a transaction.
 
     A search that a damaged key has misled ends beside that key, so both neighbors are compared with the
     table. A damaged page hides consecutive entries, so the rows before the successor's are read too.
+    Return the highest row id that the row could have: versions are added in order, but sequences are not.
     """
-    column, index = _UNIQUE_COLUMNS[table], f"main.{table} INDEXED BY sqlite_autoindex_{table}_1"
+    column, index = UNIQUE_COLUMNS[table], f"main.{table} INDEXED BY sqlite_autoindex_{table}_1"
     columns, client_condition = f"federation, client_id, {column}", "federation = ?1 AND client_id = ?2"
     for operator, order in (("<", "DESC"), (">=", "ASC")):
         condition = f"({columns}) {operator} (?1, ?2, ?3)"
@@ -163,6 +164,7 @@ def verify_row_is_absent(connection: sqlite3.Connection, table: str, key: tuple[
         (*key, last_row_id, next_key),
     ).fetchall():
         raise InvalidRowError(f"the unique index of table {table} lacks a row")
+    return int(last_row_id) if table == "models" and last_row_id else 2**63 - 1
 
 
 def _create_key_query(table: str, index_clause: str = "") -> str:
