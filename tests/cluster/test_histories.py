@@ -141,6 +141,16 @@ def test_copy_with_the_current_disk_version_does_not_vote():
         cluster.assert_consistent()
 
 
+def test_rollback_to_the_last_second_beside_a_failed_node_is_taken_for_a_failed_minority():
+    """That is f + 1 failures. The disks equal those of a cluster that must serve without node 0."""
+    with LogCluster() as cluster:
+        roll_back_last_second(cluster)
+        start_nodes(cluster, (1, 2))
+        entries = cluster.read_entries(1)
+        assert entries and entries == cluster.read_entries(2)
+        assert set(entries) < set(cluster.acknowledged)
+
+
 def add_to_consistent_index(path, entry_count):
     """The key is in the root page that the newer of bbolt's two meta pages names."""
     data, key = bytearray(path.read_bytes()), b"consistent_index"
@@ -415,6 +425,8 @@ def elect_leader_with_conflicting_log(cluster):
 def test_member_whose_committed_entries_conflict_with_the_leader_is_replaced():
     with contextlib.closing(LogCluster()) as cluster:
         elect_leader_with_conflicting_log(cluster)
+        with pytest.raises(NodeStartError):  # No follower accepts that log, until the operator stops node 2.
+            cluster.wait_until_ready([1], timeout_s=5)
         cluster.kill_node(2)
         cluster.wait_until_ready([0, 1])
         cluster.commit_entries(0)

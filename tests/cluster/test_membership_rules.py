@@ -94,6 +94,24 @@ class ReplacementModel:
             self.plan_step(index)
 
 
+def test_late_eviction_of_a_promoted_learner_leaves_a_quorum_of_intact_voters():
+    """Node 1 pauses before it evicts the slow learner of node 0. Node 2 fails once node 0 is ready."""
+    model = ReplacementModel(5)
+    for index, action in ((0, "promote"), (1, "remove")):
+        model.wipe_node(index)
+        model.run_until(index, action)
+    model.apply_step(0)
+    model.wipe_node(2)
+    model.run_until(2, "promote")
+    model.apply_step(1)
+    assert (model.count_voters(), model.get_unjoined_nodes()) == (3, [0, 1, 2])
+    for index in [2, 1, 0] * 50:
+        assert 5 - len(model.get_unjoined_nodes()) > model.count_voters() / 2
+        model.advance_node(index, may_remove_learner=False)
+        assert model.count_voters() >= 4
+    assert (model.count_voters(), model.get_unjoined_nodes()) == (5, [])
+
+
 def test_two_paused_replacements_remove_one_voter():
     """Node 0 pauses before it sends its retirement, and node 4 before it sends its removal."""
     model = ReplacementModel(5)

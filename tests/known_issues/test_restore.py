@@ -9,7 +9,7 @@ from fedkin.client.admin.change_log import LogContent
 from fedkin.client.transfer.backup_check import check_backup
 from fedkin.protocol.errors import ConflictError
 from fedkin.testing import LocalCluster
-from tests.http.raw_client import RawClient, create_body, create_parameters
+from tests.http.raw_client import RawClient, create_parameters
 
 
 @pytest.fixture
@@ -39,20 +39,6 @@ def test_restore_keeps_a_revocation_that_no_change_log_has_seen(path, cluster, t
         with suppress(ConflictError):
             replacement.admin.resume_federation("chain", confirm="chain")
         assert RawClient(replacement, client.token, client.prefix).send("GET", "/model").status != 200
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an old retry looks like the client's next upload"
-)
-def test_status_stays_above_the_lost_sequences_after_an_old_retry(cluster, tmp_path):
-    client, body = RawClient.enroll(cluster, "chain", "a"), create_body(1.0, size=4)
-    transfer.back_up_federation(cluster.admin, "chain", tmp_path / "backup")
-    for sequence in (1, 2, 3):
-        send_checked_request(client, "PUT", f"/uploads/{sequence}", body)
-    transfer.restore_federation(cluster.admin, tmp_path / "backup", replaces=True)
-    cluster.admin.resume_federation("chain", confirm="chain")
-    send_checked_request(client, "PUT", "/uploads/1", body)
-    assert client.get_highest_sequence() >= 3
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy equals a new request")

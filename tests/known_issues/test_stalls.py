@@ -2,9 +2,6 @@
 
 import asyncio
 import functools
-import select
-import time
-from contextlib import ExitStack
 
 import pytest
 
@@ -59,24 +56,3 @@ async def test_sync_outlasts_a_long_overload():
             assert await transport.send(request, lambda response: response.status) == 200
         finally:
             timer.cancel()
-
-
-@expect_failure("a full queue reads bodies only up to an eighth of max_admitted_bytes")
-def test_disconnected_upload_is_applied_in_a_burst_of_large_bodies():
-    size, command = 100_000, create_patched_command(FULL_QUEUE_STATEMENTS)
-    body = create_body(1, size)
-    settings = {"max_admitted_bytes": 16 * len(body)}
-    with LocalCluster(1, node_command=command, node_settings=settings) as cluster, ExitStack() as stack:
-        clients = [enroll_client(cluster, size=size), *(RawClient.enroll(cluster, "f") for _ in range(2))]
-        (cluster.directory / "node-0" / "node.toml.full").touch()
-        connections = [stack.enter_context(client.connect()) for client in clients]
-        for client, connection in zip(clients, connections, strict=True):
-            connection.sendall(client.create_head("PUT", "/uploads/1", {"Content-Length": len(body)}))
-        select.select(connections, [], [], 10)
-        for connection in connections:
-            connection.sendall(body)
-            connection.close()
-        deadline = time.monotonic() + 5
-        while not all(each.get_highest_sequence() for each in clients) and time.monotonic() < deadline:
-            time.sleep(0.2)
-        assert [each.get_highest_sequence() for each in clients] == [1, 1, 1]

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import http.client
 import os
 import shutil
 import signal
@@ -30,6 +31,7 @@ from fedkin.ledger.records import (
     encode_entry,
     encode_record,
 )
+from fedkin.ledger.state import Client
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.server.node import Node
 from fedkin.testing import LocalCluster
@@ -39,6 +41,31 @@ from tests.cluster.test_member_changes import move_nodes
 from tests.http.raw_client import create_parameters
 from tests.ledger.records import LedgerDriver
 from tests.ledger.test_replica import add_syncs, open_replica
+from tests.server.test_slow_blends import create_patched_command, enroll_client
+
+# Digests cover the state only once the file `upgraded` exists, and the log is full until `writable` does.
+UPGRADE_WITH_A_FULL_LOG = """
+import pathlib
+from fedkin.ledger import digests
+from fedkin.ledger.etcd.log import EtcdLog, LogUnavailableError
+
+directory = pathlib.Path({directory!r})
+
+async def append(*arguments, original=EtcdLog.append):
+    if not (directory / "writable").exists():
+        raise LogUnavailableError("the quota is exceeded")
+    await original(*arguments)
+
+async def trim(*arguments, original=EtcdLog.trim):
+    await original(*arguments)
+    (directory / "trimmed").touch()
+
+if (directory / "upgraded").exists():
+    EtcdLog.append, EtcdLog.trim = append, trim
+else:
+    from fedkin.cluster.replica_check import ReplicaCheck
+    digests._FIRST_STATE_FORMAT_VERSION, ReplicaCheck._is_digest_sufficient = 1000, lambda check: True
+"""
 
 
 def sync_client(cluster, nonce):
@@ -177,16 +204,47 @@ async def run_check_of_diverged_node(tmp_path, is_log_full):
         task.cancel()
     _, error, _ = await asyncio.gather(*tasks, return_exceptions=True)
     await log.close()
-    return (
-        "confirmed" if tasks[0] in done else "diverged" if isinstance(error, DamagedDatabaseError) else error
-    )
+    if tasks[0] in done:
+        return "serving" if ledger.is_state_confirmed else "joined"
+    return "diverged" if isinstance(error, DamagedDatabaseError) else error
 
 
 @pytest.mark.parametrize("is_log_full", [False, True])
-async def test_digest_of_an_earlier_release_confirms_a_node_only_if_the_log_is_full(tmp_path, is_log_full):
-    """Only a serving node trims the log."""
-    expected = "confirmed" if is_log_full else "diverged"
+async def test_digest_of_an_earlier_release_lets_no_node_serve(tmp_path, is_log_full):
+    """A node must join to trim a full log."""
+    expected = "joined" if is_log_full else "diverged"
     assert await run_check_of_diverged_node(tmp_path, is_log_full) == expected
+
+
+def test_diverged_node_does_not_answer_while_the_log_is_full(tmp_path):
+    command = create_patched_command(UPGRADE_WITH_A_FULL_LOG.format(directory=str(tmp_path)))
+    with LocalCluster(3, node_command=command) as cluster:
+        client = enroll_client(cluster).select_node(2)
+        path = cluster.get_data_directory(2) / "ledger.sqlite"
+        with contextlib.closing(sqlite3.connect(path)) as connection, connection:
+            ((data,),) = wait_until(
+                lambda: connection.execute("SELECT data FROM clients").fetchall(), "a row"
+            )
+            for index in range(3):
+                cluster.stop_node(index)
+            row = msgspec.structs.replace(decode_row("clients", data, Client), base_version=7)
+            connection.execute("UPDATE clients SET data = ?", (encode_row(row),))
+        (tmp_path / "upgraded").touch()
+        for index in range(3):
+            cluster.start_node(index, wait=False)
+
+        def assert_refusal_and_check(is_finished):
+            with contextlib.suppress(OSError, http.client.HTTPException):
+                assert client.send("GET").status == 503
+            return is_finished
+
+        wait_until(
+            lambda: assert_refusal_and_check((tmp_path / "trimmed").exists()), "the log is trimmed", 120
+        )
+        (tmp_path / "writable").touch()
+        wait_until(lambda: assert_refusal_and_check(not cluster.is_node_running(2)), "the node stops")
+        cluster.start_node(2)
+        assert client.send("GET").json["version"] == 0
 
 
 def test_ledger_of_another_cluster_is_never_served():

@@ -11,7 +11,7 @@ import sys
 import psutil
 import pytest
 
-from fedkin.ledger.database.damage import SuspectedDamageError, get_suspicion_path
+from fedkin.ledger.database.damage import SuspectedDamageError, get_suspicion_path, quarantine_database
 from fedkin.ledger.replica import open_replica
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
@@ -82,6 +82,21 @@ async def test_start_without_a_quorum_replaces_a_readable_file_with_a_damaged_pa
     assert open_replica(path, 3).synced_position == 0
     assert (tmp_path / "damaged/ledger").read_bytes() == content
     assert not get_suspicion_path(path).exists()
+
+
+def test_quarantine_overwrites_no_earlier_one(tmp_path):
+    expected = {
+        "damaged": ["ledger", "ledger-wal"],
+        "damaged/2": ["ledger"],
+        "damaged/3": ["ledger", "ledger-wal"],
+    }
+    for directory_name, file_names in expected.items():
+        for file_name in file_names:
+            (tmp_path / file_name).write_text(directory_name)
+        assert quarantine_database(tmp_path / "ledger") == tmp_path / directory_name
+    for directory_name, file_names in expected.items():
+        contents = {path.name: path.read_text() for path in (tmp_path / directory_name).glob("ledger*")}
+        assert contents == dict.fromkeys(file_names, directory_name)
 
 
 def start_with_intermittent_read_errors(directory):

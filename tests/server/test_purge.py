@@ -29,14 +29,14 @@ from tests.storage.stores import open_store
 class PurgingNode:
     """A purge whose segments are done when the test says so."""
 
-    def __init__(self, directory):
+    def __init__(self, directory, **options):
         self.cluster = SimpleNamespace(position=0, deleted_federations=[], erasure_count=0)
         context = SimpleNamespace(
             config=SimpleNamespace(data_path=directory),
             state=SimpleNamespace(cluster=self.cluster),
             replica=Mock(synced_attempt_horizon=1),
         )
-        self.purge, self.pass_count, self.results = purge.Purge(context), 0, asyncio.Queue()
+        self.purge, self.pass_count, self.results = purge.Purge(context, **options), 0, asyncio.Queue()
 
     def get_state(self):
         return self.purge.classify_progress(self.purge.purged_count, self.purge.has_failed)
@@ -81,6 +81,15 @@ def test_purge_of_an_earlier_release_is_repeated(file_version, expected, tmp_pat
     node = PurgingNode(tmp_path)
     node.cluster.erasure_count = 1
     assert node.get_state() == expected
+
+
+def test_copied_disk_does_not_trust_a_leftover_purged_count(tmp_path):
+    """The directory counts as a copy only at its first start."""
+    (tmp_path / "purged-count.2").write_bytes(b"1")
+    for is_copy in (True, False):
+        node = PurgingNode(tmp_path, is_copy=is_copy)
+        node.cluster.erasure_count = 1
+        assert node.get_state() == "pending"
 
 
 async def test_purge_finishes_only_after_a_pass_that_began_after_the_last_erasure(node):

@@ -4,6 +4,7 @@ import itertools
 import shutil
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import AsyncMock, MagicMock, Mock
 
@@ -15,6 +16,7 @@ from fedkin.client.admin.audit import audit_uploads
 from fedkin.protocol.errors import ExpiredError
 from fedkin.server.holder.catch_up import CatchUp
 from fedkin.server.holder.reader import UploadLostError
+from fedkin.server.state.context import MAX_LEASE_PAUSE_S
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.http.raw_client import PARAMETER_COUNT, RawClient, create_body, read_metrics
@@ -30,6 +32,17 @@ async def read_slowly(*arguments):
     await asyncio.sleep(1)
     return await read_slices(*arguments)
 reader.UploadReader.read_slices = read_slowly
+main()
+"""
+BLOCKED_REPORTS_NODE = """
+import asyncio, os
+from fedkin.cli import main
+from fedkin.ledger.ledger import Ledger
+async def commit(*arguments, original=Ledger.commit):
+    while os.path.exists(%r):
+        await asyncio.sleep(0.01)
+    return await original(*arguments)
+Ledger.commit = commit
 main()
 """
 
@@ -151,3 +164,21 @@ async def test_upload_is_reported_as_lost_only_if_the_current_ledger_retains_it(
     catch_up = CatchUp(context, reader, Mock())
     await catch_up._copy_uploads([Mock(upload_id=7)], needs_full_copy=False)
     assert catch_up.lost_ids == ({7} if is_retained else set())
+
+
+def test_paused_node_is_not_ready_until_it_has_committed_a_report(tmp_path):
+    marker_path = tmp_path / "block_reports"
+    with LocalCluster(
+        1, node_command=[sys.executable, "-c", BLOCKED_REPORTS_NODE % str(marker_path)]
+    ) as cluster:
+        probe = RawClient(cluster, "", "")
+        marker_path.touch()
+        cluster.pause_node(0)
+        time.sleep(MAX_LEASE_PAUSE_S + 0.5)
+        cluster.resume_node(0)
+        assert probe.send("GET", "/readyz").status == 503
+        wait_until(
+            lambda: cluster.admin.get_cluster_status().nodes[0].state == "joining", "the status agrees"
+        )
+        marker_path.unlink()
+        wait_until(lambda: probe.send("GET", "/readyz").status == 200, "the node is ready")

@@ -1,48 +1,80 @@
 """Which node trims the log, and when."""
 
 import asyncio
+import errno
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+from msgspec.structs import replace
 
 from fedkin.cluster.network.peers import PeerStatus
 from fedkin.ledger.state import create_state
-from fedkin.server.maintenance import ledger_tasks
+from fedkin.server.maintenance import trimming
+
+SERVING = PeerStatus(is_serving=True, has_joined=True, has_quorum=True)
 
 
-async def list_trimmed_positions(monkeypatch, first_status, interval_count):
-    """Run node 1 of 3. Nodes 1 and 2 sync one more position in each trim interval, and node 0 none."""
-    statuses, positions = {0: first_status}, []
+@pytest.fixture
+def list_trimmed_positions(monkeypatch, tmp_path):
+    async def run_trimmer(first_status, interval_count, own_status=SERVING):
+        """Run node 1 of 3. Nodes 1 and 2 sync one more position in each trim interval, and node 0 none."""
+        statuses, positions = {0: first_status, 1: own_status}, []
 
-    async def advance_interval(delay_s):
-        position = statuses.get(1, PeerStatus()).synced_position + 1
-        if position > interval_count:
-            raise TimeoutError
-        statuses[1] = statuses[2] = PeerStatus(is_serving=True, has_quorum=True, synced_position=position)
+        async def trim(position):
+            assert position <= trimming.read_trim_bound(tmp_path)
+            positions.append(position)
 
-    async def trim(position):
-        positions.append(position)
+        context = SimpleNamespace(
+            config=SimpleNamespace(node_index=1, data_path=tmp_path),
+            state=create_state(3),
+            ledger=SimpleNamespace(log=SimpleNamespace(trim=trim)),
+            peers=SimpleNamespace(get_status=statuses.get, node_count=3),
+        )
+        trimmer = trimming.LogTrimmer(context)
 
-    context = SimpleNamespace(
-        config=SimpleNamespace(node_index=1, node_count=3),
-        state=create_state(3),
-        ledger=SimpleNamespace(log=SimpleNamespace(trim=trim)),
-        peers=SimpleNamespace(
-            get_status=statuses.get,
-            get_serving_nodes=lambda: {index: each for index, each in statuses.items() if each.is_serving},
-        ),
-    )
-    monkeypatch.setattr(ledger_tasks, "asyncio", SimpleNamespace(sleep=advance_interval))
-    (error,) = await asyncio.gather(ledger_tasks.trim_log(context), return_exceptions=True)
-    assert isinstance(error, TimeoutError)
-    return positions
+        async def advance_time(delay_s):
+            statuses[1] = statuses[2] = replace(
+                statuses[1], permitted_trim_position=trimmer.permitted_position
+            )
+            await asyncio.sleep(0)
+            if delay_s == trimming.TRIM_INTERVAL_S:
+                if (position := statuses[1].synced_position + 1) > interval_count:
+                    raise TimeoutError
+                statuses[1] = statuses[2] = replace(statuses[1], synced_position=position)
+
+        to_thread = AsyncMock(side_effect=lambda function, *arguments: function(*arguments))
+        module = SimpleNamespace(sleep=advance_time, to_thread=to_thread, TaskGroup=asyncio.TaskGroup)
+        monkeypatch.setattr(trimming, "asyncio", module)
+        with pytest.RaisesGroup(TimeoutError):
+            await trimmer.run()
+        return positions
+
+    return run_trimmer
 
 
-async def test_next_node_trims_if_the_first_cannot_reach_the_log(monkeypatch):
-    assert await list_trimmed_positions(monkeypatch, PeerStatus(is_serving=True, has_quorum=True), 30) == []
-    assert await list_trimmed_positions(monkeypatch, PeerStatus(is_serving=True), 30) == list(range(1, 20))
+async def test_next_node_trims_if_the_first_cannot_reach_the_log(list_trimmed_positions):
+    assert await list_trimmed_positions(SERVING, 30) == []
+    assert await list_trimmed_positions(replace(SERVING, has_quorum=False), 30) == list(range(1, 20))
 
 
-async def test_log_is_kept_for_a_limited_time_while_a_node_restores_a_snapshot(monkeypatch):
+async def test_log_is_kept_for_a_limited_time_while_a_node_restores_a_snapshot(list_trimmed_positions):
     """Otherwise a snapshot that takes longer than the log's window is behind the trim point, every time."""
     status = PeerStatus(is_restoring=True)
-    assert await list_trimmed_positions(monkeypatch, status, 300) == []
-    assert (await list_trimmed_positions(monkeypatch, status, 400))[-1] == 389
+    assert await list_trimmed_positions(status, 300) == []
+    assert (await list_trimmed_positions(status, 400))[-1] == 389
+
+
+async def test_nodes_that_have_joined_trim_before_they_serve(list_trimmed_positions):
+    assert await list_trimmed_positions(PeerStatus(), 30, PeerStatus(has_joined=True)) == list(range(1, 20))
+
+
+async def test_log_is_not_trimmed_until_a_quorum_has_saved_the_bound(list_trimmed_positions, monkeypatch):
+    monkeypatch.setattr(trimming, "write_atomically", Mock(side_effect=OSError(errno.EIO, "write error")))
+    assert await list_trimmed_positions(PeerStatus(), 30) == []
+
+
+def test_unreadable_trim_bound_accepts_no_peer(tmp_path):
+    assert trimming.read_trim_bound(tmp_path) == 0
+    (tmp_path / "trim-bound.1").write_bytes(bytes(3))
+    assert trimming.read_trim_bound(tmp_path) == 2**62

@@ -20,22 +20,26 @@ def send_quorum_status(has_whole_ledger: Callable[[], bool], channel: Channel) -
     send_integer(channel, int(has_whole_ledger()))
 
 
+def send_ledger_position(get_position: Callable[[], int], channel: Channel) -> None:
+    send_integer(channel, get_position())
+
+
 def is_ledger_served_by_peers(config: NodeConfig) -> bool:
     """Whether a quorum of other nodes serves, and one of them has the whole history. It blocks."""
     return _has_confirming_peer(config, QUORUM_CHANNEL_NAME)
 
 
-def wait_for_peer_ledger(config: NodeConfig) -> bool:
-    """Return whether a peer, which may be starting too, opens a ledger with the whole history in time."""
+def wait_for_peer_ledger(config: NodeConfig, min_position: int) -> bool:
+    """Return whether a peer, which may be starting too, opens a ledger that is whole up to `min_position`."""
     deadline = time.monotonic() + _PEER_START_TIMEOUT_S
-    while not _has_confirming_peer(config, LEDGER_CHANNEL_NAME):
+    while not _has_confirming_peer(config, LEDGER_CHANNEL_NAME, max(1, min_position)):
         if time.monotonic() > deadline:
             return False
         time.sleep(_RETRY_INTERVAL_S)
     return True
 
 
-def _has_confirming_peer(config: NodeConfig, channel_name: str) -> bool:
+def _has_confirming_peer(config: NodeConfig, channel_name: str, min_reply: int = 1) -> bool:
     endpoint = Endpoint(config)
     indexes = [index for index in range(config.node_count) if index != config.node_index]
     with (
@@ -44,5 +48,5 @@ def _has_confirming_peer(config: NodeConfig, channel_name: str) -> bool:
         suppress(TimeoutError),
     ):
         calls = [executor.submit(request_integer, endpoint, index, channel_name, group) for index in indexes]
-        return any(call.result() for call in as_completed(calls, HANDSHAKE_TIMEOUT_S))
+        return any((call.result() or 0) >= min_reply for call in as_completed(calls, HANDSHAKE_TIMEOUT_S))
     return False

@@ -68,6 +68,7 @@ class ReplicaCheck:
         peers.register(GetDigest, self._handle_request)
 
     async def wait_until_confirmed(self) -> None:
+        """Return once a quorum has this node's digest. Serving also needs `Ledger.is_state_confirmed`."""
         await self._is_confirmed.wait()
 
     async def run(self, ledger: Ledger) -> None:
@@ -77,19 +78,20 @@ class ReplicaCheck:
             with suppress(UnavailableError):
                 await ledger.wait_until_current()
                 break
-        cluster = self._replica.state.cluster
-        if self._peers.node_count > 1 and cluster.position and not has_state_digest(cluster):
+        if not self._is_digest_sufficient():
             # Any entry makes the digest cover the state. This one names no node, so it changes nothing else.
-            # A full log accepts none until a node serves and trims it, so a failure must not block the start.
+            # A full log accepts none until a node joins and trims it, so a failure must not block the start.
             with suppress(UnavailableError, OutcomeUnknownError):
                 await ledger.commit(IncarnationRecord(self._peers.node_count, 0, 0))
         while True:
             position, digest = self._replica.state.cluster.position, self._replica.state.cluster.digest
+            is_sufficient = self._is_digest_sufficient()
             verdict = classify_digest(
                 digest, await self._collect_digests(position, digest), self._peers.node_count
             )
             if verdict == "confirmed":
                 ledger.is_disputed = False
+                ledger.is_state_confirmed |= is_sufficient
                 self._differing_indexes.clear()
                 self._is_confirmed.set()
             elif verdict != "unknown":
@@ -104,8 +106,13 @@ class ReplicaCheck:
                     f"{self._database_path} differs from a quorum's ledger at position {position}; "
                     "the next start copies it from a peer"
                 )
-            is_settled = self._is_confirmed.is_set() and not ledger.is_disputed
+            is_settled = ledger.is_state_confirmed and not ledger.is_disputed
             await asyncio.sleep(_CHECK_INTERVAL_S if is_settled else _RETRY_INTERVAL_S)
+
+    def _is_digest_sufficient(self) -> bool:
+        """Whether an equal digest implies an equal state."""
+        cluster = self._replica.state.cluster
+        return self._peers.node_count == 1 or not cluster.position or has_state_digest(cluster)
 
     async def _collect_digests(self, position: int, own_digest: bytes) -> list[bytes]:
         """Return the peers' digests at `position`, without waiting for more than a confirmation needs."""

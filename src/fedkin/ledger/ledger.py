@@ -54,6 +54,8 @@ class Ledger:
         self.is_restoring = False
         self.is_disputed = False
         """Whether a peer has another state, and no quorum has confirmed this one since."""
+        self.is_state_confirmed = False
+        """Whether a quorum has confirmed a digest that covers the state, which an old release's does not."""
         self.recent_digests = RecentDigests()
         self.confirmed_at = -math.inf
         """The monotonic time at which the last committed report began. The state is at least that new."""

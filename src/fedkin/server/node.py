@@ -18,6 +18,7 @@ from fedkin.cluster.quorum_check import (
     LEDGER_CHANNEL_NAME,
     QUORUM_CHANNEL_NAME,
     is_ledger_served_by_peers,
+    send_ledger_position,
     send_quorum_status,
     wait_for_peer_ledger,
 )
@@ -39,10 +40,11 @@ from fedkin.server.maintenance.collection import collect_fragments
 from fedkin.server.maintenance.copied_disk import confirm_disk
 from fedkin.server.maintenance.disk_space import is_short_of_space, monitor_disk_space
 from fedkin.server.maintenance.erased_inputs import mark_erased_inputs
-from fedkin.server.maintenance.ledger_tasks import report_progress, trim_log, write_checkpoints
+from fedkin.server.maintenance.ledger_tasks import report_progress, write_checkpoints
 from fedkin.server.maintenance.old_inputs import release_old_inputs
 from fedkin.server.maintenance.purge import SNAPSHOT_DIRECTORY_NAME, Purge
 from fedkin.server.maintenance.scrubbing import recover_fragments, scrub_repeatedly
+from fedkin.server.maintenance.trimming import LogTrimmer, read_trim_bound
 from fedkin.server.maintenance.verification import verify_uploads
 from fedkin.server.operations.admin import AdminService
 from fedkin.server.operations.credentials import CredentialService
@@ -81,7 +83,7 @@ class Node:
             QUORUM_CHANNEL_NAME, functools.partial(send_quorum_status, self._has_whole_ledger)
         )
         peers.register_channel(
-            LEDGER_CHANNEL_NAME, functools.partial(send_quorum_status, self._has_whole_history)
+            LEDGER_CHANNEL_NAME, functools.partial(send_ledger_position, self._get_exportable_position)
         )
         peers.register(ReadParts, self._old_segments.serve_parts)
         replica = open_replica(
@@ -89,7 +91,7 @@ class Node:
             config.node_count,
             is_copy=self._membership.was_copied,
             has_quorum=functools.partial(is_ledger_served_by_peers, config),
-            has_peer_ledger=functools.partial(wait_for_peer_ledger, config),
+            has_peer_ledger=lambda: wait_for_peer_ledger(config, read_trim_bound(config.data_path)),
         )
         fragments = FragmentStore(
             config.data_path / "segments",
@@ -115,7 +117,8 @@ class Node:
         self.service = SyncService(context, self.coordinator, self._models, self.reader, history)
         self.admin = AdminService(self.context)
         self.credentials = CredentialService(self.context, self.admin)
-        self._purge = Purge(context)
+        self._purge = Purge(context, is_copy=self._membership.was_copied)
+        self._trimmer = LogTrimmer(context)
         self.stale_reads = StaleReadTracker(context)
         self.is_stopping = False
         self._link_check = LinkCheck(config.node_index, config.node_count)
@@ -129,7 +132,12 @@ class Node:
     @property
     def is_ready(self) -> bool:
         """Whether this node no longer counts as failed, so that an operator may take down the next one."""
-        return self.is_serving and self._catch_up.is_repaired and self._ready_tick_count >= DEAD_TICK_COUNT
+        return (
+            self.is_serving
+            and not self.context.may_have_missed_entries
+            and self._catch_up.is_repaired
+            and self._ready_tick_count >= DEAD_TICK_COUNT
+        )
 
     @property
     def is_serving(self) -> bool:
@@ -168,7 +176,7 @@ class Node:
                 await self._apply_log(self._membership.incarnation)
                 _logger.info("node_serving", position=context.state.cluster.position)
                 tasks.create_task(report_progress(context))
-                tasks.create_task(trim_log(context))
+                tasks.create_task(self._trimmer.run())
                 tasks.create_task(mark_erased_inputs(context))
                 tasks.create_task(release_old_inputs(context, self._models.rebuild_model))
                 tasks.create_task(self._snapshots.copy_history())
@@ -258,13 +266,13 @@ class Node:
 
     def _has_whole_ledger(self) -> bool:
         """Whether this node serves in a quorum, with all history. Any thread may call it."""
-        return self.context.peers.local_status.has_quorum and self._has_whole_history()
+        return self.context.peers.local_status.has_quorum and self._get_exportable_position() > 0
 
-    def _has_whole_history(self) -> bool:
-        """Any thread may call it."""
+    def _get_exportable_position(self) -> int:
+        """Return 0 unless this node has the whole history. Any thread may call it."""
         replica = self.context.replica
         is_incomplete = replica.history_gap or replica.database.damage or self.context.is_restoring
-        return replica.state.cluster.position > 0 and not is_incomplete
+        return 0 if is_incomplete else replica.state.cluster.position
 
     def _check_incarnation(self) -> None:
         """The fragments of a superseded incarnation make no upload durable."""
@@ -311,6 +319,10 @@ class Node:
             is_stopping=self.is_stopping,
             is_store_stalled=self._holder.is_store_stalled,
             has_disk_fault=self._holder.has_disk_fault,
+            is_read_stalled=self._holder.is_read_stalled,
+            has_joined=context.has_joined,
+            permitted_trim_position=self._trimmer.permitted_position,
+            may_have_missed_entries=context.is_serving and context.may_have_missed_entries,
             purged_count=self._purge.purged_count,
             has_purge_failed=self._purge.has_failed,
             has_expired_certificate=any(

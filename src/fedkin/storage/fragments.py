@@ -71,6 +71,8 @@ class FragmentStore:
         self._appender = SegmentAppender(self.space, max(self.segments, default=0) + 1)
         self._on_fatal_error = on_fatal_error
         self._readers = ThreadPoolExecutor(READER_THREAD_COUNT, "segment-reader")
+        self._read_start_times: list[float] = []
+        self._read_finished_at = -math.inf
         self._write_lock = threading.Lock()
         self.write_started_at = math.inf
         """The monotonic start time of the write in progress, or infinity."""
@@ -102,6 +104,11 @@ class FragmentStore:
     def needs_space(self) -> bool:
         """Whether there is no space for a batch like the last refused one."""
         return self.is_full or self.space.available_bytes < self._refused_bytes
+
+    def get_read_stall_duration_s(self) -> float:
+        """Return for how long a read has been waiting while no other has finished."""
+        now = time.monotonic()
+        return now - max(min(self._read_start_times, default=now), self._read_finished_at)
 
     def check_space(self) -> None:
         """Update `is_full`. A full node is sent no write that could show that it has space again."""
@@ -249,11 +256,16 @@ class FragmentStore:
         offsets, addresses = entries["offset"].astype(np.int64), fragments.addresses
         for number, run in zip(numbers.tolist(), np.split(indexes, starts[1:]), strict=False):
             segment: Segment | None = self.segments.get(number, (None,))[0]
-            is_intact, has_error = (
-                read_records(segment, offsets[run], fragments.sizes[run], addresses[run])
-                if segment
-                else (0, False)
-            )
+            self._read_start_times.append(started_at := time.monotonic())
+            try:
+                is_intact, has_error = (
+                    read_records(segment, offsets[run], fragments.sizes[run], addresses[run])
+                    if segment
+                    else (0, False)
+                )
+            finally:
+                self._read_start_times.remove(started_at)
+                self._read_finished_at = time.monotonic()
             fragments.sizes[run] *= is_intact
             if has_error:
                 self._last_failing_number = max(self._last_failing_number, number)

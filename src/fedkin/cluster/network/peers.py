@@ -78,6 +78,12 @@ class PeerStatus(msgspec.Struct, frozen=True, array_like=True):
     """Whether its disk makes no progress with the frames that it has received."""
     has_disk_fault: bool = False
     """Whether a read of a fragment has failed recently, or a write makes no progress or does not fit."""
+    is_read_stalled: bool = False
+    has_joined: bool = False
+    """See `NodeContext.has_joined`."""
+    permitted_trim_position: int = 0
+    may_have_missed_entries: bool = False
+    """Whether it may be far behind the log, as after a pause."""
 
 
 class _Link(OutboundConnection):

@@ -4,6 +4,7 @@ SQLite has no checksums. One flipped bit in a row would otherwise give wrong ans
 fragment, or make this replica diverge from the others. See journal/library-review.md.
 """
 
+import itertools
 import os
 import sqlite3
 import zlib
@@ -117,14 +118,25 @@ def verify_readable(path: Path) -> None:
 
 
 def quarantine_database(path: Path) -> Path:
-    """Move the closed database to a directory, which is returned. The marker covers a crash midway."""
-    directory, marker_path = path.with_name(QUARANTINE_DIRECTORY_NAME), get_marker_path(path)
+    """Move the closed database to a directory, which is returned. The marker covers a crash midway.
+
+    An earlier one may be the last intact ledger, so each later one gets a numbered subdirectory.
+    """
+    root, marker_path = path.with_name(QUARANTINE_DIRECTORY_NAME), get_marker_path(path)
+    # The main file moves last, so that the repetition after a crash chooses the same directory.
+    sources = [
+        each for suffix in ("-shm", "-wal", "") if (each := path.with_name(path.name + suffix)).exists()
+    ]
+    candidates = itertools.chain([root], (root / str(number) for number in itertools.count(2)))
+    directory = next(
+        each for each in candidates if not any((each / source.name).exists() for source in (path, *sources))
+    )
     create_directory(directory)
     marker_path.touch()
     sync_directory(path.parent)
-    for suffix in ("", "-wal", "-shm"):
-        if (source := path.with_name(path.name + suffix)).exists():
-            source.replace(directory / source.name)
+    for source in sources:
+        source.replace(directory / source.name)
+    sync_directory(directory)
     sync_directory(path.parent)
     get_suspicion_path(path).unlink(missing_ok=True)
     marker_path.unlink()

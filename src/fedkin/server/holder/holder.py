@@ -24,7 +24,13 @@ from fedkin.server.holder.frames import BlendReply, BlendRows, InputState, Uploa
 from fedkin.server.holder.inbox import Inbox
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRuntime, get_start_positions
-from fedkin.server.timeouts import BLEND_TIMEOUT_S, FAILURE_TIMEOUT_S, IN_FLIGHT_TIMEOUT_S, TRANSFER_TIMEOUT_S
+from fedkin.server.timeouts import (
+    BLEND_TIMEOUT_S,
+    FAILURE_TIMEOUT_S,
+    IN_FLIGHT_TIMEOUT_S,
+    TRANSFER_TIMEOUT_S,
+    UPLOAD_TIMEOUT_S,
+)
 from fedkin.storage.records import RecordBatch
 
 MAX_LOAD_BYTES = MAX_PAYLOAD_BYTES
@@ -60,6 +66,11 @@ class Holder:
         """Whether frames wait for a disk that has synced nothing for `TRANSFER_TIMEOUT_S`."""
         progress_time = max(self._inbox.batch_started_at, self._context.fragments.synced_at)
         return time.monotonic() - progress_time > TRANSFER_TIMEOUT_S
+
+    @property
+    def is_read_stalled(self) -> bool:
+        """Whether the disk has finished no read for as long as a blend would wait for it."""
+        return self._context.fragments.get_read_stall_duration_s() > UPLOAD_TIMEOUT_S
 
     @property
     def has_disk_fault(self) -> bool:

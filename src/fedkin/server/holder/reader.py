@@ -171,7 +171,8 @@ class UploadReader:
         """Request the fragments that `layout` chooses, and choose again while a node lacks one or fails."""
         peers = self._context.peers
         nodes = list(filter(peers.is_alive, random.sample(range(peers.node_count), peers.node_count)))
-        nodes.sort(key=peers.node_index.__ne__)
+        stalled_nodes = {node for node, status in peers.get_serving_nodes().items() if status.is_read_stalled}
+        nodes.sort(key=lambda node: node != peers.node_index)
         recoveries = list(map(_Recovery, uploads))
 
         async def fetch_from_node(node: int, requested: list[tuple[_Recovery, bytes]]) -> None:
@@ -185,7 +186,12 @@ class UploadReader:
                 recovery.received[node, key] = fragment
 
         while True:
-            choices = [layout.choose_fragments(each.upload, nodes, each.received) for each in recoveries]
+            reading_nodes = [node for node in nodes if node not in stalled_nodes]
+            choices = [
+                layout.choose_fragments(each.upload, reading_nodes, each.received)
+                or layout.choose_fragments(each.upload, nodes, each.received)
+                for each in recoveries
+            ]
             requests = defaultdict(list)
             for recovery, addresses in zip(recoveries, choices, strict=True):
                 for node, key in addresses - recovery.received.keys():

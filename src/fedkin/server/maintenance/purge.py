@@ -27,12 +27,16 @@ _logger = structlog.get_logger()
 
 
 class Purge:
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, *, is_copy: bool = False) -> None:
         self._context = context
         self._path = context.config.data_path / _COUNT_FILE_NAME
         self.purged_count = 0  # Without a readable count, the purge is repeated.
         with suppress(OSError, ValueError):
-            self.purged_count = int(self._path.read_bytes())
+            if is_copy:  # A restore over existing files can keep the count of a later purge.
+                self._path.unlink()
+                sync_directory(self._path.parent)
+            else:
+                self.purged_count = int(self._path.read_bytes())
         self.has_failed = False
 
     def classify_progress(self, purged_count: int, has_failed: bool) -> PurgeState:

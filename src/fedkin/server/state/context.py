@@ -46,6 +46,11 @@ class NodeContext:
 
     @property
     def is_serving(self) -> bool:
+        return self.has_joined and self.ledger.is_state_confirmed
+
+    @property
+    def has_joined(self) -> bool:
+        """Whether this node follows the quorum's log, so that its checkpoints count toward a trim."""
         return self.incarnation != 0 and not (self.ledger.is_restoring or self.ledger.is_disputed)
 
     @property
@@ -59,12 +64,13 @@ class NodeContext:
     @property
     def can_read_stale(self) -> bool:
         """See `fedkin.server.state.stale_reads`."""
-        confirmed_at = self.ledger.confirmed_at
-        return (
-            time.monotonic() - confirmed_at < self.config.max_stale_read_s
-            and confirmed_at > self.lease_revoked_at
-            and not self.has_missed_heartbeats
-        )
+        age_s = time.monotonic() - self.ledger.confirmed_at
+        return age_s < self.config.max_stale_read_s and not self.may_have_missed_entries
+
+    @property
+    def may_have_missed_entries(self) -> bool:
+        """Whether this node was paused or has lagged, and has committed no report since."""
+        return self.ledger.confirmed_at <= self.lease_revoked_at or self.has_missed_heartbeats
 
     @property
     def has_missed_heartbeats(self) -> bool:

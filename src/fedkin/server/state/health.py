@@ -28,7 +28,7 @@ def classify_status(status: PeerStatus) -> NodeState:
         return "joining"
     if not status.has_quorum:
         return "no_quorum"
-    if not status.is_voting:
+    if not status.is_voting or status.may_have_missed_entries:
         return "joining"
     if status.has_broken_link:
         return "partitioned"

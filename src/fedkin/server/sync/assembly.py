@@ -137,7 +137,7 @@ class Assembly:
                 each.pending_nodes.intersection_update(statuses)
                 is_due = not each.pending_nodes or now >= min(each.late_at, self._lagging_at)
                 if is_due and (nodes := self._list_candidates(each, statuses, now)):
-                    self._send_request(each, nodes[0], now)
+                    self._send_request(each, nodes[0], statuses[nodes[0]], now)
                 if each.pending_nodes or self._awaits_stand_in(each, statuses, now):
                     timeouts_s.append(each.late_at - now if now < each.late_at else HEARTBEAT_INTERVAL_S)
         return min([*timeouts_s, HEARTBEAT_INTERVAL_S]) if timeouts_s else None
@@ -148,7 +148,7 @@ class Assembly:
         if each.requested_nodes.issuperset(statuses.keys() & holders):
             holders = self._list_stand_ins(each, statuses, is_lagging=now >= self._lagging_at)
         if nodes := [node for node in holders if node in statuses and node not in each.requested_nodes]:
-            return sorted(nodes, key=lambda node: (not statuses[node].is_in_sync, self._rank_node(node)))
+            return sorted(nodes, key=lambda node: self._rank_node(node, statuses[node]))
         if not each.pending_nodes and not self._awaits_stand_in(each, statuses, now):
             return []
         # The pending nodes may hang, and a node that has declined may have caught up since.
@@ -175,13 +175,14 @@ class Assembly:
         """A stand-in is needed if all holders have failed, are full, hang or are cut off from the ledger.
 
         A full node copies nothing, but may have been the stand-in before. `is_lagging` means that another
-        slice was blended long ago, so the holders' reads hang. A healthy stand-in declines while it copies,
+        slice was blended long ago, so a read hangs unreported. A healthy stand-in declines while it copies,
         so only a disk fault or a hanging blend makes the next node copy all latest uploads too.
         """
         full_nodes = [node for node, status in statuses.items() if status.is_disk_full]
         storing_nodes = [node for node in statuses if node not in full_nodes]
         current_nodes = [node for node in storing_nodes if statuses[node].has_quorum] or storing_nodes
         nodes = set(self._links.list_timely_nodes(current_nodes)) - each.failed_nodes
+        nodes = {node for node in nodes if not statuses[node].is_read_stalled}
         grid = self._context.grid
         if is_lagging:
             nodes = {
@@ -194,16 +195,14 @@ class Assembly:
             nodes = {node for node in nodes if not statuses[node].has_disk_fault}
         return grid.list_blenders(each.index, nodes) + full_nodes
 
-    def _rank_node(self, node: int) -> float:
+    def _rank_node(self, node: int, status: PeerStatus) -> tuple[bool, bool, float]:
         """A blend on this node saves a transfer. The random factor spreads the others over equal holders."""
         delay_s = self._links.estimate_blend_delay_s(node)
-        return (
-            delay_s - MIN_HEDGE_DELAY_S
-            if node == self._context.config.node_index
-            else delay_s * random.uniform(1, 2)
-        )
+        is_local = node == self._context.config.node_index
+        delay_s = delay_s - MIN_HEDGE_DELAY_S if is_local else delay_s * random.uniform(1, 2)
+        return status.is_read_stalled, not status.is_in_sync, delay_s
 
-    def _send_request(self, each: _Slice, node: int, now: float) -> None:
+    def _send_request(self, each: _Slice, node: int, status: PeerStatus, now: float) -> None:
         if each.requested_nodes:
             _BLEND_RETRIES.labels("late" if each.pending_nodes else "declined").inc()
         for late_node in each.pending_nodes:
@@ -212,7 +211,8 @@ class Assembly:
         each.pending_nodes.add(node)
         each.replied_at.pop(node, None)
         typical_latency_s = self._links.get_typical_blend_latency_s(self._runtime.federation_id)
-        each.late_at = now + get_hedge_delay_s(typical_latency_s)
+        # A node whose reads hang answers at once if it has the inputs in memory, and otherwise never.
+        each.late_at = now + get_hedge_delay_s(0.0 if status.is_read_stalled else typical_latency_s)
         request = BlendRequest(
             self._runtime.federation_id, each.index, self._runtime.codec.slice_size, self._rows
         )

@@ -1,7 +1,5 @@
 """See journal/bugs/peer-behind-the-trim-point-counts-as-whole.md."""
 
-import pytest
-
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.ledger.test_database_damage import count_models, create_synced_client
@@ -11,18 +9,17 @@ from tests.server.test_slow_blends import create_patched_command
 TRIM_AT_ONCE = """
 import structlog
 from fedkin.ledger.etcd.log import EtcdLog
-from fedkin.server.maintenance import ledger_tasks
+from fedkin.server.maintenance import trimming
 
 async def trim(log, position, original=EtcdLog.trim):
     await original(log, position)
     if position > 300:
         structlog.get_logger().info("trimmed_beyond_node_2")
 
-EtcdLog.trim, ledger_tasks._LAGGING_TRIM_COUNT = trim, 1
+EtcdLog.trim, trimming._LAGGING_TRIM_COUNT = trim, 1
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no node knows the trim point without a quorum")
 def test_ledger_is_kept_if_the_only_peer_is_behind_the_trim_point():
     with LocalCluster(3, node_command=create_patched_command(TRIM_AT_ONCE)) as cluster:
         create_synced_client(cluster)
