@@ -183,6 +183,14 @@ class AdminApi:
                 break
         return status
 
+    def skip_archive_check(self) -> None:
+        """Let a cluster whose start waits for its archive serve without it."""
+        self._fetch_response(Request("POST", "/v1/cluster/archive/skip-check"))
+
+    def reset_archive(self) -> None:
+        """Let the cluster start new chains in an archive that has lost its records."""
+        self._fetch_response(Request("POST", "/v1/cluster/archive/reset"))
+
     def wait_for_stale_reads(self) -> None:
         """Return once no node can answer from a state that lacks a change from before this call.
 

@@ -43,6 +43,8 @@ class ConnectionPool:
             if _is_overload_alert(error):
                 raise OverloadedError("node is overloaded and declined the TLS handshake") from None
             reason = os.strerror(error.errno) if isinstance(error, ConnectionError) and error.errno else error
+            if isinstance(error, ssl.SSLCertVerificationError):
+                reason = f"{error}; the endpoint may lead to another cluster"
             target = "through the HTTPS proxy " if endpoint.proxy else ""
             raise UnavailableError(f"cannot connect {target}({str(reason) or repr(error)})") from error
         if endpoint.tls:

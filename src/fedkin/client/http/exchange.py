@@ -1,6 +1,5 @@
 """Sends one attempt, and interprets the response."""
 
-import ssl
 import time
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
@@ -37,10 +36,6 @@ async def send_attempt(attempt: Attempt, pool: ConnectionPool, token: str) -> Re
             attempt.endpoint.supports_expect = attempt.expects_continue = False
             attempt.alternatives = ()
             response = await _exchange_messages(attempt, pool, token)
-    except ssl.SSLCertVerificationError as error:
-        raise UnavailableError(
-            f"{type(error).__name__}: {error}; the endpoint may lead to another cluster"
-        ) from error
     except OSError as error:
         raise UnavailableError(f"{type(error).__name__}: {error}") from error
     if 200 <= response.status < 300 or (response.status == 304 and attempt.request.etag):
