@@ -58,6 +58,10 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     only this machine resolves to a loopback address."""
     public_endpoint: Annotated[str, msgspec.Meta(pattern=r"^https?://[][A-Za-z0-9.:_-]+\Z")] | None = None
     """The URL of a load balancer. Clients are then told this endpoint instead of the nodes' own."""
+    # See journal/monitoring.md.
+    monitoring_port: Port | None = None
+    """A further port for health checks and `/metrics` alone, where an overload declines no TLS handshake.
+    It is off because it needs a free port. Set it if many clients do not use the library."""
     tls: TlsFiles | None = None
     etcd_tls: TlsFiles | None = None
     """In a cluster without `tls`, the certificate that keeps other local users out of etcd."""
@@ -96,6 +100,8 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         addresses = [member.get_address(port) for member in self.members for port in member.ports]
         if duplicates := [address for address in addresses if addresses.count(address) > 1]:
             raise ValueError(f"members uses the address {duplicates[0]} more than once")
+        if self.monitoring_port in self.member.ports:
+            raise ValueError(f"monitoring_port {self.monitoring_port} is one of the node's ports in members")
         if self.tls and self.public_endpoint and not self.public_endpoint.startswith("https:"):
             raise ValueError(f"public_endpoint {self.public_endpoint!r} must use https in a cluster with TLS")
         if self.tls is None:

@@ -43,6 +43,7 @@ from fedkin.server.state.authentication import authenticate, is_admin_token
 from fedkin.server.timeouts import DRAIN_BODY_TIMEOUT_S, FAILURE_TIMEOUT_S, REFUSAL_TIMEOUT_S
 
 QUEUE_DELAY_SMOOTHING_COUNT = 3
+MONITORING_CONNECTION_COUNT = 64
 
 _logger = structlog.get_logger()
 
@@ -56,6 +57,8 @@ class Application:
         self.threads = [
             IoThread(connection_count // thread_count, self._start_request) for _ in range(thread_count)
         ]
+        self.monitoring_thread = IoThread(MONITORING_CONNECTION_COUNT, self._start_request)
+        """Serves `monitoring_port`. It has its own accept queue, and does not shed load."""
         self._tokenless: dict[IoThread, TokenlessRequests] = defaultdict(
             lambda: TokenlessRequests(max(1, connection_count // thread_count // 8))
         )
@@ -65,12 +68,14 @@ class Application:
         quota = UploadQuota(config.client_upload_bytes_per_day)
         self.quota_file = QuotaFile(quota, config.data_path)
         self._dashboard = DashboardRoutes(node)
+        monitoring_routes = MonitoringRoutes(node, self.admission, lambda: self._router)
+        self._monitoring_router = Router([monitoring_routes])
         self._router = Router(
             [
                 ClientRoutes(node, self.admission, quota),
                 AdminRoutes(node),
                 TransferRoutes(node),
-                MonitoringRoutes(node, self.admission, lambda: self._router),
+                monitoring_routes,
                 self._dashboard,
             ]
         )
@@ -113,7 +118,8 @@ class Application:
         operation, tokenless = "unrouted", self._tokenless[request.io_thread]
         try:
             request.parse_head(head)
-            route, handler = self._router.resolve(request)
+            router = self._monitoring_router if request.io_thread is self.monitoring_thread else self._router
+            route, handler = router.resolve(request)
             operation = handler.__name__
             if route.access == "public":
                 async with tokenless.allow_displacement(request):

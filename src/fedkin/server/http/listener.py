@@ -4,6 +4,7 @@ import asyncio
 import os
 import resource
 import socket
+from contextlib import ExitStack
 
 import structlog
 
@@ -28,15 +29,24 @@ async def serve_http(node: Node, stop_event: asyncio.Event) -> None:
     connection_count = min(MAX_CONNECTION_COUNT, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2)
     application = Application(node, thread_count, connection_count)
     await application.quota_file.load_quota()
-    listener, context = _create_listener(config)
-    _logger.info("http_listening", endpoint=config.get_endpoint(config.node_index), thread_count=thread_count)
-    with listener:
+    threads_by_port = [(config.member.http_port, application.threads)]
+    if config.monitoring_port:
+        threads_by_port.append((config.monitoring_port, [application.monitoring_thread]))
+    with ExitStack() as stack:
+        listeners = [(*_create_listener(config, port, stack), threads) for port, threads in threads_by_port]
+        endpoint = config.get_endpoint(config.node_index)
+        _logger.info("http_listening", endpoint=endpoint, thread_count=thread_count)
         async with asyncio.TaskGroup() as tasks:
-            runs = [thread.run(listener, context, config.client_timeout_s) for thread in application.threads]
+            runs = [
+                thread.run(listener, context, config.client_timeout_s)
+                for listener, context, threads in listeners
+                for thread in threads
+            ]
             running = [tasks.create_task(run) for run in (*runs, application.run())]
             await stop_event.wait()
             node.is_stopping = True
-            listener.shutdown(socket.SHUT_RDWR)
+            for listener, *_ in listeners:
+                listener.shutdown(socket.SHUT_RDWR)
             await application.finish_requests()
             for task in running:
                 task.cancel()
@@ -44,11 +54,13 @@ async def serve_http(node: Node, stop_event: asyncio.Event) -> None:
     _logger.info("http_stopped", unfinished_request_count=application.admission.request_count)
 
 
-def _create_listener(config: NodeConfig) -> tuple[socket.socket, HttpsContext | None]:
-    host, port = config.bind_host, config.member.http_port
+def _create_listener(
+    config: NodeConfig, port: int, stack: ExitStack
+) -> tuple[socket.socket, HttpsContext | None]:
+    host = config.bind_host
     try:
         context = HttpsContext(config.tls) if config.tls else None
-        listener = create_listener(host, port)
+        listener = stack.enter_context(create_listener(host, port))
     except OSError as error:
         raise ConfigurationError(f"cannot listen for HTTP on {host}:{port}: {error}") from error
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, round(config.client_timeout_s * 1000))
