@@ -44,6 +44,15 @@ async def test_create_keeps_an_object_and_overwrite_replaces_it(store):
         assert await store.read_object(key) == b"third"
 
 
+async def test_change_time_is_kept_by_a_refused_create(store):
+    with pytest.raises(ObjectStoreError):
+        await store.get_change_time_ns("a")
+    await store.create_object("a", b"first")
+    time_ns = await store.get_change_time_ns("a")
+    await store.create_object("a", b"second")
+    assert await store.get_change_time_ns("a") == time_ns > 10**18
+
+
 async def test_large_create_is_conditional(store):
     content = secrets.token_bytes(12 * 2**20)
     assert await store.create_object("large", content)

@@ -34,6 +34,9 @@ class DirectoryStore:
     async def read_object(self, key: str) -> bytes | None:
         return await self._read_if_present((self._root / key).read_bytes)
 
+    async def get_change_time_ns(self, key: str) -> int:
+        return (await self._run_in_thread((self._root / key).stat)).st_ctime_ns
+
     async def list_names(self, prefix: str = "") -> list[str]:
         names = await self._read_if_present(lambda: os.listdir(self._root / prefix))
         return sorted(name for name in names or () if not name.startswith("."))

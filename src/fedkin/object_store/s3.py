@@ -50,6 +50,10 @@ class S3Store:
                 raise
             return bytes(await response.bytes_async())
 
+    async def get_change_time_ns(self, key: str) -> int:
+        with self._translate_errors():
+            return int((await self._client.head_async(key))["last_modified"].timestamp()) * 10**9
+
     async def list_names(self, prefix: str = "") -> list[str]:
         with self._translate_errors():
             listing = await self._client.list_with_delimiter_async(prefix or None)

@@ -29,6 +29,9 @@ class ObjectStore(Protocol):
     async def read_object(self, key: str) -> bytes | None:
         """Return the content, or None if the store exists and has no object `key`."""
 
+    async def get_change_time_ns(self, key: str) -> int:
+        """Return the store's time of the last write of an existing object. No copy preserves it."""
+
     async def list_names(self, prefix: str = "") -> list[str]:
         """Return the sorted next components of the keys below `prefix`, except those with a leading dot."""
 
