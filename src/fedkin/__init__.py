@@ -30,6 +30,7 @@ if TYPE_CHECKING:
     from fedkin.client.credentials import Credentials, load_credentials
     from fedkin.client.model import Model
     from fedkin.client.parameters import save_parameters
+    from fedkin.client.sync.keys import KeyConflictError
     from fedkin.protocol.messages import LineageEntry, Receipt
 
 __all__ = [
@@ -45,6 +46,7 @@ __all__ = [
     "FedkinError",
     "InvalidRequestError",
     "InvalidUploadError",
+    "KeyConflictError",
     "LineageEntry",
     "Model",
     "ModelPendingError",
@@ -66,6 +68,7 @@ _MODULES = {
     "AsyncClient": "fedkin.client.async_client",
     "Client": "fedkin.client.client",
     "Credentials": "fedkin.client.credentials",
+    "KeyConflictError": "fedkin.client.sync.keys",
     "LineageEntry": "fedkin.protocol.messages",
     "Model": "fedkin.client.model",
     "Receipt": "fedkin.protocol.messages",

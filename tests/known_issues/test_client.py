@@ -1,42 +1,17 @@
 """Known issues of the client library. Each test asserts the right behavior."""
 
 import contextlib
-import shutil
-import subprocess
-import sys
 
 import pytest
 
 from fedkin import ConfigurationError
-from fedkin.client.credentials import save_credentials
-from fedkin.client.sync.state import StateDirectory
-from fedkin.testing import LocalCluster
-from fedkin.testing.node_process import wait_until
 from tests.client.fixtures import create_federation, federation, single_node
-from tests.http import raw_client
 
 __all__ = ["create_federation", "federation", "single_node"]
-
-DIE_AT_THE_RETURN = """
-import os, fedkin
-client = fedkin.Client.from_credentials("a.toml", state_directory="a", timeout_s=60)
-set_delivered = client.directory.set_delivered
-client.directory.set_delivered = lambda receipt: (set_delivered(receipt), os._exit(0))
-client.sync(client.get_model().parameters)
-"""
 
 
 def expect_failure(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@expect_failure("no record of a delivery can be atomic with the return to the caller")
-def test_retry_after_a_kill_at_the_return_of_a_sync_is_applied_once(federation):
-    federation.directory.mkdir()
-    save_credentials(federation.get_credentials(), federation.directory / "a.toml")
-    subprocess.run([sys.executable, "-c", DIE_AT_THE_RETURN], cwd=federation.directory, check=True)
-    client = federation.create_client()
-    assert client.sync(client.get_model().parameters).receipt.sequence == 1
 
 
 @expect_failure("a buffer that was fitted before the constructor looks like a constant of the program")
@@ -111,40 +86,3 @@ def test_partly_random_module_that_has_created_the_federation_is_restored(single
     adapter.sync()
     assert_restart_is_accepted(client, restarted)
     assert torch.equal(restarted.weight, module.weight)
-
-
-@expect_failure("a rolled-back file system keeps the inodes and change times by which a copy is noticed")
-async def test_rolled_back_state_directory_states_no_version_floor(tmp_path):
-    """Renaming the directory stands in for a snapshot, since it keeps both too."""
-    directory = StateDirectory(tmp_path / "state", "f", "a")
-    async with directory.lock(5):
-        await directory.update(version=1)
-        directory.confirm()
-    shutil.move(tmp_path / "state", tmp_path / "snapshot")
-    shutil.copytree(tmp_path / "snapshot", tmp_path / "state")
-    async with directory.lock(5):
-        await directory.update(version=3)
-    shutil.rmtree(tmp_path / "state")
-    shutil.move(tmp_path / "snapshot", tmp_path / "state")
-    async with (directory := StateDirectory(tmp_path / "state", "f", "a")).lock(5):
-        assert not directory.is_confirmed
-
-
-@expect_failure("a node without a quorum that has missed an upload cannot know that it is applied")
-def test_lagging_node_does_not_refuse_the_repetition_of_an_applied_upload():
-    body, headers = raw_client.create_body(1.0, size=4), {"Prefer": "failover"}
-    with LocalCluster(3) as cluster:
-        cluster.create_federation("f", raw_client.create_parameters(size=4))
-        client = raw_client.RawClient.enroll(cluster, "f")
-        cluster.kill_node(2)
-        wait_until(lambda: client.send("PUT", "/uploads/1", body).status == 200, "the upload is applied")
-        cluster.kill_node(0)
-        cluster.kill_node(1)
-        cluster.start_node(2, wait=False)
-
-        def get_status_code():
-            with contextlib.suppress(OSError):
-                return client.select_node(2).send("PUT", "/uploads/1", body, headers).status
-
-        wait_until(get_status_code, "node 2 answers", 120)
-        assert get_status_code() in (200, 504)

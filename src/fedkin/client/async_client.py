@@ -15,6 +15,7 @@ from fedkin.client.http.transport import DEFAULT_TIMEOUT_S
 from fedkin.client.model import Model
 from fedkin.client.parameters import convert_to_arrays
 from fedkin.client.sync.following import FollowingTransport
+from fedkin.client.sync.keys import UploadKey
 from fedkin.client.sync.own_rows import OwnRows
 from fedkin.client.sync.reader import ClusterReader
 from fedkin.client.sync.state import StateDirectory, track_delivery
@@ -75,18 +76,22 @@ class AsyncClient:
             model = await self._read_model()
             return model, await self.directory.run_write(lambda: read_files(model))
 
-    async def sync(self, parameters: Mapping[str, ArrayLike]) -> Model:
-        """Upload `parameters` and return the model blended from them and their neighbors."""
+    async def sync(self, parameters: Mapping[str, ArrayLike], *, key: UploadKey | None = None) -> Model:
+        """Upload `parameters` and return the model blended from them and their neighbors.
+
+        A call with the `key` of one of the last 64 keyed uploads is its retry, in any process. With other
+        parameters it raises `KeyConflictError`.
+        """
         with track_delivery() as delivery:
-            receipt, model = await self.submit_upload(parameters, delivery, returns_model=True)
+            receipt, model = await self.submit_upload(parameters, delivery, returns_model=True, key=key)
             assert model is not None
             self.directory.set_delivered(receipt)
         return model
 
-    async def upload(self, parameters: Mapping[str, ArrayLike]) -> Receipt:
-        """Upload `parameters` and return the durable acknowledgement."""
+    async def upload(self, parameters: Mapping[str, ArrayLike], *, key: UploadKey | None = None) -> Receipt:
+        """Upload `parameters` and return the durable acknowledgement. `key` is that of `sync`."""
         with track_delivery() as delivery:
-            receipt, _ = await self.submit_upload(parameters, delivery, returns_model=False)
+            receipt, _ = await self.submit_upload(parameters, delivery, returns_model=False, key=key)
             self.directory.set_delivered(receipt)
         return receipt
 
@@ -96,6 +101,7 @@ class AsyncClient:
         delivery: Future[None],
         returns_model: bool,
         stage_files: StageCallback | None = None,
+        key: UploadKey | None = None,
     ) -> tuple[Receipt, Model | None]:
         """Upload `parameters`. Equal ones are a retry until `directory.set_delivered` gets the receipt."""
         arrays = convert_to_arrays(parameters)
@@ -104,7 +110,7 @@ class AsyncClient:
             async with self.directory.lock(self._get_lock_timeout_s()):
                 is_locked = True
                 await self.directory.wait_for_delivery(delivery)
-                receipt, model = await self._uploader.submit_upload(arrays, returns_model, stage_files)
+                receipt, model = await self._uploader.submit_upload(arrays, returns_model, stage_files, key)
                 if model is not None:
                     model = await self._own_rows.restore_rows(model)
                     model = dataclasses.replace(

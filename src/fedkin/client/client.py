@@ -13,6 +13,7 @@ from fedkin.client.credentials import Credentials, load_credentials
 from fedkin.client.http.event_loop import get_background_loop, run_blocking
 from fedkin.client.http.transport import DEFAULT_TIMEOUT_S
 from fedkin.client.model import Model
+from fedkin.client.sync.keys import UploadKey
 from fedkin.client.sync.state import track_delivery
 from fedkin.client.sync.uploader import StageCallback
 from fedkin.protocol.messages import ClientStatus, LineageEntry, Receipt
@@ -54,15 +55,20 @@ class Client:
         """`get_model` for adapters. No upload of another process comes between the model and its files."""
         return run_blocking(self._client.get_model_and_files(read_files))
 
-    def sync(self, parameters: Mapping[str, ArrayLike]) -> Model:
-        """Upload `parameters` and return the model blended from them and their neighbors."""
-        return self.sync_and_apply(parameters, lambda model: model)
+    def sync(self, parameters: Mapping[str, ArrayLike], *, key: UploadKey | None = None) -> Model:
+        """Upload `parameters` and return the model blended from them and their neighbors.
+
+        A call with the `key` of one of the last 64 keyed uploads is its retry, in any process. With other
+        parameters it raises `KeyConflictError`.
+        """
+        return self.sync_and_apply(parameters, lambda model: model, key=key)
 
     def sync_and_apply(
         self,
         parameters: Mapping[str, ArrayLike],
         apply_model: Callable[[Model], T],
         stage_files: StageCallback | None = None,
+        key: UploadKey | None = None,
     ) -> T:
         """`sync` for adapters. Until `apply_model` has returned, equal parameters are a retry."""
 
@@ -70,11 +76,11 @@ class Client:
             assert model is not None
             return apply_model(model)
 
-        return self._run_upload(parameters, True, get_result, stage_files)
+        return self._run_upload(parameters, True, get_result, stage_files, key)
 
-    def upload(self, parameters: Mapping[str, ArrayLike]) -> Receipt:
-        """Upload `parameters` and return the durable acknowledgement."""
-        return self._run_upload(parameters, False, lambda receipt, _: receipt)
+    def upload(self, parameters: Mapping[str, ArrayLike], *, key: UploadKey | None = None) -> Receipt:
+        """Upload `parameters` and return the durable acknowledgement. `key` is that of `sync`."""
+        return self._run_upload(parameters, False, lambda receipt, _: receipt, key=key)
 
     def get_lineage(self, version: int) -> list[LineageEntry]:
         """Return the inputs of one version of this client's model."""
@@ -103,12 +109,13 @@ class Client:
         returns_model: bool,
         get_result: Callable[[Receipt, Model | None], T],
         stage_files: StageCallback | None = None,
+        key: UploadKey | None = None,
     ) -> T:
         """Record the delivery on the caller's thread, where a signal handler may raise at any point."""
         receipt = None
         try:
             with track_delivery() as delivery:
-                upload = self._client.submit_upload(parameters, delivery, returns_model, stage_files)
+                upload = self._client.submit_upload(parameters, delivery, returns_model, stage_files, key)
                 receipt, model = run_blocking(upload)
                 result = get_result(receipt, model)
                 self.directory.set_delivered(receipt)

@@ -15,6 +15,7 @@ from fedkin.client.client import Client
 from fedkin.client.counters import is_counter
 from fedkin.client.model import Model
 from fedkin.client.parameters import describe_tensors
+from fedkin.client.sync.keys import UploadKey
 from fedkin.client.sync.staged_file import StagedFile
 from fedkin.protocol.errors import ConfigurationError, InvalidUploadError
 from fedkin.protocol.int8 import Int8Schema
@@ -90,8 +91,8 @@ class JaxAdapter(Generic[Tree]):
         """Return the current cloud model as a tree."""
         return self._convert_model(*self._client.get_model_and_files(self._read_local_arrays))
 
-    def sync(self, tree: Tree) -> Tree:
-        """Upload `tree` and return the blended model."""
+    def sync(self, tree: Tree, *, key: UploadKey | None = None) -> Tree:
+        """Upload `tree` and return the blended model. `key` is that of `Client.sync`."""
         arrays = {name: _convert_to_array(leaf) for name, leaf in _name_leaves(tree).items()}
         names, treedef = list(arrays), jax.tree.structure(tree)
         if differing_names := sorted(arrays.keys() ^ self._descriptions.keys()):
@@ -123,7 +124,7 @@ class JaxAdapter(Generic[Tree]):
             result: Tree = jax.tree.unflatten(treedef, [leaves[name] for name in names])
             return result
 
-        return self._client.sync_and_apply(uploaded, convert_model, stage_file if saved_arrays else None)
+        return self._client.sync_and_apply(uploaded, convert_model, stage_file if saved_arrays else None, key)
 
     def _get_cloud_name(self, name: str, cloud_names: Container[str]) -> str:
         """A federation that an earlier release has exported may have the prefix on other pairs."""

@@ -26,6 +26,7 @@ from fedkin.client.pytorch.local_tensors import (
 from fedkin.client.pytorch.proximal import compute_proximal_term
 from fedkin.client.pytorch.start_values import StartValues
 from fedkin.client.pytorch.structure import ModuleStructure, is_binary, read_state_dict
+from fedkin.client.sync.keys import UploadKey
 from fedkin.client.sync.own_rows import is_embedding
 from fedkin.protocol.errors import ConfigurationError, FedkinError, InvalidUploadError
 
@@ -87,7 +88,7 @@ class TorchAdapter:
             self._install_hooks(structure)
         return compute_proximal_term(self._module, self._proximal_pairs, self._proximal_weight)
 
-    def sync(self) -> Model:
+    def sync(self, *, key: UploadKey | None = None) -> Model:
         """Upload the module's tensors and load the blended model into it. On an error it is unchanged."""
         structure = ModuleStructure(self._module)
         self._set_model(self.model, structure)
@@ -114,7 +115,7 @@ class TorchAdapter:
 
         self._sequence_before_sync = self._client.directory.state.highest_sequence
         try:
-            return self._client.sync_and_apply(convert_to_parameters(uploaded), load_model, stage_file)
+            return self._client.sync_and_apply(convert_to_parameters(uploaded), load_model, stage_file, key)
         except FedkinError as error:
             if not isinstance(error, InvalidUploadError):
                 self._module.state_dict()  # The hooks record the values, for a new adapter of this module.

@@ -13,6 +13,7 @@ import msgspec
 
 from fedkin.client.http.threads import submit_work
 from fedkin.client.schemas import get_schema
+from fedkin.client.sync.stamp import StateStamp
 from fedkin.protocol.errors import ConfigurationError, UnavailableError
 from fedkin.protocol.file_lock import POLL_INTERVAL_S, FileLock
 from fedkin.protocol.files import create_directory, remove_temporary_files, write_atomically
@@ -20,10 +21,10 @@ from fedkin.protocol.int8 import INITIAL_DIGEST_KEY, Int8Schema
 from fedkin.protocol.messages import Receipt
 from fedkin.protocol.schema import Bytes, Schema, TensorSpec, compute_digest, view_bytes
 
-FORMAT_VERSION: Final = 3
+FORMAT_VERSION: Final = 4
 OUTBOX_NAME = "outbox.bin"
-STAMP_NAME = "state.stamp"
 MAX_UNDELIVERED_UPLOAD_COUNT = 64
+MAX_KEYED_UPLOAD_COUNT = 64
 DELIVERY_TIMEOUT_S = 5.0
 STATE_PADDING_BYTES = 1024
 
@@ -49,11 +50,13 @@ class UploadEntry(msgspec.Struct, frozen=True, array_like=True):
     rounding_seed: int
     round_id: int | None = None
     """Set once the upload is known to be applied."""
+    key_digest: str | None = None
+    """Of the caller's `key`, which identifies a retry also after the result was delivered."""
 
 
 class ClientState(msgspec.Struct, frozen=True, kw_only=True):
-    format_version: Literal[1, 2, 3] = FORMAT_VERSION
-    """2 added `initial_digest`, and 3 the fields after it."""
+    format_version: Literal[1, 2, 3, 4] = FORMAT_VERSION
+    """2 added `initial_digest`, 3 the fields after it, and 4 `UploadEntry.key_digest`."""
     generation: int = 0
     """Number of writes so far."""
     federation: str
@@ -71,7 +74,7 @@ class ClientState(msgspec.Struct, frozen=True, kw_only=True):
     initial_digest: str | None = None
     """Digest of `initial.bin`, if the federation's encoding is `int8`."""
     uploads: tuple[UploadEntry, ...] = ()
-    """Oldest first, so a pending upload is the last. Those with a delivery marker go at the next upload."""
+    """Oldest first, so a pending upload is the last. The next upload drops delivered ones without a key."""
     token_digest: str | None = None
     """Of the token with which the federation was last found to be this directory's."""
     version_0_digest: str | None = None
@@ -104,6 +107,7 @@ class StateDirectory:
         self.path = path.absolute()
         self._initial_state = ClientState(federation=federation, client_id=client_id)
         self._slot_paths = (self.path / "state.0", self.path / "state.1")
+        self._stamp = StateStamp(self._slot_paths)
         self._task_lock = asyncio.Lock()
         self._loop: asyncio.AbstractEventLoop | None = None
         self._write: Future[Any] | None = None
@@ -122,11 +126,9 @@ class StateDirectory:
         async with self._task_lock:
             file_lock = await self._acquire_file_lock(timeout_s)
             try:
-                state = self._read_state()
-                if state.generation < self.state.generation:  # A rollback, which keeps the stamp valid.
-                    with self.translate_os_errors():
-                        (self.path / STAMP_NAME).unlink(missing_ok=True)
-                self.state, self.is_confirmed = state, self._has_valid_stamp()
+                self.state = self._read_state()
+                with self.translate_os_errors():
+                    self.is_confirmed = self._stamp.verify_files()
                 yield
             finally:
                 # A cancelled operation must not leave its write racing with the next holder's.
@@ -153,19 +155,24 @@ class StateDirectory:
         digest: str,
         parameter_digest: str | None = None,
         rounding_seed: int = 0,
+        key_digest: str | None = None,
         replaces: UploadEntry | None = None,
     ) -> UploadEntry:
         """Assign the next sequence to `payload` and sync both to disk. Only `replaces` may be pending."""
-        entry = UploadEntry(self.state.highest_sequence + 1, digest, parameter_digest, rounding_seed)
-        earlier = [other for other in self.list_undelivered_uploads() if other != replaces]
-        uploads = (*earlier, entry)[-MAX_UNDELIVERED_UPLOAD_COUNT:]
+        sequence = self.state.highest_sequence + 1
+        entry = UploadEntry(sequence, digest, parameter_digest, rounding_seed, key_digest=key_digest)
+        uploads = (*(other for other in self.state.uploads if other != replaces), entry)
+        undelivered = [*(other for other in self.list_undelivered_uploads() if other != replaces), entry]
+        keyed = [other for other in uploads if other.key_digest is not None]
+        retained = {*undelivered[-MAX_UNDELIVERED_UPLOAD_COUNT:], *keyed[-MAX_KEYED_UPLOAD_COUNT:]}
+        uploads = tuple(other for other in uploads if other in retained)
         await self._commit_state(
             msgspec.structs.replace(
                 self.state, highest_sequence=entry.sequence, pending_digest=digest, uploads=uploads
             ),
             payload,
         )
-        kept_paths = {self._get_marker_path(other) for other in earlier}
+        kept_paths = {self._get_marker_path(other) for other in uploads[:-1]}
         with suppress(OSError):
             for path in set(self.path.glob("delivered-*")) - kept_paths:
                 path.unlink()
@@ -200,7 +207,8 @@ class StateDirectory:
         """Record that the cluster has confirmed the state's version floor."""
         if not self.is_confirmed:
             self.is_confirmed = True
-            self._write_stamp()
+            with self.translate_os_errors():
+                self._stamp.record_files()
 
     def read_pending_payload(self) -> Bytes | None:
         """Return the outbox, or None if it is missing or does not match its digest."""
@@ -245,25 +253,6 @@ class StateDirectory:
     def _get_marker_path(self, upload: UploadEntry | Receipt) -> Path:
         return self.path / f"delivered-{upload.sequence}-{upload.digest[:16]}"
 
-    def _compute_stamp(self) -> bytes:
-        """Return a digest of the state files' inodes and change times, which no copy preserves."""
-        statuses = [path.stat() for path in self._slot_paths if path.exists()]
-        return compute_digest(repr([(each.st_ino, each.st_ctime_ns) for each in statuses]).encode()).encode()
-
-    def _has_valid_stamp(self) -> bool:
-        try:
-            return (self.path / STAMP_NAME).read_bytes() == self._compute_stamp()
-        except OSError:
-            return False
-
-    def _write_stamp(self) -> None:
-        """It is not synced: without it, the next read needs a quorum."""
-        with (
-            suppress(OSError),
-            open(os.open(self.path / STAMP_NAME, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file,
-        ):
-            file.write(self._compute_stamp())
-
     async def _acquire_file_lock(self, timeout_s: float, file_name: str = "lock") -> FileLock:
         deadline = time.monotonic() + timeout_s
         with self.translate_os_errors():
@@ -291,7 +280,7 @@ class StateDirectory:
             slot_path = self._slot_paths[state.generation % 2]
             _overwrite_file(slot_path, compute_digest(content).encode() + b"\n" + content)
             if is_confirmed:
-                self._write_stamp()
+                self._stamp.record_files()
 
         await self.run_write(write_files)
         self.state = state

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from fedkin.client.http.transport import Request, Response, decode_json
 from fedkin.client.model import Model
 from fedkin.client.schemas import get_schema
+from fedkin.client.sync.keys import KeyConflictError, UploadKey, compute_key_digest
 from fedkin.client.sync.own_rows import OwnRows
 from fedkin.client.sync.reader import ClusterReader, ReceivedModel
 from fedkin.client.sync.state import UploadEntry
@@ -47,15 +48,19 @@ class Uploader:
         """False during a call that has compared the state with the cluster's, which shows a rollback too."""
 
     async def submit_upload(
-        self, parameters: Parameters, returns_model: bool, stage_files: StageCallback | None
+        self,
+        parameters: Parameters,
+        returns_model: bool,
+        stage_files: StageCallback | None,
+        key: UploadKey | None,
     ) -> UploadResult:
-        """Retry the undelivered upload of `parameters`, or else start a new one."""
+        """Retry the upload of `key` or the undelivered one of `parameters`, or else start a new one."""
         try:
-            return await self._deliver_parameters(parameters, returns_model, stage_files)
+            return await self._deliver_parameters(parameters, returns_model, stage_files, key)
         except ModelPendingError:
             raise
         except (UnavailableError, OutcomeUnknownError) as error:
-            entry = self._find_earlier_upload(parameters)
+            entry = self._find_earlier_upload(parameters, key)
             if entry and (receipt := self._get_known_receipt(entry)):
                 if not returns_model:
                     return receipt, None
@@ -85,9 +90,13 @@ class Uploader:
             raise OutcomeUnknownError(f"{error}. Call again to continue without it") from error
 
     async def _deliver_parameters(
-        self, parameters: Parameters, returns_model: bool, stage_files: StageCallback | None
+        self,
+        parameters: Parameters,
+        returns_model: bool,
+        stage_files: StageCallback | None,
+        key: UploadKey | None,
     ) -> UploadResult:
-        directory, reader = self._directory, self._reader
+        directory, reader, key_digest = self._directory, self._reader, compute_key_digest(key)
         if schema := directory.load_schema():
             schema.declared.encode(parameters, "", 0)  # Invalid parameters need no cluster to be refused.
         self._is_status_outdated = reader.is_reconciled
@@ -96,7 +105,9 @@ class Uploader:
         if not directory.state.tensors or self._own_rows.needs_previous_model(parameters):
             await self._own_rows.restore_rows(await reader.read_model())
         schema = await reader.load_schema()
-        entry = self._find_earlier_upload(parameters)
+        entry = self._find_earlier_upload(parameters, key)
+        if entry and key_digest and entry.key_digest is None:
+            entry = await self._assign_key(entry, key_digest)
         if entry is None or entry != directory.state.get_pending_upload():
             await self.complete_pending_upload()
         state = directory.state
@@ -114,13 +125,19 @@ class Uploader:
             digest if schema is schema.declared else _compute_parameter_digest(schema, parameters)
         )
         await self._own_rows.stage_upload(parameters, sequence, digest)
-        entry = await directory.add_pending_upload(payload, digest, parameter_digest, sequence)
+        entry = await directory.add_pending_upload(payload, digest, parameter_digest, sequence, key_digest)
         return await self._send_until_unused(entry, payload, returns_model, is_retry=False)
 
-    def _find_earlier_upload(self, parameters: Parameters) -> UploadEntry | None:
-        """Return the upload of `parameters` whose result no caller has received."""
-        state = self._directory.state
-        if not (entries := self._directory.list_undelivered_uploads()) or not state.tensors:
+    def _find_earlier_upload(self, parameters: Parameters, key: UploadKey | None) -> UploadEntry | None:
+        """Return the upload of `key`, or else an undelivered one of `parameters` that has no other key."""
+        state, key_digest = self._directory.state, compute_key_digest(key)
+        keyed = [entry for entry in state.uploads if key_digest and entry.key_digest == key_digest]
+        entries = keyed or [
+            entry
+            for entry in self._directory.list_undelivered_uploads()
+            if not (key_digest and entry.key_digest)
+        ]
+        if not entries or not state.tensors:
             return None
         schema = self._directory.load_schema()
         parameter_digest = _compute_parameter_digest(schema or get_schema(state.tensors), parameters)
@@ -130,7 +147,18 @@ class Uploader:
             is_legacy = entry.parameter_digest is None
             if is_legacy and schema and _encode_again(schema, parameters, state.client_id, entry) is not None:
                 return entry
+        if keyed:
+            raise KeyConflictError(
+                f"key {key!r} belongs to upload {keyed[0].sequence}, which has other parameters. Call "
+                "get_model() for the result of that upload, or pass a new key for a new one"
+            )
         return None
+
+    async def _assign_key(self, entry: UploadEntry, key_digest: str) -> UploadEntry:
+        keyed = replace(entry, key_digest=key_digest)
+        uploads = tuple(keyed if other == entry else other for other in self._directory.state.uploads)
+        await self._directory.update(uploads=uploads)
+        return keyed
 
     async def _send_unless_superseded(self, entry: UploadEntry, payload: Bytes) -> None:
         """No caller passes these parameters now, so they must not displace a later upload of another copy."""
@@ -162,7 +190,12 @@ class Uploader:
                 await self._remove_upload(entry)
             await self._reader.reconcile_state()
             entry = await self._directory.add_pending_upload(
-                payload, entry.digest, entry.parameter_digest, entry.rounding_seed, replaces=entry
+                payload,
+                entry.digest,
+                entry.parameter_digest,
+                entry.rounding_seed,
+                entry.key_digest,
+                replaces=entry,
             )
         await self._remove_upload(entry)
         raise SequenceConflictError(
