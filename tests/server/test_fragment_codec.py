@@ -10,6 +10,7 @@ from unittest.mock import ANY
 import numpy as np
 import pytest
 
+from fedkin.cluster.network.peers import PeerStatus
 from fedkin.ledger.placement.grid import create_node_mask, get_grid
 from fedkin.ledger.state import Upload
 from fedkin.protocol.errors import UploadRefusedError
@@ -114,7 +115,7 @@ class ScriptedHolder:
 def distribute_payload(codec, payload, holders):
     """Return the durability, or None after a refusal. Every link calls its holder in this process."""
     node_count = codec.grid.node_count
-    statuses = dict.fromkeys(holders, SimpleNamespace(is_disk_full=False, is_store_stalled=False))
+    statuses = dict.fromkeys(holders, PeerStatus())
     context = SimpleNamespace(
         grid=codec.grid,
         config=SimpleNamespace(node_count=node_count),

@@ -171,8 +171,8 @@ class UploadReader:
         """Request the fragments that `layout` chooses, and choose again while a node lacks one or fails."""
         peers = self._context.peers
         nodes = list(filter(peers.is_alive, random.sample(range(peers.node_count), peers.node_count)))
-        stalled_nodes = {node for node, status in peers.get_serving_nodes().items() if status.is_read_stalled}
-        nodes.sort(key=lambda node: node != peers.node_index)
+        stalled_nodes = get_read_stalled_nodes(self._context)
+        nodes.sort(key=peers.node_index.__ne__)
         recoveries = list(map(_Recovery, uploads))
 
         async def fetch_from_node(node: int, requested: list[tuple[_Recovery, bytes]]) -> None:
@@ -228,6 +228,10 @@ class UploadReader:
             return sizes.tolist(), [data[0]]
 
         return await asyncio.get_running_loop().run_in_executor(self._executor, read_fragments)
+
+
+def get_read_stalled_nodes(context: NodeContext) -> set[int]:
+    return {node for node, status in context.peers.get_serving_nodes().items() if status.is_read_stalled}
 
 
 def _verify_payload(upload: Upload, payload: Bytes) -> Bytes | FedkinError:

@@ -15,6 +15,7 @@ from fedkin.ledger.placement.grid import create_node_mask
 from fedkin.protocol.errors import UploadRefusedError
 from fedkin.protocol.schema import Bytes
 from fedkin.server.holder.frames import StoreRequest, Uploads
+from fedkin.server.holder.reader import get_read_stalled_nodes
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRuntime
 from fedkin.server.sync.links import Call, Links
@@ -57,8 +58,9 @@ class Distribution:
         self._sent_counts: dict[int, int] = {}
         # By the parity count of each trip, the incarnations that have synced at least that much.
         self._holders: dict[int, dict[int, int]] = {}
-        self._timely_nodes = links.list_timely_nodes(self.targets)
-        self._send_fragments(self.targets, self._timely_nodes)
+        timely_nodes = links.list_timely_nodes(self.targets)
+        self._blending_nodes = set(timely_nodes) - get_read_stalled_nodes(context)
+        self._send_fragments(self.targets, timely_nodes)
 
     def wait_until_durable(self) -> Durability:
         """Raises `UploadRefusedError`."""
@@ -111,9 +113,9 @@ class Distribution:
             self._late_at = time.monotonic() + get_hedge_delay_s(self._links.get_typical_store_latency_s())
             with self._lock:
                 self._holders[parity_count] = {}
-        held_slices = set(map(grid.get_slice_index, self._timely_nodes))
+        held_slices = set(map(grid.get_slice_index, self._blending_nodes))
         for slice_index in set(range(grid.slice_count)) - held_slices:
-            stand_ins = counts.keys() & grid.list_blenders(slice_index, self._timely_nodes)
+            stand_ins = counts.keys() & grid.list_blenders(slice_index, self._blending_nodes)
             counts |= dict.fromkeys(stand_ins, grid.full_parity_count)
         now = time.monotonic()
         for node, fragments in self._runtime.codec.encode_fragments(self._padded, counts).items():
