@@ -30,13 +30,14 @@ After a real expiry the client's next row is near the start of the table, so the
 child pointer then led into the index of the other table, which has the same keys, and the row passed for present and for expired at once.
 All 32,768 single flips in the two indexes of a file with two levels gave the right row or an error, with a scan of two rows.
 
-**Open.** On one node, a damaged page header can still hide a client's rows if the last hidden one is over 262,144 rows before the client's next, or filled a gap in its sequences after that
-(`test_damaged_page_header_hides_no_row_of_a_client_that_syncs_rarely`). A scan without a bound would never finish within a request for a client that has really paused for weeks,
-and SQLite has no check of a single page.
+**The whole table.** On one node, a damaged page header could still hide a row that was over 262,144 rows before the client's next, or had filled a gap after it. SQLite has no check of a single page, and a scan
+without a bound had been rejected because it outlasts the request. But it need not end within it: the request gets a retryable error, the thread goes on, and the retry finds the result (`ledger/database/absence.py`).
+Lineages are in the order of their versions, so their scan ends at the client's next. A missing receipt takes the whole table: 2.6 s for 2 million cached rows on busy cores (`experiments/ledger_state/measure_missing_row.py`), so about 95 s for 72 million.
+A periodic `integrity_check` would only bound the time of the wrong answer. A stored highest deleted sequence proves nothing, since pinned receipts are deleted out of order. History with block checksums would make the scan unnecessary.
 
 **Cost.** An answer `expired` for a receipt or lineage takes one more round trip, and is a retryable error while no quorum has the whole history.
-The local check took 1 ms in a table of 400,000 cached rows, and 0.12 s for a client without any row. On one node, an imported lineage gets a retryable error between the expiry of its inputs and its own, which lie as far apart as they did in the import.
+The local check took 1 ms in a table of 400,000 cached rows, and 0.12 s for a client without any row.
 
 **Tests.** `tests/ledger/test_history_damage.py`: `test_damaged_index_that_no_start_has_checked_hides_no_row`, `test_row_has_expired_only_if_a_quorum_lacks_it` and
 `test_index_that_leads_to_another_upload_gives_no_wrong_receipt`. For one node: `test_damaged_index_of_a_running_single_node_hides_no_receipt`,
-`test_flipped_bit_in_a_unique_index_hides_no_row` and `test_single_node_answers_expired_only_for_a_lineage_that_is_old`.
+`test_flipped_bit_in_a_unique_index_hides_no_row`, `test_damaged_page_header_hides_no_row_of_a_client_that_syncs_rarely` and `test_single_node_answers_expired_only_for_a_lineage_that_is_old`.

@@ -16,8 +16,11 @@ Unfinished imports are left out, because a migration can change them.
 **Second fix.** That entry was a serving node's first report, so the node passed its first comparison. An independent tester (a model) of the core got 34 wrong answers from it before the next.
 A node whose digest does not cover the state now commits an entry without effect before its first comparison.
 
-**Limits.** If that commit times out, the node compares the old digest and can answer wrongly until a second after the next entry: a full log accepts none until a serving node trims it. Old receipts and lineages are not compared.
+**Third fix.** If that commit timed out, the node compared the old digest and served, since a full log accepts no entry until a node trims it, and only serving nodes did. Joining and serving are now separate:
+the old digest lets a node report and trim, and only one that covers the state lets it answer. Trimming before any comparison was rejected, since a foreign ledger's position would count toward the quorum.
+
+**Limits.** Old receipts and lineages are not compared.
 
 **Cost.** The event loop hashes all clients once: 1.0 s of CPU time for a million.
 
-**Tests.** `test_first_entry_after_an_upgrade_compares_the_earlier_state` and `test_digest_of_an_earlier_release_confirms_a_node_only_if_the_log_is_full`.
+**Tests.** `test_first_entry_after_an_upgrade_compares_the_earlier_state` and `test_diverged_node_does_not_answer_while_the_log_is_full`.

@@ -17,5 +17,4 @@ The others follow once there is a quorum, or after 20 election timeouts, when th
 **No fix is possible if every node with the entry is down.** Take a run in which node 1 crashes at the time of the snapshot, and node 0 is lost for good. Nodes 1 and 2 have the same disks in it, and see the
 same. There they must serve, since only a minority has failed. The rollback and the node that is down are f + 1 failures.
 
-**Test.** `test_copy_with_the_current_disk_version_does_not_vote`, `test_rolled_back_member_elects_no_leader_before_the_longest_log_has_started`. The open case is
-`test_file_system_rolled_back_to_its_last_second_does_not_vote`, which is expected to fail.
+**Test.** `test_copy_with_the_current_disk_version_does_not_vote`, `test_rolled_back_member_elects_no_leader_before_the_longest_log_has_started`. The last case is [a limit](../cluster-limits.md).

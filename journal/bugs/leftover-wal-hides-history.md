@@ -1,4 +1,4 @@
-# A restore over a crashed directory can still hide uploads (open for earlier releases' copies)
+# A restore over a crashed directory hid uploads
 
 **Found by** an independent tester (a model) of the core's last fixes. `1bf1886` has it too.
 
@@ -13,7 +13,10 @@ page of `clients` that had changed since the copy, and none of the history. The 
 The first attempt missed the embedded log of a one-node cluster, which then refused to start. The second lost the file if a reader's connection was collected after its creation, which a tester's script of damaged headers showed by accident.
 An independent tester (a model) of the last fixes then showed that one run as root left a file that the service's user could not open, so it now gets its database's owner and mode. The tests are in `tests/cluster/test_restore_in_place.py`. It costs one or two empty files.
 
-**What stays open.** The copy of a node that an earlier release stopped has no such file. One could take a missing row of a latest upload for damage if the checkpoint has a `change_sum`.
-That first needs a proof that no healthy ledger lacks one, also after a snapshot or the import of a lost upload, since a single node would refuse to start.
+**Second fix.** The copy of a node that an earlier release stopped has no such file. So a copied ledger with peers counts as damaged if its checkpoint has a `change_sum` and it lacks the row of a client's latest upload.
+That misses an upload which only filled a gap, so from log version 7 the state also names each federation's last upload. A row count would cover more, but the cleanup deletes rows outside checkpoints.
+One node is exempt: it takes a copy for a restore, which gives up the later uploads anyway.
 
-**Test.** `test_copy_below_a_write_ahead_log_with_every_client_hides_no_upload`, which is expected to fail.
+**Limits.** A hidden lineage without an upload is not noticed; the peers answer for it. A copy that was taken while `restore --replace` deleted the old history also lacks such rows, and is replaced or refused.
+
+**Tests.** `test_copy_below_a_write_ahead_log_with_every_client_hides_no_upload` and `test_copy_below_a_write_ahead_log_hides_no_upload_that_filled_a_gap`.

@@ -15,13 +15,13 @@ would repeat a refused upload forever. The fault checker accepts it for an uncom
 | Keeping all gaps | A client whose sequences are timestamps would grow the state with each upload |
 | Recording the gap in the upload that closes it | Finding that row takes a scan of the client's whole history |
 
-**Limits.** Rows of earlier versions and imported rows lack the field, so their gaps still get `expired`. The answer trusts that a quorum without a receipt has not lost it.
+**Limits.** Rows of earlier versions, and those that 0.4.0 exported, lack the field, so their gaps still get `expired`. The answer trusts that a quorum without a receipt has not lost it.
 
 **Cost.** One byte in most rows, and one lookup before each `expired` for a sequence.
 
-**Test.** `tests/http/test_closed_gaps.py`. The open part is `test_upload_in_an_imported_closed_gap_gets_a_conflict` in `tests/known_issues`.
+**Test.** `tests/http/test_closed_gaps.py`. For imports, `tests/transfer/test_imported_gaps.py`.
 
-**Failed attempts at the open part.** Each answered "never applied" for an applied upload, whose client would then apply it twice.
+**Failed attempts at imports.** Each answered "never applied" for an applied upload, whose client would then apply it twice.
 
 | Attempt | Result |
 |---|---|
@@ -29,5 +29,5 @@ would repeat a refused upload forever. The fault checker accepts it for an uncom
 | Export it only above the source's history horizon | The same if the gap is filled, and that receipt expires, between two pages. The known case still failed, since imported rounds were below the destination's horizon |
 | Also trust imported rows until the destination's first expiry | The known case passed, for a move and a restore. The wrong answer between two pages remained |
 
-A correct fix must keep the source's horizon at the last page in the replicated state, which needs a new log version. Rows from before log version 6 cannot be fixed once receipts have expired:
+[The fix](../retention-across-imports.md#closed-gaps) keeps the source's horizon at the last page in the replicated state, from log version 7. Rows from before log version 6 cannot be fixed once receipts have expired:
 nothing then tells a closed gap from an expired upload.

@@ -33,4 +33,4 @@ committed entry before that. So while one of them is not ready, at most f - 1 ot
 | The waiting node takes over the learner's id | A late promotion then promotes an incomplete log |
 
 **Tests.** `test_two_paused_replacements_remove_one_voter` and `test_concurrent_replacements_keep_the_voter_count_and_finish` in the model, and
-`test_eviction_of_a_learner_first_removes_the_voter_that_its_url_names` on etcd. The open case is `test_late_eviction_of_a_promoted_learner_leaves_enough_voters`, which is expected to fail.
+`test_eviction_of_a_learner_first_removes_the_voter_that_its_url_names` on etcd. The late eviction is [a limit](../cluster-limits.md).

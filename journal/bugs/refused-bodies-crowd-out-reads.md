@@ -14,6 +14,6 @@ clients that have already disconnected could fill the node too. Beyond either li
 The 800 disconnected uploads of 4 KB are all still applied.
 
 **Cost.** Beyond those limits an upload is refused even if its client disconnects without reading the refusal. With the default settings that takes about 160 waiting bodies of 800 KB, or two of 64 MiB.
-This is open: `test_disconnected_upload_is_applied_in_a_burst_of_large_bodies` is expected to fail.
+This is [a limit](../cluster-limits.md).
 
 **Tests.** `test_bodies_that_a_full_queue_will_refuse_do_not_block_reads` failed before. `tests/http/test_admission.py` covers both limits.

@@ -12,6 +12,6 @@ data, whereas the bug reuses the numbers of uploads that are lost already.
 
 **Fix.** The status has `sequence_floor` until the client exceeds it, and the rules for HTTP clients name it. The library needs no change, since its only pending upload is its highest.
 
-**Still open** for a client that reads only `highest_sequence`.
+It remains [a limit](../cluster-limits.md) for a client that reads only `highest_sequence`.
 
-**Tests.** `test_status_keeps_a_floor_above_the_lost_sequences_after_an_old_retry`. `test_status_stays_above_the_lost_sequences_after_an_old_retry` is expected to fail.
+**Tests.** `test_status_keeps_a_floor_above_the_lost_sequences_after_an_old_retry`.

@@ -1,4 +1,4 @@
-# The status counts a corrupt fragment that nothing has read (open)
+# The status counts a corrupt fragment that nothing has read
 
 **Found by** the review of the known limits, and shown by an independent tester (a model) of the storage.
 
@@ -14,4 +14,4 @@ byte after the command has started, and a bit could still flip between that read
 back once soon after its write finds a bad write and would pass the tester's case, but not a flip of the next minute. Correcting single bits from the checksum does not
 restore a damaged sector, which is how disks fail.
 
-**Test.** `tests/known_issues/test_storage.py`: `test_status_is_not_ready_with_a_corrupt_fragment_that_the_scrub_has_not_reached`.
+It is [a limit](../cluster-limits.md).

@@ -16,4 +16,4 @@ The tester's etcd data was not kept; a reproduction with unequal terms has the s
 
 **Open.** If the later disk has the higher term, it can win an election. Then the copies reject its appends, and no node serves, under 0.3.0 and after the upgrade. The fix does not apply: a member is replaced
 through a quorum, and there is none. Stop the node with the later disk until the others serve, and start it again; the test above does that.
-`test_majority_on_copies_commits_although_a_later_disk_has_won_the_election` is expected to fail.
+That is [a limit](../cluster-limits.md).
