@@ -24,10 +24,11 @@ from experiments.weighting.generated_fleets import FAMILIES, create_generated_fl
 from fedkin.protocol.files import write_atomically
 from fedkin.protocol.messages import FederationSettings
 from fedkin.simulation.evaluation.aggregator import ServerAggregator
+from fedkin.simulation.evaluation.fit_aggregator import FitAggregator
 from fedkin.simulation.evaluation.runner import run_rounds
 from fedkin.simulation.evaluation.tables import format_table
 
-CALLERS = {"sync": lambda server: server}
+CALLERS = {"sync": lambda server: server, "fit": FitAggregator}
 REPORTED_FACTORS = ("window", "sizes", "optimizer", "upload_noise", "late_share")
 MAX_REGRET = 1.15
 

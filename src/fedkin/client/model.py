@@ -7,6 +7,7 @@ import msgspec
 
 from fedkin.client.http.transport import decode_json
 from fedkin.client.schemas import get_schema
+from fedkin.client.validation.selection import Choice
 from fedkin.protocol.errors import EncodingRequiredError, InvalidUploadError, UnavailableError
 from fedkin.protocol.int8 import ENCODING_KEY
 from fedkin.protocol.messages import LineageEntry, ModelEnvelope, Receipt
@@ -39,11 +40,14 @@ class Model:
     """The acknowledgement of the upload, if the model came from `sync`."""
     replaced_tensors: Parameters = field(default_factory=dict, repr=False)
     """Copies of the cluster's values, which neither own rows nor the caller's training change."""
+    choice: Choice | None = None
+    """What `parameters` consists of, if the model came from `fit`."""
 
     @property
     def cloud_parameters(self) -> Parameters:
         """The model exactly as the cluster built it, which `digest` and `lineage` describe."""
-        return self.parameters | self.replaced_tensors
+        cloud = self.replaced_tensors or self.parameters
+        return {name: cloud[name] for name in self.parameters | cloud if name in cloud}
 
     def get_upload_sequence(self) -> int:
         """Return the sequence of the client's own upload in the model, or 0 for the initial model."""

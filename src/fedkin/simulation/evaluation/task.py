@@ -7,6 +7,7 @@ from typing import Literal, Protocol, TypeAlias, runtime_checkable
 import numpy as np
 from numpy.typing import NDArray
 
+from fedkin.client.validation.dataset import Dataset
 from fedkin.protocol.schema import Parameters
 
 Indexes: TypeAlias = NDArray[np.int64]
@@ -45,6 +46,12 @@ class ForecastTask(Task, Protocol):
 class PrivateTask(Task, Protocol):
     def create_local_task(self) -> Task:
         """Return the task without the noise that protects uploads."""
+
+
+@runtime_checkable
+class DatasetTask(Task, Protocol):
+    def get_dataset(self, client: int, round_index: int, previous_round_index: int) -> Dataset:
+        """Return what a client passes to `fit`, if its previous call was in `previous_round_index`."""
 
 
 @dataclass(frozen=True)
