@@ -239,6 +239,22 @@ def test_eviction_of_a_learner_first_removes_the_voter_that_its_url_names(monkey
         cluster.assert_consistent()
 
 
+def test_ready_node_rejoins_after_a_late_eviction_of_its_member():
+    with LogCluster() as cluster:
+        member_id = cluster.get_member_id(2)
+        cluster.commit_entries(0)
+
+        def remove_member_and_check_successor():
+            with suppress(EtcdError):
+                cluster.call_etcd(0, "Cluster/MemberRemove", id=member_id)
+            with suppress(EtcdError):
+                members = cluster.call_etcd(0, "Cluster/MemberList").members
+                return sum(each.id != member_id and not each.is_learner for each in members) == 3
+
+        wait_until(remove_member_and_check_successor, "node 2 has a new voter", 120)
+        cluster.assert_consistent()
+
+
 def test_etcd_of_a_replacement_cluster_rejects_the_certificates_of_the_replaced_one(tmp_path):
     with closing(LogCluster(tls=True)) as old_cluster:
         files = ClusterDirectory(tmp_path)
