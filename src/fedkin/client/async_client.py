@@ -1,15 +1,18 @@
 """The client's side of a sync. `Client` runs the same code on a background event loop."""
 
+import asyncio
 import dataclasses
 import os
 from collections.abc import Callable, Mapping
 from concurrent.futures import Future
+from contextlib import closing
 from pathlib import Path
 from typing import Self, TypeVar
 
 from numpy.typing import ArrayLike
 
 from fedkin.client.credentials import Credentials, load_credentials
+from fedkin.client.fit_call import FitCall
 from fedkin.client.http.call import MAX_TIMEOUT_FACTOR
 from fedkin.client.http.transport import DEFAULT_TIMEOUT_S
 from fedkin.client.model import Model
@@ -20,7 +23,9 @@ from fedkin.client.sync.own_rows import OwnRows
 from fedkin.client.sync.reader import ClusterReader
 from fedkin.client.sync.state import StateDirectory, track_delivery
 from fedkin.client.sync.uploader import StageCallback, Uploader
+from fedkin.client.validation.dataset import Dataset, Folds, LossCallback, TrainCallback
 from fedkin.protocol.errors import OutcomeUnknownError, UnavailableError
+from fedkin.protocol.file_lock import POLL_INTERVAL_S
 from fedkin.protocol.messages import ClientStatus, LineageEntry, Receipt
 
 QUORUM_PROBE_TIMEOUT_S = 1.0
@@ -75,6 +80,29 @@ class AsyncClient:
         async with self.directory.lock(self._get_lock_timeout_s()):
             model = await self._read_model()
             return model, await self.directory.run_write(lambda: read_files(model))
+
+    async def fit(
+        self,
+        train: TrainCallback,
+        compute_loss: LossCallback,
+        row_count: int,
+        *,
+        new_row_count: int = 0,
+        folds: Folds = None,
+        parameters: Mapping[str, ArrayLike] | None = None,
+        local_parameters: Mapping[str, ArrayLike] | None = None,
+        key: UploadKey | None = None,
+    ) -> Model:
+        """See `Client.fit`. The callbacks are ordinary functions, and run on a worker thread."""
+        dataset = Dataset(train, compute_loss, row_count, new_row_count, folds)
+        call = FitCall(self.directory, dataset, parameters, local_parameters, key)
+        while not (lock := call.try_lock()):
+            await asyncio.sleep(POLL_INTERVAL_S)
+        with closing(lock):
+            model = await self.get_model()
+            if (upload := await _run_step(dataset, call.prepare_upload, model)) is not None:
+                model = await self.sync(upload)
+            return await _run_step(dataset, call.select_model, model)
 
     async def sync(self, parameters: Mapping[str, ArrayLike], *, key: UploadKey | None = None) -> Model:
         """Upload `parameters` and return the model blended from them and their neighbors.
@@ -156,3 +184,14 @@ class AsyncClient:
     def _get_lock_timeout_s(self) -> float:
         """A request of the lock's holder may take this long."""
         return MAX_TIMEOUT_FACTOR * self.transport.timeout_s
+
+
+async def _run_step(dataset: Dataset, step: Callable[[Model], T], model: Model) -> T:
+    """Run `step` on a thread. Cancelling waits for the current callback, so no write outlives the lock."""
+    task = asyncio.ensure_future(asyncio.to_thread(step, model))
+    try:
+        return await asyncio.shield(task)
+    except asyncio.CancelledError:
+        dataset.is_cancelled = True
+        await asyncio.gather(task, return_exceptions=True)
+        raise

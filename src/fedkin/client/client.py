@@ -2,20 +2,25 @@
 
 import asyncio
 import os
+import time
 import weakref
 from collections.abc import Callable, Mapping
+from contextlib import closing
 from typing import Self, TypeVar
 
 from numpy.typing import ArrayLike
 
 from fedkin.client.async_client import AsyncClient
 from fedkin.client.credentials import Credentials, load_credentials
+from fedkin.client.fit_call import FitCall
 from fedkin.client.http.event_loop import get_background_loop, run_blocking
 from fedkin.client.http.transport import DEFAULT_TIMEOUT_S
 from fedkin.client.model import Model
 from fedkin.client.sync.keys import UploadKey
 from fedkin.client.sync.state import track_delivery
 from fedkin.client.sync.uploader import StageCallback
+from fedkin.client.validation.dataset import Dataset, Folds, LossCallback, TrainCallback
+from fedkin.protocol.file_lock import POLL_INTERVAL_S
 from fedkin.protocol.messages import ClientStatus, LineageEntry, Receipt
 
 T = TypeVar("T")
@@ -54,6 +59,39 @@ class Client:
     def get_model_and_files(self, read_files: Callable[[Model], T]) -> tuple[Model, T]:
         """`get_model` for adapters. No upload of another process comes between the model and its files."""
         return run_blocking(self._client.get_model_and_files(read_files))
+
+    def fit(
+        self,
+        train: TrainCallback,
+        compute_loss: LossCallback,
+        row_count: int,
+        *,
+        new_row_count: int = 0,
+        folds: Folds = None,
+        parameters: Mapping[str, ArrayLike] | None = None,
+        local_parameters: Mapping[str, ArrayLike] | None = None,
+        key: UploadKey | None = None,
+    ) -> Model:
+        """Train one pass, sync, and return the model with the parameters that validate best. See docs/fit.md.
+
+        `train(parameters, row_indexes)` returns the parameters after one pass over those rows, and
+        `compute_loss(parameters, row_indexes)` their mean loss. Both run many times, on several models.
+        The last `new_row_count` rows are new since the previous call that returned. `folds` is a number of
+        contiguous blocks, or lists each fold's validation rows or (training rows, validation rows).
+
+        `parameters` replaces the cloud model as the start of this call's pass. `local_parameters` has the
+        initial values of tensors that are trained but never uploaded. A call with the `key` of one of the
+        last 64 complete calls neither trains nor uploads.
+        """
+        dataset = Dataset(train, compute_loss, row_count, new_row_count, folds)
+        call = FitCall(self.directory, dataset, parameters, local_parameters, key)
+        while not (lock := call.try_lock()):
+            time.sleep(POLL_INTERVAL_S)
+        with closing(lock):
+            model = self.get_model()
+            if (upload := call.prepare_upload(model)) is not None:
+                model = self.sync(upload)
+            return call.select_model(model)
 
     def sync(self, parameters: Mapping[str, ArrayLike], *, key: UploadKey | None = None) -> Model:
         """Upload `parameters` and return the model blended from them and their neighbors.

@@ -8,6 +8,7 @@ from numpy.typing import ArrayLike
 
 from fedkin.client.model import Model
 from fedkin.client.parameters import convert_to_arrays, describe_tensors
+from fedkin.client.sync.keys import UploadKey, compute_key_digest
 from fedkin.client.sync.state import StateDirectory
 from fedkin.client.validation.dataset import Dataset
 from fedkin.client.validation.selection import Selector
@@ -19,6 +20,8 @@ from fedkin.protocol.files import create_directory
 from fedkin.protocol.messages import Receipt
 from fedkin.protocol.schema import Parameters
 
+MAX_KEY_COUNT = 64
+
 
 class FitCall:
     """Both steps need the lock of `try_lock`. Only the last write counts the call and its new rows."""
@@ -29,12 +32,10 @@ class FitCall:
         dataset: Dataset,
         parameters: Mapping[str, ArrayLike] | None,
         local_parameters: Mapping[str, ArrayLike] | None,
-        key: str | None,
+        key: UploadKey | None,
     ) -> None:
-        if not isinstance(key, str | None):
-            raise ConfigurationError(f"key is {key!r}, expected a string")
         self._path = directory.path / "fit.bin"
-        self._directory, self._dataset, self._key = directory, dataset, key
+        self._directory, self._dataset, self._key_digest = directory, dataset, compute_key_digest(key)
         self._start = convert_to_arrays({} if parameters is None else parameters)
         self._local = convert_to_arrays(local_parameters or {})
         self._header, self._selector = Header(), Selector()
@@ -77,7 +78,9 @@ class FitCall:
             selector.models["cloud"] = cloud
         else:
             selector.update_choice(self._dataset, cloud, any(entry.weight for entry in model.lineage[1:]))
-            self._header.start_sequence, self._header.key = None, self._key
+            self._header.start_sequence = None
+            if self._key_digest:
+                self._header.key_digests = [*self._header.key_digests, self._key_digest][-MAX_KEY_COUNT:]
             self._save_state()
         if (receipt := model.receipt) is None and model.lineage:
             own = model.lineage[0]
@@ -92,7 +95,7 @@ class FitCall:
         )
 
     def _is_complete(self) -> bool:
-        return self._key is not None and self._key == self._header.key
+        return self._key_digest in self._header.key_digests
 
     def _may_be_applied(self, start_sequence: int) -> bool:
         state = self._directory.state

@@ -18,8 +18,8 @@ class Header(msgspec.Struct):
     statistics: Statistics = msgspec.field(default_factory=Statistics)
     start_sequence: int | None = None
     """While a call is incomplete: the sequence of the client's latest upload before that call's."""
-    key: str | None = None
-    """Of the last complete call."""
+    key_digests: list[str] = []
+    """Of the last complete calls that had a key."""
     tensors: list[TensorSpec] = []
     sources: list[Source] = []
 
