@@ -8,8 +8,11 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 import click
+from msgspec import UNSET
 
+from fedkin.cli import archive
 from fedkin.cli.options.admin import json_option, pass_admin_client, print_json, print_table
+from fedkin.cli.options.cluster_directory import cluster_directory_option
 from fedkin.cli.options.parameter_types import DIRECTORY_PATH
 from fedkin.client.admin import AdminClient
 from fedkin.client.admin.change_log import get_change_log_path
@@ -18,6 +21,7 @@ from fedkin.cluster.config import Member, is_loopback, load_config
 from fedkin.cluster.etcd.member_state import write_bootstrap_marker
 from fedkin.cluster.local.nodes import LocalNodes
 from fedkin.cluster.provision import ClusterDirectory, create_member
+from fedkin.object_store import normalize_store_url
 from fedkin.protocol.errors import (
     ConfigurationError,
     ConflictError,
@@ -31,13 +35,6 @@ from fedkin.protocol.messages import MAX_NODE_COUNT, ClusterStatus
 
 DEFAULT_PORT = 7400
 
-_directory_option = click.option(
-    "--directory",
-    type=DIRECTORY_PATH,
-    default="fedkin-cluster",
-    show_default=True,
-    help="The cluster directory: admin.toml, the CA, and one directory per node.",
-)
 _extra_name_option = click.option(
     "--extra-name",
     "extra_names",
@@ -52,9 +49,12 @@ def command() -> None:
     """Configure, start and inspect a cluster."""
 
 
+command.add_command(archive.command)
+
+
 @command.command("init")
 @click.argument("addresses", nargs=-1, required=True, metavar="HOST[:PORT]...")
-@_directory_option
+@cluster_directory_option
 @click.option(
     "--data-directory",
     default="data",
@@ -66,10 +66,16 @@ def command() -> None:
 @_extra_name_option
 @click.option("--tls", "force_tls", is_flag=True, help="Use TLS on loopback too. Elsewhere it is always on.")
 @click.option(
+    "--archive",
+    "archive_url",
+    metavar="URL",
+    help=f"Where the nodes keep revocations and erasures for a restore. {archive.ARCHIVE_HELP}",
+)
+@click.option(
     "--replaces",
     "old_directory",
     type=DIRECTORY_PATH,
-    help="The directory of a lost cluster. Its CA, which the clients trust, and its change log are kept.",
+    help="The directory of a lost cluster. Its CA, which the clients trust, and its archive are kept.",
 )
 def initialize_cluster(
     addresses: tuple[str, ...],
@@ -79,6 +85,7 @@ def initialize_cluster(
     load_balancer: str | None,
     extra_names: tuple[str, ...],
     force_tls: bool,
+    archive_url: str | None,
     old_directory: Path | None,
 ) -> None:
     """Write the configuration, certificates and secrets of a new cluster.
@@ -99,6 +106,14 @@ def initialize_cluster(
     old_files = old_directory and ClusterDirectory(old_directory)
     authority = old_files.load_authority() if old_files and old_files.load_configs()[0].tls else None
     tls |= authority is not None
+    if archive_url is not None:
+        archive_url = normalize_store_url(archive_url)
+        files.create_archive_directory(archive_url, members)
+    elif old_files:
+        archive_url = old_files.load_configs()[0].archive
+    if archive_url:
+        archive.probe_archive(archive_url)
+    settings["archive"] = archive_url
     files.create(members, tls=tls, extra_names=extra_names, node_settings=settings, authority=authority)
     if old_files and (change_log_path := get_change_log_path(old_files.admin_path)).exists():
         write_atomically(get_change_log_path(files.admin_path), change_log_path.read_bytes(), mode=0o600)
@@ -113,6 +128,11 @@ def initialize_cluster(
         "  fedkin serve --config node.toml\n\n"
         f"Back up {directory} and keep it off the nodes: it holds the admin token{' and the CA key' * tls}."
     )
+    if not archive_url:
+        click.echo(
+            "The cluster has no archive, so a restore cannot know of later revocations and erasures. "
+            "'fedkin cluster archive set' adds one."
+        )
 
 
 @command.command("bootstrap")
@@ -131,7 +151,7 @@ def bootstrap_node(config_path: Path) -> None:
 
 
 @command.command("renew")
-@_directory_option
+@cluster_directory_option
 @_extra_name_option
 def renew_certificates(directory: Path, extra_names: tuple[str, ...]) -> None:
     """Give every node a new key and certificate from the same CA. Clients need no change."""
@@ -142,7 +162,7 @@ def renew_certificates(directory: Path, extra_names: tuple[str, ...]) -> None:
 @command.command("move")
 @click.argument("node_index", type=int, metavar="INDEX")
 @click.argument("address", metavar="HOST[:PORT]")
-@_directory_option
+@cluster_directory_option
 def move_node(node_index: int, address: str, directory: Path) -> None:
     """Give one node a new address, with its old disk or an empty one."""
     ClusterDirectory(directory).move_node(node_index, _parse_address(address))
@@ -159,7 +179,7 @@ def move_node(node_index: int, address: str, directory: Path) -> None:
     type=click.IntRange(1, MAX_NODE_COUNT),
     help="An odd number of nodes.  [default: as many as the directory holds, or 3]",
 )
-@_directory_option
+@cluster_directory_option
 @click.option(
     "--port",
     type=click.IntRange(1, 65535),
@@ -168,15 +188,34 @@ def move_node(node_index: int, address: str, directory: Path) -> None:
     help="The first port of a new cluster. Each node uses four.",
 )
 @click.option("--tls", is_flag=True, help="Use TLS in a new cluster.")
-def run_local_cluster(node_count: int | None, directory: Path, port: int, tls: bool) -> None:
+@click.option(
+    "--archive",
+    "archive_url",
+    metavar="URL",
+    help=f"{archive.ARCHIVE_HELP}  [default: the cluster's own, or DIRECTORY/archive]",
+)
+@click.option("--no-archive", "has_no_archive", is_flag=True, help="Run without an archive from now on.")
+def run_local_cluster(
+    node_count: int | None,
+    directory: Path,
+    port: int,
+    tls: bool,
+    archive_url: str | None,
+    has_no_archive: bool,
+) -> None:
     """Run a cluster on this machine until Ctrl-C. The same directory resumes the same cluster."""
+    if has_no_archive and archive_url is not None:
+        raise click.UsageError("--archive and --no-archive exclude each other")
+    url = archive_url if has_no_archive or archive_url is not None else UNSET
     files = ClusterDirectory(directory)
     if files.admin_path.exists():
         config = files.load_configs()[0]
         node_count, tls = node_count or config.node_count, tls or bool(config.tls)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
-        with LocalNodes(node_count or 3, directory=directory, tls=tls, first_port=port) as cluster:
+        with LocalNodes(
+            node_count or 3, directory=directory, tls=tls, first_port=port, archive=url
+        ) as cluster:
             print_table(
                 ["Node", "Endpoint", "Log"],
                 [

@@ -1,12 +1,14 @@
 """The configuration file of one node."""
 
 import ipaddress
+import os
 import socket
 from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
 
+from fedkin.object_store import normalize_store_url
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.messages import MAX_NODE_COUNT
 
@@ -45,7 +47,7 @@ class TlsFiles(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
-    format_version: Literal[1, 2]
+    format_version: Literal[1, 2, 3]
     cluster_id: Text
     node_index: int
     members: list[Member]
@@ -67,6 +69,10 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     """In a cluster without `tls`, the certificate that keeps other local users out of etcd."""
     replaces_cluster: bool = False
     """Set by `cluster init --replaces`. Clients of a federation that is not restored yet retry."""
+    archive: Text | None = None
+    """A directory that all nodes share, or an S3 URL. A relative path starts at the file's directory."""
+    archive_interval_s: Annotated[float, msgspec.Meta(ge=0.1, le=60)] = 2.0
+    """Time between two writes of the cluster's progress to the archive. A take-over waits for three."""
     cache_bytes: PositiveBytes | None = None
     """Limit of the slices that the node keeps in memory. The default is half of the machine's memory."""
     max_stale_read_s: Annotated[float, msgspec.Meta(ge=0)] = 60.0
@@ -202,4 +208,11 @@ def load_config(path: Path) -> NodeConfig:
         for files in (config.tls, config.etcd_tls)
     )
     data_directory = str(directory / config.data_directory)
-    return msgspec.structs.replace(config, data_directory=data_directory, tls=tls, etcd_tls=etcd_tls)
+    archive = config.archive and resolve_archive_url(config.archive, directory)
+    return msgspec.structs.replace(
+        config, data_directory=data_directory, tls=tls, etcd_tls=etcd_tls, archive=archive
+    )
+
+
+def resolve_archive_url(url: str, directory: Path) -> str:
+    return normalize_store_url(url if "://" in url else directory / os.path.expanduser(url))

@@ -8,7 +8,16 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from fedkin.cluster.config import ETCD_TLS_FILE_NAME, Host, Member, NodeConfig, load_config, read_config_file
+from fedkin.cluster.config import (
+    ETCD_TLS_FILE_NAME,
+    Host,
+    Member,
+    NodeConfig,
+    is_loopback,
+    load_config,
+    read_config_file,
+    resolve_archive_url,
+)
 from fedkin.cluster.network.tls import (
     KeyPair,
     create_authority,
@@ -69,7 +78,7 @@ class ClusterDirectory:
         cluster_id, admin_token = secrets.token_hex(8), generate_token()
         has_certificates = tls or len(members) > 1
         common_fields = {
-            "format_version": 2,
+            "format_version": 3,
             "cluster_id": cluster_id,
             "data_directory": "data",
             "admin_token_hash": hash_token(admin_token),
@@ -99,8 +108,19 @@ class ClusterDirectory:
         """Change `NodeConfig` fields in every node's file."""
         paths = [self.get_config_path(config.node_index) for config in self.load_configs()]
         stored_fields = [msgspec.to_builtins(read_config_file(path)) for path in paths]
+        if "archive" in node_settings:
+            node_settings = {**node_settings, "format_version": 3}
         for config in [_convert_config({**fields, **node_settings}) for fields in stored_fields]:
             self._write_config(config)
+
+    def create_archive_directory(self, url: str, members: Sequence[Member]) -> None:
+        """Create a directory archive if the nodes run on this machine. Nodes never do: it may be a mount."""
+        if "://" not in url and all(is_loopback(member.host) for member in members):
+            path = Path(resolve_archive_url(url, self.get_config_path(0).parent))
+            try:
+                create_directory(path, 0o700)
+            except OSError as error:
+                raise ConfigurationError(f"cannot create the archive {path}: {error}") from error
 
     def enable_etcd_tls(self) -> None:
         """Add `etcd_tls` and its files to a stopped cluster. It may be interrupted and repeated."""

@@ -10,11 +10,12 @@ from typing import Literal, TypeAlias
 import msgspec
 import numpy as np
 
+from fedkin.protocol.archive import RandomId
 from fedkin.protocol.change_log import Entry as LogEntry
 from fedkin.protocol.errors import InvalidRequestError
 from fedkin.protocol.messages import FederationSettings, Location, Phase
 from fedkin.protocol.schema import TensorSpec
-from fedkin.protocol.transfer import Age, AgeMark, Branch, ChangeLogInfo, ExportCursor, ExportSummary
+from fedkin.protocol.transfer import Age, AgeMark, Branch, ChangeLogInfo, Counter, ExportCursor, ExportSummary
 
 FORMAT_VERSION = 7
 """Each version adds record types and trailing fields, so an older entry decodes unchanged. A rule that
@@ -195,6 +196,8 @@ class PhaseRecord(_Record, frozen=True):
     history: HistoryKey | None = None
     branches: list[Branch] = []
     """If set, those of the federation from then on."""
+    rehearsal_origin_id: str = ""
+    """If set, the federation becomes a rehearsal with this `origin_id`."""
 
 
 class ChangeLogRecord(_Record, frozen=True):
@@ -264,6 +267,57 @@ class CopiedDiskRecord(_Record, frozen=True):
     history_id: str = ""
 
 
+class ArchiveRecord(_Record, frozen=True):
+    """The nodes see the archive `archive_id`. An empty one makes the cluster forget its archive."""
+
+    expected_generation: int
+    archive_id: str
+    cluster_id: str
+    writer_id: RandomId
+    """It applies if the cluster has none."""
+
+
+class ColdStartRecord(_Record, frozen=True):
+    """All nodes have started. Without `nonce`, they serve before they have checked the archive."""
+
+    expected_generation: int
+    nonce: str
+
+
+class RollbackRecord(_Record, frozen=True):
+    """The archive has seen a later state of this writer."""
+
+    writer_id: RandomId
+    time_ms: Counter
+
+
+class ChainClaimRecord(_Record, frozen=True):
+    """The federation has every change of the archive's records below `index`, and continues them."""
+
+    federation: str
+    archive_id: RandomId
+    expected_generation: int
+    index: Counter
+    history: HistoryKey
+
+
+class ChainConfirmationRecord(_Record, frozen=True):
+    """The archive has the `ControlRecord` with this nonce."""
+
+    federation: str
+    nonce: str
+
+
+class ChainConflictRecord(_Record, frozen=True):
+    """The archive has a `ControlRecord` of another owner or history."""
+
+    federation: str
+    nonce: str
+    """Of this cluster's latest record, confirmed or not. It is empty if the cluster has no claim."""
+    time_ms: Counter
+    history: HistoryKey | None = None
+
+
 class IncarnationRecord(_Record, frozen=True):
     """A node has started on an empty or old disk. What its earlier disk held no longer counts."""
 
@@ -303,6 +357,12 @@ Record: TypeAlias = (
     | CopiedDiskRecord
     | ChangeLogRecord
     | BackupRecord
+    | ArchiveRecord
+    | ColdStartRecord
+    | RollbackRecord
+    | ChainClaimRecord
+    | ChainConfirmationRecord
+    | ChainConflictRecord
 )
 
 

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
+from fedkin.ledger.archive_state import Chain, ClusterArchive
 from fedkin.ledger.records import Blend, HistoryKey, get_start_position
 from fedkin.protocol.admin import CredentialState
 from fedkin.protocol.change_log import Entry
@@ -251,11 +252,30 @@ class Lifecycle(msgspec.Struct, array_like=True):
     """Whether it was imported under the name of a deleted federation."""
     suspended_location: Location | None = None
     """The redirect that the present suspension has interrupted. A deletion puts it back."""
+    chain: Chain | None = None
+    """Set while this cluster owns the federation in the archive."""
+    is_rehearsal: bool = False
+    is_fenced: bool = False
+    """Whether the archive has caused the present suspension."""
+
+    @property
+    def needs_chain(self) -> bool:
+        """Whether the federation serves real clients."""
+        return self.phase in ("active", "paused") and not self.is_rehearsal
+
+    @property
+    def has_unarchived_changes(self) -> bool:
+        return self.chain.intent is not None if self.chain else self.needs_chain
 
     @property
     def history_key(self) -> HistoryKey:
         """It changes with each import and each restore in place, after which generations can repeat."""
         return self.import_position, self.history_start_ms
+
+    def get_history_id(self, cluster_id: str, restore_count: int) -> str:
+        """A cluster that is restored in place uses its positions and upload ids again."""
+        suffix = f".{self.history_start_ms}" if self.history_start_ms else ""
+        return f"{cluster_id}-{restore_count}-{self.import_position}{suffix}"
 
 
 @dataclass
@@ -281,6 +301,10 @@ class Federation:
         if time_ms:
             time_ms = self.lifecycle.credential_time_ms = max(time_ms, self.lifecycle.credential_time_ms + 1)
         return time_ms
+
+    def get_credential(self, client_id: str) -> CredentialState:
+        client = self.clients.get(client_id)
+        return client.get_credential() if client else CredentialState(0, 0, None, 0)
 
     def add_client(self, client: Client) -> None:
         self.clients[client.client_id] = client
@@ -344,6 +368,7 @@ class ClusterState(msgspec.Struct):
     """By federation, the change log's entry for the last deletion of one that has served, oldest first."""
     newest_uploads: dict[str, tuple[int, int]] = {}
     """By federation, the id and the position of its last upload. They reveal missing rows."""
+    archive: ClusterArchive = msgspec.field(default_factory=ClusterArchive)
 
 
 @dataclass

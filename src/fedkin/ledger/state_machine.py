@@ -5,8 +5,13 @@ import structlog
 from fedkin.ledger.outcomes import Changes, Outcome, Verdict
 from fedkin.ledger.records import (
     FORMAT_VERSION,
+    ArchiveRecord,
     BackupRecord,
+    ChainClaimRecord,
+    ChainConfirmationRecord,
+    ChainConflictRecord,
     ChangeLogRecord,
+    ColdStartRecord,
     CopiedDiskRecord,
     CredentialRecord,
     DeletionRecord,
@@ -22,10 +27,11 @@ from fedkin.ledger.records import (
     PhaseRecord,
     ProgressRecord,
     Record,
+    RollbackRecord,
     SettingsRecord,
     UploadRecord,
 )
-from fedkin.ledger.rules import erasure, federations, imports, lifecycle, nodes, uploads
+from fedkin.ledger.rules import archive, chains, erasure, federations, imports, lifecycle, nodes, uploads
 from fedkin.ledger.rules.validation import VALIDATION_ERRORS, check_record
 from fedkin.ledger.state import LedgerState
 
@@ -54,6 +60,8 @@ class StateMachine:
         is_rejected = outcome.verdict is not Verdict.APPLIED
         if is_rejected and format_version >= 4 and isinstance(record, UploadRecord | ModelRecord):
             erasure.count_late_sketch(self.state, record)
+        elif not is_rejected and isinstance(record, chains.ControlChange):
+            chains.track_record(self.state, record)
         return outcome
 
     def _apply_rule(self, record: Record, format_version: int) -> Outcome:
@@ -95,3 +103,15 @@ class StateMachine:
                 return Outcome(federations.apply_change_log(state, changes, record, format_version))
             case BackupRecord():
                 return Outcome(federations.apply_backup(state, changes, record))
+            case ArchiveRecord():
+                return Outcome(archive.apply_archive(state, changes, record))
+            case ColdStartRecord():
+                return Outcome(archive.apply_cold_start(state, record))
+            case RollbackRecord():
+                return Outcome(archive.apply_rollback(state, changes, record))
+            case ChainClaimRecord():
+                return Outcome(archive.apply_claim(state, changes, record))
+            case ChainConfirmationRecord():
+                return Outcome(archive.apply_confirmation(state, changes, record))
+            case ChainConflictRecord():
+                return Outcome(archive.apply_conflict(state, changes, record))

@@ -14,7 +14,7 @@ from typing import Annotated, Literal, TypeAlias, TypeVar
 import msgspec
 from msgspec import Meta, Struct
 
-from fedkin.protocol.admin import CredentialState, StaleReads, TokenHash
+from fedkin.protocol.admin import CredentialState, StaleReads
 from fedkin.protocol.messages import ArchiveState, FederationSettings, Location
 from fedkin.protocol.schema import compute_digest
 from fedkin.protocol.transfer import MAX_COUNTER, Counter, PhaseStatus
@@ -47,34 +47,39 @@ class WriterProgress(ArchiveObject, frozen=True):
     time_ms: Counter
     interval_s: Annotated[float, Meta(gt=0, le=60)]
     """The time until the writer overwrites this object."""
+    identity_time_ns: int
+    """The store's change time of the object `identity`. A copy of the archive has another."""
 
 
 class ArchivedCredential(Struct, frozen=True, array_like=True, gc=False):
     """A `CredentialState`, with `erased_sequence` because an erasure by release 0.2.0 has no time."""
 
-    time_ms: Counter
-    generation: Counter
-    token_hash: TokenHash | None
-    erased_time_ms: Counter
-    erased_sequence: Annotated[int, Meta(ge=0)]
+    time_ms: int
+    generation: int
+    token_hash: str | None
+    erased_time_ms: int
+    erased_sequence: int
 
 
 class ControlRecord(ArchiveObject, frozen=True):
-    """One link of a federation's chain. The writer of the last one owns the federation."""
+    """One link of a federation's chain. The writer of the last one owns the federation.
+
+    A checkpoint holds the unconfirmed one, so no field has a constraint that the ledger does not enforce.
+    """
 
     federation: str
     origin_id: str
-    index: Counter
+    index: int
     nonce: str
     writer_id: RandomId
     history_id: str
-    round_id: Counter
+    round_id: int
     phase: ArchivedPhase
     location: Location | None
     """The destination, if `phase` is `moved`."""
     settings: FederationSettings
-    counter_floor: Counter
-    credential_time_ms: Counter
+    counter_floor: int
+    credential_time_ms: int
     credentials: dict[str, ArchivedCredential]
     """By client_id, those that have changed. A new owner first writes all, in as many records as needed."""
     base_index: Counter | None

@@ -100,6 +100,13 @@ class FederationMovedError(FedkinError):
         self.location = location
 
 
+class PreconditionRequiredError(FedkinError):
+    """The change cannot be undone, so the request must name the state to which it applies."""
+
+    code = "precondition_required"
+    http_status = 428
+
+
 class UnavailableError(FedkinError):
     """The request cannot be served now and changed nothing."""
 

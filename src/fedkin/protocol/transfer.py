@@ -23,6 +23,8 @@ CHANGE_LOG_LIFETIME_MS = 90 * 86_400_000
 """A restore does not ask for a change log that has been unused for this long."""
 
 MAX_COUNTER = 2**62
+COUNTER_MARGIN = 10**6
+"""The versions that a client is assumed to have received since a restore that no clock has reached yet."""
 UNLOGGED_PATH = "(none)"
 """The `path` of a `ChangeLogInfo` that stands for callers who invalidate tokens without a log."""
 

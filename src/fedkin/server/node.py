@@ -32,6 +32,7 @@ from fedkin.ledger.replica import open_replica
 from fedkin.protocol.admin import Shard
 from fedkin.protocol.errors import ConfigurationError, OutcomeUnknownError, UnavailableError
 from fedkin.protocol.messages import ClusterStatus, FragmentReport, NodeStatus
+from fedkin.server.archive.service import ArchiveService
 from fedkin.server.holder.caches import SliceCaches
 from fedkin.server.holder.catch_up import CatchUp
 from fedkin.server.holder.holder import Holder
@@ -120,6 +121,7 @@ class Node:
         self._purge = Purge(context, is_copy=self._membership.was_copied)
         self._trimmer = LogTrimmer(context)
         self.stale_reads = StaleReadTracker(context)
+        self.archive = ArchiveService(context)
         self.is_stopping = False
         self._link_check = LinkCheck(config.node_index, config.node_count)
         self._expiry_times = read_expiry_times(config).values()
@@ -174,9 +176,11 @@ class Node:
                 await self._replica_check.wait_until_confirmed()
                 await confirm_disk(context, self._membership)
                 await self._apply_log(self._membership.incarnation)
+                tasks.create_task(self._trimmer.run())
+                await self.archive.wait_for_start_check()
                 _logger.info("node_serving", position=context.state.cluster.position)
                 tasks.create_task(report_progress(context))
-                tasks.create_task(self._trimmer.run())
+                tasks.create_task(self.archive.run())
                 tasks.create_task(mark_erased_inputs(context))
                 tasks.create_task(release_old_inputs(context, self._models.rebuild_model))
                 tasks.create_task(self._snapshots.copy_history())
@@ -198,6 +202,7 @@ class Node:
 
     def handle_applied(self, record: Record, outcome: Outcome) -> None:
         self.context.registry.handle_applied(record)
+        self.archive.handle_applied(record)
         if isinstance(record, ProgressRecord):
             self.stale_reads.handle_report(record.node_index)
         if outcome.upload:
@@ -247,6 +252,9 @@ class Node:
             importing_federations=[name for name, phase in phases.items() if phase == "importing"],
             pending_moves=state.cluster.pending_moves,
             paused_federations=[name for name, phase in phases.items() if phase == "paused"],
+            archive=self.archive.get_status(),
+            rehearsal_federations=[name for name in phases if state.federations[name].lifecycle.is_rehearsal],
+            fenced_federations=[name for name in phases if state.federations[name].lifecycle.is_fenced],
         )
 
     async def verify_uploads(self, after_upload_id: int, limit: int, shard: Shard) -> list[FragmentReport]:
@@ -325,6 +333,8 @@ class Node:
             may_have_missed_entries=context.is_serving and context.may_have_missed_entries,
             purged_count=self._purge.purged_count,
             has_purge_failed=self._purge.has_failed,
+            archive_id=self.archive.archiver.archive_id if self.archive.archiver else None,
+            archive_error=self.archive.error,
             has_expired_certificate=any(
                 expiry_time <= datetime.now(UTC) for expiry_time in self._expiry_times
             ),

@@ -38,6 +38,8 @@ MAX_RETRY_QUEUE_DELAY_S = HEARTBEAT_INTERVAL_S * 3
 """Nor does a confirmed retry get `100 Continue`, so its client would soon have all nodes blend its model."""
 SLOW_BODY_DELAY_S = FAILURE_TIMEOUT_S * 2
 """A body that is unfinished after this time comes over a slow link, and may be evicted for a faster one."""
+COMPLETION_TIMEOUT_S = FAILURE_TIMEOUT_S * 4
+"""An administrator's change that is not archived after this time is answered with status 202."""
 DRAIN_BODY_TIMEOUT_S = REFUSAL_TIMEOUT_S * 3
 """A stopping node waits this long for bodies, and then `REFUSAL_TIMEOUT_S` for the last answers."""
 

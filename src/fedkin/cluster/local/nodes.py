@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any, Self
 
 import psutil
+from msgspec import UNSET, UnsetType
 
 from fedkin.cluster.config import Member, NodeConfig
 from fedkin.cluster.etcd.member_state import write_bootstrap_marker
@@ -23,6 +24,7 @@ from fedkin.cluster.local.node_process import (
     wait_until,
 )
 from fedkin.cluster.provision import ClusterDirectory, create_member
+from fedkin.object_store import normalize_store_url
 from fedkin.protocol.errors import ConfigurationError, FedkinError
 
 _READY_TIMEOUT_S = 120.0
@@ -30,6 +32,8 @@ _COMPILE_TIMEOUT_S = 180.0
 """The first start of an installation compiles the kernels, which takes two minutes on a busy machine."""
 _STOP_TIMEOUT_S = 30.0
 _LOG_TAIL_BYTES = 4000
+_DEFAULT_ARCHIVE = "../archive"
+"""Relative to each node.toml, so that the cluster directory can be moved."""
 
 
 class NodeStartError(FedkinError):
@@ -42,7 +46,8 @@ class LocalNodes:
     Without `directory` the files are temporary. With one they are kept, and a later object resumes the
     same cluster. `node_settings` overrides `NodeConfig` fields. `node_command` replaces `python -m
     fedkin`; `serve --config FILE` is appended to it. Ports are chosen by the kernel, or are consecutive from
-    `first_port`.
+    `first_port`. `archive` is a directory, an S3 URL, or None for no archive. By default a cluster keeps the
+    one that it has, and a new or upgraded one gets the directory `archive` beside its admin file.
     """
 
     _requires_readiness = False
@@ -57,6 +62,7 @@ class LocalNodes:
         node_settings: Mapping[str, Any] | None = None,
         node_command: Sequence[str] | None = None,
         first_port: int | None = None,
+        archive: str | os.PathLike[str] | UnsetType | None = UNSET,
     ) -> None:
         if node_count > 1:
             find_etcd()
@@ -70,10 +76,14 @@ class LocalNodes:
             )
             self._files = ClusterDirectory(Path(directory))
             self.directory, self.admin_path = self._files.path, self._files.admin_path
-            self.configs = self._provision_nodes(tls, node_settings or {}, first_port)
+            node_settings = {**self._get_archive_setting(archive), **(node_settings or {})}
+            self.configs = self._provision_nodes(tls, node_settings, first_port)
+            if url := node_settings.get("archive"):
+                self._files.create_archive_directory(url, self.configs[0].members)
             self._resources = self._resources.pop_all()
         admin_fields = self._files.load_admin_file()
         self.endpoints = [config.get_endpoint(config.node_index) for config in self.configs]
+        self.archive = self.configs[0].archive
         self.admin_token: str = admin_fields["admin_token"]
         self.ca_certificate: str | None = admin_fields.get("ca_certificate")
         self._ssl_context = ssl.create_default_context(cadata=self.ca_certificate) if tls else None
@@ -199,6 +209,12 @@ class LocalNodes:
         )
         raise NodeStartError(f"node {index} {cause}. Its log ends with:\n{self.get_log_tail(index)}")
 
+    def _get_archive_setting(self, archive: str | os.PathLike[str] | UnsetType | None) -> dict[str, Any]:
+        if archive is not UNSET:
+            return {"archive": None if archive is None else normalize_store_url(os.fspath(archive))}
+        has_chosen = self.admin_path.exists() and self._files.load_configs()[0].format_version >= 3
+        return {} if has_chosen else {"archive": _DEFAULT_ARCHIVE}
+
     def _provision_nodes(
         self, tls: bool, node_settings: Mapping[str, Any], first_port: int | None
     ) -> list[NodeConfig]:
@@ -218,7 +234,8 @@ class LocalNodes:
         ]
         check_ports(members)
         # The nodes share the memory of one machine.
-        defaults = {"cache_bytes": psutil.virtual_memory().total // (2 * self.node_count)}
+        cache_bytes = psutil.virtual_memory().total // (2 * self.node_count)
+        defaults = {"cache_bytes": cache_bytes, "archive_interval_s": 0.5}
         self._files.create(members, tls=tls, node_settings={**defaults, **node_settings})
         configs = self._files.load_configs()
         for config in configs:

@@ -84,6 +84,9 @@ class PeerStatus(msgspec.Struct, frozen=True, array_like=True):
     permitted_trim_position: int = 0
     may_have_missed_entries: bool = False
     """Whether it may be far behind the log, as after a pause."""
+    archive_id: str | None = ""
+    """Of the archive that it saw last. None if its configuration has no archive."""
+    archive_error: str = ""
 
 
 class _Link(OutboundConnection):

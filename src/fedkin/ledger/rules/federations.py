@@ -12,7 +12,7 @@ from fedkin.ledger.records import (
     InitialChunkRecord,
     SettingsRecord,
 )
-from fedkin.ledger.rules import imports, lifecycle
+from fedkin.ledger.rules import chains, imports, lifecycle
 from fedkin.ledger.rules.validation import check_definition
 from fedkin.ledger.state import (
     Client,
@@ -176,6 +176,7 @@ def apply_deletion(state: LedgerState, record: DeletionRecord) -> Verdict:
         return Verdict.CREDENTIAL_CHANGED
     if record.creation_attempt_id and record.creation_attempt_id not in state.cluster.initial_chunks:
         return Verdict.ATTEMPT_EXPIRED
+    chains.end_chain(state, federation, "suspended" if record.creation_attempt_id else "deleted")
     del state.federations[record.federation]
     cluster = state.cluster
     if location := federation.lifecycle.suspended_location:

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from fedkin.ledger.outcomes import Changes, Outcome, Verdict
 from fedkin.ledger.placement.durability import get_quorum_size
 from fedkin.ledger.records import CopiedDiskRecord, PhaseRecord, Record, get_start_position
+from fedkin.ledger.rules import chains
 from fedkin.ledger.rules.validation import check_counters
 from fedkin.ledger.sequences import MAX_RANGE_COUNT, find_closed_gap
 from fedkin.ledger.state import Client, ClusterState, Federation, LedgerState, RestoreMark
@@ -54,6 +55,7 @@ def apply_phase(state: LedgerState, changes: Changes, record: PhaseRecord, forma
         record.expected_generation != lifecycle.generation
         or record.phase not in _NEXT_PHASES[lifecycle.phase]
         or (is_confirmed_move and record.phase == "active")
+        or (lifecycle.phase == "suspended" and not _may_resume(state, federation, record))
     ):
         return Outcome(Verdict.PREDECESSOR_CHANGED)
     ends_import = lifecycle.phase == "importing"
@@ -72,9 +74,32 @@ def apply_phase(state: LedgerState, changes: Changes, record: PhaseRecord, forma
         lifecycle.suspended_location = location if record.phase == "suspended" else None
     if record.phase == "paused":
         lifecycle.paused_until_s = cluster.clock_s + PAUSE_TIMEOUT_S
+    _update_ownership(state, federation, record)
     _set_location(cluster, record)
     _set_phase(state, changes, federation, record.phase)
     return Outcome(Verdict.APPLIED, needs_reset=ends_import)
+
+
+def _may_resume(state: LedgerState, federation: Federation, record: PhaseRecord) -> bool:
+    """With an archive, a federation serves real clients only after it has won its chain."""
+    lifecycle, chain = federation.lifecycle, federation.lifecycle.chain
+    if not state.cluster.archive.archive_id or lifecycle.is_rehearsal or record.rehearsal_origin_id:
+        return True
+    return bool(chain and chain.is_resuming and chain.archived_round_id)
+
+
+def _update_ownership(state: LedgerState, federation: Federation, record: PhaseRecord) -> None:
+    """Call it before the phase changes."""
+    lifecycle, chain = federation.lifecycle, federation.lifecycle.chain
+    lifecycle.is_fenced = False
+    if record.rehearsal_origin_id:
+        if chain and chain.is_resuming:  # Otherwise no cluster could take over while this one runs.
+            chains.end_chain(state, federation, "suspended")
+        lifecycle.chain, lifecycle.is_rehearsal, lifecycle.origin_id = None, True, record.rehearsal_origin_id
+    elif (lifecycle.phase, record.phase) == ("moved", "suspended"):  # The destination may have served.
+        lifecycle.chain = None
+    elif chain:
+        chain.is_resuming = False
 
 
 def _update_restore_state(
@@ -152,23 +177,36 @@ def apply_copied_disk(
     if not record.history_id and len(cluster.copied_node_indexes) < get_quorum_size(len(cluster.nodes)):
         return Verdict.APPLIED
     cluster.copied_node_indexes, cluster.restored_history_id = [], record.history_id
-    cluster.restore_count += 1
-    for federation in state.federations.values():
-        if format_version >= 6:
+    if format_version >= 6:
+        for federation in state.federations.values():
             _mark_logs_as_inherited(changes, federation)
-        if federation.lifecycle.phase not in ("importing", "moved"):
-            federation.lifecycle.history_start_ms = record.time_ms
-            federation.lifecycle.overriding_client_ids = []
-            _restore_in_place(state, changes, federation, record.counter_floor)
-            _set_phase(state, changes, federation, "suspended")
-        elif (
-            format_version >= 4
-            and federation.lifecycle.phase == "importing"
-            and federation.lifecycle.imported
-        ):
-            federation.lifecycle.imported.is_copied = True
-            changes.federation_names.add(federation.name)
+    restore_cluster_in_place(
+        state, changes, record.time_ms, record.counter_floor, marks_imports=format_version >= 4
+    )
     return Verdict.APPLIED
+
+
+def restore_cluster_in_place(
+    state: LedgerState, changes: Changes, time_ms: int, floor: int, *, marks_imports: bool = True
+) -> None:
+    """Treat the whole state as a backup."""
+    state.cluster.restore_count += 1
+    chains.drop_writer(state, changes)
+    for federation in state.federations.values():
+        lifecycle = federation.lifecycle
+        if lifecycle.phase not in ("importing", "moved"):
+            suspend_in_place(state, changes, federation, time_ms, floor)
+        elif marks_imports and lifecycle.phase == "importing" and lifecycle.imported:
+            lifecycle.imported.is_copied = True
+            changes.federation_names.add(federation.name)
+
+
+def suspend_in_place(
+    state: LedgerState, changes: Changes, federation: Federation, time_ms: int, floor: int
+) -> None:
+    federation.lifecycle.history_start_ms, federation.lifecycle.overriding_client_ids = time_ms, []
+    _restore_in_place(state, changes, federation, floor)
+    _set_phase(state, changes, federation, "suspended")
 
 
 def _mark_logs_as_inherited(changes: Changes, federation: Federation) -> None:

@@ -1,7 +1,9 @@
 """The routes behind the admin token: federations, credentials and the cluster."""
 
+import asyncio
 import math
 import time
+from collections.abc import Awaitable, Callable
 from typing import Any
 
 import msgspec
@@ -17,6 +19,7 @@ from fedkin.protocol.admin import (
     Shard,
     StaleReads,
 )
+from fedkin.protocol.archive import PendingChanges
 from fedkin.protocol.change_log import Entry
 from fedkin.protocol.errors import InvalidRequestError
 from fedkin.protocol.messages import ClusterStatus, FederationInfo, FederationSettings, FragmentReport
@@ -27,7 +30,7 @@ from fedkin.server.http.exchange import SAFETENSORS_TYPE, Request, Response, cre
 from fedkin.server.http.routing import route
 from fedkin.server.node import Node
 from fedkin.server.operations.preconditions import Precondition
-from fedkin.server.transfer.unlogged_changes import UnloggedChanges
+from fedkin.server.timeouts import COMPLETION_TIMEOUT_S
 
 FEDERATION_PATH = "/v1/federations/{federation}"
 MAX_FEDERATION_BODY_BYTES = MAX_PAYLOAD_BYTES + MAX_INITIAL_HEADER_BYTES
@@ -42,14 +45,13 @@ _logger = structlog.get_logger()
 class AdminRoutes:
     def __init__(self, node: Node) -> None:
         self._node = node
-        self._unlogged_changes = UnloggedChanges(node.context)
 
     @route("GET", "/v1/federations", "admin", list[FederationInfo])
     async def list_federations(self, request: Request) -> Response:
         """List the federations."""
         return create_json_response(await self._node.admin.list_federations())
 
-    @route("PUT", FEDERATION_PATH, "admin", FederationInfo, bytes, query=("settings",))
+    @route("PUT", FEDERATION_PATH, "admin", FederationInfo, bytes, query=("settings",), can_be_pending=True)
     async def create_federation(self, request: Request) -> Response:
         """Create a federation from its initial parameters. Repeating the same request changes nothing."""
         name = request.get_name("federation")
@@ -57,7 +59,7 @@ class AdminRoutes:
         body = await request.receive_body(None, MAX_FEDERATION_BODY_BYTES)
         federation = await self._node.admin.create_federation(name, body, settings)
         _logger.info("federation_created", federation=name)
-        return create_json_response(federation)
+        return await self._finish_change(name, federation, invalidates_tokens=False)
 
     @route("GET", FEDERATION_PATH, "admin", FederationInfo)
     async def get_federation(self, request: Request) -> Response:
@@ -77,21 +79,18 @@ class AdminRoutes:
         "admin",
         None,
         query=("confirm", "history_id", "generation", "is_logged", "credential_time_ms"),
+        can_be_pending=True,
     )
     async def delete_federation(self, request: Request) -> Response:
         """Delete a federation with its clients, uploads and history. Only an import can reuse its name."""
         name = request.get_name("federation")
         if request.parameters.get("confirm") != name:
             raise InvalidRequestError(f"confirm must be the federation's name, {name!r}")
-        is_logged = _is_logged(request)
         await self._node.admin.delete_federation(
             name, _get_change_precondition(request), get_credential_time(request)
         )
         _logger.info("federation_deleted", federation=name)
-        if not is_logged:
-            await self._unlogged_changes.log_deletion(name)
-        await self._node.stale_reads.notify_nodes()
-        return Response(b"", status=204)
+        return await self._finish_change(name)
 
     @route(
         "PATCH",
@@ -100,9 +99,13 @@ class AdminRoutes:
         FederationInfo,
         FederationSettings,
         query=("history_id", "generation"),
+        can_be_pending=True,
     )
     async def update_settings(self, request: Request) -> Response:
-        """Change the settings that the body names. A new `weighting_rule` resets `rule_parameters`."""
+        """Change the settings that the body names. A new `weighting_rule` resets `rule_parameters`.
+
+        A shorter retention needs `history_id` and `generation`.
+        """
         name = request.get_name("federation")
         changes = decode_json("body", await request.receive_body(None, MAX_SETTINGS_BYTES), dict[str, Any])
 
@@ -116,7 +119,7 @@ class AdminRoutes:
             name, apply_changes, _get_change_precondition(request)
         )
         _logger.info("settings_updated", federation=name, settings=msgspec.to_builtins(federation.settings))
-        return create_json_response(federation)
+        return await self._finish_change(name, federation, invalidates_tokens=False)
 
     @route(
         "POST",
@@ -125,6 +128,7 @@ class AdminRoutes:
         None,
         CredentialsUpdate,
         query=("history_id", "is_logged", "should_wait"),
+        can_be_pending=True,
     )
     async def set_credentials(self, request: Request) -> Response:
         """Enroll clients, or with `replace` rotate their tokens. Repeating the request changes nothing."""
@@ -134,11 +138,7 @@ class AdminRoutes:
         )
         for client_id in update.token_hashes:
             validate_name("client_id", client_id)
-        client_ids, is_logged, should_wait = (
-            list(update.token_hashes),
-            _is_logged(request),
-            _should_wait(request),
-        )
+        client_ids, should_wait = list(update.token_hashes), _should_wait(request)
         is_named = not update.replace or update.token_hashes.keys() <= update.expected_generations.keys()
         precondition = get_precondition(request) if is_named else _get_change_precondition(request)
         await self._node.credentials.set_credentials(name, update, precondition)
@@ -149,8 +149,7 @@ class AdminRoutes:
             client_count=len(client_ids),
             first_client_id=client_ids[0],
         )
-        await self._finish_change(name, client_ids, is_logged, should_wait, invalidates_tokens=update.replace)
-        return Response(b"", status=204)
+        return await self._finish_change(name, invalidates_tokens=update.replace, should_wait=should_wait)
 
     @route(
         "GET",
@@ -203,15 +202,15 @@ class AdminRoutes:
         "admin",
         None,
         query=("history_id", "generation", "is_logged", "should_wait"),
+        can_be_pending=True,
     )
     async def revoke_client(self, request: Request) -> Response:
         """Revoke a client's token and stop blending its upload into new models."""
         federation, client_id = request.get_name("federation"), request.get_name("client_id")
-        is_logged, should_wait = _is_logged(request), _should_wait(request)
+        should_wait = _should_wait(request)
         await self._node.credentials.revoke_client(federation, client_id, _get_change_precondition(request))
         _logger.info("client_revoked", federation=federation, client_id=client_id)
-        await self._finish_change(federation, [client_id], is_logged, should_wait)
-        return Response(b"", status=204)
+        return await self._finish_change(federation, should_wait=should_wait)
 
     @route(
         "DELETE",
@@ -219,6 +218,7 @@ class AdminRoutes:
         "admin",
         list[str],
         query=("confirm", "history_id", "generation", "is_logged", "should_wait"),
+        can_be_pending=True,
     )
     async def erase_client(self, request: Request) -> Response:
         """Revoke a client, and erase its uploads, profile and models.
@@ -228,26 +228,47 @@ class AdminRoutes:
         federation, client_id = request.get_name("federation"), request.get_name("client_id")
         if request.parameters.get("confirm") != client_id:
             raise InvalidRequestError(f"confirm must be the client_id, {client_id!r}")
-        is_logged, should_wait = _is_logged(request), _should_wait(request)
+        should_wait = _should_wait(request)
         dependent_ids = await self._node.credentials.erase_client(
             federation, client_id, _get_change_precondition(request)
         )
         _logger.info("client_erased", federation=federation, client_id=client_id)
-        await self._finish_change(federation, [client_id], is_logged, should_wait)
-        return create_json_response(dependent_ids)
+        return await self._finish_change(federation, dependent_ids, should_wait=should_wait)
+
+    @route("GET", FEDERATION_PATH + "/pending-changes", "admin", PendingChanges)
+    async def get_pending_changes(self, request: Request) -> Response:
+        """Get whether a federation's changes so far, or its deletion, are archived and known to all nodes."""
+        name = request.get_name("federation")
+        await self._node.admin.wait_until_current()
+        if name not in self._node.context.state.cluster.deleted_federations:
+            self._node.context.registry.get_runtime(name)
+        return create_json_response(
+            await self._wait_for_changes(name, self._node.stale_reads.find_stale_reads)
+        )
 
     async def _finish_change(
-        self,
-        name: str,
-        client_ids: list[str],
-        is_logged: bool,
-        should_wait: bool,
-        invalidates_tokens: bool = True,
-    ) -> None:
-        if not is_logged:
-            await self._unlogged_changes.log_credentials(name, client_ids, invalidates_tokens)
-        if invalidates_tokens and should_wait:
-            await self._node.stale_reads.notify_nodes()
+        self, name: str, result: object = None, *, invalidates_tokens: bool = True, should_wait: bool = True
+    ) -> Response:
+        """Return `result`, with status 202 while a restore or a stale read could miss the change."""
+        if should_wait:
+            notify_nodes = self._node.stale_reads.notify_nodes if invalidates_tokens else _find_no_stale_reads
+            pending = await self._wait_for_changes(name, notify_nodes)
+        else:
+            pending = PendingChanges(await self._node.archive.wait_until_archived(name, 0), "", None, False)
+        if pending.is_complete:
+            return Response(b"", status=204) if result is None else create_json_response(result)
+        return create_json_response(pending if result is None else result, status=202)
+
+    async def _wait_for_changes(
+        self, name: str, find_stale_reads: Callable[[], Awaitable[StaleReads]]
+    ) -> PendingChanges:
+        archive = self._node.archive
+        archive_state, stale_reads = await asyncio.gather(
+            archive.wait_until_archived(name, COMPLETION_TIMEOUT_S), find_stale_reads()
+        )
+        error = archive.describe_errors() if archive_state == "pending" else ""
+        is_complete = archive_state not in ("pending", "unowned") and not stale_reads.node_indexes
+        return PendingChanges(archive_state, error, stale_reads, is_complete)
 
     @route("GET", "/v1/cluster", "admin", ClusterStatus)
     async def get_cluster_status(self, request: Request) -> Response:
@@ -298,12 +319,12 @@ def get_credential_time(request: Request) -> int | None:
     return request.get_integer("credential_time_ms") if "credential_time_ms" in request.parameters else None
 
 
-def _is_logged(request: Request) -> bool:
-    return bool(request.get_integer("is_logged", maximum=1))
+async def _find_no_stale_reads() -> StaleReads:
+    return StaleReads([], 0.0)
 
 
 def _should_wait(request: Request) -> bool:
-    """A caller that polls `/v1/cluster/stale-reads` notifies the nodes through that route."""
+    """A caller that polls `/pending-changes` notifies the nodes through that route."""
     return bool(request.get_integer("should_wait", maximum=1, default=1))
 
 

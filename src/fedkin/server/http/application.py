@@ -25,6 +25,7 @@ from fedkin.protocol.messages import ErrorBody
 from fedkin.protocol.names import hash_token
 from fedkin.server.http.admin_routes import AdminRoutes
 from fedkin.server.http.admission import Admission, QueueFullError, UploadQuota
+from fedkin.server.http.archive_routes import ArchiveRoutes
 from fedkin.server.http.client_routes import ClientRoutes
 from fedkin.server.http.dashboard_routes import DashboardRoutes
 from fedkin.server.http.exchange import Request, Response, create_json_response
@@ -75,6 +76,7 @@ class Application:
                 ClientRoutes(node, self.admission, quota),
                 AdminRoutes(node),
                 TransferRoutes(node),
+                ArchiveRoutes(node),
                 monitoring_routes,
                 self._dashboard,
             ]

@@ -8,6 +8,7 @@ from typing import Any
 
 import msgspec
 
+from fedkin.protocol.archive import PendingChanges
 from fedkin.protocol.messages import ErrorBody, ModelEnvelope
 from fedkin.protocol.names import MAX_SEQUENCE
 from fedkin.server.dashboard.client_table import ClientFilter, ClientOrder
@@ -35,8 +36,9 @@ _PARAMETERS: dict[str, tuple[str, dict[str, Any]]] = {
     "credential_time_ms": ("The expected credential_time_ms of the deleted federation.", _COUNTER),
     "history_id": ("The expected history_id, from `/phase`. Any other is a conflict.", {"type": "string"}),
     "generation": ("The expected generation of the credential, the settings or the phase.", _COUNTER),
-    "is_logged": ("1 if the sender updates a change log after the change.", _COUNTER | {"maximum": 1}),
-    "should_wait": ("0 if the sender polls `/v1/cluster/stale-reads` afterwards.", _COUNTER | {"maximum": 1}),
+    "is_logged": ("Ignored.", _COUNTER | {"maximum": 1}),
+    "should_wait": ("0 if the sender polls `/pending-changes` afterwards.", _COUNTER | {"maximum": 1}),
+    "is_rehearsal": ("1 to skip the wait that shows whether the owner runs.", _COUNTER | {"maximum": 1}),
     "file_name": ("Name of the file.", {"type": "string"}),
     "limit": ("Largest number of items to return.", {"type": "integer", "minimum": 1}),
     "max_version": ("Highest version to return.", _COUNTER),
@@ -142,6 +144,11 @@ def _describe_operation(route: Route, handler: Handler, schemas: _Schemas) -> di
             "default": {"$ref": "#/components/responses/Error"},
         },
     }
+    if route.can_be_pending:
+        operation["responses"]["202"] = {
+            "description": "The change is in effect, but not complete. See `/pending-changes`.",
+            "content": schemas.describe_content(route.response_type or PendingChanges),
+        }
     if route.request_type is not None:
         operation["requestBody"] = {"required": True, "content": schemas.describe_content(route.request_type)}
     return operation

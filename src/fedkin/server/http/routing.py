@@ -36,6 +36,8 @@ class Route:
     response_type: Any
     request_type: Any = None
     query: tuple[str, ...] = ()
+    can_be_pending: bool = False
+    """Whether it answers with status 202 while its change is in effect, but not complete."""
 
 
 def route(*arguments: Any, **options: Any) -> Callable[[_Method], _Method]:

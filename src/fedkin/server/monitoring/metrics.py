@@ -74,6 +74,9 @@ _CACHE_SHORTFALL = Gauge(
 )
 _LOST_UPLOADS = Gauge("fedkin_lost_uploads", "Retained uploads that the node lacks and no node can restore.")
 _SUSPENDED = Gauge("fedkin_suspended_federations", "Restored federations that have not been resumed.")
+_ARCHIVE_CONFIGURED = Gauge("fedkin_archive_configured", "1 if the cluster has an archive.")
+_ARCHIVE_FAILING = Gauge("fedkin_archive_failing", "1 if this node or a peer cannot use the archive.")
+_ARCHIVE_PENDING = Gauge("fedkin_archive_pending_federations", "Federations with unarchived changes.")
 _SLOW = Gauge("fedkin_node_slow", "1 if this node stores rounds much later than the others do.")
 _DISK_FREE_BYTES = Gauge("fedkin_disk_free_bytes", "Free space on the data directory's file system.")
 _DISK_TOTAL_BYTES = Gauge("fedkin_disk_total_bytes", "Size of the data directory's file system.")
@@ -145,6 +148,10 @@ async def update_node_metrics(node: Node) -> None:
     _HAS_QUORUM.set(node.is_serving)
     _TOLERABLE_FAILURES.set(cluster.tolerable_failure_count)
     _SUSPENDED.set(len(cluster.suspended_federations))
+    archive = cluster.archive
+    _ARCHIVE_CONFIGURED.set(archive is not None)
+    _ARCHIVE_FAILING.set(bool(archive and archive.errors))
+    _ARCHIVE_PENDING.set(len(archive.pending_federations) if archive else 0)
     _NODES.set(len(cluster.nodes))
     _READY_NODES.set(sum(item.state == "ready" for item in cluster.nodes))
 

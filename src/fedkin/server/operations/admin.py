@@ -19,7 +19,12 @@ from fedkin.ledger.records import (
 )
 from fedkin.ledger.state import Federation
 from fedkin.protocol.change_log import Entry
-from fedkin.protocol.errors import ConflictError, InvalidRequestError, UnavailableError
+from fedkin.protocol.errors import (
+    ConflictError,
+    InvalidRequestError,
+    PreconditionRequiredError,
+    UnavailableError,
+)
 from fedkin.protocol.int8 import create_schema
 from fedkin.protocol.messages import MAX_CATALOG_FINGERPRINT_COUNT, FederationInfo, FederationSettings
 from fedkin.protocol.names import validate_name
@@ -175,6 +180,8 @@ class AdminService:
                 f"Create another federation to use {settings.encoding!r}"
             )
         _check_catalog_extension(federation.settings, settings)
+        if not (precondition.history_id and precondition.generation is not None):
+            _check_retention_kept(federation.settings, settings)
         generation = federation.settings_generation
         if settings != federation.settings or precondition.generation in (None, generation):
             check_generation(f"a setting of federation {name!r}", generation, precondition.generation)
@@ -252,6 +259,16 @@ def _check_catalog_extension(current: FederationSettings, changed: FederationSet
         )
     if new not in (old, (*old, *new[-1:])[-MAX_CATALOG_FINGERPRINT_COUNT:]):
         raise ConflictError("catalog_fingerprints must be the current entries and at most one more")
+
+
+def _check_retention_kept(current: FederationSettings, changed: FederationSettings) -> None:
+    """A delayed copy of an old request has the same bytes as a new one, and expired data cannot return."""
+    for name in ("upload_retention_s", "history_retention_s"):
+        if getattr(changed, name) < getattr(current, name):
+            raise PreconditionRequiredError(
+                f"a shorter {name} deletes data, so pass history_id and generation: the history_id and the "
+                "settings_generation of the federation's /phase"
+            )
 
 
 def _describe_federation(federation: Federation) -> FederationInfo:

@@ -89,7 +89,7 @@ class CredentialService:
         is_erased = 0 < client.erased_time_ms == client.credential_time_ms
         # An earlier attempt of the same request may have committed the revocation, or both steps.
         if change_count > 1 and is_erased and not client.token_hash:
-            return self._list_dependent_ids(name)
+            return self.list_dependent_ids(name)
         if change_count != 1 or client.token_hash:
             await self._commit_revocation(federation, client, precondition)
             generation += 1
@@ -98,7 +98,7 @@ class CredentialService:
             await self._admin.commit_record(
                 ErasureRecord(name, client_id, generation, upload_ids, get_time_ms(), False, history)
             )
-        return self._list_dependent_ids(name)
+        return self.list_dependent_ids(name)
 
     async def repeat_changes(
         self, name: str, states: Mapping[str, CredentialState], precondition: Precondition
@@ -117,7 +117,7 @@ class CredentialService:
         for client_id, state in states.items():
             _validate_credential(client_id, state.token_hash)
             client = federation.clients.get(client_id)
-            current = client.get_credential() if client else CredentialState(0, 0, None, 0)
+            current = federation.get_credential(client_id)
             latest = current.add_logged_state(state, client_id in overriding_ids)
             change = CredentialChange(client_id, current.generation, latest.token_hash, latest.time_ms)
             if latest.erased_time_ms > current.erased_time_ms:
@@ -129,7 +129,7 @@ class CredentialService:
             await self._commit_credentials(federation, history, changes)
             for change, time_ms in erasures:
                 await self._repeat_erasure(federation, history, change, time_ms)
-        return self._list_dependent_ids(name)
+        return self.list_dependent_ids(name)
 
     async def _read_client(
         self, name: str, client_id: str, precondition: Precondition
@@ -187,7 +187,7 @@ class CredentialService:
         # model takes only its latest one.
         return find_current_inputs(federation, upload_ids[:-1]) + upload_ids[-1:]
 
-    def _list_dependent_ids(self, name: str) -> list[str]:
+    def list_dependent_ids(self, name: str) -> list[str]:
         federation = self._context.registry.get_runtime(name).federation
         return [each.client_id for each in federation.clients_by_index if each.has_erased_input]
 

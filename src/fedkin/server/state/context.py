@@ -28,6 +28,8 @@ class NodeContext:
     fragments: FragmentStore
     incarnation: int = 0
     """Identifies this node's disk. It is 0 until the node has joined and caught up."""
+    is_start_verified: bool = False
+    """See `ArchiveService.wait_for_start_check`."""
     has_failed_checkpoint: bool = False
     lease_revoked_at: float = -math.inf
     """A report that began before this monotonic time permits no stale read."""
@@ -46,7 +48,7 @@ class NodeContext:
 
     @property
     def is_serving(self) -> bool:
-        return self.has_joined and self.ledger.is_state_confirmed
+        return self.has_joined and self.is_start_verified and self.ledger.is_state_confirmed
 
     @property
     def has_joined(self) -> bool:
@@ -76,7 +78,15 @@ class NodeContext:
     def has_missed_heartbeats(self) -> bool:
         return time.monotonic() - self.listening_at > MAX_LEASE_PAUSE_S
 
+    @property
+    def is_start_waiting(self) -> bool:
+        return not self.is_start_verified and self.has_joined
+
     def check_serving(self) -> None:
+        if self.is_start_waiting:
+            raise UploadRefusedError(
+                f"node {self.config.node_index} has not checked the archive yet, after a start of all nodes"
+            )
         if not self.is_serving:
             raise UploadRefusedError(
                 f"node {self.config.node_index} has not joined the cluster and caught up yet"

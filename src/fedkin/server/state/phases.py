@@ -5,6 +5,7 @@ import time
 from fedkin.cluster.config import NodeConfig
 from fedkin.ledger.state import Federation, LedgerState
 from fedkin.protocol.errors import FederationMovedError, OverloadedError, UploadRefusedError
+from fedkin.protocol.messages import ArchiveState
 from fedkin.protocol.transfer import Branch, PhaseStatus, get_cluster_id, is_move_source
 
 
@@ -28,10 +29,7 @@ def was_restored(federation: Federation) -> bool:
 
 
 def get_history_id(cluster_id: str, state: LedgerState, federation: Federation) -> str:
-    """A cluster that is restored in place uses its positions and upload ids again."""
-    lifecycle = federation.lifecycle
-    suffix = f".{lifecycle.history_start_ms}" if lifecycle.history_start_ms else ""
-    return f"{cluster_id}-{state.cluster.restore_count}-{lifecycle.import_position}{suffix}"
+    return federation.lifecycle.get_history_id(cluster_id, state.cluster.restore_count)
 
 
 def list_branches(config: NodeConfig, federation: Federation) -> list[Branch]:
@@ -77,6 +75,28 @@ def check_active(federation: Federation) -> None:
         raise OverloadedError(f"federation {federation.name!r} is being moved or imported")
 
 
+def has_archive(config: NodeConfig, state: LedgerState) -> bool:
+    return bool(config.archive or state.cluster.archive.archive_id)
+
+
+def get_archive_state(config: NodeConfig, state: LedgerState, name: str) -> ArchiveState:
+    """The federation may have been deleted."""
+    lifecycle = federation.lifecycle if (federation := state.federations.get(name)) else None
+    if lifecycle and lifecycle.is_rehearsal:
+        return "rehearsal"
+    if not has_archive(config, state):
+        return "none"
+    has_final_records = any(each.federation == name for each in state.cluster.archive.final_records)
+    if has_final_records or (lifecycle and lifecycle.has_unarchived_changes):
+        return "pending"
+    return "unowned" if lifecycle and not lifecycle.chain and lifecycle.phase != "moved" else "archived"
+
+
+def list_unarchived_names(state: LedgerState) -> list[str]:
+    names = {name for name, each in state.federations.items() if each.lifecycle.has_unarchived_changes}
+    return sorted(names.union(each.federation for each in state.cluster.archive.final_records))
+
+
 def create_phase_status(config: NodeConfig, state: LedgerState, federation: Federation) -> PhaseStatus:
     cluster_id, lifecycle = config.cluster_id, federation.lifecycle
     return PhaseStatus(
@@ -99,4 +119,5 @@ def create_phase_status(config: NodeConfig, state: LedgerState, federation: Fede
         lifecycle.counter_floor,
         accepts_is_logged=True,
         phase_round_id=federation.get_round_id(lifecycle.changed_position),
+        archive_state=get_archive_state(config, state, federation.name),
     )

@@ -59,12 +59,12 @@ class StaleReadTracker:
         """A loaded state does not tell when its reports were made."""
         self._report_times_s = [time.monotonic()] * self._context.config.node_count
 
-    async def notify_nodes(self) -> None:
-        """Return once only a node behind a partition can serve without the changes that this one has."""
-        with suppress(TimeoutError):
-            async with asyncio.timeout(_NOTIFICATION_TIMEOUT_S):
-                while (await self.find_stale_reads()).node_indexes:
-                    await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+    async def notify_nodes(self) -> StaleReads:
+        """Return the nodes behind a partition that can serve without the changes that this one has."""
+        deadline = time.monotonic() + _NOTIFICATION_TIMEOUT_S
+        while (stale_reads := await self.find_stale_reads()).node_indexes and time.monotonic() < deadline:
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+        return stale_reads
 
     async def find_stale_reads(self) -> StaleReads:
         """The caller has passed a read barrier. Return the bound for all changes before that barrier."""

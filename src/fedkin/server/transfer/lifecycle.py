@@ -7,6 +7,7 @@ from fedkin.ledger.records import BackupRecord, ChangeLogRecord, DeletionRecord,
 from fedkin.ledger.sequences import list_gaps
 from fedkin.ledger.state import Client, Federation
 from fedkin.protocol.admin import RestoreGap, RestoreReport
+from fedkin.protocol.archive import TakeOverRequest
 from fedkin.protocol.errors import ConflictError, InvalidRequestError, UnavailableError
 from fedkin.protocol.transfer import (
     CHANGE_LOG_LIFETIME_MS,
@@ -25,6 +26,8 @@ from fedkin.server.state.phases import (
     get_time_ms,
     list_branches,
 )
+from fedkin.server.timeouts import COMPLETION_TIMEOUT_S
+from fedkin.server.transfer.take_over import TakeOverService
 
 _DAY_MS = 86_400_000
 
@@ -33,6 +36,8 @@ class LifecycleService:
     def __init__(self, node: Node) -> None:
         self._admin = node.admin
         self._context = node.context
+        self._archive = node.archive
+        self._take_over = TakeOverService(node)
 
     async def get_phase(self, name: str) -> PhaseStatus:
         await self._admin.wait_until_current()
@@ -55,9 +60,14 @@ class LifecycleService:
         if is_suspended and _get_import_id(change.history_id) == import_id:
             return status
         precondition.check_history(self._context, federation)
+        if (status.phase, change.phase) == ("suspended", "active"):
+            request = TakeOverRequest(generation, min_counter_floor=change.min_counter_floor)
+            return (await self._take_over.resume_federation(name, request, precondition)).status
         floor = max(compute_counter_floor(), change.min_counter_floor)
         record = PhaseRecord(name, generation, change.phase, change.location, floor, change.is_pending)
         await self._context.ledger.commit(self._complete_record(record, federation) if federation else record)
+        if change.phase == "suspended":  # So that another cluster can take the federation over next.
+            await self._archive.wait_until_archived(name, COMPLETION_TIMEOUT_S)
         with report_partial_change():
             status = await self.get_phase(name)
         expected = (change.phase, generation + 1 if status.history_id else 0, change.location)

@@ -1,0 +1,1 @@
+"""Keeps each federation's credentials, settings and phase in an archive outside the cluster."""

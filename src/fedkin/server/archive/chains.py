@@ -1,0 +1,86 @@
+"""Extends and checks the federations' chains. Any number of nodes may do so at once."""
+
+import structlog
+
+from fedkin.ledger.outcomes import Verdict
+from fedkin.ledger.records import ChainClaimRecord, ChainConfirmationRecord, ChainConflictRecord, HistoryKey
+from fedkin.ledger.state import Federation, LedgerState
+from fedkin.protocol.archive import ControlRecord, get_record_key
+from fedkin.server.archive.objects import ArchiveObjects
+from fedkin.server.state.context import NodeContext
+from fedkin.server.state.phases import get_time_ms
+
+_logger = structlog.get_logger()
+
+
+def may_continue_chain(state: LedgerState, federation: Federation, head: ControlRecord) -> bool:
+    """Whether a federation that serves without a claim has every change up to `head`.
+
+    That is so after a move, and after a reset. Any other record shows a rollback or a second owner.
+    """
+    lifecycle = federation.lifecycle
+    is_source = lifecycle.imported is not None and lifecycle.imported.source_id == head.history_id
+    is_predecessor = is_source or head.phase == "moved" or head.writer_id == state.cluster.archive.writer_id
+    return is_predecessor and head.credential_time_ms <= lifecycle.credential_time_ms
+
+
+class Chains:
+    def __init__(self, context: NodeContext, objects: ArchiveObjects) -> None:
+        self._context = context
+        self._objects = objects
+
+    async def advance_chain(self, name: str) -> None:
+        """Write the federation's next record, if there is one. Suspend it if another owner has."""
+        state = self._context.state
+        final_records = state.cluster.archive.final_records
+        if record := next((each for each in final_records if each.federation == name), None):
+            await self._write_record(record)
+            await self.advance_chain(name)
+        elif (federation := state.federations.get(name)) and (chain := federation.lifecycle.chain):
+            origin_id, index = federation.lifecycle.origin_id, chain.next_index
+            intent, head_nonce = chain.intent, chain.head_nonce
+            head = await self._objects.read_record(name, origin_id, index - 1) if head_nonce else None
+            if head and head.nonce != head_nonce:
+                await self._report_conflict(name, intent.nonce if intent else head_nonce)
+            elif intent:
+                await self._write_record(intent)
+            elif await self._objects.read_object(get_record_key(name, origin_id, index), ControlRecord):
+                await self._report_conflict(name, head_nonce)
+        elif federation and federation.lifecycle.needs_chain:
+            await self._claim_chain(federation)
+
+    async def verify_chain(self, name: str) -> None:
+        """Advance the chain until a step changes nothing, so that the archive has no unknown record."""
+        while True:
+            chain_position = self._get_chain_position(name)
+            await self.advance_chain(name)
+            if self._get_chain_position(name) == chain_position:
+                return
+
+    def _get_chain_position(self, name: str) -> tuple[int, bool] | None:
+        federation = self._context.state.federations.get(name)
+        chain = federation.lifecycle.chain if federation else None
+        return (chain.next_index, bool(chain.intent)) if chain else None
+
+    async def _write_record(self, record: ControlRecord) -> None:
+        if await self._objects.write_record(record):
+            await self._context.ledger.commit(ChainConfirmationRecord(record.federation, record.nonce))
+        else:
+            await self._report_conflict(record.federation, record.nonce)
+
+    async def _claim_chain(self, federation: Federation) -> None:
+        name, lifecycle, state = federation.name, federation.lifecycle, self._context.state
+        generation, history = lifecycle.generation, lifecycle.history_key
+        archive_id = state.cluster.archive.archive_id
+        content = await self._objects.read_chain(name, lifecycle.origin_id, is_head_only=True)
+        if content.head and not may_continue_chain(state, federation, content.head):
+            await self._report_conflict(name, "", history)
+        elif archive_id:
+            record = ChainClaimRecord(name, archive_id, generation, content.record_count, history)
+            await self._context.ledger.commit(record)
+
+    async def _report_conflict(self, name: str, nonce: str, history: HistoryKey | None = None) -> None:
+        outcome = await self._context.ledger.commit(ChainConflictRecord(name, nonce, get_time_ms(), history))
+        federation = self._context.state.federations.get(name)
+        if outcome.verdict is Verdict.APPLIED and federation and federation.lifecycle.is_fenced:
+            _logger.error("federation_fenced", federation=name)

@@ -1,0 +1,114 @@
+"""Reads and writes the archive's objects."""
+
+from collections.abc import AsyncIterator
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from fedkin.object_store import ObjectStore
+from fedkin.protocol.archive import (
+    ArchivedCredential,
+    ControlRecord,
+    DamagedObjectError,
+    ObjectType,
+    decode_object,
+    encode_object,
+    get_chain_prefix,
+    get_record_key,
+)
+from fedkin.protocol.concurrency import start_calls
+from fedkin.protocol.errors import UnavailableError
+from fedkin.server.state.phases import get_time_ms
+
+RESET_ADVICE = "If the archive is lost or outdated for good, run 'fedkin cluster archive reset'"
+MAX_CONCURRENT_CALL_COUNT = 16
+
+
+class ArchiveContentError(UnavailableError):
+    """The store responds, but an object is missing or damaged."""
+
+
+@dataclass
+class ChainContent:
+    record_count: int
+    head: ControlRecord | None = None
+    """The last readable record."""
+    credentials: dict[str, ArchivedCredential] = field(default_factory=dict)
+    defect: str = ""
+    """Why `credentials` may lack a change."""
+
+
+class ArchiveObjects:
+    """Each method raises `ObjectStoreError` or `ArchiveContentError`."""
+
+    def __init__(self, store: ObjectStore) -> None:
+        self.store = store
+
+    async def read_object(self, key: str, object_type: type[ObjectType]) -> ObjectType | None:
+        if (content := await self.store.read_object(key)) is None:
+            return None
+        try:
+            return decode_object(content, object_type)
+        except DamagedObjectError as error:
+            raise ArchiveContentError(
+                f"object {key} of the archive {self.store.url} is damaged: {error}"
+            ) from error
+
+    async def read_required_object(self, key: str, object_type: type[ObjectType]) -> ObjectType:
+        if (value := await self.read_object(key, object_type)) is None:
+            raise ArchiveContentError(f"the archive {self.store.url} lacks the object {key}")
+        return value
+
+    async def create_object(self, key: str, value: ObjectType) -> ObjectType:
+        """Return the object at `key`, which is `value` unless the key existed."""
+        if await self.store.create_object(key, encode_object(value)):
+            return value
+        return await self.read_required_object(key, type(value))
+
+    async def write_record(self, record: ControlRecord) -> bool:
+        """Return False if another record has its index."""
+        key = get_record_key(record.federation, record.origin_id, record.index)
+        stored = await self.create_object(key, replace(record, time_ms=get_time_ms()))
+        return replace(stored, time_ms=record.time_ms) == record
+
+    async def read_record(self, name: str, origin_id: str, index: int) -> ControlRecord:
+        key = get_record_key(name, origin_id, index)
+        record = await self.read_required_object(key, ControlRecord)
+        if (record.federation, record.origin_id, record.index) != (name, origin_id, index):
+            raise ArchiveContentError(f"object {key} of the archive {self.store.url} belongs to another key")
+        return record
+
+    async def read_chain(self, name: str, origin_id: str, *, is_head_only: bool = False) -> ChainContent:
+        """Read a federation's records from the last one back to its `base_index`."""
+        names = await self.store.list_names(get_chain_prefix(name, origin_id))
+        indexes = sorted(int(each) for each in names if len(each) == 12 and each.isascii() and each.isdigit())
+        content = ChainContent(indexes[-1] + 1 if indexes else 0)
+        while indexes and not content.head:
+            async for record in self._read_records(name, origin_id, [indexes.pop()], content):
+                content.head, content.credentials = record, dict(record.credentials)
+        if is_head_only or not (head := content.head):
+            return content
+        indexes = [index for index in indexes if index >= (head.base_index or 0)]
+        if head.base_index is None:
+            content.defect = "its owner had not archived every client yet"
+        elif len(indexes) != head.index - head.base_index:
+            content.defect = f"records between {head.base_index} and {head.index} are missing"
+        async for record in self._read_records(name, origin_id, indexes[::-1], content):
+            for client_id, credential in record.credentials.items():
+                content.credentials.setdefault(client_id, credential)
+        return content
+
+    async def _read_records(
+        self, name: str, origin_id: str, indexes: list[int], content: ChainContent
+    ) -> AsyncIterator[ControlRecord]:
+        """Yield the records of the descending `indexes`. An unreadable one sets `content.defect`."""
+        for start in range(0, len(indexes), MAX_CONCURRENT_CALL_COUNT):
+            group, records = indexes[start : start + MAX_CONCURRENT_CALL_COUNT], []
+            async with start_calls(self.read_record(name, origin_id, index) for index in group) as calls:
+                for call in calls:
+                    try:
+                        records.append(await call)
+                    except ArchiveContentError as error:
+                        content.defect = str(error)
+            for record in sorted(records, key=lambda each: -each.index):
+                yield record

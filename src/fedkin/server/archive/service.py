@@ -1,0 +1,171 @@
+"""What the node, its status and an administrator's requests need of the archive, or of its absence."""
+
+import asyncio
+import secrets
+import time
+from contextlib import suppress
+
+import structlog
+
+from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S
+from fedkin.ledger.outcomes import Verdict
+from fedkin.ledger.records import (
+    ArchiveRecord,
+    ColdStartRecord,
+    ModelRecord,
+    ProgressRecord,
+    Record,
+    UploadRecord,
+)
+from fedkin.protocol.concurrency import start_calls
+from fedkin.protocol.errors import ConfigurationError, OutcomeUnknownError, UnavailableError
+from fedkin.protocol.messages import ArchiveState, ArchiveStatus
+from fedkin.server.archive.archiver import ARCHIVE_ERRORS, Archiver
+from fedkin.server.archive.objects import RESET_ADVICE
+from fedkin.server.state.context import NodeContext
+from fedkin.server.state.phases import get_archive_state, has_archive, list_unarchived_names
+from fedkin.server.timeouts import FAILURE_TIMEOUT_S
+
+_MISSING_SETTING_ERROR = f"node.toml lacks the setting archive, but the cluster has used one. {RESET_ADVICE}"
+_LOG_INTERVAL_S = 10.0
+
+_logger = structlog.get_logger()
+
+
+class ArchiveService:
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self.archiver = Archiver(context, context.config.archive) if context.config.archive else None
+        self._is_check_skipped = False
+
+    @property
+    def error(self) -> str:
+        if self.archiver:
+            return self.archiver.error
+        return _MISSING_SETTING_ERROR if self._context.state.cluster.archive.archive_id else ""
+
+    async def run(self) -> None:
+        if self.archiver:
+            await self.archiver.run()
+
+    def handle_applied(self, record: Record) -> None:
+        if self.archiver and not isinstance(record, UploadRecord | ModelRecord | ProgressRecord):
+            self.archiver.has_work.set()
+
+    async def wait_for_start_check(self) -> None:
+        """Return once the archive, a serving peer or the operator vouches for this node's ledger.
+
+        The disks after a rollback of every machine equal those after a restart, so no node can tell alone.
+        """
+        context = self._context
+        while not self._is_check_needless():
+            async with start_calls([self._verify_start(), self._wait_for_waiver()]) as calls:
+                if await next(calls):
+                    break
+            if self._is_check_skipped:  # The check must still precede every write to the archive.
+                with suppress(UnavailableError, OutcomeUnknownError):
+                    await context.ledger.commit(ColdStartRecord(context.state.cluster.archive.generation, ""))
+                if context.state.cluster.archive.unchecked_start:
+                    _logger.warning("archive_check_skipped")
+                    break
+        context.is_start_verified = True
+
+    def skip_start_check(self) -> None:
+        self._check_ledger_available()
+        self._is_check_skipped = True
+
+    async def reset_archive(self) -> None:
+        """Forget the archive. The nodes then write every federation anew to the one that they see."""
+        self._check_ledger_available()
+        context = self._context
+        await context.ledger.wait_until_current()
+        generation, cluster_id = context.state.cluster.archive.generation, context.config.cluster_id
+        outcome = await context.ledger.commit(
+            ArchiveRecord(generation, "", cluster_id, secrets.token_hex(16))
+        )
+        if outcome.verdict is not Verdict.APPLIED:
+            raise UnavailableError(f"the ledger rejected the change: {outcome.verdict.value}")
+
+    async def wait_until_archived(self, name: str, timeout_s: float) -> ArchiveState:
+        """Return the state of the federation's changes so far, whatever changes follow meanwhile."""
+        context = self._context
+        start_position = context.state.cluster.position
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                while (archive_state := get_archive_state(context.config, context.state, name)) == "pending":
+                    federation = context.state.federations.get(name)
+                    chain = federation.lifecycle.chain if federation else None
+                    if (
+                        federation
+                        and chain
+                        and chain.archived_round_id > federation.get_round_id(start_position)
+                    ):
+                        return "archived"
+                    await context.ledger.wait_for_position(context.state.cluster.position + 1)
+                return archive_state
+        return "pending"
+
+    def get_status(self) -> ArchiveStatus | None:
+        context = self._context
+        if not has_archive(context.config, context.state):
+            return None
+        return ArchiveStatus(
+            context.config.archive,
+            self.get_errors(),
+            list_unarchived_names(context.state),
+            self._context.is_start_waiting,
+            context.state.cluster.archive.unchecked_start is not None,
+        )
+
+    def get_errors(self) -> dict[int, str]:
+        """Return the error of each reachable node that has one, by node index."""
+        context, errors = self._context, {}
+        own_id, own_index = context.peers.local_status.archive_id, context.config.node_index
+        for index in range(context.config.node_count):
+            if (status := context.peers.get_status(index)) and status.archive_error:
+                errors[index] = status.archive_error
+            elif status and own_id and not context.state.cluster.archive.archive_id:
+                if status.archive_id is None:
+                    errors[index] = f"node.toml lacks the setting archive, which node {own_index} has"
+                elif status.archive_id not in ("", own_id):
+                    errors[index] = f"it sees another archive than node {own_index}: all nodes must share one"
+        return errors
+
+    def describe_errors(self) -> str:
+        return next((f"node {index}: {error}" for index, error in self.get_errors().items()), "")
+
+    def _check_ledger_available(self) -> None:
+        if not self._context.is_start_waiting:
+            self._context.check_serving()
+
+    def _is_check_needless(self) -> bool:
+        context = self._context
+        return bool(context.peers.get_serving_nodes()) or not has_archive(context.config, context.state)
+
+    async def _wait_for_waiver(self) -> bool:
+        while not (self._is_check_skipped or self._is_check_needless()):
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+        return False
+
+    async def _verify_start(self) -> bool:
+        """Return whether the check has passed. After a failure it is skipped if no client would be served."""
+        archive, logged_at = self._context.state.cluster.archive, -_LOG_INTERVAL_S
+        previous_start = archive.writer_id, archive.start_count
+        while True:
+            try:
+                if not self.archiver:
+                    raise ConfigurationError(_MISSING_SETTING_ERROR)
+                await self.archiver.verify_start(previous_start)
+                self.archiver.report_error(None)
+                return True
+            except ARCHIVE_ERRORS as error:
+                if self.archiver:
+                    self.archiver.report_error(error)
+                if not any(each.lifecycle.needs_chain for each in self._context.state.federations.values()):
+                    self._is_check_skipped = True
+                    return not self._context.state.cluster.archive.writer_id
+                if time.monotonic() >= logged_at + _LOG_INTERVAL_S:
+                    logged_at = time.monotonic()
+                    hint = "if no disk was rolled back, 'fedkin cluster archive skip-check' serves without it"
+                    _logger.warning("waiting_for_archive", cause=str(error), hint=hint)
+            await asyncio.sleep(FAILURE_TIMEOUT_S)

@@ -1,0 +1,89 @@
+"""The cluster's own objects in the archive, which reveal its rollback and show others that it runs."""
+
+import secrets
+from contextlib import suppress
+
+import structlog
+
+from fedkin.ledger.records import ColdStartRecord, RollbackRecord
+from fedkin.protocol.archive import (
+    IDENTITY_KEY,
+    WriterProgress,
+    WriterStart,
+    encode_object,
+    get_progress_key,
+    get_start_key,
+)
+from fedkin.server.archive.objects import ArchiveContentError, ArchiveObjects
+from fedkin.server.state.context import NodeContext
+from fedkin.server.state.phases import get_time_ms
+
+_logger = structlog.get_logger()
+
+
+async def read_progress(objects: ArchiveObjects, writer_id: str) -> WriterProgress | None:
+    """A damaged object counts as missing, so that its writer overwrites it."""
+    with suppress(ArchiveContentError):
+        return await objects.read_object(get_progress_key(writer_id), WriterProgress)
+    return None
+
+
+class Writer:
+    def __init__(self, context: NodeContext, objects: ArchiveObjects) -> None:
+        self._context = context
+        self._objects = objects
+        self._written_start_key = ""
+
+    async def detect_rollback(self) -> None:
+        """Suspend every federation if the archive has seen a state of this cluster that the ledger lacks."""
+        if not (writer_id := self._context.state.cluster.archive.writer_id):
+            return
+        progress = await read_progress(self._objects, writer_id)
+        if progress and self._is_ahead(progress):
+            await self._context.ledger.wait_until_current()  # This node may lag behind the object's author.
+        if (progress and self._is_ahead(progress)) or not await self._write_start():
+            await self._context.ledger.commit(RollbackRecord(writer_id, get_time_ms()))
+            _logger.error(
+                "rollback_detected", suspended_federations=self._context.state.list_suspended_names()
+            )
+
+    async def record_start(self, previous_start: tuple[str, int]) -> None:
+        """Detect a rollback, or write a start after `previous_start`, a `writer_id` and a `start_count`.
+
+        A start follows only one that is in the archive, so no node can skip the conflict of another.
+        """
+        while True:
+            await self.detect_rollback()
+            archive = self._context.state.cluster.archive
+            start = archive.writer_id, archive.start_count
+            if archive.start_count and get_start_key(*start) != self._written_start_key:
+                continue
+            if not archive.unchecked_start and (start != previous_start or not archive.writer_id):
+                return
+            await self._context.ledger.commit(ColdStartRecord(archive.generation, secrets.token_hex(16)))
+
+    async def write_progress(self) -> None:
+        identity_time_ns = await self._objects.store.get_change_time_ns(IDENTITY_KEY)
+        cluster, interval_s = self._context.state.cluster, self._context.config.archive_interval_s
+        if cluster.archive.archive_id and not cluster.archive.unchecked_start:
+            progress = WriterProgress(
+                cluster.position, cluster.last_upload_id, get_time_ms(), interval_s, identity_time_ns
+            )
+            key = get_progress_key(cluster.archive.writer_id)
+            await self._objects.store.overwrite_object(key, encode_object(progress))
+
+    def _is_ahead(self, progress: WriterProgress) -> bool:
+        """A start commits a few entries before this check, but no upload."""
+        cluster = self._context.state.cluster
+        position, upload_id = cluster.archive.unchecked_start or (cluster.position, cluster.last_upload_id)
+        return progress.position > position or progress.last_upload_id > upload_id
+
+    async def _write_start(self) -> bool:
+        """Return False if another start has the number of the ledger's last one."""
+        archive = self._context.state.cluster.archive
+        key, start = get_start_key(archive.writer_id, archive.start_count), WriterStart(archive.start_nonce)
+        if archive.start_count and key != self._written_start_key:
+            if await self._objects.create_object(key, start) != start:
+                return False
+            self._written_start_key = key
+        return True

@@ -1,0 +1,49 @@
+"""The routes that resume a federation from the archive, and that override the archive."""
+
+import structlog
+
+from fedkin.protocol.archive import TakeOverPlan, TakeOverRequest, TakeOverResult
+from fedkin.server.http.admin_routes import FEDERATION_PATH, MAX_CREDENTIALS_BYTES
+from fedkin.server.http.exchange import Request, Response, create_json_response, decode_json
+from fedkin.server.http.routing import route
+from fedkin.server.node import Node
+from fedkin.server.operations.preconditions import Precondition
+from fedkin.server.transfer.take_over import TakeOverService
+
+_logger = structlog.get_logger()
+
+
+class ArchiveRoutes:
+    def __init__(self, node: Node) -> None:
+        self._archive = node.archive
+        self._take_over = TakeOverService(node)
+
+    @route("GET", FEDERATION_PATH + "/take-over", "admin", TakeOverPlan, query=("is_rehearsal",))
+    async def get_take_over_plan(self, request: Request) -> Response:
+        """Get the archived changes that a suspended federation lacks, and whether its owner still runs."""
+        name, is_rehearsal = request.get_name("federation"), request.get_integer("is_rehearsal", maximum=1)
+        return create_json_response(await self._take_over.get_plan(name, is_rehearsal=bool(is_rehearsal)))
+
+    @route("POST", FEDERATION_PATH + "/take-over", "admin", TakeOverResult, TakeOverRequest)
+    async def resume_federation(self, request: Request) -> Response:
+        """Repeat the archived changes, and serve a suspended federation as its owner or as a rehearsal."""
+        name = request.get_name("federation")
+        body = decode_json("body", await request.receive_body(None, MAX_CREDENTIALS_BYTES), TakeOverRequest)
+        result = await self._take_over.resume_federation(
+            name, body, Precondition(request.is_abandoned, body.history_id)
+        )
+        _logger.info("phase_changed", federation=name, phase="active", is_rehearsal=body.is_rehearsal)
+        return create_json_response(result)
+
+    @route("POST", "/v1/cluster/archive/skip-check", "admin", None)
+    async def skip_archive_check(self, request: Request) -> Response:
+        """Let a start of all nodes serve without the archive. The check follows when the archive returns."""
+        self._archive.skip_start_check()
+        return Response(b"", status=204)
+
+    @route("POST", "/v1/cluster/archive/reset", "admin", None)
+    async def reset_archive(self, request: Request) -> Response:
+        """Give up a lost or outdated archive, and write every federation to the configured one, if any."""
+        await self._archive.reset_archive()
+        _logger.warning("archive_reset")
+        return Response(b"", status=204)

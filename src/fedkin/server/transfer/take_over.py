@@ -1,0 +1,226 @@
+"""Resumes a suspended federation with the changes in the archive, as its new owner or as a rehearsal."""
+
+import asyncio
+import itertools
+import secrets
+
+from msgspec.structs import replace
+
+from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S
+from fedkin.ledger.records import ChainClaimRecord, PhaseRecord
+from fedkin.ledger.state import Client, Federation
+from fedkin.object_store import ObjectStoreError
+from fedkin.protocol.admin import MAX_CREDENTIAL_COUNT, CredentialState
+from fedkin.protocol.archive import (
+    IDENTITY_KEY,
+    ArchivedCredential,
+    TakeOverPlan,
+    TakeOverRequest,
+    TakeOverResult,
+)
+from fedkin.protocol.errors import ConfigurationError, ConflictError, UnavailableError
+from fedkin.protocol.transfer import COUNTER_MARGIN
+from fedkin.server.archive.archiver import Archiver
+from fedkin.server.archive.objects import RESET_ADVICE, ArchiveContentError
+from fedkin.server.archive.owners import OwnerMonitor
+from fedkin.server.archive.writer import read_progress
+from fedkin.server.node import Node
+from fedkin.server.operations.preconditions import Precondition, check_generation
+from fedkin.server.state.phases import compute_counter_floor, create_phase_status, has_archive
+
+_ARCHIVE_TIMEOUT_S = 10.0
+
+States = dict[str, CredentialState]
+
+
+class TakeOverService:
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        self._context = node.context
+        self._owners = OwnerMonitor()
+
+    async def get_plan(self, name: str, *, is_rehearsal: bool) -> TakeOverPlan:
+        federation = await self._node.admin.read_federation(name)
+        _check_suspended(federation, None)
+        plan, states = await self._read_archive(federation, is_rehearsal)
+        changes, erased_ids = {}, []
+        overriding_ids = set(federation.lifecycle.overriding_client_ids)
+        for client_id, state in states.items():
+            current = federation.get_credential(client_id)
+            latest = current.add_logged_state(state, client_id in overriding_ids)
+            if is_erased := latest.erased_time_ms > current.erased_time_ms:
+                erased_ids.append(client_id)
+            if is_erased or latest.token_hash != current.token_hash or client_id not in federation.clients:
+                changes[client_id] = latest
+        return replace(plan, changes=changes, erased_ids=sorted(erased_ids))
+
+    async def resume_federation(
+        self, name: str, request: TakeOverRequest, precondition: Precondition
+    ) -> TakeOverResult:
+        """Every step can be repeated, and the federation serves only after the last one."""
+        context, federation = self._context, await self._node.admin.read_federation(name)
+        precondition.check_history(context, federation)
+        lifecycle = federation.lifecycle
+        is_resumed = (lifecycle.phase, lifecycle.generation) == ("active", request.expected_generation + 1)
+        if not is_resumed or (request.is_rehearsal and not lifecycle.is_rehearsal):
+            history_id = create_phase_status(context.config, context.state, federation).history_id
+            precondition = Precondition(precondition.is_abandoned, history_id, request.expected_generation)
+            await self._run_steps(name, request, precondition)
+        federation = context.registry.get_runtime(name).federation
+        status = create_phase_status(context.config, context.state, federation)
+        return TakeOverResult(status, self._node.credentials.list_dependent_ids(name))
+
+    async def _run_steps(self, name: str, request: TakeOverRequest, precondition: Precondition) -> None:
+        federation = self._get_suspended_federation(name, precondition)
+        plan, states = await self._read_archive(federation, request.is_rehearsal)
+        is_real = not (request.is_rehearsal or federation.lifecycle.is_rehearsal)
+        if is_real:
+            check_plan(name, plan, request, self._context.state.cluster.archive.writer_id)
+        for client_id in states.keys() & request.skipped_erasure_ids:
+            states[client_id] = replace(states[client_id], erased_time_ms=0)
+        items = iter(states.items())
+        while batch := dict(itertools.islice(items, MAX_CREDENTIAL_COUNT)):
+            await self._node.credentials.repeat_changes(name, batch, precondition)
+        if is_real and (archiver := self._node.archive.archiver):
+            await self._claim_chain(archiver, name, plan.record_count, precondition)
+        lifecycle = self._get_suspended_federation(name, precondition).lifecycle
+        floor = max(_compute_floor(plan), request.min_counter_floor, lifecycle.history_start_ms + 1)
+        await self._node.admin.commit_record(
+            PhaseRecord(
+                name,
+                lifecycle.generation,
+                "active",
+                None,
+                floor,
+                history=lifecycle.history_key,
+                rehearsal_origin_id=secrets.token_hex(16) if request.is_rehearsal else "",
+            )
+        )
+
+    def _get_suspended_federation(self, name: str, precondition: Precondition) -> Federation:
+        federation = self._context.registry.get_runtime(name).federation
+        precondition.check_history(self._context, federation)
+        _check_suspended(federation, precondition.generation)
+        return federation
+
+    async def _read_archive(self, federation: Federation, is_rehearsal: bool) -> tuple[TakeOverPlan, States]:
+        if not has_archive(self._context.config, self._context.state):
+            return TakeOverPlan("no_archive"), {}
+        if federation.lifecycle.is_rehearsal:
+            return TakeOverPlan("no_chain"), {}
+        if not (archiver := self._node.archive.archiver):
+            return TakeOverPlan("unreachable", self._node.archive.error), {}
+        # The federation that a restore has replaced may have records left.
+        if await self._node.archive.wait_until_archived(federation.name, _ARCHIVE_TIMEOUT_S) == "pending":
+            return TakeOverPlan("unreachable", self._node.archive.describe_errors()), {}
+        try:
+            return await self._read_chain(archiver, federation, is_rehearsal)
+        except (ObjectStoreError, ArchiveContentError, ConfigurationError) as error:
+            return TakeOverPlan("unreachable", str(error)), {}
+
+    async def _read_chain(
+        self, archiver: Archiver, federation: Federation, is_rehearsal: bool
+    ) -> tuple[TakeOverPlan, States]:
+        objects, chain = archiver.objects, federation.lifecycle.chain
+        written_count = chain.next_index if chain else 0
+        if not is_rehearsal:
+            await archiver.probe_archive()
+            await archiver.writer.detect_rollback()  # A clone must not pass for the owner.
+        content = await objects.read_chain(federation.name, federation.lifecycle.origin_id)
+        if content.record_count < written_count:
+            raise ArchiveContentError(f"the archive lacks this cluster's last records. {RESET_ADVICE}")
+        if not (head := content.head):
+            count = content.record_count
+            return TakeOverPlan("incomplete" if count else "no_chain", content.defect, count), {}
+        progress = await read_progress(objects, head.writer_id)
+        if not progress or progress.identity_time_ns != await objects.store.get_change_time_ns(IDENTITY_KEY):
+            content.defect = "the archive is a copy, and the original may have later records"
+        is_foreign = head.writer_id != self._context.state.cluster.archive.writer_id
+        is_owner_running = False
+        if progress and is_foreign and head.phase == "active" and not is_rehearsal:
+            is_owner_running = await self._owners.is_running(objects, head.writer_id, progress)
+        plan = TakeOverPlan(
+            "incomplete" if content.defect else "complete",
+            content.defect,
+            content.record_count,
+            replace(head, credentials={}),
+            is_owner_running,
+            max(head.time_ms, progress.time_ms if progress else 0),
+        )
+        return plan, {
+            client_id: convert_credential(credential, federation.clients.get(client_id))
+            for client_id, credential in content.credentials.items()
+        }
+
+    async def _claim_chain(
+        self, archiver: Archiver, name: str, record_count: int, precondition: Precondition
+    ) -> None:
+        """Return once the archive has all credentials, in records that directly follow those read."""
+        context, archive = self._context, self._node.archive
+        for _ in range(round(_ARCHIVE_TIMEOUT_S / HEARTBEAT_INTERVAL_S)):
+            await archiver.attach_archive()
+            if context.state.cluster.archive.archive_id:
+                break
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+        await archive.wait_until_archived(name, _ARCHIVE_TIMEOUT_S)
+        lifecycle = self._get_suspended_federation(name, precondition).lifecycle
+        archive_id, chain = context.state.cluster.archive.archive_id, lifecycle.chain
+        if archive_id and not (chain and chain.is_resuming and record_count <= chain.next_index):
+            index = max(record_count, chain.next_index if chain else 0)
+            await context.ledger.commit(
+                ChainClaimRecord(name, archive_id, lifecycle.generation, index, lifecycle.history_key)
+            )
+        if await archive.wait_until_archived(name, _ARCHIVE_TIMEOUT_S) != "archived":
+            cause = archive.describe_errors() or "the write is not finished, or another cluster came first"
+            raise UnavailableError(f"federation {name!r} was not taken over in the archive yet: {cause}")
+
+
+def convert_credential(credential: ArchivedCredential, client: Client | None) -> CredentialState:
+    """An erasure by release 0.2.0 that `client` lacks gets the earliest time."""
+    is_erasure_missing = credential.erased_sequence > (client.erased_sequence if client else 0)
+    erased_time_ms = credential.erased_time_ms or int(is_erasure_missing)
+    return CredentialState(credential.time_ms, credential.generation, credential.token_hash, erased_time_ms)
+
+
+def check_plan(name: str, plan: TakeOverPlan, request: TakeOverRequest, writer_id: str) -> None:
+    """Raise unless `request` permits the cluster `writer_id` to take the federation over."""
+    head = plan.head
+    if plan.chain_state == "unreachable":
+        raise UnavailableError(f"federation {name!r} cannot be resumed without the archive: {plan.cause}")
+    if head and plan.is_owner_running:
+        raise ConflictError(
+            f"another cluster (history {head.history_id}) still serves federation {name!r}: stop it or "
+            "suspend the federation there, or pass --rehearsal"
+        )
+    if head and head.phase == "deleted" and not request.undeletes:
+        raise ConflictError(f"federation {name!r} was deleted: pass --undelete to serve it again")
+    if head and head.phase == "moved" and not request.trusts_credentials:
+        raise ConflictError(
+            f"federation {name!r} has moved to a cluster that does not write to this archive, so its later "
+            "changes are unknown: resume it with that cluster's archive, or pass --trust-credentials"
+        )
+    if plan.chain_state == "incomplete" and not request.trusts_credentials:
+        raise ConflictError(
+            f"the archive may lack changes of federation {name!r} ({plan.cause}): repeat them, and pass "
+            "--trust-credentials"
+        )
+    if (
+        head
+        and head.writer_id != writer_id
+        and request.expected_record_count not in (None, plan.record_count)
+    ):
+        raise ConflictError(f"federation {name!r} has changed in the archive meanwhile: repeat the command")
+
+
+def _compute_floor(plan: TakeOverPlan) -> int:
+    """Return a number above every version of the last owner, even if its clock was ahead of this node's."""
+    time_ms = max(compute_counter_floor(), plan.last_write_time_ms)
+    last_floor = plan.head.counter_floor if plan.head else 0
+    return time_ms if time_ms > last_floor else last_floor + COUNTER_MARGIN
+
+
+def _check_suspended(federation: Federation, expected_generation: int | None) -> None:
+    name, lifecycle = federation.name, federation.lifecycle
+    if lifecycle.phase != "suspended":
+        raise ConflictError(f"federation {name!r} is {lifecycle.phase}, expected suspended")
+    check_generation(f"the phase of federation {name!r}", lifecycle.generation, expected_generation)
