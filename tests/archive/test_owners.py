@@ -143,7 +143,7 @@ def test_restore_over_the_owner_keeps_its_changes_except_a_skipped_erasure(tmp_p
         transfer.back_up_federation(cluster.admin, "chain", tmp_path / "backup")
         for client_id in "ab":
             send_admin_request(cluster, "DELETE", f"/clients/{client_id}/data?confirm={client_id}")
-        transfer.restore_federation(cluster.admin, tmp_path / "backup", replace=True)
+        transfer.restore_federation(cluster.admin, tmp_path / "backup", replaces=True)
         assert resume_federation(cluster, skipped_erasure_ids=["b"]).status == 200
         assert [get_read_status(cluster, each) for each in clients] == [401, 401, 200]
         summaries = send_admin_request(cluster, "GET", "/clients").json

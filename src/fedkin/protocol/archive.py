@@ -59,6 +59,7 @@ class ArchivedCredential(Struct, frozen=True, array_like=True, gc=False):
     token_hash: str | None
     erased_time_ms: int
     erased_sequence: int
+    retired_token_prefixes: tuple[str, ...] = ()
 
 
 class ControlRecord(ArchiveObject, frozen=True):

@@ -118,4 +118,5 @@ def _describe_credential(client: Client) -> ArchivedCredential:
         client.token_hash,
         client.erased_time_ms,
         client.erased_sequence,
+        client.retired_token_prefixes,
     )

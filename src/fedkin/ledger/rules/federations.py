@@ -101,7 +101,7 @@ def apply_credentials(
     new_count = sum(change.expected_generation == 0 for change in record.changes)
     if record.max_client_count and len(federation.clients) + new_count > record.max_client_count:
         return Verdict.LIMIT_REACHED
-    time_ms = federation.advance_credential_time(record.time_ms)
+    time_ms, replaced_ids = federation.advance_credential_time(record.time_ms), set()
     for change in record.changes:
         if not (client := federation.clients.get(change.client_id)):
             federation.add_client(client := Client(change.client_id, len(federation.clients), None, 0))
@@ -109,6 +109,8 @@ def apply_credentials(
                 lifecycle.raise_counters(state, changes, federation, client, record.counter_floor)
         if format_version >= 5 and client.token_hash != change.token_hash:
             client.retire_token()
+            if format_version >= 7 and change.logged_time_ms is not None:
+                replaced_ids.add(client.client_id)
         client.token_hash, client.credential_time_ms = change.token_hash, time_ms
         if change.logged_time_ms is not None:
             client.credential_time_ms = change.logged_time_ms
@@ -117,6 +119,8 @@ def apply_credentials(
             federation.lifecycle.overriding_client_ids.append(client.client_id)
         client.credential_generation += 1
         changes.mark_client_changed(federation, client, state.cluster.position)
+    overriding_ids = federation.lifecycle.overriding_client_ids
+    overriding_ids[:] = [each for each in overriding_ids if each not in replaced_ids]
     changes.federation_names.add(federation.name)
     return Verdict.APPLIED
 

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from fedkin.ledger.state import Client, Federation
 from fedkin.object_store import ObjectStore
 from fedkin.protocol.archive import (
     ArchivedCredential,
@@ -80,8 +81,7 @@ class ArchiveObjects:
 
     async def read_chain(self, name: str, origin_id: str, *, is_head_only: bool = False) -> ChainContent:
         """Read a federation's records from the last one back to its `base_index`."""
-        names = await self.store.list_names(get_chain_prefix(name, origin_id))
-        indexes = sorted(int(each) for each in names if len(each) == 12 and each.isascii() and each.isdigit())
+        indexes = await self._list_indexes(name, origin_id)
         content = ChainContent(indexes[-1] + 1 if indexes else 0)
         while indexes and not content.head:
             async for record in self._read_records(name, origin_id, [indexes.pop()], content):
@@ -98,6 +98,26 @@ class ArchiveObjects:
                 content.credentials.setdefault(client_id, credential)
         return content
 
+    async def find_archived_overrides(self, federation: Federation, history_id: str) -> set[str]:
+        """Return the clients whose change during the suspension `history_id` is known to the archive.
+
+        Every later owner has known such a change, so it must not outrank theirs.
+        """
+        name, origin_id = federation.name, federation.lifecycle.origin_id
+        overriding_ids, archived_ids = set(federation.lifecycle.overriding_client_ids), set()
+        indexes = await self._list_indexes(name, origin_id) if overriding_ids else []
+        async for record in self._read_records(name, origin_id, indexes[::-1], ChainContent(0)):
+            archived_ids |= {
+                each
+                for each in overriding_ids.intersection(record.credentials)
+                if _knows_credential(record, federation.clients[each], history_id)
+            }
+        return archived_ids
+
+    async def _list_indexes(self, name: str, origin_id: str) -> list[int]:
+        names = await self.store.list_names(get_chain_prefix(name, origin_id))
+        return sorted(int(each) for each in names if len(each) == 12 and each.isascii() and each.isdigit())
+
     async def _read_records(
         self, name: str, origin_id: str, indexes: list[int], content: ChainContent
     ) -> AsyncIterator[ControlRecord]:
@@ -112,3 +132,13 @@ class ArchiveObjects:
                         content.defect = str(error)
             for record in sorted(records, key=lambda each: -each.index):
                 yield record
+
+
+def _knows_credential(record: ControlRecord, client: Client, history_id: str) -> bool:
+    """A token is unique, but a revocation is identified only by its history and its time."""
+    archived = record.credentials[client.client_id]
+    if client.token_hash:
+        return client.token_hash == archived.token_hash or client.token_hash.startswith(
+            archived.retired_token_prefixes
+        )
+    return record.history_id == history_id and archived.time_ms >= client.credential_time_ms

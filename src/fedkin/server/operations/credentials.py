@@ -2,7 +2,7 @@
 
 import asyncio
 import re
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
@@ -101,7 +101,11 @@ class CredentialService:
         return self.list_dependent_ids(name)
 
     async def repeat_changes(
-        self, name: str, states: Mapping[str, CredentialState], precondition: Precondition
+        self,
+        name: str,
+        states: Mapping[str, CredentialState],
+        precondition: Precondition,
+        archived_override_ids: Iterable[str] = (),
     ) -> list[str]:
         """Apply those of `states` that are later than a suspended federation's. Return as `erase_client`.
 
@@ -112,7 +116,8 @@ class CredentialService:
         lifecycle = federation.lifecycle
         if lifecycle.phase != "suspended":
             raise ConflictError(f"federation {name!r} is {lifecycle.phase}, expected suspended")
-        history, overriding_ids = lifecycle.history_key, set(lifecycle.overriding_client_ids)
+        history = lifecycle.history_key
+        overriding_ids = set(lifecycle.overriding_client_ids).difference(archived_override_ids)
         changes, erasures = [], []
         for client_id, state in states.items():
             _validate_credential(client_id, state.token_hash)

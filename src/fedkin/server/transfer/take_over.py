@@ -3,6 +3,8 @@
 import asyncio
 import itertools
 import secrets
+from collections.abc import Mapping, Set
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -26,11 +28,15 @@ from fedkin.server.archive.owners import OwnerMonitor
 from fedkin.server.archive.writer import read_progress
 from fedkin.server.node import Node
 from fedkin.server.operations.preconditions import Precondition, check_generation
-from fedkin.server.state.phases import compute_counter_floor, create_phase_status, has_archive
+from fedkin.server.state.phases import compute_counter_floor, create_phase_status, get_history_id, has_archive
 
 _ARCHIVE_TIMEOUT_S = 10.0
 
-States = dict[str, CredentialState]
+
+class _Findings(NamedTuple):
+    plan: TakeOverPlan
+    states: Mapping[str, CredentialState] = {}
+    archived_override_ids: Set[str] = frozenset()
 
 
 class TakeOverService:
@@ -42,9 +48,9 @@ class TakeOverService:
     async def get_plan(self, name: str, *, is_rehearsal: bool) -> TakeOverPlan:
         federation = await self._node.admin.read_federation(name)
         _check_suspended(federation, None)
-        plan, states = await self._read_archive(federation, is_rehearsal)
+        plan, states, archived_override_ids = await self._read_archive(federation, is_rehearsal)
         changes, erased_ids = {}, []
-        overriding_ids = set(federation.lifecycle.overriding_client_ids)
+        overriding_ids = set(federation.lifecycle.overriding_client_ids) - archived_override_ids
         for client_id, state in states.items():
             current = federation.get_credential(client_id)
             latest = current.add_logged_state(state, client_id in overriding_ids)
@@ -63,7 +69,7 @@ class TakeOverService:
         lifecycle = federation.lifecycle
         is_resumed = (lifecycle.phase, lifecycle.generation) == ("active", request.expected_generation + 1)
         if not is_resumed or (request.is_rehearsal and not lifecycle.is_rehearsal):
-            history_id = create_phase_status(context.config, context.state, federation).history_id
+            history_id = get_history_id(context.config.cluster_id, context.state, federation)
             precondition = Precondition(precondition.is_abandoned, history_id, request.expected_generation)
             await self._run_steps(name, request, precondition)
         federation = context.registry.get_runtime(name).federation
@@ -72,15 +78,17 @@ class TakeOverService:
 
     async def _run_steps(self, name: str, request: TakeOverRequest, precondition: Precondition) -> None:
         federation = self._get_suspended_federation(name, precondition)
-        plan, states = await self._read_archive(federation, request.is_rehearsal)
+        plan, states, archived_override_ids = await self._read_archive(federation, request.is_rehearsal)
         is_real = not (request.is_rehearsal or federation.lifecycle.is_rehearsal)
         if is_real:
             check_plan(name, plan, request, self._context.state.cluster.archive.writer_id)
-        for client_id in states.keys() & request.skipped_erasure_ids:
-            states[client_id] = replace(states[client_id], erased_time_ms=0)
-        items = iter(states.items())
+        skipped_ids = set(request.skipped_erasure_ids)
+        items = (
+            (client_id, replace(state, erased_time_ms=0) if client_id in skipped_ids else state)
+            for client_id, state in states.items()
+        )
         while batch := dict(itertools.islice(items, MAX_CREDENTIAL_COUNT)):
-            await self._node.credentials.repeat_changes(name, batch, precondition)
+            await self._node.credentials.repeat_changes(name, batch, precondition, archived_override_ids)
         if is_real and (archiver := self._node.archive.archiver):
             await self._claim_chain(archiver, name, plan.record_count, precondition)
         lifecycle = self._get_suspended_federation(name, precondition).lifecycle
@@ -103,24 +111,22 @@ class TakeOverService:
         _check_suspended(federation, precondition.generation)
         return federation
 
-    async def _read_archive(self, federation: Federation, is_rehearsal: bool) -> tuple[TakeOverPlan, States]:
+    async def _read_archive(self, federation: Federation, is_rehearsal: bool) -> _Findings:
         if not has_archive(self._context.config, self._context.state):
-            return TakeOverPlan("no_archive"), {}
+            return _Findings(TakeOverPlan("no_archive"))
         if federation.lifecycle.is_rehearsal:
-            return TakeOverPlan("no_chain"), {}
+            return _Findings(TakeOverPlan("no_chain"))
         if not (archiver := self._node.archive.archiver):
-            return TakeOverPlan("unreachable", self._node.archive.error), {}
+            return _Findings(TakeOverPlan("unreachable", self._node.archive.error))
         # The federation that a restore has replaced may have records left.
         if await self._node.archive.wait_until_archived(federation.name, _ARCHIVE_TIMEOUT_S) == "pending":
-            return TakeOverPlan("unreachable", self._node.archive.describe_errors()), {}
+            return _Findings(TakeOverPlan("unreachable", self._node.archive.describe_errors()))
         try:
             return await self._read_chain(archiver, federation, is_rehearsal)
         except (ObjectStoreError, ArchiveContentError, ConfigurationError) as error:
-            return TakeOverPlan("unreachable", str(error)), {}
+            return _Findings(TakeOverPlan("unreachable", str(error)))
 
-    async def _read_chain(
-        self, archiver: Archiver, federation: Federation, is_rehearsal: bool
-    ) -> tuple[TakeOverPlan, States]:
+    async def _read_chain(self, archiver: Archiver, federation: Federation, is_rehearsal: bool) -> _Findings:
         objects, chain = archiver.objects, federation.lifecycle.chain
         written_count = chain.next_index if chain else 0
         if not is_rehearsal:
@@ -131,7 +137,7 @@ class TakeOverService:
             raise ArchiveContentError(f"the archive lacks this cluster's last records. {RESET_ADVICE}")
         if not (head := content.head):
             count = content.record_count
-            return TakeOverPlan("incomplete" if count else "no_chain", content.defect, count), {}
+            return _Findings(TakeOverPlan("incomplete" if count else "no_chain", content.defect, count))
         progress = await read_progress(objects, head.writer_id)
         if not progress or progress.identity_time_ns != await objects.store.get_change_time_ns(IDENTITY_KEY):
             content.defect = "the archive is a copy, and the original may have later records"
@@ -147,10 +153,12 @@ class TakeOverService:
             is_owner_running,
             max(head.time_ms, progress.time_ms if progress else 0),
         )
-        return plan, {
+        states = {
             client_id: convert_credential(credential, federation.clients.get(client_id))
             for client_id, credential in content.credentials.items()
         }
+        history_id = get_history_id(self._context.config.cluster_id, self._context.state, federation)
+        return _Findings(plan, states, await objects.find_archived_overrides(federation, history_id))
 
     async def _claim_chain(
         self, archiver: Archiver, name: str, record_count: int, precondition: Precondition
