@@ -18,8 +18,7 @@ from fedkin.testing.node_process import reserve_port, wait_until
 from tests.client.fixtures import create_parameters
 from tests.client.scripted_server import OK, create_error_response, create_response, run_server, send_request
 from tests.http import raw_client
-from tests.transfer.commands import run_command
-from tests.transfer.test_restore import replace_by_empty_cluster
+from tests.transfer.commands import replace_by_empty_cluster, run_command
 
 SYNC_AFTER_MAIN_THREAD = """
 import atexit, threading, fedkin

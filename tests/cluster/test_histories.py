@@ -20,7 +20,7 @@ from fedkin.ledger.log.interface import LogTimeoutError, LogUnavailableError
 from fedkin.testing.local_cluster import NodeStartError
 from fedkin.testing.node_process import wait_until
 from tests.cluster.log_cluster import LogCluster
-from tests.transfer.test_credentials import replace_files
+from tests.transfer.commands import replace_files
 
 BBOLT_PAGE_BYTES = 4096
 

@@ -13,7 +13,7 @@ from fedkin.testing.node_process import wait_until
 from tests.cluster.log_cluster import LogCluster
 from tests.cluster.test_histories import create_cold_copies, roll_back_last_second, start_nodes
 from tests.http.raw_client import create_parameters
-from tests.transfer.test_credentials import replace_files
+from tests.transfer.commands import replace_files
 
 
 def roll_back_one_sync(cluster, client, snapshot_path):

@@ -130,7 +130,9 @@ def test_backups_restore_with_the_revocation_in_the_change_log(directory, syncs)
         shutil.copy(directory / "admin.changes.jsonl", cluster.directory)
         for federation in ENCODINGS:
             run_command(cluster, "federation", "restore", directory / f"{federation}.backup")
-            run_command(cluster, "federation", "resume", federation, "--confirm", federation)
+            arguments = "federation", "resume", federation, "--confirm", federation
+            assert f"revoked: {REVOKED_ID}" in run_command(cluster, *arguments, exit_code=1)
+            run_command(cluster, *arguments, "--trust-credentials")
             included = [sync for sync in syncs[federation] if sync.receipt.sequence <= BACKUP_SEQUENCE]
             check_syncs(cluster.admin, federation, included)
             clients = cluster.admin.list_clients(federation)

@@ -1,6 +1,9 @@
 """Runs the `fedkin` command in this process."""
 
 import shutil
+from contextlib import contextmanager
+from pathlib import Path
+from unittest.mock import patch
 
 from click.testing import CliRunner
 
@@ -56,3 +59,55 @@ def copy_data_directory(cluster, source, destination):
     shutil.rmtree(destination, ignore_errors=True)
     shutil.copytree(source, destination)
     cluster.start_node(0)
+
+
+def replace_files(source, destination):
+    """Roll back as a snapshot of the file system does, which a node cannot tell from its disk marker."""
+    for path in destination.iterdir():
+        if not path.name.startswith("disk-marker"):
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+    shutil.copytree(source, destination, ignore=shutil.ignore_patterns("disk-marker*"), dirs_exist_ok=True)
+
+
+def take_snapshot(cluster, directory):
+    """Copy the data directories while all nodes are stopped."""
+    for index in range(cluster.node_count):
+        cluster.stop_node(index)
+    for index in range(cluster.node_count):
+        shutil.copytree(cluster.get_data_directory(index), directory / str(index))
+    restart_nodes(cluster)
+
+
+def roll_back_cluster(cluster, directory):
+    for index in range(cluster.node_count):
+        cluster.kill_node(index)
+        replace_files(directory / str(index), cluster.get_data_directory(index))
+    restart_nodes(cluster)
+
+
+def start_from_copies(cluster, directory):
+    for index in range(cluster.node_count):
+        cluster.wipe_node(index)
+        shutil.copytree(directory / str(index), cluster.get_data_directory(index), dirs_exist_ok=True)
+    restart_nodes(cluster)
+
+
+def replace_by_empty_cluster(cluster):
+    """Keep the addresses and the CA, as a replacement site does."""
+    for index in range(cluster.node_count):
+        cluster.wipe_node(index)
+        run_command(
+            None, "cluster", "bootstrap", "--config", cluster.directory / f"node-{index}" / "node.toml"
+        )
+    restart_nodes(cluster)
+
+
+@contextmanager
+def unmount_archive(cluster):
+    path = Path(cluster.archive)
+    hidden_path = path.rename(path.with_suffix(".unmounted"))
+    try:
+        with patch("fedkin.client.admin.api.ARCHIVE_TIMEOUT_S", 0):
+            yield
+    finally:
+        hidden_path.rename(path)

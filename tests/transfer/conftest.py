@@ -8,20 +8,25 @@ _name_numbers = itertools.count()
 
 
 @pytest.fixture(scope="module")
-def first():
-    with LocalCluster(1) as cluster:
+def archive(tmp_path_factory):
+    return tmp_path_factory.mktemp("archive")
+
+
+@pytest.fixture(scope="module")
+def first(archive):
+    with LocalCluster(1, archive=archive) as cluster:
         yield cluster
 
 
 @pytest.fixture(scope="module")
-def second():
-    with LocalCluster(1) as cluster:
+def second(archive):
+    with LocalCluster(1, archive=archive) as cluster:
         yield cluster
 
 
 @pytest.fixture(scope="module")
-def replacement():
-    with LocalCluster(1, node_settings={"replaces_cluster": True}) as cluster:
+def replacement(archive):
+    with LocalCluster(1, archive=archive, node_settings={"replaces_cluster": True}) as cluster:
         yield cluster
 
 

@@ -24,7 +24,7 @@ class InterruptingAdmin(AdminClient):
             cluster.endpoints,
             cluster.admin_token,
             cluster.ca_certificate,
-            change_log_path=cluster.admin.change_log_path,
+            admin_path=cluster.admin_path,
         )
         self.trigger = trigger
         self.is_interrupted = False
@@ -67,9 +67,7 @@ class StallingAdmin(AdminClient):
     """Calls `on_stall` once, before the first request that contains `trigger`, and keeps that request."""
 
     def __init__(self, cluster, trigger, on_stall=lambda: None):
-        super().__init__(
-            cluster.endpoints, cluster.admin_token, change_log_path=cluster.admin.change_log_path
-        )
+        super().__init__(cluster.endpoints, cluster.admin_token, admin_path=cluster.admin_path)
         self.trigger, self.on_stall, self.stalled_request = trigger, on_stall, None
 
     def repeat_request(self):

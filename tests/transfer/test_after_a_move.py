@@ -18,20 +18,21 @@ def path(first, second, name, tmp_path):
     return tmp_path / "backup"
 
 
-def test_log_that_resume_finds_by_itself_does_not_let_the_source_serve(first, second, name, path):
+def test_source_does_not_serve_beside_the_destination(first, second, name, path):
     first.admin.delete_federation(name, confirm=name)
     run_command(first, "federation", "restore", path)
-    assert "may still serve it" in resume_federation(first, name, exit_code=1)
-    resume_federation(first, name, "--change-log", second.admin.change_log_path)
+    assert "still serves it" in resume_federation(first, name, exit_code=1)
+    second.admin.suspend_federation(name)
+    resume_federation(first, name)
 
 
 def test_deleted_rehearsal_does_not_let_the_source_serve(first, name, path, replacement):
     run_command(replacement, "federation", "restore", path)
-    resume_federation(replacement, name)
+    resume_federation(replacement, name, "--rehearsal")
     replacement.admin.delete_federation(name, confirm=name)
     run_command(first, "federation", "restore", path, "--replace")
-    options = "--undelete", "--change-log", replacement.admin.change_log_path
-    assert "may still serve it" in resume_federation(first, name, *options, exit_code=1)
+    options = "--undelete", "--trust-credentials"
+    assert "still serves it" in resume_federation(first, name, *options, exit_code=1)
 
 
 def test_redirect_returns_when_a_restore_on_the_source_is_deleted(first, second, name, path):

@@ -16,7 +16,7 @@ from fedkin.client.transfer.backup_file import read_backup, write_backup
 from fedkin.client.transfer.page_streams import ExportStream, ImportStream
 from fedkin.protocol.errors import ConflictError, ExpiredError, FedkinError, InvalidRequestError
 from fedkin.protocol.names import hash_token
-from fedkin.protocol.transfer import ExportDefinition, PageRows, PhaseChange, PhaseStatus, UploadBatch
+from fedkin.protocol.transfer import ExportDefinition, PageRows, PhaseChange, UploadBatch
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.http.raw_client import RawClient, read_metrics
@@ -291,7 +291,8 @@ def test_restore_refuses_a_file_that_is_replaced_after_its_check(first, second, 
 def test_restore_replaces_nothing_in_a_cluster_of_an_earlier_release(first, name, tmp_path, monkeypatch):
     create_history(first, name)
     transfer.back_up_federation(first.admin, name, tmp_path / "backup")
-    monkeypatch.setattr(PhaseStatus, "has_preconditions", False)
+    old_status = replace(first.admin.get_phase(name), archive_state=None)
+    monkeypatch.setattr(first.admin, "find_phase", lambda name: old_status)
     with pytest.raises(ConflictError, match="upgrade the cluster"):
         transfer.restore_federation(first.admin, tmp_path / "backup", replaces=True)
     assert first.admin.get_phase(name).phase == "active"

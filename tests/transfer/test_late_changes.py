@@ -11,7 +11,7 @@ import pytest
 from fedkin.client import transfer
 from fedkin.ledger import records
 from fedkin.ledger.outcomes import Verdict
-from fedkin.protocol.errors import ConflictError, NotFoundError
+from fedkin.protocol.errors import ConflictError
 from fedkin.protocol.messages import FederationSettings
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
@@ -213,17 +213,15 @@ def test_cancel_removes_the_import_of_an_earlier_history(event, first, second, n
     get_status(second)
 
 
-def test_source_of_an_unconfirmed_move_needs_the_log_of_its_destination(first, name):
+def test_source_of_an_unconfirmed_move_gets_the_changes_of_its_destination(archive, first, name):
     create_history(first, name)
-    with LocalCluster(1) as destination:
+    with LocalCluster(1, archive=archive) as destination:
         move_until(first, destination, None, b'"active"', name)
         destination.admin.revoke_client(name, "a")
-        destination.kill_node(0)
         suspend_federation(first, name)
-        assert "has moved since" in resume_federation(first, name, exit_code=1)
-        assert "revoked: a" in resume_federation(
-            first, name, "--change-log", destination.admin.change_log_path
-        )
+        assert "still serves it" in resume_federation(first, name, exit_code=1)
+        destination.kill_node(0)
+        assert "revoked: a" in resume_federation(first, name)
 
 
 def test_destination_of_a_cancelled_move_refuses_valid_tokens_retryably(first, second, name):
@@ -289,17 +287,3 @@ def test_state_machine_applies_a_record_only_in_its_history(history_offset):
     ]
     expected = Verdict.PREDECESSOR_CHANGED if history_offset else Verdict.APPLIED
     assert [driver.apply(record).verdict for record in late_records] == [expected] * len(late_records)
-
-
-def test_repeated_deletion_succeeds_on_a_node_that_takes_no_preconditions(first, name):
-    class EarlierReleaseAdmin(StallingAdmin):
-        def _send_request(self, request, parse):
-            request.path = request.path.replace("history_id=deleted", "unknown_parameter=deleted")
-            return super()._send_request(request, parse)
-
-    create_history(first, name)
-    with EarlierReleaseAdmin(first, b"no request") as admin:
-        for _ in range(2):
-            admin.delete_federation(name, confirm=name)
-        with pytest.raises(NotFoundError, match="does not exist"):
-            admin.delete_federation("unknown", confirm="unknown")

@@ -1,7 +1,6 @@
-"""Changes by callers that name no precondition and write no change log."""
+"""Changes by callers that name no precondition."""
 
 import json
-import socket
 import time
 from contextlib import ExitStack
 
@@ -9,12 +8,10 @@ import pytest
 
 from fedkin.client import transfer
 from fedkin.client.admin import AdminClient
-from fedkin.client.admin.change_log import read_change_log
-from fedkin.protocol.transfer import ChangeLogInfo
 from fedkin.testing import LocalCluster
 from tests.http.raw_client import RawClient, read_response
 from tests.transfer.backups import create_history
-from tests.transfer.commands import get_client_states, get_status, resume_federation, run_command
+from tests.transfer.commands import get_client_states, get_status, resume_federation
 
 
 def create_rotation(token_hash, **fields):
@@ -103,50 +100,18 @@ def test_delayed_copy_of_a_deletion_spares_the_restored_federation(first, name, 
     assert caller.send("DELETE", f"?confirm={name}&history_id={history_id}").status == 204
 
 
-def test_restore_keeps_the_changes_that_no_command_has_logged(first, second, name, tmp_path):
+def test_restore_keeps_the_changes(first, second, name, tmp_path):
     create_history(first, name)
     transfer.back_up_federation(first.admin, name, tmp_path / "backup")
     enrollment = "POST", "/credentials", json.dumps({"token_hashes": {"d": "1" * 64}}).encode()
     for request in (*CHANGES.values(), enrollment):
         assert open_caller(first, name).send(*request).status < 300
     transfer.restore_federation(second.admin, tmp_path / "backup")
+    first.admin.suspend_federation(name)
     second.admin.resume_federation(name, confirm=name)
     assert get_client_states(second, name) == get_client_states(first, name)
+    first.admin.delete_federation(name, confirm=name)
     get_status(first)
-
-
-def test_node_appends_to_no_other_file_than_a_change_log(first, name, tmp_path):
-    create_history(first, name)
-    (target := tmp_path / "notes.txt").touch()
-    (link := tmp_path / "link.changes.jsonl").symlink_to(target)
-    for path in (target, link, tmp_path / "absent.changes.jsonl"):
-        log = ChangeLogInfo(socket.gethostname(), str(path), "", time.time_ns() // 10**6)
-        first.admin.register_change_log(name, log)
-    assert open_caller(first, name).send(*CHANGES["revoke"]).status == 204
-    assert (sorted(tmp_path.iterdir()), target.read_bytes()) == ([link, target], b"")
-
-
-@pytest.mark.parametrize("evidence", ["backup", "status"])
-@pytest.mark.parametrize("is_logged", [False, True])
-def test_resume_asks_about_a_caller_without_a_log(
-    is_logged, evidence, first, second, name, tmp_path, monkeypatch
-):
-    """The workstation is another machine, so no node reaches its log."""
-    monkeypatch.setattr("socket.gethostname", lambda: "workstation")
-    create_history(first, name)
-    transfer.back_up_federation(first.admin, name, tmp_path / "backup")
-    first.admin.revoke_client(name, "a")
-    path = f"/clients/b/credential?is_logged={is_logged:d}"
-    assert open_caller(first, name).send("DELETE", path).status == 204
-    if evidence == "backup":
-        transfer.back_up_federation(first.admin, name, tmp_path / "backup")
-    else:
-        get_status(first)
-    run_command(second, "federation", "restore", tmp_path / "backup")
-    if not is_logged:
-        assert "caller without a change log" in resume_federation(second, name, exit_code=1)
-    resume_federation(second, name, *["--trust-credentials"] * (not is_logged))
-    assert get_client_states(second, name) == get_client_states(first, name)
 
 
 def test_deletion_needs_undelete_after_a_restore(first, name, tmp_path):
@@ -159,27 +124,7 @@ def test_deletion_needs_undelete_after_a_restore(first, name, tmp_path):
     get_status(first)
 
 
-def test_repeated_deletion_is_logged_if_the_first_attempt_was_not(second, name, tmp_path):
-    """The first attempt commits and appends nothing, as if its node had been killed in between."""
-    with LocalCluster(1) as cluster:
-        create_history(cluster, name)
-        transfer.back_up_federation(cluster.admin, name, tmp_path / "backup")
-        log_path = cluster.admin.change_log_path
-        log_path.rename(tmp_path / "log")
-        assert open_caller(cluster, name).send("DELETE", f"?confirm={name}").status == 204
-        (tmp_path / "log").rename(log_path)
-        cluster.stop_node(0)
-        cluster.start_node(0)
-        assert open_caller(cluster, name).send("DELETE", f"?confirm={name}").status == 204
-        cluster.kill_node(0)
-        transfer.restore_federation(second.admin, tmp_path / "backup")
-        assert "was deleted after its backup" in resume_federation(second, name, exit_code=1)
-
-
-def test_restore_needs_undelete_after_a_deletion_that_no_change_log_has_seen(
-    first, name, tmp_path, monkeypatch
-):
-    monkeypatch.setattr("socket.gethostname", lambda: "workstation")  # No node reaches its log.
+def test_deletion_of_a_restore_hides_no_earlier_deletion(first, name, tmp_path):
     create_history(first, name)
     transfer.back_up_federation(first.admin, name, tmp_path / "backup")
     for _ in range(2):  # The second deletion is that of a restore that never served.
@@ -193,71 +138,32 @@ def test_restore_needs_undelete_after_a_deletion_that_no_change_log_has_seen(
     resume_federation(first, name)
 
 
-@pytest.mark.parametrize("clock_offset_s", [0, 3600])
-def test_status_logs_a_deletion_that_no_node_could_log(
-    clock_offset_s, first, second, name, tmp_path, monkeypatch
-):
-    """With an offset, the workstation's entries seem to follow the deletion."""
-    read_clock = time.time
-    monkeypatch.setattr("socket.gethostname", lambda: "workstation")
-    monkeypatch.setattr("time.time", lambda: read_clock() + clock_offset_s)
+def test_revocation_in_a_suspended_federation_is_archived(first, name, tmp_path):
     create_history(first, name)
     transfer.back_up_federation(first.admin, name, tmp_path / "backup")
-    assert open_caller(first, name).send("DELETE", f"?confirm={name}").status == 204
-    for _ in range(2):
-        get_status(first)
-        entries = read_change_log(first.admin.change_log_path, name, None).entries
-        assert [entry.event for entry in entries].count("delete") == 1
-    transfer.restore_federation(second.admin, tmp_path / "backup")
-    assert "was deleted after its backup" in resume_federation(second, name, exit_code=1)
+    first.admin.suspend_federation(name)
+    assert open_caller(first, name).send(*CHANGES["revoke"]).status == 204
+    transfer.restore_federation(first.admin, tmp_path / "backup", replaces=True)
+    assert open_caller(first, name).send(*CHANGES["rotate"]).status == 202  # This copy owns no chain yet.
+    assert "revoked: b" in resume_federation(first, name)
+    transfer.restore_federation(first.admin, tmp_path / "backup", replaces=True)
+    assert "enrolled or rotated: a" in resume_federation(first, name)
 
 
-@pytest.mark.parametrize("transition", ["move", "restore"])
-def test_caller_without_a_log_stays_listed_in_another_cluster(
-    transition, first, second, name, tmp_path, monkeypatch
-):
-    monkeypatch.setattr("socket.gethostname", lambda: "workstation")
-    create_history(first, name)
-    assert open_caller(first, name).send("DELETE", "/clients/a/credential").status == 204
-    if transition == "move":
-        transfer.move_federation(first.admin, second.admin, name, second.endpoints, None)
-    else:
-        transfer.back_up_federation(first.admin, name, tmp_path / "old")
-        transfer.restore_federation(second.admin, tmp_path / "old")
-        resume_federation(second, name, "--trust-credentials")
-    transfer.back_up_federation(second.admin, name, tmp_path / "backup")
-    assert open_caller(second, name).send("DELETE", "/clients/b/credential").status == 204
-    with LocalCluster(1) as cluster:
-        transfer.restore_federation(cluster.admin, tmp_path / "backup")
-        assert "caller without a change log" in resume_federation(cluster, name, exit_code=1)
-
-
-@pytest.mark.parametrize("observer", ["status", "restore"])
-def test_revocation_in_a_suspended_federation_reaches_the_log(observer, first, second, name, tmp_path):
-    create_history(first, name)
-    transfer.back_up_federation(first.admin, name, tmp_path / "backup")
-    transfer.back_up_federation(first.admin, name, tmp_path / "later")
-    transfer.restore_federation(second.admin, tmp_path / "backup")
-    caller = open_caller(second, name)
-    assert caller.send(*CHANGES["revoke"]).status == 204
-    if observer == "status":
-        get_status(second)
-        assert caller.send("DELETE", f"?confirm={name}").status == 204
-    transfer.restore_federation(second.admin, tmp_path / "later", replaces=True)
-    try:
-        assert "has changes of b" in resume_federation(second, name, exit_code=1)
-    finally:
-        second.admin.delete_federation(name, confirm=name)
-
-
-def test_repeated_enrollment_logs_only_the_new_clients(first, name):
+def test_repeated_enrollment_archives_only_the_new_clients(archive, first, name):
     create_history(first, name)
     token_hashes = {}
     for index in range(3):
         token_hashes[f"{name}-store-{index}"] = str(index) * 64
         body = json.dumps({"token_hashes": token_hashes}).encode()
         assert open_caller(first, name).send("POST", "/credentials", body).status == 204
-    text = first.admin.change_log_path.read_text()
+
+    def read_records():
+        return "".join(
+            path.read_text() for path in sorted(archive.glob(f"federations/{name}/*/control/[0-9]*"))
+        )
+
+    text = read_records()
     assert [text.count(client_id) for client_id in token_hashes] == [1, 1, 1]
     assert open_caller(first, name).send("POST", "/credentials", body).status == 204
-    assert first.admin.change_log_path.read_text() == text
+    assert read_records() == text

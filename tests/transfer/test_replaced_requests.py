@@ -20,8 +20,6 @@ def test_valid_token_gets_a_retryable_error_after_a_replacement(first, name, tmp
 
 
 def test_replacement_keeps_a_concurrent_revocation(first, name, tmp_path, monkeypatch):
-    """The workstation is another machine, so no node reaches its log."""
-    monkeypatch.setattr("socket.gethostname", lambda: "workstation")
     first.create_federation(name, create_parameters(size=4))
     client = RawClient.enroll(first, name)
     run_command(first, "federation", "backup", name, tmp_path / "backup")
@@ -34,8 +32,6 @@ def test_replacement_keeps_a_concurrent_revocation(first, name, tmp_path, monkey
 
     monkeypatch.setattr(AdminClient, "send_transfer_message", send_after_revocation)
     arguments = "federation", "restore", tmp_path / "backup", "--replace"
-    assert "credentials" in run_command(first, *arguments, input_text=f"{name}\n", exit_code=1)
-    assert first.admin.get_phase(name).phase == "active"
     run_command(first, *arguments, input_text=f"{name}\n")
     resume_federation(first, name)
     client.send("GET").assert_error(401, "authentication_failed")

@@ -17,7 +17,7 @@ from fedkin.protocol.errors import AuthenticationError, ExpiredError, FedkinErro
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.http.raw_client import RawClient, create_body, create_parameters, read_metrics, read_response
-from tests.transfer.commands import restart_nodes, run_command
+from tests.transfer.commands import replace_by_empty_cluster, run_command
 
 WORKLOAD = Workload(2000)
 
@@ -32,16 +32,6 @@ def is_expired(cluster, client_id, sequence):
     except ExpiredError:
         return True
     return False
-
-
-def replace_by_empty_cluster(cluster):
-    """Keep the addresses and the CA, as a replacement site does."""
-    for index in range(cluster.node_count):
-        cluster.wipe_node(index)
-        run_command(
-            None, "cluster", "bootstrap", "--config", cluster.directory / f"node-{index}" / "node.toml"
-        )
-    restart_nodes(cluster)
 
 
 def test_clients_continue_after_each_restore_of_an_old_backup(tmp_path):
@@ -128,7 +118,7 @@ def test_restore_report_lists_a_skipped_sequence_that_was_used_after_the_backup(
         assert run_command(cluster, "federation", "restore-report", "chain").endswith(" 2, 4 to 5\n")
 
 
-def test_restore_after_a_deletion_repeats_the_logged_changes(tmp_path):
+def test_restore_after_a_deletion_repeats_the_archived_changes(tmp_path):
     path, resume = tmp_path / "chain.backup", ("federation", "resume", "chain", "--confirm", "chain")
     with LocalCluster(3, tls=True) as cluster, AdminClient.from_file(cluster.admin_path) as admin:
         admin.create_federation("chain", WORKLOAD.initial_parameters)
@@ -170,8 +160,10 @@ def test_restore_after_a_deletion_repeats_the_logged_changes(tmp_path):
             None, "cluster", "init", "localhost", "--directory", replacement, "--replaces", cluster.directory
         )
         assert "replaces_cluster = true" in (replacement / "node-0/node.toml").read_text()
-        for name in ("node-0/ca.pem", "admin.changes.jsonl"):
-            assert (replacement / name).read_bytes() == (cluster.directory / name).read_bytes()
+        assert f'archive = "{cluster.archive}"' in (replacement / "node-0/node.toml").read_text()
+        assert (replacement / "node-0/ca.pem").read_bytes() == (
+            cluster.directory / "node-0/ca.pem"
+        ).read_bytes()
 
 
 def test_backup_under_load_holds_every_input_although_uploads_expire_during_it(tmp_path, monkeypatch):
@@ -222,6 +214,6 @@ def test_upload_that_began_before_a_deletion_does_not_enter_the_restored_federat
         with client.start_upload(1, len(body)) as connection:
             cluster.admin.delete_federation("chain", confirm="chain")
             run_command(cluster, "federation", "restore", path)
-            run_command(cluster, "federation", "resume", "chain", "--undelete", input_text="chain\n")
+            run_command(cluster, "federation", "resume", "chain", "--trust-credentials", input_text="chain\n")
             connection.sendall(body)
             read_response(connection).assert_error(401, "authentication_failed", "was deleted")

@@ -2,7 +2,6 @@
 
 import functools
 from collections.abc import Callable
-from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
@@ -29,7 +28,7 @@ from fedkin.client.admin.enrollment import (
     rotate_into_directory,
 )
 from fedkin.client.credentials import Credentials
-from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.errors import ConfigurationError, FedkinError
 from fedkin.protocol.names import generate_token
 
 CredentialsFactory = Callable[[str], Credentials]
@@ -152,13 +151,30 @@ def rotate_client(
 @click.argument("client_ids", nargs=-1, required=True)
 @pass_admin_client
 def revoke_clients(admin: AdminClient, federation: str, client_ids: tuple[str, ...]) -> None:
-    """Invalidate tokens on every node, and stop blending the clients' uploads into new models."""
-    with ExitStack() as stack:
-        for index, client_id in enumerate(client_ids):
+    """Invalidate tokens on every node, and stop blending the clients' uploads into new models.
+
+    Exits with 0 only once every revocation is archived, and no node accepts the tokens for stale reads.
+    """
+    revoked_ids, errors = [], []
+    for client_id in client_ids:
+        try:
             admin.revoke_client(federation, client_id, should_wait=False)
-            if index == 0:  # It also waits if a later client fails.
-                stack.callback(admin.wait_for_stale_reads)
+            revoked_ids.append(client_id)
+        except FedkinError as error:
+            errors.append(f"{client_id}: {error}")
+            if error.is_retryable:  # Each further client would wait for the same timeout.
+                errors += [f"{each}: not attempted" for each in client_ids[len(revoked_ids) + len(errors) :]]
+                break
+    try:
+        if revoked_ids:
+            admin.wait_for_changes(federation)
+    except FedkinError as error:
+        errors.append(f"{', '.join(revoked_ids)}: {error}")
+    else:
+        for client_id in revoked_ids:
             click.echo(f"Revoked {client_id}")
+    if errors:
+        raise click.ClickException("\n".join(errors))
 
 
 @command.command("erase")

@@ -15,7 +15,7 @@ from fedkin.cli.options.admin import (
 )
 from fedkin.cli.options.parameter_types import EXISTING_FILE, FILE_PATH
 from fedkin.client.admin import AdminClient
-from fedkin.client.admin.change_log import LogContent, read_change_log
+from fedkin.client.admin.legacy_logs import ChangeLog, read_change_log
 from fedkin.client.admin.missing_changes import MissingChanges
 from fedkin.client.transfer import (
     back_up_federation,
@@ -65,7 +65,7 @@ def restore_backup(admin: AdminClient, file: Path, replaces: bool, accept_missin
     )
     click.echo(f"Restored federation {name}")
     if admin.get_federation(name).phase == "suspended":
-        _print_missing_data(admin, name)
+        _print_missing_changes(name, admin.find_missing_changes(name))
         click.echo(f"It refuses all clients until you run: fedkin federation resume {name}")
 
 
@@ -87,49 +87,75 @@ def suspend_federation(admin: AdminClient, name: str, confirm: str | None) -> No
 @click.argument("name")
 @_confirm_option
 @click.option(
+    "--rehearsal",
+    is_flag=True,
+    help="Detach this copy for good, so that it cannot affect the real federation.",
+)
+@click.option(
+    "--trust-credentials",
+    is_flag=True,
+    help="Resume it although no archive has all of its changes, or a move's destination may serve.",
+)
+@click.option("--undelete", is_flag=True, help="Resume it although it was deleted after the backup.")
+@click.option(
+    "--skip-erasure",
+    "skipped_erasure_ids",
+    metavar="CLIENT_ID",
+    multiple=True,
+    help="Keep this client's data, because its erasure was meant for a copy. Repeatable.",
+)
+@click.option(
     "--change-log",
     "log_paths",
     type=EXISTING_FILE,
     multiple=True,
-    help="Another admin file's change log, or a later backup. Repeatable.",
+    help="A later backup, or a change log of release 0.4.0 or earlier. Repeatable.",
 )
 @click.option(
     "--accept-branch",
     "branch_ids",
     metavar="ID",
     multiple=True,
-    help="Repeat the changes of a copy that 'resume' has named, because it was no rehearsal. Repeatable.",
+    help="Repeat the changes of a copy in a change log, because it was no rehearsal. Repeatable.",
 )
-@click.option(
-    "--trust-credentials",
-    is_flag=True,
-    help="Resume it although a change log is missing or disputed, or a move's destination may serve.",
-)
-@click.option("--undelete", is_flag=True, help="Resume it although it was deleted after the backup.")
 @pass_admin_client
 def resume_federation(
     admin: AdminClient,
     name: str,
     confirm: str | None,
-    log_paths: tuple[Path, ...],
-    branch_ids: tuple[str, ...],
+    rehearsal: bool,
     trust_credentials: bool,
     undelete: bool,
+    skipped_erasure_ids: tuple[str, ...],
+    log_paths: tuple[Path, ...],
+    branch_ids: tuple[str, ...],
 ) -> None:
-    """Repeat the logged credential changes that a restored federation lacks, and let it serve."""
-    for path in log_paths:
-        admin.changes.add_log(name, _read_changes(path, name, admin.get_phase(name).origin_id))
-    for branch_id in branch_ids:
-        admin.changes.accept_branch(name, branch_id)
-    admin.suspend_if_rolled_back(name)
-    if admin.get_phase(name).phase == "suspended":
-        missing = _print_missing_data(admin, name)
-        if trust_credentials or not missing.unknown_causes:
-            confirm = confirm or click.prompt("Type the federation's name to admit its clients")
+    """Repeat the changes that a suspended federation lacks, and take it over from its previous cluster.
+
+    It is refused while that cluster still serves the federation and writes to the archive.
+    """
+
+    def confirm_changes(missing: MissingChanges, is_permitted: bool) -> None:
+        _print_missing_changes(name, missing, skipped_erasure_ids)
+        action = "start the rehearsal" if rehearsal else "repeat these changes and admit its clients"
+        if is_permitted and not confirm and click.prompt(f"Type the federation's name to {action}") != name:
+            raise InvalidRequestError(f"confirm must be the federation's name, {name!r}")
+
     admin.resume_federation(
-        name, confirm=confirm or name, undelete=undelete, trust_credentials=trust_credentials
+        name,
+        confirm=confirm or name,
+        rehearsal=rehearsal,
+        undelete=undelete,
+        trust_credentials=trust_credentials,
+        skipped_erasure_ids=skipped_erasure_ids,
+        change_logs=[_read_changes(path, name, admin.get_phase(name).origin_id) for path in log_paths],
+        accepted_branch_ids=branch_ids,
+        confirm_changes=confirm_changes,
     )
-    click.echo(f"Federation {name} is active")
+    is_rehearsal = admin.get_phase(name).archive_state == "rehearsal"
+    click.echo(
+        f"Federation {name} is active{' as a REHEARSAL, whose changes are not archived' * is_rehearsal}"
+    )
 
 
 @click.command("restore-report")
@@ -227,10 +253,10 @@ COMMANDS = (
 )
 
 
-def _read_changes(path: Path, name: str, origin_id: str) -> LogContent:
+def _read_changes(path: Path, name: str, origin_id: str) -> ChangeLog:
     if is_backup(path):
         entry = check_backup(path, accept_missing=True).create_log_entry()
-        log = LogContent([entry] if (entry.federation, entry.origin_id) == (name, origin_id) else [])
+        log = ChangeLog([entry] if (entry.federation, entry.origin_id) == (name, origin_id) else [])
     else:
         log = read_change_log(path, name, origin_id)
     if not log.entries:
@@ -242,36 +268,30 @@ def _print_progress(text: str) -> None:
     click.echo(text, err=True)
 
 
-def _print_missing_data(admin: AdminClient, name: str) -> MissingChanges:
-    report, missing = admin.get_restore_report(name), admin.find_missing_changes(name)
-    click.echo(f"The backup lacks everything after round {report.round_id}, {format_time(report.time_s)}.")
+def _print_missing_changes(
+    name: str, missing: MissingChanges, skipped_erasure_ids: tuple[str, ...] = ()
+) -> None:
+    report = missing.report
+    click.echo(
+        f"The backup lacks everything after round {report.round_id}, {format_time(report.time_s)}. "
+        f"In it, {sum(gap.has_credential for gap in report.clients):,} tokens are valid."
+    )
     click.echo(f"Uploads: 'fedkin federation restore-report {name}' lists the missing ones by client.")
-    click.echo("Logged changes, which 'resume' repeats:")
+    click.echo("Later changes, which 'resume' repeats:")
     for text, client_ids in {
-        "erased": missing.erased_ids,
+        "erased": [client_id for client_id in missing.erased_ids if client_id not in skipped_erasure_ids],
         "revoked": missing.revoked_ids,
         "enrolled or rotated": list(missing.token_hashes),
     }.items():
-        click.echo(f"  {text}: {', '.join(client_ids) or ('unknown' if missing.unknown_causes else 'none')}")
-    for cause in missing.unknown_causes:
-        click.echo(f"Changes are UNKNOWN: {cause}.")
+        click.echo(f"  {text}: {', '.join(client_ids) or ('unknown' if missing.unknown_cause else 'none')}")
     for key, value in missing.settings.items():
         click.echo(f"The setting {key} was changed to {value}. Repeat that yourself.")
-    for cluster_id, settings in missing.copy_settings.items():
-        for key, value in settings.items():
-            click.echo(
-                f"The setting {key} was changed to {value} in a copy in cluster {cluster_id}. "
-                "Repeat that yourself, unless it was a rehearsal."
-            )
-    if missing.deleted_copy_cluster_id:
-        click.echo(f"A copy in cluster {missing.deleted_copy_cluster_id}, perhaps a rehearsal, was DELETED.")
-    elif missing.is_deleted:
+    if missing.is_deleted:
         click.echo("The federation was DELETED after the backup.")
-    click.echo(
-        f"Changes after {format_time(missing.known_time_s)} by HTTP or with another admin file are unknown: "
-        f"repeat them. {sum(gap.has_credential for gap in report.clients):,} tokens are valid."
-    )
-    return missing
+    for warning in missing.local.warnings:
+        click.echo(f"Warning: {warning}.")
+    if missing.unknown_cause:
+        click.echo(f"Changes after {format_time(missing.known_time_s)} are unknown: {missing.unknown_cause}.")
 
 
 def _describe_summary(name: str, summary: ExportSummary) -> str:

@@ -10,7 +10,6 @@ from typing import Any
 import msgspec
 
 from fedkin.client.admin import AdminClient
-from fedkin.client.admin.change_log import get_change_log_path
 from fedkin.client.client import Client
 from fedkin.client.credentials import Credentials
 from fedkin.cluster.local.nodes import LocalNodes, NodeStartError
@@ -27,8 +26,7 @@ class LocalCluster(LocalNodes):
 
     @functools.cached_property
     def admin(self) -> AdminClient:
-        log_path = get_change_log_path(self.admin_path)
-        admin = AdminClient(self.endpoints, self.admin_token, self.ca_certificate, change_log_path=log_path)
+        admin = AdminClient(self.endpoints, self.admin_token, self.ca_certificate, admin_path=self.admin_path)
         self._resources.callback(admin.close)
         return admin
 

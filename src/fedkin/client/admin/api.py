@@ -1,8 +1,10 @@
-"""The admin routes of the HTTP API whose changes need no entry in the change log."""
+"""The admin routes of the HTTP API, except the changes of credentials and settings."""
 
+import logging
 import math
 import time
 from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Self, TypeVar
 from urllib.parse import urlencode
@@ -17,14 +19,17 @@ from fedkin.protocol.admin import (
     ALL_UPLOADS,
     MAX_CLIENT_PAGE_SIZE,
     ClientSummary,
+    CredentialState,
+    LoggedChanges,
     RestoreReport,
     Shard,
     StaleReads,
 )
-from fedkin.protocol.change_log import Entry
+from fedkin.protocol.archive import PendingChanges, TakeOverPlan, TakeOverRequest, TakeOverResult
 from fedkin.protocol.errors import (
     AuthenticationError,
     ConfigurationError,
+    ExpiredError,
     NotFoundError,
     OutcomeUnknownError,
     UnavailableError,
@@ -40,12 +45,20 @@ from fedkin.protocol.messages import (
 )
 from fedkin.protocol.names import validate_name
 from fedkin.protocol.schema import Parameters, Schema, load_parameters
-from fedkin.protocol.transfer import MSGPACK_TYPE, BackupNotice, ChangeLogInfo, PhaseChange, PhaseStatus
+from fedkin.protocol.transfer import MSGPACK_TYPE, BackupNotice, PhaseChange, PhaseStatus
 
 T = TypeVar("T")
 
 DEFAULT_TIMEOUT_S = 30.0
-_STALE_READS_POLL_INTERVAL_S = 0.5
+ARCHIVE_TIMEOUT_S = 15.0
+_POLL_INTERVAL_S = 0.5
+_CONCURRENT_REBUILD_COUNT = 4
+
+_logger = logging.getLogger("fedkin.client")
+
+
+class ChangePendingError(OutcomeUnknownError):
+    """A change is in effect, but a restore would undo it, since the archive does not have it yet."""
 
 
 class AdminApi:
@@ -114,17 +127,8 @@ class AdminApi:
         return None
 
     def get_cluster_id(self) -> str:
-        """Any token is accepted. The result is empty if the server is no node of release 0.3.0 or later."""
+        """Any token is accepted. The result is empty if the server is no node."""
         return self._fetch_response(Request("GET", "/servingz")).headers.get("Fedkin-Cluster-Id", "")
-
-    def register_change_log(self, name: str, change_log: ChangeLogInfo) -> None:
-        self._fetch_response(create_json_request("POST", f"{get_path(name)}/change-logs", change_log))
-
-    def list_deletions(self) -> list[Entry]:
-        """Return the change log's entries for the last deleted federations."""
-        with suppress(NotFoundError):  # The cluster runs a release before 0.4.0.
-            return self._fetch_message(Request("GET", "/v1/cluster/deletions"), list[Entry])
-        return []
 
     def record_backup(self, name: str, time_s: float) -> None:
         self._fetch_response(create_json_request("POST", f"{get_path(name)}/backups", BackupNotice(time_s)))
@@ -136,6 +140,41 @@ class AdminApi:
 
     def change_phase(self, name: str, change: PhaseChange) -> PhaseStatus:
         return self._fetch_message(create_json_request("PUT", f"{get_path(name)}/phase", change), PhaseStatus)
+
+    def suspend_federation(self, name: str) -> None:
+        """Treat the federation's state in this cluster as a restored backup, whatever its phase."""
+        status = self.get_phase(name)
+        if status.phase == "paused":
+            status = self.change_phase(name, status.create_change("active"))
+        if status.phase != "suspended":
+            self.change_phase(name, status.create_change("suspended"))
+
+    def get_take_over_plan(self, name: str, *, checks_owner: bool) -> TakeOverPlan:
+        """With `checks_owner`, the node watches for some seconds whether another cluster still serves it."""
+        path = add_query(f"{get_path(name)}/take-over", is_rehearsal=None if checks_owner else 1)
+        return self._fetch_message(Request("GET", path), TakeOverPlan)
+
+    def take_over_federation(self, name: str, request: TakeOverRequest) -> TakeOverResult:
+        return self._fetch_message(
+            create_json_request("POST", f"{get_path(name)}/take-over", request), TakeOverResult
+        )
+
+    def repeat_changes(self, name: str, status: PhaseStatus, states: dict[str, CredentialState]) -> None:
+        """Apply those of `states` that are later than the suspended federation's."""
+        path = add_query(f"{get_path(name)}/logged-changes", history_id=status.history_id)
+        self._fetch_response(create_json_request("POST", path, LoggedChanges(states)))
+
+    def rebuild_models(self, federation: str, client_ids: list[str]) -> list[str]:
+        """Return `client_ids` without those whose latest upload is lost: no node serves their models."""
+
+        def rebuild_model(client_id: str) -> str | None:
+            with suppress(ExpiredError):
+                self._fetch_response(Request("GET", f"{get_path(federation, client_id)}/model"))
+                return client_id
+            return None
+
+        with ThreadPoolExecutor(_CONCURRENT_REBUILD_COUNT) as executor:
+            return list(filter(None, executor.map(rebuild_model, client_ids)))
 
     def send_transfer_message(
         self,
@@ -191,6 +230,44 @@ class AdminApi:
         """Let the cluster start new chains in an archive that has lost its records."""
         self._fetch_response(Request("POST", "/v1/cluster/archive/reset"))
 
+    def get_pending_changes(self, name: str) -> PendingChanges:
+        try:
+            return self._fetch_message(Request("GET", f"{get_path(name)}/pending-changes"), PendingChanges)
+        except UnavailableError as error:
+            raise OutcomeUnknownError(
+                f"the change is committed, but may be incomplete; repeat it: {error}"
+            ) from error
+
+    def wait_for_archive(self, name: str, *, invalidates_tokens: bool) -> None:
+        """Return once the archive has the federation's changes from before this call.
+
+        If they invalidate tokens, it also waits for stale reads, and raises `ChangePendingError` after
+        `ARCHIVE_TIMEOUT_S`. Otherwise an outage of the archive is only a warning.
+        """
+        deadline = time.monotonic() + ARCHIVE_TIMEOUT_S
+        pending = self.get_pending_changes(name)
+        if invalidates_tokens and not pending.is_complete:
+            self.wait_for_stale_reads()
+        while (
+            pending.archive_state == "pending"
+            and (pending := self.get_pending_changes(name)).archive_state == "pending"
+        ):
+            message = (
+                f"the change of federation {name!r} is in effect, but a restore would undo it until the "
+                f"cluster has archived it: {pending.archive_error or 'the archive is slow'}"
+            )
+            is_late = time.monotonic() >= deadline
+            if invalidates_tokens and is_late:
+                raise ChangePendingError(message)
+            if not invalidates_tokens and (is_late or pending.archive_error):
+                _logger.warning("%s", message)
+                return
+            time.sleep(_POLL_INTERVAL_S)
+        if pending.archive_state == "unowned":
+            _logger.warning(
+                "only this copy of federation %r has the change, until 'resume' archives it", name
+            )
+
     def wait_for_stale_reads(self) -> None:
         """Return once no node can answer from a state that lacks a change from before this call.
 
@@ -200,8 +277,6 @@ class AdminApi:
         while time.monotonic() < deadline:
             try:
                 reads = self._fetch_message(Request("GET", "/v1/cluster/stale-reads"), StaleReads)
-            except NotFoundError:  # The cluster runs a release before 0.4.0.
-                return
             except UnavailableError as error:
                 if deadline < math.inf:
                     continue
@@ -214,7 +289,7 @@ class AdminApi:
                     f"the nodes {reads.node_indexes} have applied it or their max_stale_read_s has ended"
                 )
             deadline = min(deadline, time.monotonic() + reads.remaining_s)
-            time.sleep(max(0.0, min(_STALE_READS_POLL_INTERVAL_S, deadline - time.monotonic())))
+            time.sleep(max(0.0, min(_POLL_INTERVAL_S, deadline - time.monotonic())))
 
     def get_client_status(self, federation: str, client_id: str) -> ClientStatus:
         return self._fetch_message(Request("GET", get_path(federation, client_id)), ClientStatus)

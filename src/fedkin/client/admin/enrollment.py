@@ -43,7 +43,7 @@ def enroll_into_directory(
     Each file is on disk before its token becomes valid, and a later run registers the files it finds.
     """
     token_hashes = {client.client_id: client.token_hash for client in admin.list_clients(federation)}
-    if admin.get_phase(federation).phase == "suspended":  # Its `resume` will add the logged clients.
+    if admin.get_phase(federation).phase == "suspended":  # Its `resume` will add the missing clients.
         missing = admin.find_missing_changes(federation)
         token_hashes |= {**dict.fromkeys(missing.revoked_ids), **missing.token_hashes}
     report = EnrollmentReport()
@@ -71,9 +71,8 @@ def enroll_into_directory(
     _save_in_bulk(unsaved, output_directory)
     if unregistered:
         admin.register_credentials(federation, unregistered)
-    elif report.unchanged:
-        with admin.changes.track_changes(federation):
-            pass  # An interrupted run may have committed them, and logged nothing.
+    elif report.unchanged:  # An interrupted run may have committed them without waiting.
+        admin.wait_for_changes(federation, invalidates_tokens=False)
     return report
 
 
@@ -87,12 +86,12 @@ def rotate_into_directory(admin: AdminClient, credentials: Credentials, output_d
     try:
         admin.register_credentials(credentials.federation, [credentials], replace=True, should_wait=False)
     except FedkinError as error:
-        if error.is_retryable or isinstance(error, ConfigurationError):
+        if error.is_retryable:
             error.args = (f"{error}. The token in {pending_path} may be the valid one: repeat the rotation",)
         raise
     os.replace(pending_path, target_path)
     sync_directory(target_path.parent)
-    admin.wait_for_stale_reads()
+    admin.wait_for_changes(credentials.federation)
     return path
 
 

@@ -2,7 +2,6 @@
 
 import secrets
 from collections.abc import Iterator
-from contextlib import nullcontext, suppress
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -22,7 +21,7 @@ from fedkin.client.transfer.page_streams import (
     ProgressCallback,
     describe_lost_upload,
 )
-from fedkin.protocol.errors import ConflictError, FederationMovedError, NotFoundError
+from fedkin.protocol.errors import ConflictError, FederationMovedError
 from fedkin.protocol.files import follow_link
 from fedkin.protocol.transfer import (
     ExportDefinition,
@@ -41,7 +40,7 @@ def back_up_federation(
     _check_not_moved(admin, name)
     export, checker = ExportStream(admin, name, on_progress), BackupChecker(path)
     check_replaceable(path, export.definition)
-    admin.changes.check_federation(name, registers=True)
+    admin.local_files.check_federation(name)
 
     def generate_frames() -> Iterator[Frame]:
         # Only the same file may continue an interrupted restore.
@@ -58,14 +57,13 @@ def back_up_federation(
                 checker.add_frame(frame)
                 yield frame
         checker.check_complete()
-        if _check_not_moved(admin, name).history_id not in ("", export.definition.source_id):
+        if _check_not_moved(admin, name).history_id != export.definition.source_id:
             raise ConflictError(f"federation {name!r} was restored during its backup: repeat the command")
         if kept_path := keep_if_needed(path, checker.supersedes_upload):
             on_progress(f"The previous backup has uploads that this one lacks, so it is kept as {kept_path}")
 
     write_backup(path, generate_frames())
-    with suppress(NotFoundError):  # Release 0.2.0 has no such route.
-        admin.record_backup(name, checker.summary.time_s)
+    admin.record_backup(name, checker.summary.time_s)
     return checker.summary
 
 
@@ -91,22 +89,20 @@ def restore_federation(
     definition, name = checker.definition, checker.definition.name
     for receipt in checker.lost_receipts:
         on_progress(describe_lost_upload(receipt))
-    status, replaced_id, credential_time_ms = admin.find_phase(name), "", None
+    status, replaced_id = admin.find_phase(name), ""
     # An import has generation 0, and the suspension that ends it 1. From then on the federation can serve.
     if status and status.source_id == definition.source_id and status.generation <= 1:
         if status.phase == "suspended":
             return name
     elif status and replaces:
-        if status.history_id and definition.branches and not status.has_preconditions:
+        if status.history_id and status.archive_state is None:
             raise ConflictError(
-                f"a later release than the cluster's has written {path}: upgrade the cluster, which would "
-                f"otherwise delete federation {name!r} before it refuses the file"
+                f"the cluster runs an earlier release: upgrade the cluster, which could otherwise delete "
+                f"federation {name!r} before it refuses {path}"
             )
         replaced_id = status.history_id
-        if status.phase_round_id is not None:  # Nodes before release 0.4.0 reject this precondition.
-            credential_time_ms = status.credential_time_ms
-    with admin.changes.track_end(name, "replace", status) if replaced_id else nullcontext():
-        importer = ImportStream(admin, definition, replaced_id, credential_time_ms)
+        admin.local_files.save_federation(name)
+    importer = ImportStream(admin, definition, replaced_id)
 
     def mark_missing_as_lost(frame: Frame) -> Frame:
         if isinstance(frame, ExportDefinition) and frame.source_id != definition.source_id:

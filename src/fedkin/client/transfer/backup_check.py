@@ -10,6 +10,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from fedkin.client.admin.legacy_logs import StateEntry
 from fedkin.client.transfer.backup_file import Frame, read_backup
 from fedkin.ledger.rules.export_checks import (
     check_batch,
@@ -21,7 +22,6 @@ from fedkin.ledger.rules.export_checks import (
 from fedkin.ledger.rules.validation import VALIDATION_ERRORS, check_client_indexes
 from fedkin.ledger.sequences import contains_sequence
 from fedkin.ledger.state import Client
-from fedkin.protocol.change_log import Entry
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.messages import Receipt
 from fedkin.protocol.transfer import ExportDefinition, ExportedUpload, ExportSummary, PageRows, UploadBatch
@@ -123,23 +123,18 @@ class BackupChecker:
         indexes = keys.argsort()
         return keys[indexes], indexes
 
-    def create_log_entry(self) -> Entry:
+    def create_log_entry(self) -> StateEntry:
         """Return the backup's credentials, which have every change up to its time."""
-        states = {each.client_id: each.get_credential() for each in self._clients.values()}
-        definition, summary = self.definition, self.summary
-        return Entry(
-            summary.time_s,
-            definition.name,
-            definition.origin_id,
-            "restore",
-            states,
-            definition.source_id.rpartition("-")[0],
-            summary.round_id,
-            max((state.time_ms for state in states.values()), default=0),
-            change_logs=summary.change_logs,
-            branches=definition.branches,
-            counter_floor=summary.counter_floor,
-            is_backup=True,
+        return StateEntry(
+            self.summary.time_s,
+            self.definition.name,
+            self.definition.origin_id,
+            "state",
+            {each.client_id: each.get_credential() for each in self._clients.values()},
+            self.definition.source_id.rpartition("-")[0],
+            self.definition.branches,
+            self.summary.counter_floor,
+            self.summary.settings,
         )
 
     def _add_batch(self, batch: UploadBatch) -> None:

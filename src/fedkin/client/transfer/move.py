@@ -7,10 +7,8 @@ import time
 from contextlib import suppress
 
 import msgspec
-from msgspec.structs import replace
 
 from fedkin.client.admin import AdminClient
-from fedkin.client.admin.change_log import find_last_event
 from fedkin.client.sync.following import check_tls_kept
 from fedkin.client.transfer.backlog import BacklogError
 from fedkin.client.transfer.move_checks import check_location
@@ -65,7 +63,7 @@ def move_federation(
         check_location(destination, location)
     summary, paused_at = None, time.monotonic()
     if status.phase != "moved":
-        source.changes.check_federation(name)
+        source.local_files.check_federation(name)
         export, importer = _start_copy(source, destination, name, on_progress)
         summary, paused_at, status = _hand_over(source, export, importer, location, on_progress)
         import_id: str | None = importer.status.history_id
@@ -74,7 +72,6 @@ def move_federation(
         status = source.change_phase(name, status.create_change("moved", location, is_pending=True))
     if import_id is not None:
         on_progress("Activating the destination")
-        _log_move(source, destination, name, status)
         destination.change_phase(name, PhaseChange(0, "active", history_id=import_id))
     pause_s = time.monotonic() - paused_at
     on_progress("Confirming the move to the source")
@@ -82,10 +79,11 @@ def move_federation(
     if status.phase != "moved":
         raise ConflictError(f"federation {name!r} was resumed in the source, and is in the destination too")
     if status.is_pending or status.location != location:
-        _copy_change_log(source, destination, name)
-        destination.changes.log_move_arrival(name)
+        destination.local_files.save_federation(name, overwrites=status.is_pending)
+        source.local_files.save_end(name, "moved")
         source.change_phase(name, status.create_change("moved", location))
     source.wait_for_stale_reads()  # No revocation in the destination reaches a node of the source.
+    destination.wait_for_archive(name, invalidates_tokens=False)
     return MoveResult(summary, pause_s)
 
 
@@ -110,12 +108,9 @@ def cancel_move(source: AdminClient, destination: AdminClient, name: str) -> Pha
     if status.phase == "active":
         return status
     if status.phase == "paused" or (has_never_served and status.is_pending):
-        status = source.change_phase(name, status.create_change("active"))
-        source.changes.check_federation(name)
-        return status
+        return source.change_phase(name, status.create_change("active"))
     if not has_never_served and (target := destination.find_phase(name)):
         raise ConflictError(f"federation {name!r} is {target.phase} in the destination: move it back instead")
-    _copy_change_log(destination, source, name)
     return source.change_phase(name, status.create_change("suspended"))
 
 
@@ -125,21 +120,8 @@ def _find_import_id(source_cluster_id: str, target: PhaseStatus | None) -> str |
     return source_id if is_move_source(source_id) and get_cluster_id(source_id) == source_cluster_id else None
 
 
-def _log_move(source: AdminClient, destination: AdminClient, name: str, status: PhaseStatus) -> None:
-    """From now on, the source's log may lack changes. A deleted source has no origin and no branches."""
-    if not status.history_id:
-        target = destination.get_phase(name)
-        status = replace(status, origin_id=target.origin_id, branches=target.branches)
-    entries = source.changes.read_log(name, status).list_current_entries()
-    last = find_last_event(each for each in entries if each.cluster_id in (status.cluster_id, ""))
-    if not (last and last.event == "move"):  # A second entry would outdate those of the destination.
-        source.changes.log_event(name, "move", replace(status, change_logs=[]))
-
-
 def _get_source_phase(source: AdminClient, name: str, destination_id: str) -> PhaseStatus:
     status = source.get_phase(name)
-    if not destination_id or not (status.history_id or status.phase == "moved"):
-        raise ConflictError("both clusters of a move must run release 0.3.0 or later")
     if status.cluster_id == destination_id:
         raise ConflictError("the source and the destination are the same cluster")
     if status.phase in ("suspended", "importing"):
@@ -191,12 +173,6 @@ def _recover_import(
         remedy = "run 'move --cancel' first" if status.history_id else "restore a backup"
         raise ConflictError(f"federation {name!r} was handed over, but the destination lacks it: {remedy}")
     return target.create_change("active").history_id
-
-
-def _copy_change_log(sender: AdminClient, receiver: AdminClient, name: str) -> None:
-    status = receiver.get_phase(name)
-    receiver.changes.add_log(name, sender.changes.read_log(name, status))
-    receiver.changes.save_added_logs(name, status)
 
 
 def _hand_over(

@@ -95,17 +95,11 @@ class ExportStream:
 
 class ImportStream:
     def __init__(
-        self,
-        admin: AdminClient,
-        definition: ExportDefinition,
-        replaced_history_id: str = "",
-        credential_time_ms: int | None = None,
+        self, admin: AdminClient, definition: ExportDefinition, replaced_history_id: str = ""
     ) -> None:
         self._admin = admin
         self._name = definition.name
-        route = add_query(
-            "import", replaces=replaced_history_id or None, credential_time_ms=credential_time_ms
-        )
+        route = add_query("import", replaces=replaced_history_id or None)
         self.status = admin.send_transfer_message("PUT", self._name, route, definition, ImportStatus)
 
     def copy_changes(

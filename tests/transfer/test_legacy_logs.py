@@ -1,13 +1,23 @@
-"""The entries that release 0.2.0 wrote have only the time of the administrator's machine."""
+"""The change logs of releases 0.2.0 to 0.4.0."""
 
 import json
 
 import pytest
 
-from fedkin.client.admin.change_log import LogContent, read_change_log
-from fedkin.client.admin.missing_changes import find_missing_changes, find_rollback
-from fedkin.protocol.admin import ClientSummary
+from fedkin.client.admin.legacy_logs import add_logged_changes, read_change_log
+from fedkin.client.admin.missing_changes import LocalChanges, compute_missing_changes
+from fedkin.protocol.admin import ClientSummary, RestoreReport
+from fedkin.protocol.archive import TakeOverPlan
+from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.transfer import Branch, PhaseStatus
+
+
+def find_missing_changes(logs, status, clients, accepted_branch_ids=()):
+    """The backup is from the time 1000."""
+    add_logged_changes(local := LocalChanges(), logs, accepted_branch_ids, status, clients, 1000)
+    return compute_missing_changes(
+        status, RestoreReport(1, 1000, []), clients, TakeOverPlan("no_chain"), local
+    )
 
 
 def test_log_of_release_0_2_0_does_not_undo_a_rotation_that_the_backup_has(tmp_path):
@@ -34,9 +44,9 @@ def test_log_of_release_0_2_0_does_not_undo_a_rotation_that_the_backup_has(tmp_p
     restored = {"other": "3", "slow-clock": "1", "later": "1", "readmitted": "2", "revoked": "1"}
     clients = [ClientSummary(client_id, token_hash, 1, 1, 1.0) for client_id, token_hash in restored.items()]
     status = PhaseStatus("cluster", "suspended", 1, "source", None)
-    missing = find_missing_changes(read_change_log(path, "f", ""), status, clients, 1000)
+    missing = find_missing_changes([read_change_log(path, "f", "")], status, clients)
     assert (missing.token_hashes, missing.revoked_ids) == ({"slow-clock": "2", "later": "2"}, ["revoked"])
-    assert missing.erased_ids == missing.unknown_causes == []
+    assert missing.erased_ids == missing.local.warnings == []
 
 
 def write_log(path, changes):
@@ -56,22 +66,32 @@ def create_reported_entry(time_s, state, origin_id="", event="state", history_id
     return entry | {"credentials": {"a": state}, "history_id": history_id}
 
 
-def compare_logs(tmp_path, logs, client, origin_id=""):
-    """Return the client's token after the resume, whether it is erased, and whether the resume refuses."""
-    log = LogContent()
-    for index, changes in enumerate(logs):
-        log.add_content(read_change_log(write_log(tmp_path / str(index), changes), "f", origin_id))
-    branches = [Branch("cluster", True), Branch("new-0-5.1", False)]
-    status = PhaseStatus(
-        "new", "suspended", 1, "cluster-0-0-file", None, origin_id=origin_id, branches=branches
-    )
-    missing = find_missing_changes(log, status, [client], 1000)
-    token_hash = None if missing.revoked_ids else missing.token_hashes.get("a", client.token_hash)
-    return token_hash, bool(missing.erased_ids), bool(missing.unknown_causes)
-
-
 def create_client(token_hash, erased_sequence=0):
     return ClientSummary("a", token_hash, 2, 2, 1.0, 0, 1, erased_sequence=erased_sequence)
+
+
+def read_logs(tmp_path, logs, client, origin_id="", accepted_branch_ids=()):
+    logs = [
+        read_change_log(write_log(tmp_path / str(index), changes), "f", origin_id)
+        for index, changes in enumerate(logs)
+    ]
+    status = PhaseStatus(
+        "new",
+        "suspended",
+        1,
+        "cluster-0-0-file",
+        None,
+        origin_id=origin_id,
+        branches=[Branch("cluster", True)],
+    )
+    return find_missing_changes(logs, status, [client], accepted_branch_ids)
+
+
+def compare_logs(tmp_path, logs, client, *arguments):
+    """Return the client's token after the resume, whether it is erased, and whether there is a warning."""
+    missing = read_logs(tmp_path, logs, client, *arguments)
+    token_hash = None if missing.revoked_ids else missing.token_hashes.get("a", client.token_hash)
+    return token_hash, bool(missing.erased_ids), bool(missing.local.warnings)
 
 
 ENROLLMENT = 100, "enroll", "1"
@@ -89,7 +109,7 @@ CASES = {
     "the same in one file, as 0.3.0 merged it": (
         [[ENROLLMENT, (990, "set_credentials", "3"), (970, "set_credentials", "2"), (980, "erase", None)]],
         create_client("3", 1),
-        ("3", False, True),
+        ("3", False, False),
     ),
     "erasure that the backup has": (
         [[ENROLLMENT, (970, "erase", None), (980, "set_credentials", "2"), (990, "set_credentials", None)]],
@@ -99,7 +119,7 @@ CASES = {
     "second log whose order is unknown": (
         [[ENROLLMENT], [(1100, "erase", None)]],
         create_client("1"),
-        ("1", False, True),
+        (None, False, True),
     ),
     "readmission whose order is unknown": (
         [[ENROLLMENT, (200, "set_credentials", None), (1100, "set_credentials", "2")]],
@@ -109,7 +129,7 @@ CASES = {
     "log of two federations": (
         [[ENROLLMENT, (200, "enroll", "staging"), (1100, "erase", None)]],
         create_client("1"),
-        ("1", False, True),
+        (None, False, True),
     ),
     "revocation that a cluster reported later": (
         [[ENROLLMENT, (1100, "set_credentials", "2"), create_reported_entry(1200, [0, 3, None, 0])]],
@@ -127,7 +147,7 @@ def test_changes_of_release_0_2_0_are_repeated_only_if_their_order_is_proven(cas
 
 def test_changes_of_an_old_workstation_are_not_ignored(tmp_path):
     changes = [create_reported_entry(900, [5, 1, "1", 0], "origin"), (1100, "erase", None)]
-    assert compare_logs(tmp_path, [changes], create_client("1"), "origin") == ("1", False, True)
+    assert compare_logs(tmp_path, [changes], create_client("1"), "origin") == (None, False, True)
 
 
 def list_changes_with_a_repeated_erasure(erased_time_ms):
@@ -153,29 +173,61 @@ def test_erasure_of_release_0_2_0_is_not_repeated_on_a_backup_that_has_it(
     assert compare_logs(tmp_path, [changes], client) == ("2", is_erased, False)
 
 
-@pytest.mark.parametrize("erased_sequence", [0, 1])
-def test_undated_erasure_is_no_rollback(erased_sequence, tmp_path):
-    log = read_change_log(write_log(tmp_path / "log", list_changes_with_a_repeated_erasure(500_250)), "f", "")
-    status = PhaseStatus("cluster", "active", 1, None, None, history_id="cluster-0-0")
-    assert bool(find_rollback(log, status, [create_client("2", erased_sequence)])) == (not erased_sequence)
-
-
 def test_deleted_rehearsal_of_release_0_3_0_is_not_repeated(tmp_path):
     changes = [
         create_reported_entry(500, [400, 3, None, 400], history_id="cluster-0-7.300"),
         create_reported_entry(600, [400, 3, None, 400], event="delete", history_id="cluster-0-7.300"),
         create_reported_entry(900, [0, 1, "1", 0], history_id="cluster-0-9.800"),
     ]
-    assert compare_logs(tmp_path, [changes], create_client("1")) == ("1", False, True)
+    assert compare_logs(tmp_path, [changes], create_client("1")) == ("1", False, False)
+
+
+def create_copy_entry(time_s, state, event="state"):
+    entry = create_reported_entry(time_s, state, "origin", event, "other-0-5")
+    return entry | {"format_version": 3, "branches": [["cluster", True], ["other-0-5", False]]}
 
 
 @pytest.mark.parametrize(
-    ("later_times_s", "is_reported"), [([700, 800], True), ([700, 1200], True), ([700, 950, 1200], False)]
+    ("state", "accepted_ids", "expected"),
+    [
+        ([9, 2, "2", 0], [], ("1", False, True)),
+        ([9, 2, "2", 0], ["other-0-5"], ("2", False, False)),
+        ([9, 3, None, 9], [], (None, False, True)),
+        ([9, 3, None, 9], ["other-0-5"], (None, True, False)),
+    ],
 )
-def test_entries_copied_from_another_log_do_not_date_a_damaged_line(later_times_s, is_reported, tmp_path):
-    """The backup is from the time 1000, and the line before the damaged one from 900."""
-    path = write_log(tmp_path / "log", [(time_s, "enroll", "1") for time_s in (900, *later_times_s)])
-    path.write_text(path.read_text().replace("\n", "\n{damaged\n", 1))
-    status = PhaseStatus("cluster", "suspended", 1, "source", None)
-    missing = find_missing_changes(read_change_log(path, "f", ""), status, [], 1000)
-    assert (f"line 2 of {path} is damaged" in missing.unknown_causes) == is_reported
+def test_another_branch_only_revokes_until_it_is_accepted(state, accepted_ids, expected, tmp_path):
+    assert (
+        compare_logs(tmp_path, [[create_copy_entry(1100, state)]], create_client("1"), "origin", accepted_ids)
+        == expected
+    )
+
+
+def test_unknown_branch_is_refused(tmp_path):
+    with pytest.raises(ConfigurationError, match="has the branch 'typo'"):
+        read_logs(tmp_path, [[ENROLLMENT]], create_client("1"), "", ["typo"])
+
+
+def test_erasure_in_copies_of_the_disks_needs_its_branch_accepted(tmp_path):
+    logs = [[create_reported_entry(1100, [9, 3, None, 9], "origin", history_id="cluster-1-0.5")]]
+    assert compare_logs(tmp_path, logs, create_client("1"), "origin") == (None, False, True)
+    assert compare_logs(tmp_path, logs, create_client("1"), "origin", ["cluster"]) == (None, True, False)
+
+
+def test_dismissed_erasure_is_only_a_revocation(tmp_path):
+    entry = create_reported_entry(1100, [9, 3, None, 9])
+    logs = [[entry, entry | {"format_version": 3, "dismissed_erasures": [["a", 9]]}]]
+    assert compare_logs(tmp_path, logs, create_client("1")) == (None, False, False)
+
+
+def test_deletion_move_and_damage_are_reported(tmp_path):
+    state = [0, 1, "1", 0]
+    logs = [
+        [create_reported_entry(1100, state, "origin", "delete"), {}, create_copy_entry(1200, state, "move")]
+    ]
+    missing = read_logs(tmp_path, logs, create_client("1"), "origin")
+    assert missing.is_deleted and missing.unknown_cause
+    assert missing.local.warnings == [
+        "the copy other-0-5 was moved to another cluster",
+        f"line 2 of {tmp_path / '0'} is damaged",
+    ]

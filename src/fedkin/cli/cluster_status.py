@@ -1,0 +1,118 @@
+"""`fedkin cluster status`."""
+
+import click
+
+from fedkin.cli.options.admin import json_option, pass_admin_client, print_json, print_table
+from fedkin.client.admin import AdminClient
+from fedkin.client.admin.saved_states import RolledBackError
+from fedkin.protocol.errors import FederationMovedError, NotFoundError
+from fedkin.protocol.messages import ArchiveStatus, ClusterStatus
+
+
+@click.command("status")
+@json_option
+@pass_admin_client
+def show_status(admin: AdminClient, as_json: bool) -> None:
+    """Show each node's state, and how many more nodes can be lost.
+
+    Exits with 0 only if every node is ready, so that it is safe to take one down. Exits with 1 without a
+    quorum, with 3 while a node is not ready, with 4 while uploads are unrecoverable, with 5 while a move
+    or restore is unfinished or a federation is rolled back or taken over, with 6 while a purge fails, and
+    with 7 while the archive is unusable. A restored federation that only waits for `resume` is listed, and
+    does not change the exit status.
+    """
+    status = admin.get_cluster_status()
+    if as_json:
+        print_json(status)
+    else:
+        _print_status(status)
+    if status.archive and status.archive.is_start_waiting:
+        raise SystemExit(7)
+    if not status.has_quorum:
+        raise SystemExit(1)
+    is_rolled_back = bool(status.fenced_federations) if status.archive else _report_rollbacks(admin)
+    if any(node.state != "ready" for node in status.nodes):
+        raise SystemExit(3)
+    if any(node.lost_upload_count for node in status.nodes):
+        raise SystemExit(4)
+    if is_rolled_back or status.importing_federations or status.paused_federations or status.pending_moves:
+        raise SystemExit(5)
+    if any(node.purge_state == "failing" for node in status.nodes):
+        raise SystemExit(6)
+    if status.archive and (status.archive.errors or status.archive.is_start_unchecked):
+        raise SystemExit(7)
+
+
+def _report_rollbacks(admin: AdminClient) -> bool:
+    """Compare each federation with its saved state, and update that. Return whether one is older."""
+    messages = [
+        f"federation {name!r} has served in this cluster, which has no record of it. Restore a backup, or "
+        f"end this report with 'fedkin federation delete {name} --confirm {name}'"
+        for name in admin.local_files.list_lost_federations()
+    ]
+    for federation in admin.list_federations():
+        try:
+            admin.local_files.check_federation(federation.name)
+        except RolledBackError as error:
+            messages.append(str(error))
+        except (NotFoundError, FederationMovedError) as error:
+            click.echo(f"Warning: {error}", err=True)
+    for message in messages:
+        click.echo(f"ROLLED BACK: {message}.", err=True)
+    return bool(messages)
+
+
+def _print_status(status: ClusterStatus) -> None:
+    rows = []
+    for node in status.nodes:
+        figures = [node.applied_position, node.repair_backlog, f"{node.fragment_bytes / 1e6:,.1f} MB"]
+        state = node.state.replace("no_quorum", "no quorum") + ", slow" * node.is_slow
+        rows.append(
+            [node.index, node.endpoint, state, *(["-"] * 3 if node.state == "unreachable" else figures)]
+        )
+    print_table(["Node", "Endpoint", "State", "Position", "Repair backlog", "Fragments"], rows)
+    if status.has_quorum:
+        click.echo(f"\nQuorum: yes. Further nodes that can be lost now: {status.tolerable_failure_count}.")
+    else:
+        click.echo("\nQuorum: NO. Uploads are refused until a majority of the nodes has joined.")
+    if lost_count := max(node.lost_upload_count for node in status.nodes):
+        click.echo(
+            f"LOST: at least {lost_count:,} uploads are unrecoverable. 'fedkin audit uploads' lists them."
+        )
+    for node in status.nodes:
+        if node.purge_state == "pending":
+            click.echo(f"Purge pending: node {node.index} may still hold erased or deleted data.")
+        elif node.purge_state == "failing":
+            click.echo(f"PURGE FAILING: node {node.index} holds erased or deleted data. See its log.")
+    _print_archive_status(status.archive)
+    for name in status.fenced_federations:
+        click.echo(f"ROLLED BACK or taken over: the archive has later records of {name} than this cluster.")
+    for name in status.rehearsal_federations:
+        click.echo(f"REHEARSAL: {name} is a detached copy, whose changes are not archived.")
+    for name in status.suspended_federations:
+        click.echo(f"SUSPENDED: {name} serves no client until 'fedkin federation resume'.")
+    for name in status.importing_federations:
+        click.echo(f"IMPORTING: {name} serves no client here. If its move or restore has stopped, repeat it.")
+    for name in status.paused_federations:
+        click.echo(
+            f"PAUSED: {name} is being moved, and its clients wait. If the move has stopped, repeat it."
+        )
+    for name in status.pending_moves:
+        click.echo(
+            f"HANDED OVER: {name} may be served nowhere. Repeat 'fedkin federation move', or --cancel it."
+        )
+
+
+def _print_archive_status(archive: ArchiveStatus | None) -> None:
+    if not archive:
+        click.echo("Archive: none, so a restore can undo revocations. See 'fedkin cluster archive set'.")
+        return
+    click.echo(f"Archive: {archive.url or 'missing from node.toml'}")
+    for index, error in sorted(archive.errors.items()):
+        click.echo(f"ARCHIVE FAILING on node {index}: {error}")
+    if archive.is_start_waiting:
+        click.echo("WAITING for the archive. 'fedkin cluster archive skip-check' starts without it.")
+    if archive.is_start_unchecked:
+        click.echo("UNCHECKED: the cluster has started without its archive, so it may be rolled back.")
+    if archive.pending_federations:
+        click.echo(f"Not archived yet: changes of {', '.join(archive.pending_federations)}.")

@@ -1,0 +1,125 @@
+"""Keeps the saved states beside an admin file up to date, and reads them and old logs after a restore."""
+
+import time
+from collections.abc import Collection
+from pathlib import Path
+from typing import Literal
+
+from msgspec.structs import replace
+
+from fedkin.client.admin import legacy_logs, saved_states
+from fedkin.client.admin.api import AdminApi
+from fedkin.client.admin.legacy_logs import ChangeLog
+from fedkin.client.admin.missing_changes import LocalChanges
+from fedkin.client.admin.saved_states import RolledBackError, SavedState, SavedStates
+from fedkin.protocol.admin import ClientSummary
+from fedkin.protocol.errors import NotFoundError
+from fedkin.protocol.files import create_directory, write_atomically
+from fedkin.protocol.transfer import PhaseStatus, get_cluster_id
+
+
+class LocalFiles:
+    """It writes nothing without `admin_path`, for a cluster with an archive, or for a rehearsal."""
+
+    def __init__(self, admin: AdminApi, admin_path: Path | None) -> None:
+        self._admin = admin
+        self._states = SavedStates(admin_path.with_suffix(saved_states.SUFFIX)) if admin_path else None
+        self._log_path = admin_path.with_suffix(legacy_logs.SUFFIX) if admin_path else None
+
+    def save_federation(self, name: str, *, overwrites: bool = False) -> str | None:
+        """Save a serving federation's state. Return the evidence of a rollback, unless it `overwrites`."""
+        if (
+            not self._states
+            or not (first_status := self._admin.find_phase(name))
+            or not _needs_saving(first_status)
+        ):
+            return None
+        saved = (
+            None
+            if overwrites
+            else self._states.load_state(name, first_status.origin_id, first_status.history_id)
+        )
+        time_s, clients, status = time.time(), self._admin.list_clients(name), self._admin.get_phase(name)
+        if status.history_id != first_status.history_id or not _needs_saving(status):
+            return None  # A concurrent restore or move has ended that history.
+        state = SavedState.from_clients(time_s, name, status, clients)
+        if overwrites:
+            self._states.save_state(state)
+            return None
+        cause = saved.find_rollback(status, clients) if saved else None
+        self._states.save_state(
+            state,
+            lambda new, old: old.add_credentials(new) if cause or old != saved else new.add_credentials(old),
+        )
+        return cause
+
+    def check_federation(self, name: str) -> None:
+        """Like `save_federation`, but raises `RolledBackError`."""
+        if cause := self.save_federation(name):
+            raise RolledBackError(
+                f"federation {name!r} is older than the state that is saved beside the admin file: {cause}. "
+                f"Run 'fedkin federation resume {name}'"
+            )
+
+    def check_enrollment(self, name: str, client_ids: Collection[str]) -> None:
+        """Call `check_federation` if one of `client_ids` has a saved credential."""
+        if self._states and _needs_saving(status := self._admin.get_phase(name)):
+            saved = self._states.load_state(name, status.origin_id, status.history_id)
+            if saved and not saved.credentials.keys().isdisjoint(client_ids):
+                self.check_federation(name)
+
+    def save_end(self, name: str, end: Literal["deleted", "moved"]) -> bool:
+        """Mark the federation that this cluster has served as ended. Return whether that is new."""
+        if not self._states or not (states := self._list_serving_states(name)):
+            return False
+        for state in states:
+            self._states.save_state(replace(state, end=end), SavedState.add_credentials)
+        return True
+
+    def list_lost_federations(self) -> list[str]:
+        """Return those that have served in this cluster, which has no record of them."""
+        names = []
+        for state in self._list_serving_states("*"):
+            try:
+                self._admin.get_phase(state.federation)
+            except NotFoundError as error:
+                # A cluster keeps the names of all deleted federations, and answers "was deleted" for those.
+                if f"{state.federation!r} does not exist" in str(error):
+                    names.append(state.federation)
+        return names
+
+    def load_saved_changes(
+        self, name: str, status: PhaseStatus, clients: list[ClientSummary]
+    ) -> LocalChanges:
+        for history_id in filter(None, (status.history_id, status.source_id)):
+            if self._states and (state := self._states.load_state(name, status.origin_id, history_id)):
+                return state.create_changes(clients)
+        return LocalChanges()
+
+    def read_change_log(self, name: str, origin_id: str) -> ChangeLog:
+        if self._log_path and self._log_path.exists():
+            return legacy_logs.read_change_log(self._log_path, name, origin_id)
+        return ChangeLog()
+
+    def _list_serving_states(self, name: str) -> list[SavedState]:
+        states = [state for state in self._states.list_states(name) if not state.end] if self._states else []
+        cluster_id = self._admin.get_cluster_id() if states else ""
+        return [state for state in states if get_cluster_id(state.history_id) == cluster_id]
+
+
+def copy_local_files(old_admin_path: Path, new_admin_path: Path) -> None:
+    new_directory = new_admin_path.with_suffix(saved_states.SUFFIX)
+    targets = {
+        path: new_directory / path.name
+        for path in old_admin_path.with_suffix(saved_states.SUFFIX).glob("*.json")
+    }
+    targets[old_admin_path.with_suffix(legacy_logs.SUFFIX)] = new_admin_path.with_suffix(legacy_logs.SUFFIX)
+    for source, target in targets.items():
+        if source.exists():
+            create_directory(target.parent, 0o700)
+            write_atomically(target, source.read_bytes(), 0o600)
+
+
+def _needs_saving(status: PhaseStatus) -> bool:
+    """A suspended federation may yet become a rehearsal."""
+    return status.phase in ("active", "paused") and status.archive_state in ("none", None)

@@ -1,0 +1,143 @@
+"""Lets a suspended federation serve again, with the changes that it lacks."""
+
+import time
+from collections.abc import Callable, Collection, Sequence
+from dataclasses import dataclass
+from datetime import UTC, datetime
+
+from msgspec.structs import replace
+
+from fedkin.client.admin.api import AdminApi
+from fedkin.client.admin.legacy_logs import ChangeLog, add_logged_changes
+from fedkin.client.admin.local_files import LocalFiles
+from fedkin.client.admin.missing_changes import (
+    LocalChanges,
+    MissingChanges,
+    compute_missing_changes,
+    select_missing_states,
+)
+from fedkin.protocol.admin import MAX_CREDENTIAL_COUNT
+from fedkin.protocol.archive import TakeOverRequest
+from fedkin.protocol.errors import ConflictError, InvalidRequestError, UnavailableError
+from fedkin.protocol.transfer import PhaseStatus
+
+
+@dataclass
+class Resumption:
+    """One `federation resume`. See `AdminClient.resume_federation` for the options."""
+
+    admin: AdminApi
+    files: LocalFiles
+    name: str
+    is_rehearsal: bool = False
+    undeletes: bool = False
+    trusts_credentials: bool = False
+    skipped_erasure_ids: Collection[str] = ()
+    change_logs: Sequence[ChangeLog] = ()
+    accepted_branch_ids: Collection[str] = ()
+
+    def resume_federation(self, confirm_changes: Callable[[MissingChanges, bool], None]) -> None:
+        """`confirm_changes` also learns whether the resumption is permitted, and raises to cancel it."""
+        if not self.is_rehearsal and self.files.save_federation(self.name):
+            self.admin.suspend_federation(self.name)
+        if (status := self.admin.get_phase(self.name)).phase != "suspended":
+            self._continue_serving(status)
+            return
+        missing = self.find_missing_changes()
+        refusal = self._find_refusal(missing)
+        confirm_changes(missing, refusal is None)
+        if refusal:
+            raise refusal
+        self._repeat_local_changes(missing)
+        request = TakeOverRequest(
+            missing.status.generation,
+            missing.status.history_id,
+            self.is_rehearsal,
+            None if self.is_rehearsal else missing.plan.record_count,
+            list(self.skipped_erasure_ids),
+            self.trusts_credentials,
+            self.undeletes,
+            missing.compute_counter_floor(time.time()),
+        )
+        dependent_ids = self.admin.take_over_federation(self.name, request).dependent_ids
+        self.files.save_federation(self.name, overwrites=True)
+        self.admin.rebuild_models(self.name, dependent_ids)
+
+    def find_missing_changes(self) -> MissingChanges:
+        status, report = self.admin.get_phase(self.name), self.admin.get_restore_report(self.name)
+        plan = self.admin.get_take_over_plan(self.name, checks_owner=not self.is_rehearsal)
+        clients, local, logs = self.admin.list_clients(self.name), LocalChanges(), list(self.change_logs)
+        if plan.chain_state != "complete":
+            local = self.files.load_saved_changes(self.name, status, clients)
+            logs.append(self.files.read_change_log(self.name, status.origin_id))
+        add_logged_changes(local, logs, self.accepted_branch_ids, status, clients, report.time_s)
+        return compute_missing_changes(status, report, clients, plan, local)
+
+    def _find_refusal(self, missing: MissingChanges) -> Exception | None:
+        if unknown_ids := set(self.skipped_erasure_ids) - set(missing.erased_ids):
+            return InvalidRequestError(f"there is no erasure of client {min(unknown_ids)!r} to skip")
+        if self.is_rehearsal:
+            return None
+        prefix = f"federation {self.name!r} stays suspended"
+        if missing.plan.chain_state == "unreachable":
+            return UnavailableError(f"{prefix}, because {missing.unknown_cause}")
+        if missing.plan.is_owner_running:
+            return ConflictError(
+                f"{prefix}, because another cluster still serves it and writes to the archive. Stop that "
+                "cluster, or suspend the federation there. To test this copy instead, pass --rehearsal"
+            )
+        if missing.is_deleted and not self.undeletes:
+            return ConflictError(
+                f"federation {self.name!r} was deleted after its backup: delete it again, or pass --undelete"
+            )
+        if missing.unknown_cause and not self.trusts_credentials:
+            return ConflictError(
+                f"{prefix}, because revoked tokens could become valid again: {missing.unknown_cause}. Repeat "
+                f"the changes since {datetime.fromtimestamp(missing.known_time_s, UTC):%Y-%m-%d %H:%M:%S} "
+                "UTC yourself, and pass --trust-credentials"
+            )
+        return None
+
+    def _repeat_local_changes(self, missing: MissingChanges) -> None:
+        """Each erasure has a request of its own, since it reads the history."""
+        states = {
+            client_id: replace(state, erased_time_ms=0) if client_id in self.skipped_erasure_ids else state
+            for client_id, state in missing.local_states.items()
+        }
+        erased_ids = states.keys() & set(missing.erased_ids)
+        other_ids = sorted(states.keys() - erased_ids)
+        groups = [
+            other_ids[start : start + MAX_CREDENTIAL_COUNT]
+            for start in range(0, len(other_ids), MAX_CREDENTIAL_COUNT)
+        ]
+        for group in [*groups, *([client_id] for client_id in sorted(erased_ids))]:
+            self.admin.repeat_changes(
+                self.name, missing.status, {client_id: states[client_id] for client_id in group}
+            )
+
+    def _continue_serving(self, status: PhaseStatus) -> None:
+        """Accept the repetition of a finished resumption, and end the pause of a move."""
+        if status.phase in ("importing", "moved"):
+            raise ConflictError(
+                f"federation {self.name!r} cannot be resumed, because it is {status.phase}: repeat its "
+                "'fedkin federation move' or 'restore'. If the other cluster of a move is lost, 'suspend' it "
+                "first"
+            )
+        if self.is_rehearsal and status.archive_state != "rehearsal":
+            raise ConflictError(
+                f"federation {self.name!r} is {status.phase} here, and is no rehearsal: check the admin file"
+            )
+        if self.change_logs:
+            local, clients = LocalChanges(), self.admin.list_clients(self.name)
+            add_logged_changes(
+                local, list(self.change_logs), self.accepted_branch_ids, status, clients, time.time()
+            )
+            if client_ids := select_missing_states(local.states, clients).keys() - set(
+                self.skipped_erasure_ids
+            ):
+                raise ConflictError(
+                    f"federation {self.name!r} is {status.phase}, but lacks logged changes of "
+                    f"{len(client_ids):,} clients, such as {min(client_ids)}: 'suspend' it first"
+                )
+        if status.phase == "paused":
+            self.admin.change_phase(self.name, status.create_change("active"))

@@ -1,0 +1,136 @@
+"""Nothing that is done in a rehearsal reaches the real federation."""
+
+import shutil
+
+import pytest
+
+from fedkin.client import transfer
+from fedkin.testing import LocalCluster
+from tests.transfer.backups import create_history
+from tests.transfer.commands import (
+    get_client_states,
+    get_status,
+    replace_by_empty_cluster,
+    resume_federation,
+    run_command,
+    suspend_federation,
+)
+
+
+@pytest.fixture
+def path(first, name, tmp_path):
+    """A backup of the clients a, b and c in `first`."""
+    create_history(first, name)
+    run_command(first, "federation", "backup", name, tmp_path / "backup")
+    return tmp_path / "backup"
+
+
+def rehearse_restore(cluster, name, path):
+    run_command(cluster, "federation", "restore", path)
+    assert "REHEARSAL" in resume_federation(cluster, name, "--rehearsal")
+    cluster.admin.rotate_client(name, "a")
+    cluster.admin.erase_client(name, "b", confirm="b")
+    cluster.admin.enroll_clients(name, ["test"])
+
+
+@pytest.mark.parametrize("cluster_name", ["second", "replacement"])
+def test_federation_that_moves_in_after_a_rehearsal_stays_as_it_was(cluster_name, request, first, name, path):
+    cluster, expected = request.getfixturevalue(cluster_name), get_client_states(first, name)
+    rehearse_restore(cluster, name, path)
+    cluster.admin.delete_federation(name, confirm=name)
+    run_command(first, "federation", "move", name, "--to", cluster.admin_path)
+    get_status(cluster)
+    run_command(cluster, "federation", "backup", name, path)
+    run_command(cluster, "federation", "restore", path, "--replace")
+    resume_federation(cluster, name)
+    assert get_client_states(cluster, name) == expected
+
+
+def test_rehearsal_on_the_source_of_a_move_does_not_affect_the_move_back(first, second, name, path):
+    run_command(first, "federation", "move", name, "--to", second.admin_path)
+    expected = get_client_states(second, name)
+    suspend_federation(first, name)
+    resume_federation(first, name, "--rehearsal")
+    first.admin.erase_client(name, "a", confirm="a")
+    first.admin.delete_federation(name, confirm=name)
+    run_command(second, "federation", "move", name, "--to", first.admin_path)
+    resume_federation(first, name)
+    assert get_client_states(first, name) == expected
+
+
+@pytest.mark.parametrize("end", [None, "delete", "move", "resume"])
+def test_restore_after_a_rehearsal_repeats_none_of_its_changes(end, first, second, replacement, name, path):
+    first.admin.revoke_client(name, "c")
+    expected = get_client_states(first, name)
+    rehearse_restore(second, name, path)
+    assert get_client_states(second, name)["c"] == expected["c"]
+    assert f"REHEARSAL: {name}" in get_status(second)
+    if end == "delete":
+        second.admin.delete_federation(name, confirm=name)
+    elif end == "move":
+        run_command(second, "federation", "move", name, "--to", replacement.admin_path)
+        replacement.admin.erase_client(name, "a", confirm="a")
+    elif end == "resume":
+        suspend_federation(second, name)
+        assert "REHEARSAL" in resume_federation(second, name)
+    first.admin.revoke_client(name, "c")  # It would find a record of another owner.
+    assert first.admin.get_phase(name).phase == "active"
+    run_command(first, "federation", "restore", path, "--replace")
+    assert "erased: none" in resume_federation(first, name)
+    assert get_client_states(first, name) == expected
+
+
+def test_rehearsal_on_the_source_of_a_move_is_not_repeated(first, second, replacement, name, path):
+    run_command(first, "federation", "move", name, "--to", second.admin_path)
+    expected = get_client_states(second, name)
+    first.admin.delete_federation(name, confirm=name)
+    rehearse_restore(first, name, path)
+    suspend_federation(second, name)
+    run_command(replacement, "federation", "restore", path)
+    resume_federation(replacement, name)
+    assert get_client_states(replacement, name) == expected
+
+
+def test_rehearsal_hides_no_deletion(first, second, name, path):
+    first.admin.delete_federation(name, confirm=name)
+    rehearse_restore(second, name, path)
+    run_command(first, "federation", "restore", path)
+    assert "pass --undelete" in resume_federation(first, name, exit_code=1)
+
+
+def test_backup_of_a_rehearsal_does_not_replace_the_real_one(second, name, path):
+    rehearse_restore(second, name, path)
+    assert "another federation" in run_command(second, "federation", "backup", name, path, exit_code=1)
+
+
+def test_serving_federation_does_not_become_a_rehearsal(first, name, path):
+    assert "is no rehearsal" in resume_federation(first, name, "--rehearsal", exit_code=1)
+    status = first.admin.get_phase(name)
+    assert (status.phase, status.archive_state) == ("active", "archived")
+
+
+@pytest.mark.parametrize("has_archive", [True, False])
+def test_rehearsal_from_copies_with_the_real_admin_file_erases_no_real_client(has_archive, tmp_path):
+    with LocalCluster(1, **({} if has_archive else {"archive": None})) as cluster:
+        create_history(cluster, "chain")
+        transfer.back_up_federation(cluster.admin, "chain", tmp_path / "backup")
+        expected, data_directory = get_client_states(cluster, "chain"), cluster.get_data_directory(0)
+        cluster.stop_node(0)
+        shutil.copytree(data_directory.rename(tmp_path / "original"), data_directory)
+        cluster.start_node(0)
+        cluster.admin.erase_client("chain", "a", confirm="a")
+        resume_federation(cluster, "chain", "--rehearsal")
+        cluster.admin.erase_client("chain", "b", confirm="b")
+        get_status(cluster)
+        for _ in range(2):
+            cluster.admin.delete_federation("chain", confirm="chain")
+        cluster.stop_node(0)
+        shutil.rmtree(data_directory)
+        (tmp_path / "original").rename(data_directory)
+        cluster.start_node(0)
+
+        assert "SUSPENDED" not in get_status(cluster)
+        replace_by_empty_cluster(cluster)
+        transfer.restore_federation(cluster.admin, tmp_path / "backup")
+        cluster.admin.resume_federation("chain", confirm="chain", trust_credentials=not has_archive)
+        assert get_client_states(cluster, "chain") == expected

@@ -1,0 +1,177 @@
+"""Without an archive, `resume` repeats the saved state and never takes it for complete."""
+
+import shutil
+import sys
+
+import pytest
+
+from fedkin.client import transfer
+from fedkin.client.admin import AdminClient
+from fedkin.client.admin.missing_changes import compute_missing_changes
+from fedkin.client.admin.saved_states import SavedState
+from fedkin.client.credentials import save_credentials
+from fedkin.protocol.admin import ClientSummary, RestoreReport
+from fedkin.protocol.archive import TakeOverPlan
+from fedkin.protocol.errors import ConflictError
+from fedkin.protocol.transfer import PhaseStatus
+from fedkin.testing import LocalCluster
+from tests.transfer.backups import create_history
+from tests.transfer.commands import (
+    get_client_states,
+    get_status,
+    resume_federation,
+    run_command,
+    suspend_federation,
+)
+from tests.transfer.interruptions import InterruptingAdmin, Interruption, StallingAdmin
+
+
+@pytest.fixture(scope="module")
+def archive():
+    return None
+
+
+@pytest.fixture
+def path(first, name, tmp_path):
+    """A backup of the clients a, b and c in `first`."""
+    create_history(first, name)
+    run_command(first, "federation", "backup", name, tmp_path / "backup")
+    return tmp_path / "backup"
+
+
+@pytest.mark.parametrize("is_copy_current", [False, True])
+def test_resume_needs_trust_and_says_from_when_changes_are_unknown(
+    is_copy_current, first, second, name, path, tmp_path
+):
+    def copy_saved_states():
+        directory = tmp_path / "replacement"
+        run_command(
+            None, "cluster", "init", "localhost", "--directory", directory, "--replaces", first.directory
+        )
+        shutil.copytree(
+            directory / "admin.federations", second.directory / "admin.federations", dirs_exist_ok=True
+        )
+
+    first.admin.update_settings(name, {"neighbor_count": 7})
+    if not is_copy_current:
+        copy_saved_states()
+    first.admin.erase_client(name, "a", confirm="a")
+    if is_copy_current:
+        copy_saved_states()
+    get_status(second)
+    run_command(second, "federation", "restore", path)
+    output = resume_federation(second, name, exit_code=1)
+    assert (
+        f"erased: {'a' if is_copy_current else 'unknown'}" in output
+        and "neighbor_count was changed to 7" in output
+    )
+    assert "UTC are unknown: the cluster has no archive" in output and "--trust-credentials" in output
+    with pytest.raises(ConflictError, match="stays suspended"):
+        second.admin.resume_federation(name, confirm=name)
+    if not is_copy_current:
+        run_command(second, "client", "erase", name, "a", "--confirm=a")
+    resume_federation(second, name, "--trust-credentials")
+    assert get_client_states(second, name) == get_client_states(first, name)
+
+
+@pytest.mark.parametrize("observer", ["status", "backup", "enroll"])
+def test_command_saves_the_changes_of_other_callers(observer, first, name, path, tmp_path):
+    with AdminClient(first.endpoints, first.admin_token) as other:
+        other.revoke_client(name, "a")
+        save_credentials(other.enroll_clients(name, ["late"])[0], tmp_path / "late.toml")
+        expected = get_client_states(first, name)
+        if observer == "status":
+            assert "Archive: none" in get_status(first)
+        elif observer == "backup":
+            run_command(first, "federation", "backup", name, tmp_path / "later")
+        else:
+            run_command(first, "client", "enroll", name, "late", "--output-directory", tmp_path)
+        transfer.restore_federation(other, path, replaces=True)
+    resume_federation(first, name, "--trust-credentials")
+    assert get_client_states(first, name) == expected
+
+
+def test_later_backup_supplies_its_changes(first, second, name, path, tmp_path):
+    first.admin.erase_client(name, "a", confirm="a")
+    first.admin.rotate_client(name, "b")
+    run_command(first, "federation", "backup", name, tmp_path / "later")
+    run_command(second, "federation", "restore", path)
+    assert "no change log or backup" in resume_federation(
+        second, name, "--change-log", first.admin_path, exit_code=1
+    )
+    option = f"--change-log={tmp_path / 'later'}"
+    assert "--trust-credentials" in resume_federation(second, name, option, exit_code=1)
+    resume_federation(second, name, "--trust-credentials")
+    assert "'suspend' it first" in resume_federation(second, name, option, exit_code=1)
+    suspend_federation(second, name)
+    assert "erased: a" in resume_federation(second, name, option, "--trust-credentials")
+    resume_federation(second, name, option)
+    assert get_client_states(second, name) == get_client_states(first, name)
+
+
+def test_skipped_erasure_is_no_rollback(first, name, path):
+    first.admin.erase_client(name, "a", confirm="a")
+    run_command(first, "federation", "restore", path, "--replace")
+    resume_federation(first, name, "--trust-credentials", "--skip-erasure=a")
+    assert get_client_states(first, name)["a"] == (None, True)
+    get_status(first)
+
+
+@pytest.mark.parametrize("circumstance", ["suspended", "interrupted"])
+def test_deletion_needs_undelete(circumstance, first, name, path):
+    if circumstance == "suspended":
+        suspend_federation(first, name)
+    else:
+        with InterruptingAdmin(first, b"?confirm=") as admin, pytest.raises(Interruption):
+            admin.delete_federation(name, confirm=name)
+    first.admin.delete_federation(name, confirm=name)
+    get_status(first)
+    run_command(first, "federation", "restore", path)
+    assert "--undelete" in resume_federation(first, name, "--trust-credentials", exit_code=1)
+
+
+def test_status_during_a_replacement_reports_no_rollback(first, name, path):
+    first.admin.revoke_client(name, "a")
+    with StallingAdmin(
+        first, b"/clients", lambda: transfer.restore_federation(first.admin, path, replaces=True)
+    ) as admin:
+        admin.local_files.check_federation(name)
+    assert "revoked: a" in resume_federation(first, name, "--trust-credentials")
+
+
+def test_unusable_saved_state_blocks_no_revocation(first, name, path, tmp_path, caplog):
+    (tmp_path / "admin.federations").touch()
+    run_command(None, "client", "revoke", name, "a", "--admin-file", shutil.copy(first.admin_path, tmp_path))
+    assert "a restore will not repeat the last changes" in caplog.text
+
+
+def test_federations_without_an_origin_can_share_an_admin_path(tmp_path):
+    """Releases before 0.3.0 gave a federation no origin_id."""
+    script = "import fedkin.cli, fedkin.server.operations.admin as m, types\n"
+    script += "m.secrets = types.SimpleNamespace(token_hex=lambda size: '')\nfedkin.cli.main()"
+    options = {"archive": None, "node_command": [sys.executable, "-c", script]}
+    with LocalCluster(1, **options) as staging, LocalCluster(1, **options) as production:
+        for cluster in (staging, production):
+            create_history(cluster, "chain")
+        assert production.admin.get_phase("chain").origin_id == ""
+        expected = get_client_states(production, "chain")
+        with AdminClient.from_file(shutil.copy(staging.admin_path, tmp_path)) as admin:
+            admin.erase_client("chain", "a", confirm="a")
+        with AdminClient.from_file(shutil.copy(production.admin_path, tmp_path)) as admin:
+            transfer.back_up_federation(admin, "chain", tmp_path / "backup")
+            transfer.restore_federation(admin, tmp_path / "backup", replaces=True)
+            admin.resume_federation("chain", confirm="chain", trust_credentials=True)
+        assert get_client_states(production, "chain") == expected
+
+
+@pytest.mark.parametrize("erased_sequence", [0, 2])
+def test_saved_state_has_an_undated_erasure_of_release_0_2_0(erased_sequence):
+    status = PhaseStatus("cluster", "suspended", 1, None, None)
+    saved = SavedState.from_clients(
+        2000, "f", status, [ClientSummary("a", None, 0, 2, None, 0, 3, erased_sequence=2)]
+    )
+    clients = [ClientSummary("a", "1", 2, 2, 1.0, 0, 1, erased_sequence=erased_sequence)]
+    missing = compute_missing_changes(
+        status, RestoreReport(1, 1000, []), clients, TakeOverPlan("no_archive"), saved.create_changes(clients)
+    )
+    assert (missing.revoked_ids, missing.erased_ids) == (["a"], ["a"] * (not erased_sequence))
