@@ -20,7 +20,7 @@ from faults.history import (
     Operation,
 )
 from faults.history_index import HistoryIndex, RunningMaximum, UploadKey, list_commits
-from faults.schedule import NETWORK_FAULTS
+from faults.schedule import ARCHIVE_FAULT, NETWORK_FAULTS
 from faults.workload import get_group_index
 from fedkin.client.http.transport import DEFAULT_TIMEOUT_S
 from fedkin.protocol.completeness import has_all_neighbors
@@ -385,6 +385,10 @@ def _check_revocation(index: HistoryIndex) -> Iterator[str]:
         attempts = index.find_attempts((commit.client_id, commit.sequence), commit.digest)
         if attempts and all(attempt.has_old_token for attempt in attempts):
             yield f"{commit} was applied although its token was invalid"
+    for fault, change in itertools.product(index.history.select_events(FaultEvent), index.changes.values()):
+        is_during_fault = fault.injected_s < change.start_s and change.end_s < fault.healing_s
+        if is_during_fault and ARCHIVE_FAULT in fault.names:
+            yield f"{change} was reported as complete while the archive was unreachable"
 
 
 INVARIANTS: dict[str, Callable[[HistoryIndex], Iterator[str]]] = {

@@ -14,7 +14,7 @@ from faults.history import (
     LibraryCall,
     Operation,
 )
-from faults.schedule import RESTORE_FAULT
+from faults.schedule import RESTORE_FAULTS
 from fedkin.protocol.messages import LineageEntry, Receipt
 
 UploadKey = tuple[str, int | None]
@@ -64,7 +64,7 @@ class HistoryIndex:
         """Like `versions`, without the responses that the proxy or the library may have dropped."""
         self.changes = {change.client_id: change for change in history.select_events(CredentialChange)}
         self._restores = [
-            fault for fault in history.select_events(FaultEvent) if RESTORE_FAULT in fault.names
+            fault for fault in history.select_events(FaultEvent) if RESTORE_FAULTS.intersection(fault.names)
         ]
 
     def has_restore(self, start_s: float, end_s: float) -> bool:

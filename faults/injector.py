@@ -19,6 +19,7 @@ from faults.disk import LoopDisk, run_command
 from faults.launcher import get_clock_offset_path
 from faults.network import CLIENTS, Link, Network
 from fedkin.client.admin.audit import iterate_fragment_reports
+from fedkin.client.transfer import back_up_federation, restore_federation
 from fedkin.testing.local_cluster import LocalCluster
 from fedkin.testing.node_faults import kill_nodes, pause_nodes, start_nodes, throttle_nodes, throttle_resource
 from fedkin.testing.node_process import wait_until
@@ -127,6 +128,33 @@ class Injector:
                 _copy_directory(directory.with_suffix(".backup"), directory)
                 shutil.rmtree(directory.with_suffix(".backup"))
             yield
+
+    @contextmanager
+    def restore_backup(self, nodes: list[int]) -> Iterator[None]:
+        """The backup has every upload, but only the archive has the credential changes during the fault."""
+        admin, path = self.cluster.admin, self.cluster.directory / "federation.backup"
+        (federation,) = admin.list_federations()
+        admin.suspend_federation(federation.name)
+        back_up_federation(admin, federation.name, path)
+        yield
+        restore_federation(admin, path, replaces=True)
+        path.unlink()
+
+    @contextmanager
+    def unmount_archive(self, nodes: list[int]) -> Iterator[None]:
+        """Make the archive unreachable for all nodes."""
+        path = Path(str(self.cluster.archive))
+        hidden_path = path.rename(path.with_suffix(".unmounted"))
+        yield
+        hidden_path.rename(path)
+
+    @contextmanager
+    def restart(self, nodes: list[int]) -> Iterator[None]:
+        """Kill the nodes, which must become ready again while the episode's earlier faults last."""
+        with self.kill(nodes):
+            pass
+        self.cluster.wait_until_ready(nodes)
+        yield
 
     @contextmanager
     def flip_bits(self, nodes: list[int]) -> Iterator[None]:

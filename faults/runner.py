@@ -15,7 +15,7 @@ import psutil
 from faults.history import FaultEvent, HistoryWriter, Incident, ResourceSample, load_history
 from faults.injector import Injector, IsolatedInjector
 from faults.report import Report, create_report
-from faults.schedule import DATA_FAULTS, RESTORE_FAULT, Episode
+from faults.schedule import DATA_FAULTS, RESTORE_FAULTS, Episode
 from faults.traffic import Traffic, TrafficSettings, open_traffic, verify_durability
 from fedkin.protocol.errors import FedkinError
 from fedkin.testing.local_cluster import LocalCluster
@@ -65,7 +65,7 @@ class EpisodeRunner:
             healing_s = time.time()
         self._ready_times_s.clear()
         try:
-            if RESTORE_FAULT in names:
+            if RESTORE_FAULTS.intersection(names):
                 self._resume_federation()
             self._wait_until("recover", self._describe_cluster_problem)
         finally:
@@ -89,7 +89,7 @@ class EpisodeRunner:
         if _CORRUPTING_FAULTS.intersection(names):
             # The status cannot show corruption that no node has read yet.
             self._wait_until("repair corruption", lambda: verify_durability(self._cluster.admin).failures[:3])
-        elif {*DATA_FAULTS, "cut_power", RESTORE_FAULT}.intersection(names):
+        elif {*DATA_FAULTS, "cut_power", *RESTORE_FAULTS}.intersection(names):
             self._writer.write_event(verify_durability(self._cluster.admin))
         time.sleep(1)
 

@@ -14,8 +14,9 @@ NETWORK_FAULTS = (
     *("partition", "isolate", "cut_one_link", "drop_outbound", "drop_inbound"),
     *("block_outbound_connections", "block_inbound_connections"),
 )
-RESTORE_FAULT = "restart_from_copies"
-"""It suspends the federation, which the runner resumes."""
+RESTORE_FAULTS = frozenset({"restart_from_copies", "restore_backup"})
+"""They suspend the federation, which the runner resumes."""
+ARCHIVE_FAULT = "unmount_archive"
 OUTAGE_DURATION_S = 7.0
 """Longer than the 5 s within which an upload must be refused."""
 SNAPSHOT_DURATION_S = 75.0
@@ -53,6 +54,7 @@ def generate_episodes(
             *_create_majority_episodes(node_count, is_isolated, generator),
         ]
         generator.shuffle(episodes)
+        episodes += _create_archive_episodes(node_count)
         return [item for item in episodes if not only or any(fault.name in only for fault in item.faults)]
 
     if not (first_round := create_round()):
@@ -64,7 +66,17 @@ def count_round_faults(node_count: int, is_isolated: bool) -> int:
     """Return the number of faults in one round, which no seed changes."""
     generator = random.Random(0)
     creators = (_create_minority_episodes, _create_majority_episodes)
-    return sum(len(item.faults) for create in creators for item in create(node_count, is_isolated, generator))
+    episodes = [item for create in creators for item in create(node_count, is_isolated, generator)]
+    return sum(len(item.faults) for item in episodes + _create_archive_episodes(node_count))
+
+
+def _create_archive_episodes(node_count: int) -> list[Episode]:
+    outage, all_nodes = Fault(ARCHIVE_FAULT, []), list(range(node_count))
+    return [
+        Episode([outage], OUTAGE_DURATION_S),
+        Episode([outage, Fault("restart", all_nodes[: node_count // 2])], 1, is_leader_first=True),
+        Episode([Fault("restore_backup", all_nodes)], OUTAGE_DURATION_S, has_quorum=False),
+    ]
 
 
 def _create_minority_episodes(node_count: int, is_isolated: bool, generator: random.Random) -> list[Episode]:
@@ -96,8 +108,8 @@ def _create_majority_episodes(node_count: int, is_isolated: bool, generator: ran
         [Fault(crash, all_nodes)],
         [Fault("wipe", minority), Fault(crash, majority)],
         [Fault("roll_back", minority), Fault(crash, majority)],
-        [Fault("wipe", minority), Fault(RESTORE_FAULT, majority)],
-        [Fault(RESTORE_FAULT, all_nodes)],
+        [Fault("wipe", minority), Fault("restart_from_copies", majority)],
+        [Fault("restart_from_copies", all_nodes)],
     ]
     if is_isolated:
         fault_lists += [[Fault(name, all_nodes)] for name in ("split_all", "fill_disk_reserve", "fill_disk")]

@@ -80,7 +80,7 @@ class HttpChecker(Checker):
         ]
         served_at = {}
         for event in sorted(events, key=lambda event: event["end"]):
-            if event["status"] in (200, 201, 204):
+            if event["status"] in (200, 201, 202, 204):
                 served_at.setdefault(event["cluster_index"], event["end"])
         for event in events:
             if event["start"] > served_at.get(event["cluster_index"], math.inf):
@@ -152,7 +152,7 @@ class HttpChecker(Checker):
             start_s, end_s = self.erasures.get(event["client"], (math.inf, math.inf))
             end_s = min(end_s, event["end"]) if event["status"] == 200 else end_s
             self.erasures[event["client"]] = min(start_s, event["start"]), end_s
-        if event["kind"] in ("revoke", "erase") and event["status"] in (200, 204):
+        if event["kind"] in ("revoke", "erase") and event["status"] in (200, 202, 204):
             self.revoked_at.setdefault(event["client"], event["end"])
         receipts = [event["receipt"]] if event.get("receipt") else []
         for entry in receipts + event.get("model", {}).get("lineage", []):
@@ -260,7 +260,7 @@ class HttpChecker(Checker):
         outages = [fault for fault in faults if not fault.has_quorum]
         duration_s = event["end"] - event["start"]
         outage_s = self.compute_outage_s(event)
-        is_complete = event["status"] in (200, 204) and duration_s - outage_s < DEFAULT_TIMEOUT_S
+        is_complete = event["status"] in (200, 202, 204) and duration_s - outage_s < DEFAULT_TIMEOUT_S
         self.expect("6 requests succeed with a quorum", is_complete, event)
         if "client" not in event:
             self.figures[f"sync_s, {(outages or faults)[-1].name if faults else 'no fault'}"].append(

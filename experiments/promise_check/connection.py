@@ -1,8 +1,6 @@
 """Sends HTTP requests as docs/api.md describes them, and writes each exchange to the history."""
 
 import asyncio
-import contextlib
-import fcntl
 import itertools
 import json
 import math
@@ -15,7 +13,6 @@ import aiohttp
 
 REQUEST_TIMEOUT_S = 20
 RETRY_TIMEOUT_S = 180
-CHANGE_LOCK_NAME = "changes.lock"
 RETRYABLE_STATUSES = (None, 421, 429, 503, 504)
 RECORDED_HEADERS = ("Fedkin-Version", "Fedkin-Stale", "Fedkin-Round-Id", "Retry-After", "ETag")
 
@@ -37,7 +34,6 @@ class Connection:
         certificates = "\n".join(each["ca_certificate"] for each in self.admin_files)
         self.tls_context = ssl.create_default_context(cadata=certificates)
         self.random = random.Random(history_path.stem)
-        self._lock_path = history_path.with_name(CHANGE_LOCK_NAME)
         self._file = history_path.open("a", buffering=1)
         self.retry_timeout_s, self._tasks = RETRY_TIMEOUT_S, set()
 
@@ -115,20 +111,6 @@ class Connection:
             return self.write_event(event)
 
         return await self.retry_request(send_once)
-
-    async def send_change(self, method, path, body=None, **fields):
-        """Change a credential, but not between the last change log and the loss of the cluster.
-
-        docs/backup-and-move.md requires `cluster status` after a change by HTTP, and run_local.py holds this
-        lock from that command until the loss. So the restore must keep every acknowledged change.
-        """
-        with self._lock_path.open("a") as lock:
-            while True:
-                with contextlib.suppress(BlockingIOError):
-                    fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
-                    break
-                await asyncio.sleep(0.1)
-            return await self.send_admin_request(method, path, body, **fields)
 
     async def wait_for_stale_reads(self):
         """Return once every node has the earlier changes or has stopped answering, by the cluster's claim."""

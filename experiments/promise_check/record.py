@@ -103,10 +103,12 @@ class Recorder(Connection):
                 fields["reproduced"] = await asyncio.to_thread(self.uploads.compute_blend_digest, lineage)
         return fields
 
-    def send_change(self, method, path, body=None, **fields):
-        if self.header.get("is_logged"):
-            path += f"{'&' if '?' in path else '?'}is_logged=1"
-        return super().send_change(method, path, body, **fields)
+    async def send_change(self, method, path, body=None, **fields):
+        """After status 202 the change is in effect, but a restore may undo it."""
+        while True:
+            event = await self.send_admin_request(method, path, body, **fields)
+            if event["status"] != 202 or not self.header.get("waits_for_archive"):
+                return event
 
     def start_request(self, *arguments, **event):
         self.start_task(self.send_once(*arguments, **event))
@@ -227,7 +229,7 @@ class Recorder(Connection):
         if is_not_restored(event):
             return
         self.write_event(event | {"kind": "completion"})
-        if event["status"] not in (200, 204):
+        if event["status"] not in (200, 202, 204):
             return
         for endpoint in self.endpoints * (index % 2):
             self.start_request(endpoint, "status", client, token=self.get_token(client, 1), tag="new_token")
@@ -251,7 +253,7 @@ class Recorder(Connection):
         await self.send_with_retries("sync", client, 1)
         path = f"{self.get_path(client)}?confirm={self.federation}-{client}"
         event = await self.send_admin_request("DELETE", path, kind="delete", client=client)
-        if event["status"] in (200, 204):
+        if event["status"] in (200, 202, 204):
             self.start_task(self.send_old_token(client, index))
             await self.create_federation(client=client, deleted_in=creation["cluster_index"])
 
@@ -333,5 +335,5 @@ if __name__ == "__main__":
     parser.add_argument("--writes-per-s", type=float, default=12)
     parser.add_argument("--upload-retention-s", type=float, default=86_400)
     parser.add_argument("--weighting-rule", choices=["adaptive", "fedamp"], default="adaptive")
-    parser.add_argument("--is-logged", action="store_true", help="Pass is_logged=1 with credential changes.")
+    parser.add_argument("--waits-for-archive", action="store_true", help="Repeat a change after status 202.")
     asyncio.run(record_history(**vars(parser.parse_args())))

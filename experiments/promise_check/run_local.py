@@ -5,7 +5,6 @@ With --defect the exit status is 0 only if the check that the defect names fails
 
 import argparse
 import contextlib
-import fcntl
 import os
 import signal
 import subprocess
@@ -16,7 +15,6 @@ from pathlib import Path
 from experiments.promise_check.check import check_directory
 from experiments.promise_check.check_http import MAX_STALE_READ_S
 from experiments.promise_check.cluster import Cluster, run_fedkin
-from experiments.promise_check.connection import CHANGE_LOCK_NAME
 from experiments.promise_check.defects import DEFECTS
 
 PACKAGE = "experiments.promise_check"
@@ -62,7 +60,7 @@ class Run(contextlib.ExitStack):
             ]
             if module == "record":
                 arguments.append(f"--writes-per-s={options.writes_per_s}")
-                arguments += ["--is-logged"] * (options.scenario == "restore")
+                arguments += ["--waits-for-archive"] * (options.scenario == "restore")
             paths = [options.directory / f"{name}.jsonl", *(cluster.admin_path for cluster in self.clusters)]
             prefix = [f"{PACKAGE}.defects", options.defect] if options.defect else []
             program = [sys.executable, "-m", *prefix, f"{PACKAGE}.{module}", command, *paths, *arguments]
@@ -172,8 +170,10 @@ def run_move(run, options):
 
 
 def run_restore(run, options):
-    """The new cluster has the addresses and the CA of the lost one."""
-    lost = run.create_cluster(options.node_count, options.first_port)
+    """The new cluster has the addresses, the CA and the archive of the lost one."""
+    lost = run.create_cluster(
+        options.node_count, options.first_port, "--archive", options.directory / "archive"
+    )
     new = run.create_cluster(options.new_node_count, options.first_port, "--replaces", lost.directory)
     run.start_load()
     backup_start_s = time.time()
@@ -182,12 +182,8 @@ def run_restore(run, options):
             "federation", "backup", name, lost.directory / f"{name}.backup", "--admin-file", lost.admin_path
         )
     time.sleep(15)
-    lock = run.enter_context((options.directory / CHANGE_LOCK_NAME).open("a"))
-    fcntl.flock(lock, fcntl.LOCK_EX)
-    run_fedkin("cluster", "status", "--admin-file", lost.admin_path, check=False)
     fields = {"cluster": new.endpoints, "backup_start_s": backup_start_s}
     with lost.record_fault("restore", lost.nodes, lost.wipe_nodes, **fields):
-        lock.close()
         new.start_nodes(new.nodes)
         new.wait_until_ready()
         for name in options.recorders:
