@@ -446,3 +446,10 @@ def test_histories_of_different_federations_are_rejected(tmp_path: Path) -> None
             pass
     with pytest.raises(ConfigurationError, match="2 distinct headers"):
         load_history(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize(("healing_s", "expected"), [(5.5, []), (7, ["revocation"])])
+def test_change_must_not_complete_during_an_archive_outage(healing_s: float, expected: list[str]) -> None:
+    outage = replace(create_outage(4, healing_s, "unmount_archive"), has_quorum=True)
+    violations = check_history(History(HEADER, [outage, create_change("revoke")]))
+    assert [violation.promise for violation in violations] == expected

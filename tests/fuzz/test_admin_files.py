@@ -22,7 +22,9 @@ CLIENTS = [ClientSummary("a", "1" * 64, 2, 2, 1.0, erased_sequence=1)]
 def test_mutated_change_log_is_read_or_reported(release, tmp_path):
     with zipfile.ZipFile(Path(__file__).parents[1] / "compatibility" / f"{release}.zip") as files:
         content = files.read("admin.changes.jsonl")
-    origin_id = msgspec.json.decode(content.split()[0]).get("origin_id", "")
+    origin_id = msgspec.json.decode(
+        next(line for line in content.splitlines() if b'"federation":"float32"' in line)
+    ).get("origin_id", "")
     generator, path = random.Random(0), tmp_path / "log"
     for _ in range(MUTATION_COUNT):
         path.write_bytes(mutate_input(generator, content))

@@ -179,7 +179,7 @@ def test_deleted_rehearsal_of_release_0_3_0_is_not_repeated(tmp_path):
         create_reported_entry(600, [400, 3, None, 400], event="delete", history_id="cluster-0-7.300"),
         create_reported_entry(900, [0, 1, "1", 0], history_id="cluster-0-9.800"),
     ]
-    assert compare_logs(tmp_path, [changes], create_client("1")) == ("1", False, False)
+    assert compare_logs(tmp_path, [changes], create_client("1")) == ("1", False, True)
 
 
 def create_copy_entry(time_s, state, event="state"):

@@ -3,6 +3,7 @@
 A log has one JSON object on each line. It never proves that it is complete.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
@@ -103,14 +104,21 @@ def add_logged_changes(
         is_backup_history = (status.source_id or "").startswith(f"{entry.history_id}-")
         return is_backup_history or entry.list_branch_ids()[-1] in branch_ids
 
-    _add_own_entries(changes, list(filter(is_own, entries)), _list_undated_erasures(logs, clients))
+    action_logs = [[entry for entry in log.entries if isinstance(entry, ActionEntry)] for log in logs]
+    actions = [entry for log in action_logs for entry in log]
+    issue_times_s: dict[str | None, float] = {
+        token_hash: entry.time_s
+        for entry in actions
+        for token_hash in entry.token_hashes.values()
+        if token_hash
+    }
+    undated_erasures = _list_undated_erasures(actions, issue_times_s, clients)
+    _add_own_entries(changes, list(filter(is_own, entries)), undated_erasures)
     _add_other_entries(changes, [entry for entry in entries if not is_own(entry)], backup_time_s)
+    for action_log in action_logs:
+        _add_actions(changes, action_log, issue_times_s, backup_time_s)
     changes.counter_floor = max([changes.counter_floor, *(entry.counter_floor for entry in entries)])
-    for log in logs:
-        _add_actions(
-            changes, [entry for entry in log.entries if isinstance(entry, ActionEntry)], backup_time_s
-        )
-        changes.warnings += [f"{line} is damaged" for line in log.damaged_lines]
+    changes.warnings += [f"{line} is damaged" for log in logs for line in log.damaged_lines]
 
 
 def _list_accepted_branch_ids(entries: list[StateEntry], named_ids: Iterable[str]) -> set[str]:
@@ -121,15 +129,20 @@ def _list_accepted_branch_ids(entries: list[StateEntry], named_ids: Iterable[str
     return {branch_id for named_id in named_ids for branch_id in ancestors[named_id]}
 
 
-def _list_undated_erasures(logs: list[ChangeLog], clients: list[ClientSummary]) -> set[tuple[str, int]]:
-    """Release 0.2.0 stored an erasure without a time, and a later `resume` logged it with its entry's."""
-    erased_ids = {client.client_id for client in clients if client.erased_sequence}
+def _list_undated_erasures(
+    actions: list[ActionEntry], issue_times_s: dict[str | None, float], clients: list[ClientSummary]
+) -> set[tuple[str, int]]:
+    """Return those that `clients` have without a time, and that a later `resume` has logged with one."""
+    max_times_s = {
+        each.client_id: issue_times_s.get(each.token_hash, math.inf)
+        for each in clients
+        if each.erased_sequence
+    }
     return {
         (client_id, int(1000 * entry.time_s))
-        for log in logs
-        for entry in log.entries
-        if isinstance(entry, ActionEntry) and entry.action == "erase"
-        for client_id in entry.token_hashes.keys() & erased_ids
+        for entry in actions
+        for client_id in entry.token_hashes
+        if entry.action == "erase" and entry.time_s < max_times_s.get(client_id, 0)
     }
 
 
@@ -178,8 +191,14 @@ def _add_other_entries(changes: LocalChanges, entries: list[StateEntry], backup_
             changes.warnings.append(warning)
 
 
-def _add_actions(changes: LocalChanges, entries: list[ActionEntry], backup_time_s: float) -> None:
+def _add_actions(
+    changes: LocalChanges,
+    entries: list[ActionEntry],
+    issue_times_s: dict[str | None, float],
+    backup_time_s: float,
+) -> None:
     """Only the entries after the one that issued a client's present token are known to be missing."""
+    known_time_s = max(changes.time_s, backup_time_s)
     min_time_s = max(changes.time_s, backup_time_s - _CLOCK_TOLERANCE_S)
     entries_by_client = defaultdict(list)
     for entry in entries:
@@ -187,27 +206,27 @@ def _add_actions(changes: LocalChanges, entries: list[ActionEntry], backup_time_
         for client_id in entry.token_hashes:
             entries_by_client[client_id].append(entry)
     for client_id, actions in entries_by_client.items():
-        known = changes.states.get(client_id)
-        later_actions = _list_later_actions(actions, client_id, known)
-        if later_actions is None:
-            if actions[-1].time_s < min_time_s or (known and actions[-1].action == "enroll"):
+        known, last = changes.states.get(client_id), actions[-1]
+        time_ms, token_hash = (known.time_ms, known.token_hash) if known else (0, "")
+        if (later_actions := _list_later_actions(actions, client_id, known)) is None:
+            is_revocation = not last.token_hashes[client_id]
+            may_follow = last.time_s > known_time_s or (
+                is_revocation and last.time_s > max(min_time_s, issue_times_s.get(token_hash, 0))
+            )
+            is_change = last.action == "erase" or last.token_hashes[client_id] != token_hash
+            if not (may_follow and is_change) or (known and last.action == "enroll"):
                 continue
             changes.warnings.append(
-                f"release 0.2.0 logged '{actions[-1].action}' for {client_id}, which may precede or follow "
-                "the backup: only a revocation is repeated"
+                f"release 0.2.0 logged '{last.action}' for {client_id}, which may precede or follow the "
+                "backup: only a revocation is repeated"
             )
-            later_actions = (
-                []
-                if actions[-1].token_hashes[client_id]
-                else [replace(actions[-1], action="set_credentials")]
-            )
-        time_ms = known.time_ms if known else 0
+            later_actions = [replace(last, action="set_credentials")] * is_revocation
         for entry in later_actions:
             time_ms = max(time_ms + 1, int(1000 * entry.time_s))
-            state = CredentialState(
-                time_ms, 0, entry.token_hashes[client_id], time_ms * (entry.action == "erase")
+            erased_time_ms = time_ms if entry.action == "erase" else 0
+            changes.add_states(
+                {client_id: CredentialState(time_ms, 0, entry.token_hashes[client_id], erased_time_ms)}
             )
-            changes.add_states({client_id: state})
 
 
 def _list_later_actions(
