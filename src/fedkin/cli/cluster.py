@@ -3,7 +3,6 @@
 import shlex
 import signal
 import time
-from collections.abc import Callable
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -11,27 +10,17 @@ import click
 from msgspec import UNSET
 
 from fedkin.cli import archive
-from fedkin.cli.options.admin import json_option, pass_admin_client, print_json, print_table
+from fedkin.cli.cluster_status import show_status
+from fedkin.cli.options.admin import print_table
 from fedkin.cli.options.cluster_directory import cluster_directory_option
 from fedkin.cli.options.parameter_types import DIRECTORY_PATH
-from fedkin.client.admin import AdminClient
-from fedkin.client.admin.change_log import get_change_log_path
-from fedkin.client.admin.change_tracker import RolledBackError
+from fedkin.client.admin.local_files import copy_local_files
 from fedkin.cluster.config import Member, is_loopback, load_config
 from fedkin.cluster.etcd.member_state import write_bootstrap_marker
 from fedkin.cluster.local.nodes import LocalNodes
 from fedkin.cluster.provision import ClusterDirectory, create_member
 from fedkin.object_store import normalize_store_url
-from fedkin.protocol.errors import (
-    ConfigurationError,
-    ConflictError,
-    FederationMovedError,
-    NotFoundError,
-    OutcomeUnknownError,
-    UnavailableError,
-)
-from fedkin.protocol.files import write_atomically
-from fedkin.protocol.messages import MAX_NODE_COUNT, ClusterStatus
+from fedkin.protocol.messages import MAX_NODE_COUNT
 
 DEFAULT_PORT = 7400
 
@@ -50,6 +39,9 @@ def command() -> None:
 
 
 command.add_command(archive.command)
+
+
+command.add_command(show_status)
 
 
 @command.command("init")
@@ -115,8 +107,8 @@ def initialize_cluster(
         archive.probe_archive(archive_url)
     settings["archive"] = archive_url
     files.create(members, tls=tls, extra_names=extra_names, node_settings=settings, authority=authority)
-    if old_files and (change_log_path := get_change_log_path(old_files.admin_path)).exists():
-        write_atomically(get_change_log_path(files.admin_path), change_log_path.read_bytes(), mode=0o600)
+    if old_files:
+        copy_local_files(old_files.admin_path, files.admin_path)
     click.echo(f"Wrote a cluster of {len(members)} to {files.path}, with TLS {'on' if tls else 'off'}.\n")
     print_table(
         ["Copy this directory", "to this host"],
@@ -232,67 +224,6 @@ def run_local_cluster(
         click.echo("Stopped.")
 
 
-@command.command("status")
-@json_option
-@pass_admin_client
-def show_status(admin: AdminClient, as_json: bool) -> None:
-    """Show each node's state, and how many more nodes can be lost.
-
-    Exits with 0 only if every node is ready, so that it is safe to take one down. Exits with 1 without a
-    quorum, with 3 while a node is not ready, with 4 while uploads are unrecoverable, with 5 while a move
-    or restore is unfinished or a federation is older than the change log, and with 6 while a purge fails.
-    A restored federation that only waits for `resume` is listed, and does not change the exit status.
-    """
-    status = admin.get_cluster_status()
-    if as_json:
-        print_json(status)
-    else:
-        _print_status(status)
-    if not status.has_quorum:
-        raise SystemExit(1)
-    is_rolled_back = _report_rollbacks(admin)
-    if any(node.state != "ready" for node in status.nodes):
-        raise SystemExit(3)
-    if any(node.lost_upload_count for node in status.nodes):
-        raise SystemExit(4)
-    if is_rolled_back or status.importing_federations or status.paused_federations or status.pending_moves:
-        raise SystemExit(5)
-    if any(node.purge_state == "failing" for node in status.nodes):
-        raise SystemExit(6)
-
-
-def _report_rollbacks(admin: AdminClient) -> bool:
-    """Compare each federation with the change log, and update that. Return whether one is older."""
-    names, changes = [federation.name for federation in admin.list_federations()], admin.changes
-    rolled_back_names = [name for name in names if _report_rollback(changes.check_federation, name)]
-    try:
-        absent_names = sorted(changes.list_logged_names() - set(names))
-        rolled_back_names += [
-            name for name in absent_names if _report_rollback(changes.check_absent_federation, name)
-        ]
-        changes.log_deletions()
-    except ConfigurationError as error:
-        click.echo(f"Warning: {error}", err=True)
-    # Only the registrations need a commit, so their failure must not prevent the checks.
-    try:
-        for name in sorted(set(names) - set(rolled_back_names)):
-            _report_rollback(changes.renew_registration, name)
-    except (UnavailableError, OutcomeUnknownError) as error:
-        click.echo(f"Warning: cannot register the change log {changes.path}: {error}", err=True)
-    return bool(rolled_back_names)
-
-
-def _report_rollback(check_federation: Callable[[str], None], name: str) -> bool:
-    try:
-        check_federation(name)
-    except RolledBackError as error:
-        click.echo(f"ROLLED BACK: {error}.", err=True)
-        return True
-    except (ConfigurationError, ConflictError, NotFoundError, FederationMovedError) as error:
-        click.echo(f"Warning: {error}", err=True)
-    return False
-
-
 def _parse_address(address: str) -> Member:
     try:
         parts = urlsplit(f"//{address}")
@@ -315,39 +246,3 @@ def _report_exits(cluster: LocalNodes) -> None:
     raise click.ClickException(
         f"all nodes have exited. The log of node 0 ends with:\n{cluster.get_log_tail(0)}"
     )
-
-
-def _print_status(status: ClusterStatus) -> None:
-    rows = []
-    for node in status.nodes:
-        figures = [node.applied_position, node.repair_backlog, f"{node.fragment_bytes / 1e6:,.1f} MB"]
-        state = node.state.replace("no_quorum", "no quorum") + ", slow" * node.is_slow
-        rows.append(
-            [node.index, node.endpoint, state, *(["-"] * 3 if node.state == "unreachable" else figures)]
-        )
-    print_table(["Node", "Endpoint", "State", "Position", "Repair backlog", "Fragments"], rows)
-    if status.has_quorum:
-        click.echo(f"\nQuorum: yes. Further nodes that can be lost now: {status.tolerable_failure_count}.")
-    else:
-        click.echo("\nQuorum: NO. Uploads are refused until a majority of the nodes has joined.")
-    if lost_count := max(node.lost_upload_count for node in status.nodes):
-        click.echo(
-            f"LOST: at least {lost_count:,} uploads are unrecoverable. 'fedkin audit uploads' lists them."
-        )
-    for node in status.nodes:
-        if node.purge_state == "pending":
-            click.echo(f"Purge pending: node {node.index} may still hold erased or deleted data.")
-        elif node.purge_state == "failing":
-            click.echo(f"PURGE FAILING: node {node.index} holds erased or deleted data. See its log.")
-    for name in status.suspended_federations:
-        click.echo(f"SUSPENDED: {name} serves no client until 'fedkin federation resume'.")
-    for name in status.importing_federations:
-        click.echo(f"IMPORTING: {name} serves no client here. If its move or restore has stopped, repeat it.")
-    for name in status.paused_federations:
-        click.echo(
-            f"PAUSED: {name} is being moved, and its clients wait. If the move has stopped, repeat it."
-        )
-    for name in status.pending_moves:
-        click.echo(
-            f"HANDED OVER: {name} may be served nowhere. Repeat 'fedkin federation move', or --cancel it."
-        )

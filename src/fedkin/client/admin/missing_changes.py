@@ -8,10 +8,7 @@ import msgspec
 from fedkin.protocol.admin import ClientSummary, CredentialState, RestoreReport
 from fedkin.protocol.archive import TakeOverPlan
 from fedkin.protocol.messages import FederationSettings
-from fedkin.protocol.transfer import PhaseStatus
-
-_COUNTER_MARGIN = 10**6
-"""The versions that a client is assumed to have received since a restore that no clock has reached yet."""
+from fedkin.protocol.transfer import COUNTER_MARGIN, PhaseStatus
 
 
 @dataclass
@@ -88,7 +85,7 @@ class MissingChanges:
         """Return a number above every version that the backup, the files or the clock's `time_s` know of."""
         time_ms = int(1000 * max(time_s, self.known_time_s))
         counter = max([self.local.counter_floor, *(gap.restored_version for gap in self.report.clients)])
-        return time_ms if time_ms > counter else counter + _COUNTER_MARGIN
+        return time_ms if time_ms > counter else counter + COUNTER_MARGIN
 
 
 def select_missing_states(
