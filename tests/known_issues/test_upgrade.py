@@ -1,1 +1,0 @@
-"""Damage from earlier releases that an upgrade does not repair. journal/bugs/ has the details."""
