@@ -3,7 +3,7 @@
     python examples/jax_training.py initialize initial.safetensors   # once, at head office
     python examples/jax_training.py train store-17.toml state        # on each client
 
-The six lines marked `# fedkin` are all that differs from a local training loop.
+The four lines marked `# fedkin` are all that differs from a local training loop.
 """
 
 import sys
@@ -27,41 +27,47 @@ def create_parameters():
     }
 
 
-def load_batch(generator):
-    """Stands in for the client's own data."""
-    inputs = generator.normal(size=(64, 8)).astype(np.float32)
-    return inputs, inputs[:, 0] - 2 * inputs[:, 1]
-
-
-def compute_loss(parameters, cloud_parameters, inputs, targets):
-    hidden = jax.nn.relu(inputs @ parameters["hidden"]["kernel"] + parameters["hidden"]["bias"])
-    loss = jnp.mean((hidden @ parameters["output"]["kernel"] - targets) ** 2)
-    return loss + compute_proximal_loss(parameters, cloud_parameters, proximal_weight=0.01)  # fedkin
+def load_rows():
+    """Replace this by the client's own data."""
+    values = np.random.default_rng(0).normal(size=(320, 9)).astype(np.float32)
+    return values[:, :8], values[:, 0] - 2 * values[:, 1] + 0.3 * values[:, 8]
 
 
 @jax.jit
-def run_step(parameters, optimizer_state, cloud_parameters, batch):
-    loss, gradients = jax.value_and_grad(compute_loss)(parameters, cloud_parameters, *batch)
-    updates, optimizer_state = OPTIMIZER.update(gradients, optimizer_state)
-    return optax.apply_updates(parameters, updates), optimizer_state, loss
+def compute_error(parameters, inputs, targets):
+    hidden = jax.nn.relu(inputs @ parameters["hidden"]["kernel"] + parameters["hidden"]["bias"])
+    return jnp.mean((hidden @ parameters["output"]["kernel"] - targets) ** 2)
+
+
+@jax.jit
+def run_step(parameters, optimizer_state, start_parameters, inputs, targets):
+    def compute_objective(parameters):
+        proximal_loss = compute_proximal_loss(parameters, start_parameters)  # fedkin
+        return compute_error(parameters, inputs, targets) + proximal_loss
+
+    updates, optimizer_state = OPTIMIZER.update(jax.grad(compute_objective)(parameters), optimizer_state)
+    return optax.apply_updates(parameters, updates), optimizer_state
 
 
 def train_parameters(credentials_path, state_directory, sync_count=5):
-    generator = np.random.default_rng(0)
-    client = Client.from_credentials(credentials_path, state_directory)  # fedkin
-    adapter = JaxAdapter(client, create_parameters())  # fedkin
-    parameters = cloud_parameters = adapter.get_parameters()  # fedkin
-    optimizer_state = OPTIMIZER.init(parameters)
-    losses = []
-    for _ in range(sync_count):
-        for _ in range(10):
-            batch = load_batch(generator)
-            parameters, optimizer_state, loss = run_step(parameters, optimizer_state, cloud_parameters, batch)
-        parameters = cloud_parameters = adapter.sync(parameters)  # fedkin
-        losses.append(float(loss))
-        print(f"version {adapter.model.version}: {len(adapter.model.lineage)} inputs, loss {losses[-1]:.3f}")
-    client.close()  # fedkin
-    return losses
+    inputs, targets = load_rows()
+
+    def compute_loss(parameters, rows):
+        return compute_error(parameters, inputs[rows], targets[rows])
+
+    def train_epoch(start_parameters, rows):
+        parameters, state = start_parameters, OPTIMIZER.init(start_parameters)
+        for batch in np.array_split(rows, max(1, len(rows) // 64)):
+            parameters, state = run_step(parameters, state, start_parameters, inputs[batch], targets[batch])
+        return parameters
+
+    with Client.from_credentials(credentials_path, state_directory) as client:  # fedkin
+        adapter = JaxAdapter(client, create_parameters())  # fedkin
+        for _ in range(sync_count):
+            parameters = adapter.fit(train_epoch, compute_loss, len(inputs))  # fedkin
+            model, loss = adapter.model, compute_error(parameters, inputs, targets)
+            print(f"version {model.version}: {model.choice.source}, loss {loss:.3f}")
+    return parameters
 
 
 if __name__ == "__main__":

@@ -10,6 +10,7 @@ itself. Only the LoRA matrices and the classifier are exchanged: 74,498 of 22.8 
 import csv
 import sys
 
+import numpy as np
 import torch
 from peft import LoraConfig, get_peft_model
 from transformers import AutoModelForSequenceClassification, AutoTokenizer
@@ -28,20 +29,35 @@ def create_module() -> torch.nn.Module:
 def train_module(credentials_path: str, state_directory: str, data_path: str, sync_count: int = 3) -> None:
     with open(data_path, newline="", encoding="utf-8-sig") as file:
         examples = [(row["text"], int(row["label"])) for row in csv.DictReader(file)]
-    tokenizer, module = AutoTokenizer.from_pretrained(MODEL_NAME), create_module().train()
+    tokenizer, module = AutoTokenizer.from_pretrained(MODEL_NAME), create_module()
     optimizer = torch.optim.AdamW([item for item in module.parameters() if item.requires_grad], lr=0.005)
+
+    def compute_batch_loss(module: torch.nn.Module, rows: np.ndarray) -> torch.Tensor:
+        texts, labels = zip(*(examples[row] for row in rows), strict=True)
+        tokens = tokenizer(list(texts), padding=True, truncation=True, return_tensors="pt")
+        return module(**tokens, labels=torch.tensor(labels)).loss
+
+    def compute_loss(module: torch.nn.Module, rows: np.ndarray) -> float:
+        return sum(len(batch) * compute_batch_loss(module, batch).item() for batch in split_rows(rows)) / len(
+            rows
+        )
+
+    def train_epoch(module: torch.nn.Module, rows: np.ndarray) -> None:
+        module.train()
+        for batch in split_rows(rows[torch.randperm(len(rows)).numpy()]):
+            optimizer.zero_grad()
+            (compute_batch_loss(module, batch) + adapter.compute_proximal_loss()).backward()
+            optimizer.step()
+
     with Client.from_credentials(credentials_path, state_directory) as client:
-        adapter = TorchAdapter(client, module)
+        adapter = TorchAdapter(client, module, keep_module=False)
         for _ in range(sync_count):
-            for _ in range(8):
-                texts, labels = zip(*(examples[i] for i in torch.randperm(len(examples))[:16]), strict=True)
-                batch = tokenizer(list(texts), padding=True, truncation=True, return_tensors="pt")
-                loss = module(**batch, labels=torch.tensor(labels)).loss
-                optimizer.zero_grad()
-                (loss + adapter.compute_proximal_loss()).backward()
-                optimizer.step()
-            model = adapter.sync()
-            print(f"version {model.version}: {len(model.lineage)} inputs, loss {loss.item():.3f}")
+            model = adapter.fit(train_epoch, compute_loss, len(examples))
+            print(f"version {model.version}: {len(model.lineage)} inputs, {model.choice.source}")
+
+
+def split_rows(rows: np.ndarray, batch_size: int = 16) -> list[np.ndarray]:
+    return [rows[start : start + batch_size] for start in range(0, len(rows), batch_size)]
 
 
 if __name__ == "__main__":

@@ -3,11 +3,12 @@
     python examples/pytorch_training.py initialize initial.safetensors   # once, at head office
     python examples/pytorch_training.py train store-17.toml state        # on each client
 
-The five lines marked `# fedkin` are all that differs from a local training loop.
+The four lines marked `# fedkin` are all that differs from a local training loop.
 """
 
 import sys
 
+import numpy as np
 import torch
 
 from fedkin import Client, save_parameters
@@ -20,30 +21,33 @@ def create_module() -> torch.nn.Module:
     )
 
 
-def load_batch() -> tuple[torch.Tensor, torch.Tensor]:
-    """Stands in for the client's own data."""
-    inputs = torch.randn(64, 8)
-    return inputs, inputs[:, :1] - 2 * inputs[:, 1:2]
+def load_rows() -> tuple[torch.Tensor, torch.Tensor]:
+    """Replace this by the client's own data."""
+    inputs = torch.randn(320, 8)
+    return inputs, inputs[:, :1] - 2 * inputs[:, 1:2] + 0.3 * torch.randn(320, 1)
 
 
-def train_module(credentials_path: str, state_directory: str, sync_count: int = 5) -> list[float]:
-    module = create_module()
+def train_module(credentials_path: str, state_directory: str, sync_count: int = 5) -> torch.nn.Module:
+    module, (inputs, targets) = create_module(), load_rows()
     optimizer = torch.optim.Adam(module.parameters(), lr=0.01)
-    client = Client.from_credentials(credentials_path, state_directory)  # fedkin
-    adapter = TorchAdapter(client, module, proximal_weight=0.01)  # fedkin
-    losses = []
-    for _ in range(sync_count):
-        for _ in range(10):
-            inputs, targets = load_batch()
-            loss = torch.nn.functional.mse_loss(module(inputs), targets)
+
+    def compute_loss(module: torch.nn.Module, rows: np.ndarray) -> torch.Tensor:
+        return torch.nn.functional.mse_loss(module(inputs[rows]), targets[rows])
+
+    def train_epoch(module: torch.nn.Module, rows: np.ndarray) -> None:
+        module.train()
+        for batch in np.array_split(rows, max(1, len(rows) // 64)):
             optimizer.zero_grad()
-            (loss + adapter.compute_proximal_loss()).backward()  # fedkin
+            (compute_loss(module, batch) + adapter.compute_proximal_loss()).backward()  # fedkin
             optimizer.step()
-        model = adapter.sync()  # fedkin
-        losses.append(loss.item())
-        print(f"version {model.version}: {len(model.lineage)} inputs, loss {losses[-1]:.3f}")
-    client.close()  # fedkin
-    return losses
+
+    with Client.from_credentials(credentials_path, state_directory) as client:  # fedkin
+        adapter = TorchAdapter(client, module, keep_module=False)  # fedkin
+        for _ in range(sync_count):
+            model = adapter.fit(train_epoch, compute_loss, len(inputs))  # fedkin
+            loss = compute_loss(module.eval(), np.arange(len(inputs))).item()
+            print(f"version {model.version}: {model.choice.source}, loss {loss:.3f}")
+    return module
 
 
 if __name__ == "__main__":

@@ -6,25 +6,12 @@ import threading
 import pytest
 
 from fedkin import ConfigurationError
-from tests.client.test_torch_restarts import restart
-from tests.client.torch_modules import create_checkpoint, nn, torch
+from tests.client.torch_modules import StateLayer, create_checkpoint, nn, restart, torch
 
 # isort: split
 from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
 
 from fedkin.client.pytorch import TorchAdapter, export_parameters
-
-
-class StateLayer(nn.Module):
-    def __init__(self, state):
-        super().__init__()
-        self.state = state
-
-    def get_extra_state(self):
-        return self.state
-
-    def set_extra_state(self, state):
-        self.state = state
 
 
 class Calibration:
@@ -81,7 +68,9 @@ def test_state_survives_a_run_that_does_not_change_it(federation, wrap_layer):
 def test_constant_state_is_that_of_the_program(federation, create_state):
     for value in (1, 2, 2, 3):
         adapter = TorchAdapter(
-            federation.create_client(), module := create_module(state := create_state(value))
+            federation.create_client(),
+            module := create_module(state := create_state(value)),
+            keep_unsaved_tensors=True,
         )
         assert module[1].state is state
         adapter.sync()
@@ -202,11 +191,13 @@ def test_parameter_that_is_also_in_the_state_gets_the_blend(single_node, create_
 
 
 def test_state_that_a_load_hook_derives_follows_the_loaded_parameters(federation):
-    def update_scale(module, incompatible_keys):
+    def update_scale(module, incompatible_keys=None):
         module[1].state = {"scale": module[0].weight.abs().max().item()}
 
     (module := create_module()).register_load_state_dict_post_hook(update_scale)
-    adapter = TorchAdapter(federation.create_client(), module)
+    with pytest.raises(ConfigurationError, match=r"update_scale.*after_load"):
+        TorchAdapter(federation.create_client(), module)
+    adapter = TorchAdapter(federation.create_client(), module, after_load=update_scale)
     module[0].weight.data.fill_(3)
     adapter.sync()
     assert module[1].state == {"scale": 3}
@@ -236,10 +227,10 @@ def test_sync_keeps_an_extra_state_that_a_load_clears_first(federation, uses_hoo
             super()._load_from_state_dict(*arguments)
 
     module, restarted = (nn.Sequential(nn.Linear(4, 1), Layer()) for _ in range(2))
-    adapter = TorchAdapter(federation.create_client(), module)
+    adapter = TorchAdapter(federation.create_client(), module, keep_module=False)
     module[1].state["milk"] = 0
     adapter.sync()
-    assert module[1].state == restart(federation, restarted)[1].state == {"milk": 0}
+    assert module[1].state == restart(federation, restarted, keep_module=False)[1].state == {"milk": 0}
 
 
 @pytest.mark.parametrize(
@@ -291,14 +282,26 @@ class UnpicklableDict(CopyableDict):
         raise TypeError("cannot pickle UnpicklableDict")
 
 
+class FinalizedDict(dict):
+    def __del__(self):
+        pass
+
+
+class UncopyableDict(dict):
+    def __deepcopy__(self, memo):
+        raise TypeError("cannot copy UncopyableDict")
+
+
 class DictRefillingLayer(StateLayer):
     def set_extra_state(self, state):
         self.state.clear()
         self.state.update(state)
 
 
-@pytest.mark.parametrize("state_type", [AttributeDict, StrictAttributeDict, UnpicklableDict])
-def test_sync_keeps_a_refilled_state_that_deepcopy_accepts(federation, state_type):
+@pytest.mark.parametrize(
+    "state_type", [AttributeDict, StrictAttributeDict, UnpicklableDict, FinalizedDict, UncopyableDict]
+)
+def test_sync_keeps_a_refilled_state_without_a_safe_copy(federation, state_type):
     module = nn.Sequential(nn.Linear(4, 1), DictRefillingLayer(state_type()))
     adapter = TorchAdapter(federation.create_client(), module)
     module[1].state["milk"] = 3

@@ -2,6 +2,7 @@
 
 import pytest
 
+from fedkin import ConfigurationError
 from tests.client.torch_modules import nn, torch
 
 # isort: split
@@ -24,11 +25,13 @@ class DerivedBufferLayer(nn.Linear):
 
 @pytest.fixture
 def sync_pair(single_node, create_federation):
-    def sync_clients(layer_type, derive_buffer, second_value):
+    def sync_clients(layer_type, derive_buffer, second_value, **options):
         """Return the second client's module and model. The clients differ only in `weight[0, 0]`."""
         federation = create_federation(single_node, export_parameters(layer_type(derive_buffer)))
         for client_id, value in (("a", 0.1), ("b", second_value)):
-            adapter = TorchAdapter(federation.create_client(client_id), module := layer_type(derive_buffer))
+            adapter = TorchAdapter(
+                federation.create_client(client_id), module := layer_type(derive_buffer), **options
+            )
             module.weight.data.fill_(1)[0, 0] = value
             module.derived = derive_buffer(module.weight.detach())
             model = adapter.sync()
@@ -41,7 +44,11 @@ def sync_pair(single_node, create_federation):
 @pytest.mark.parametrize("derive_buffer", [lambda weight: weight > 0, torch.sign], ids=["bool", "float"])
 @pytest.mark.parametrize("value", [-1e-6, -0.5], ids=["changed sign", "same sign"])
 def test_buffer_that_set_extra_state_derives_follows_the_blend(sync_pair, derive_buffer, value):
-    module, _ = sync_pair(DerivedBufferLayer, derive_buffer, value)
+    with pytest.raises(ConfigurationError, match=r"DerivedBufferLayer\.set_extra_state.*after_load"):
+        sync_pair(DerivedBufferLayer, derive_buffer, value)
+    module, _ = sync_pair(
+        DerivedBufferLayer, derive_buffer, value, after_load=lambda layer: layer.set_extra_state({})
+    )
     assert torch.equal(module.derived, derive_buffer(module.weight))
 
 
@@ -55,15 +62,6 @@ def test_buffer_that_is_also_in_the_state_gets_the_blend(sync_pair):
 
     module, model = sync_pair(Layer, torch.sign, -0.5)
     assert module.derived.tolist() == model.parameters["derived"].tolist()
-
-
-def test_load_starts_from_the_trained_values(sync_pair):
-    class Layer(DerivedBufferLayer):
-        def _load_from_state_dict(self, *arguments):
-            self.value_before_load = self.weight[0, 0].item()
-            super()._load_from_state_dict(*arguments)
-
-    assert sync_pair(Layer, torch.sign, -0.5)[0].value_before_load == -0.5
 
 
 class AssigningLayer(nn.Linear):
@@ -125,7 +123,8 @@ def test_restored_extra_state_can_tie_parameters(single_node, create_federation)
     assert restarted[1].weight is restarted[0].weight
 
 
-def check_restart_unties_parameters(create_client, exclude):
+@pytest.mark.parametrize("exclude", [[], ["0", "2"]], ids=["shared", "local"])
+def test_restored_extra_state_can_untie_parameters(single_node, create_federation, exclude):
     class Head(nn.Linear):
         is_tied = True
 
@@ -141,7 +140,9 @@ def check_restart_unties_parameters(create_client, exclude):
         module[2].weight = module[0].weight
         return module
 
-    client = create_client(export_parameters(create_module(), exclude=exclude))
+    client = create_federation(
+        single_node, export_parameters(create_module(), exclude=exclude)
+    ).create_client()
     adapter = TorchAdapter(client, module := create_module())
     module[2].set_extra_state({"is_tied": False})
     module[2].weight.data += 1
@@ -150,7 +151,33 @@ def check_restart_unties_parameters(create_client, exclude):
     torch.testing.assert_close(dict(restarted.named_parameters()), dict(module.named_parameters()))
 
 
-def test_restored_extra_state_can_untie_parameters(single_node, create_federation):
-    check_restart_unties_parameters(
-        lambda parameters: create_federation(single_node, parameters).create_client(), exclude=["0", "2"]
-    )
+@pytest.fixture
+def create_client(single_node, create_federation):
+    return lambda parameters: create_federation(single_node, parameters).create_client()
+
+
+def test_stored_copy_in_an_extra_state_does_not_replace_the_blend(create_client):
+    class Layer(nn.Linear):
+        def get_extra_state(self):
+            return {"bias": 0.0}
+
+        def set_extra_state(self, state):
+            self.bias.data.fill_(state["bias"])
+
+    adapter = TorchAdapter(create_client(export_parameters(module := Layer(4, 1))), module)
+    module.bias.data += 1
+    model = adapter.sync()
+    assert module.bias.tolist() == model.parameters["bias"].tolist()
+
+
+def test_restored_extra_state_keeps_a_tied_parameter_object(create_client):
+    def create_module():
+        module = nn.Sequential(nn.Linear(4, 4), AssigningLayer(4, 4))
+        module[1].bias = module[0].bias
+        return module
+
+    adapter = TorchAdapter(client := create_client(export_parameters(module := create_module())), module)
+    module[1].bias.data += 1
+    adapter.sync()
+    TorchAdapter(client, restarted := create_module(), keep_module=False)
+    assert restarted[1].bias is restarted[0].bias

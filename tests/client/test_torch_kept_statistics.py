@@ -2,8 +2,7 @@
 
 import copy
 
-from tests.client.test_torch_restarts import restart
-from tests.client.torch_modules import create_checkpoint, nn, torch
+from tests.client.torch_modules import create_checkpoint, nn, restart, torch
 
 # isort: split
 from fedkin.client.pytorch import TorchAdapter, export_parameters

@@ -12,8 +12,13 @@ from tests.client.torch_modules import (
     assert_state,
     copy_state,
     create_checkpoint,
+    create_module_with_constant,
+    federation,
+    load_checkpoint,
     nn,
+    restart,
     torch,
+    train_and_sync,
     train_module,
 )
 
@@ -21,30 +26,7 @@ from tests.client.torch_modules import (
 from fedkin.client.pytorch import TorchAdapter, export_parameters
 from fedkin.client.pytorch.digests import compute_tensor_digest
 
-
-@pytest.fixture
-def federation(single_node, create_federation):
-    torch.manual_seed(0)
-    return create_federation(single_node, export_parameters(Network(), exclude="head"))
-
-
-def train_and_sync(client, module):
-    adapter = TorchAdapter(client, module)
-    train_module(module)
-    adapter.sync()
-    return adapter
-
-
-def restart(federation, module=None, **options):
-    module = module or Network()
-    TorchAdapter(federation.create_client(), module, **options)
-    return module
-
-
-def load_checkpoint(checkpoint):
-    module = Network()
-    module.load_state_dict(checkpoint, strict=False)
-    return module
+__all__ = ["federation"]
 
 
 def test_personal_head_survives_restarts_with_and_without_a_wrapper(federation):
@@ -278,7 +260,7 @@ def test_checkpoint_is_kept_after_a_layer_was_unfrozen(federation, has_refused_s
 def test_record_of_a_checkpoint_is_synced_to_disk(federation, monkeypatch):
     train_and_sync(federation.create_client(), module := Network())
     synced_paths = queue.Queue()
-    monkeypatch.setattr("fedkin.client.pytorch.checkpoints.sync_path", synced_paths.put)
+    monkeypatch.setattr("fedkin.client.pytorch.inference.checkpoints.sync_path", synced_paths.put)
     create_checkpoint(module)
     assert synced_paths.get(timeout=60) == federation.directory / "a" / "checkpoints-2.txt"
 
@@ -373,7 +355,11 @@ def test_buffers_that_training_creates_or_resizes_are_restored(federation):
     adapter = TorchAdapter(federation.create_client(), module := create_module(2))
     module.prototypes, module.memory = torch.randn(3), torch.randn(5)
     adapter.sync()
-    assert_state(restart(federation, create_module(4)), copy_state(module) | {"table": torch.ones(4)})
+    assert_state(restart(federation, create_module(2)), copy_state(module))
+    assert_state(
+        restart(federation, create_module(4), keep_unsaved_tensors=True),
+        copy_state(module) | {"table": torch.ones(4)},
+    )
 
 
 def test_saved_layer_that_the_module_lacks_is_refused(federation):
@@ -384,19 +370,6 @@ def test_saved_layer_that_the_module_lacks_is_refused(federation):
         ConfigurationError, match=r"'second_head\.weight' is saved, but missing in the module"
     ):
         restart(federation)
-
-
-def create_module_with_constant(path, values):
-    module = Network()
-    module.get_submodule(path).register_buffer("product_bias", torch.tensor(values).expand(2, -1))
-    return module
-
-
-def test_constant_buffer_beside_shared_parameters_keeps_the_value_of_the_program(federation):
-    for values in ([0.0, 1.0], [0.0, 1.0], [1.0, 0.0], [1.0, 0.0, 2.0]):
-        module = create_module_with_constant("", values)
-        TorchAdapter(federation.create_client(), module).sync()
-        assert module.product_bias.tolist() == [values] * 2
 
 
 def test_constant_buffer_of_a_personal_head_with_other_values_is_refused(federation):

@@ -4,13 +4,16 @@ import pytest
 
 from fedkin import ConfigurationError
 from fedkin.client import transfer
-from tests.client.test_torch_restarts import federation, load_checkpoint, restart, train_and_sync
 from tests.client.torch_modules import (
     Network,
     assert_state,
     copy_state,
     create_checkpoint,
+    federation,
+    load_checkpoint,
+    restart,
     torch,
+    train_and_sync,
     train_module,
 )
 

@@ -6,20 +6,18 @@ import threading
 import pytest
 
 from fedkin import ConfigurationError, OutcomeUnknownError, UploadRefusedError
-from tests.client.test_torch_restarts import (
-    create_module_with_constant,
-    federation,
-    load_checkpoint,
-    restart,
-    train_and_sync,
-)
 from tests.client.torch_modules import (
     Network,
     assert_state,
     copy_state,
     create_checkpoint,
+    create_module_with_constant,
+    federation,
+    load_checkpoint,
     nn,
+    restart,
     torch,
+    train_and_sync,
     train_module,
 )
 
@@ -51,7 +49,7 @@ def test_seeded_and_random_modules_and_older_checkpoints_are_replaced_without_an
         torch.manual_seed(seed)
         return Network()
 
-    monkeypatch.setattr("fedkin.client.pytorch.checkpoints._MAX_EARLIER_BYTES", 1500)
+    monkeypatch.setattr("fedkin.client.pytorch.inference.checkpoints._MAX_EARLIER_BYTES", 1500)
     adapter = TorchAdapter(federation.create_client(), module := create_module(0))
     checkpoints = []
     for _ in range(20):
@@ -171,12 +169,15 @@ def test_partly_fixed_initialization_is_replaced_without_an_error(single_node, c
 
 
 @pytest.mark.parametrize("keep_module", [False, True])
-def test_constant_of_a_kept_or_checkpointed_module_stays_the_program_s(federation, keep_module):
+def test_constant_of_a_kept_or_checkpointed_module_is_not_replaced(federation, keep_module):
     if not keep_module:
         create_checkpoint(restart(federation, create_module_with_constant("", [0.0, 1.0])))
     module = create_module_with_constant("", [0.0, 1.0])
     TorchAdapter(federation.create_client(), module, keep_module=keep_module).sync()
-    assert restart(federation, create_module_with_constant("", [2.0, 3.0])).product_bias[0].tolist() == [2, 3]
+    module = create_module_with_constant("", [2.0, 3.0])
+    with pytest.raises(ConfigurationError, match="'product_bias' was constant with other values"):
+        restart(federation, module)
+    assert restart(federation, module, keep_unsaved_tensors=True).product_bias[0].tolist() == [2, 3]
 
 
 def test_other_backbone_keeps_its_own_statistics(single_node, create_federation):
@@ -251,7 +252,7 @@ def test_second_adapter_after_a_failed_sync_has_the_training_without_an_argument
     assert_state(restart(federation, module), expected)
 
 
-def test_statistics_of_a_checkpoint_are_kept_after_a_forward_pass(federation):
+def test_statistics_of_a_checkpoint_are_not_replaced_after_a_forward_pass(federation):
     train_and_sync(federation.create_client(), module := Network())
     synced_state = copy_state(module)
     train_module(module)
@@ -259,7 +260,9 @@ def test_statistics_of_a_checkpoint_are_kept_after_a_forward_pass(federation):
     for each in (resumed, *[fresh] * 5):
         each(torch.randn(16, 4))
     expected = copy_state(resumed)
-    assert_state(restart(federation, resumed), expected)
+    with pytest.raises(ConfigurationError, match=r"num_batches_tracked.*keep_module=True"):
+        restart(federation, resumed)
+    assert_state(restart(federation, resumed, keep_module=True), expected)
     assert_state(restart(federation, fresh), synced_state)
 
 

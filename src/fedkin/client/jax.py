@@ -4,19 +4,23 @@ import logging
 import re
 import sys
 from collections.abc import Callable, Container
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, SupportsFloat, TypeVar
 
 import jax
 import jax.numpy as jnp
 import numpy as np
 from numpy.typing import NDArray
 
+from fedkin.client.adapter_fit import lock_fit_call, read_private_parameters
 from fedkin.client.client import Client
 from fedkin.client.counters import is_counter
+from fedkin.client.fit_call import FitCall
 from fedkin.client.model import Model
 from fedkin.client.parameters import describe_tensors
 from fedkin.client.sync.keys import UploadKey
 from fedkin.client.sync.staged_file import StagedFile
+from fedkin.client.sync.uploader import StageCallback
+from fedkin.client.validation.dataset import Dataset, Folds, RowIndexes
 from fedkin.protocol.errors import ConfigurationError, InvalidUploadError
 from fedkin.protocol.int8 import Int8Schema
 from fedkin.protocol.schema import Parameters, Schema, load_parameters
@@ -91,10 +95,77 @@ class JaxAdapter(Generic[Tree]):
         """Return the current cloud model as a tree."""
         return self._convert_model(*self._client.get_model_and_files(self._read_local_arrays))
 
+    def get_private_parameters(self) -> Tree:
+        """Return the result of the last `fit`, or the cloud model before the first."""
+        model, local_arrays = self._client.get_model_and_files(self._read_local_arrays)
+        return self._create_tree(
+            model.parameters | read_private_parameters(self._client.directory), local_arrays
+        )
+
     def sync(self, tree: Tree, *, key: UploadKey | None = None) -> Tree:
         """Upload `tree` and return the blended model. `key` is that of `Client.sync`."""
+        names, treedef = list(_name_leaves(tree)), jax.tree.structure(tree)
+        uploaded, saved_arrays = self._split_tree(tree)
+
+        def convert_model(model: Model) -> Tree:
+            """The static fields are those of `tree`, which may differ from the template's."""
+            leaves = _name_leaves(self._convert_model(model, self._read_local_arrays(model)))
+            result: Tree = jax.tree.unflatten(treedef, [leaves[name] for name in names])
+            return result
+
+        return self._client.sync_and_apply(uploaded, convert_model, self._prepare_staging(saved_arrays), key)
+
+    def fit(
+        self,
+        train: Callable[[Tree, RowIndexes], Tree],
+        compute_loss: Callable[[Tree, RowIndexes], SupportsFloat],
+        row_count: int,
+        *,
+        new_row_count: int = 0,
+        folds: Folds = None,
+        parameters: Tree | None = None,
+        key: UploadKey | None = None,
+    ) -> Tree:
+        """`Client.fit` with trees. Return the tree to predict with, which is not for `sync` or `parameters`.
+
+        Counters and random keys advance only by the pass that is uploaded.
+        """
+        start, start_arrays = (None, {}) if parameters is None else self._split_tree(parameters)
+        trained_arrays: Parameters = {}
+
+        def create_tree(arrays: Parameters) -> Tree:
+            leaves = {
+                name: local_arrays[name] for name in local_arrays.keys() & self._initial_local_arrays.keys()
+            }
+            return self._create_tree(arrays, leaves)
+
+        def train_arrays(arrays: Parameters, row_indexes: RowIndexes) -> Parameters:
+            nonlocal trained_arrays
+            uploaded, trained_arrays = self._split_tree(train(create_tree(arrays), row_indexes))
+            return uploaded
+
+        dataset = Dataset(
+            train_arrays,
+            lambda arrays, rows: compute_loss(create_tree(arrays), rows),
+            row_count,
+            new_row_count,
+            folds,
+        )
+        with lock_fit_call(call := FitCall(self._client.directory, dataset, start, None, key)):
+            model, local_arrays = self._client.get_model_and_files(self._read_local_arrays)
+            self._convert_model(model, local_arrays)
+            local_arrays |= start_arrays
+            if (upload := call.prepare_upload(model)) is not None:
+                model, local_arrays = self._client.sync_and_apply(
+                    upload,
+                    lambda model: (model, self._read_local_arrays(model)),
+                    self._prepare_staging(trained_arrays),
+                )
+            return self._convert_model(call.select_model(model), local_arrays)
+
+    def _split_tree(self, tree: Tree) -> tuple[Parameters, Parameters]:
+        """Return the arrays to upload, and those to save in the state directory."""
         arrays = {name: _convert_to_array(leaf) for name, leaf in _name_leaves(tree).items()}
-        names, treedef = list(arrays), jax.tree.structure(tree)
         if differing_names := sorted(arrays.keys() ^ self._descriptions.keys()):
             raise InvalidUploadError(f"only one of tree and template has the leaves {differing_names[:10]}")
         local_arrays = {name: arrays.pop(name) for name in self._initial_local_arrays}
@@ -112,19 +183,15 @@ class JaxAdapter(Generic[Tree]):
                 "float32",
             )
             uploaded[cloud_name] = array.astype(np.float64) if is_narrowed else array
+        return uploaded, saved_arrays
 
+    def _prepare_staging(self, saved_arrays: Parameters) -> StageCallback | None:
         def stage_file(sequence: int, acknowledged_sequence: int) -> None:
             schema = Schema(describe_tensors(saved_arrays))
             content = schema.header + schema.pack(saved_arrays).tobytes()
             self._local_file.stage(sequence, acknowledged_sequence, lambda file: file.write(content))
 
-        def convert_model(model: Model) -> Tree:
-            """The static fields are those of `tree`, which may differ from the template's."""
-            leaves = _name_leaves(self._convert_model(model, self._read_local_arrays(model)))
-            result: Tree = jax.tree.unflatten(treedef, [leaves[name] for name in names])
-            return result
-
-        return self._client.sync_and_apply(uploaded, convert_model, stage_file if saved_arrays else None, key)
+        return stage_file if saved_arrays else None
 
     def _get_cloud_name(self, name: str, cloud_names: Container[str]) -> str:
         """A federation that an earlier release has exported may have the prefix on other pairs."""
@@ -150,17 +217,7 @@ class JaxAdapter(Generic[Tree]):
         return np.where(blend < threshold, own.astype(blend.dtype), blend)
 
     def _convert_model(self, model: Model, local_arrays: Parameters) -> Tree:
-        cloud_arrays = dict(model.parameters)
-        arrays = {
-            name: cloud_arrays.pop(self._get_cloud_name(name, model.parameters), None)
-            for name in self._descriptions
-        }
-        for name, array in (arrays | cloud_arrays).items():
-            local, cloud = self._descriptions.get(name, "missing"), _describe_array(array)
-            if local != cloud and not (array is None and name in self._initial_local_arrays):
-                raise ConfigurationError(
-                    f"tensor {name!r} is {local} in the tree but {cloud} in the federation"
-                )
+        tree = self._create_tree(model.parameters, local_arrays)
         rounded_names = sorted(self._statistic_names & model.parameters.keys())
         if rounded_names and self._client.directory.state.initial_digest and not hasattr(self, "model"):
             _logger.warning(
@@ -169,9 +226,23 @@ class JaxAdapter(Generic[Tree]):
                 rounded_names[:10],
             )
         self.model = model
+        return tree
+
+    def _create_tree(self, parameters: Parameters, local_arrays: Parameters) -> Tree:
+        cloud_arrays = dict(parameters)
+        arrays = {
+            name: cloud_arrays.pop(self._get_cloud_name(name, parameters), None)
+            for name in self._descriptions
+        }
+        for name, array in (arrays | cloud_arrays).items():
+            local, cloud = self._descriptions.get(name, "missing"), _describe_array(array)
+            if local != cloud and not (array is None and name in self._initial_local_arrays):
+                raise ConfigurationError(
+                    f"tensor {name!r} is {local} in the tree but {cloud} in the federation"
+                )
         received = {name: array for name, array in arrays.items() if array is not None}
         values = self._initial_local_arrays | received | local_arrays
-        for name in local_arrays.keys() & self._list_rounded_variances(model.parameters):
+        for name in local_arrays.keys() & self._list_rounded_variances(parameters):
             values[name] = self._replace_small_variances(name, received[name], local_arrays[name])
         tree: Tree = jax.tree.unflatten(
             self._treedef, [self._convert_to_leaf(name, values[name]) for name in self._descriptions]

@@ -1,6 +1,9 @@
-"""Digests of tensors, which show whether they have changed."""
+"""Digests of tensors and other objects, which show whether they have changed."""
 
+import io
+import pickle
 from collections.abc import Iterable
+from contextlib import suppress
 
 import blake3
 import torch
@@ -29,3 +32,33 @@ def compute_tensor_digest(tensors: Iterable[torch.Tensor]) -> str:
             # `numpy()` makes a storage unresizable, which would break a quantizer's buffers.
             hasher.update(copy_tensor(tensor).view(-1).view(torch.uint8).numpy().data)
     return hasher.hexdigest()
+
+
+def compute_object_digest(value: object) -> str:
+    return blake3.blake3(_encode_for_digest(value)).hexdigest()
+
+
+def has_equal_values(tensor: torch.Tensor, other: torch.Tensor) -> bool:
+    """Whether copying the readable `other` into `tensor` would change nothing."""
+    if not is_readable(tensor) or tensor.shape != other.shape:
+        return False
+    return compute_tensor_digest([tensor]) == compute_tensor_digest([other.to(tensor.dtype)])
+
+
+class _DigestPickler(pickle.Pickler):
+    def persistent_id(self, value: object) -> object:
+        """The pickles of these types differ between processes."""
+        if isinstance(value, torch.Tensor):
+            return f"{value.dtype} {value.shape} {compute_tensor_digest([value])}"
+        return sorted(map(_encode_for_digest, value)) if isinstance(value, set | frozenset) else None
+
+
+def _encode_for_digest(value: object) -> bytes:
+    """Without the memo, the bytes do not depend on which objects are identical. A cycle needs it."""
+    for omits_memo in (True, False):
+        with suppress(Exception):  # `__reduce__` may raise any type.
+            pickler = _DigestPickler(file := io.BytesIO(), protocol=4)
+            pickler.fast = omits_memo
+            pickler.dump(value)
+            return file.getvalue()
+    return ascii(value).encode()

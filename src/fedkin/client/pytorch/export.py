@@ -44,7 +44,7 @@ def export_parameters(
         if structure.is_buffer(key):
             is_exported = (
                 include_buffers
-                and _is_shareable_buffer(structure, key)
+                and is_shareable_buffer(structure, key)
                 and (include_frozen or not structure.is_in_frozen_layer(key))
             )
         else:
@@ -61,7 +61,7 @@ def export_parameters(
     return convert_to_parameters(tensors)
 
 
-def _is_shareable_buffer(structure: ModuleStructure, key: str) -> bool:
+def is_shareable_buffer(structure: ModuleStructure, key: str) -> bool:
     """A counter reveals a sample count. Empty buffers and a quantizer's change their shapes."""
     tensor, layer = structure.tensors[key], structure.list_enclosing_layers(key)[0]
     return (

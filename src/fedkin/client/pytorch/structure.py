@@ -2,7 +2,9 @@
 
 import itertools
 import sys
+from collections import Counter
 from collections.abc import Iterator
+from contextlib import contextmanager
 from contextvars import ContextVar
 from typing import Any
 
@@ -21,12 +23,18 @@ is_internal_read = ContextVar("is_internal_read", default=False)
 """True during a `state_dict()` call of this package, which is no checkpoint."""
 
 
-def read_state_dict(module: torch.nn.Module, keep_vars: bool = False) -> dict[str, Any]:
+@contextmanager
+def mark_internal_read() -> Iterator[None]:
     token = is_internal_read.set(True)
     try:
-        return module.state_dict(keep_vars=keep_vars)
+        yield
     finally:
         is_internal_read.reset(token)
+
+
+def read_state_dict(module: torch.nn.Module, keep_vars: bool = False) -> dict[str, Any]:
+    with mark_internal_read():
+        return module.state_dict(keep_vars=keep_vars)
 
 
 def list_own_tensors(layer: torch.nn.Module) -> dict[str, torch.Tensor]:
@@ -96,6 +104,11 @@ class ModuleStructure:
             isinstance(layer, torch.nn.utils.parametrize.ParametrizationList) for layer in layers
         )
 
+    def is_random_buffer(self, key: str) -> bool:
+        """Whether it is a vector of `spectral_norm` or the base of `orthogonal`, in a trained layer."""
+        is_random = (self.get_attribute_name(key) or "").endswith(("_u", "_v", "base"))
+        return is_random and self.is_builtin_buffer(key) and not self.is_in_frozen_layer(key)
+
     def is_small_buffer(self, key: str) -> bool:
         """The buffers of a frozen layer, other than PyTorch's own, may be its quantized weights."""
         return self.is_buffer(key) and (self.is_builtin_buffer(key) or not self.is_in_frozen_layer(key))
@@ -108,19 +121,19 @@ class ModuleStructure:
             for inner, outer in itertools.pairwise(self.list_enclosing_layers(key))
         )
 
-    def list_buffer_slots(self) -> dict[str, tuple[torch.nn.Module, str]]:
-        """Return the layer and attribute of each buffer by name, also of one that is still `None`."""
-        slots = {
+    def list_empty_buffers(self) -> dict[str, tuple[torch.nn.Module, str]]:
+        """Return, by name, the layer and attribute of each buffer that is still `None`."""
+        return {
             self._remove_wrappers(f"{path}.{attribute}".lstrip(".")): (layer, attribute)
             for path, layer in self.layers.items()
             for attribute, buffer in layer._buffers.items()
             if buffer is None
         }
-        return slots | {
-            self.names[key]: (self.layers[path], attribute)
-            for key, (path, attribute) in self._owners.items()
-            if self.is_buffer(key)
-        }
+
+    def list_tied_names(self) -> list[str]:
+        """Return the names of the tensors that have several."""
+        key_counts = Counter(map(id, self.tensors.values()))
+        return [self.names[key] for key, tensor in self.tensors.items() if key_counts[id(tensor)] > 1]
 
     def list_extra_state_layers(self) -> dict[str, torch.nn.Module]:
         """Return the layers whose extra state is not one of `tensors`, by the name of that state."""

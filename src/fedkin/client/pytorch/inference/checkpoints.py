@@ -6,16 +6,17 @@ So a hook on each layer records the digest of each tensor whenever the program r
 
 import functools
 import os
-from collections.abc import Callable, Collection, Iterable, Mapping
-from contextlib import suppress
-from dataclasses import dataclass, field
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
 import torch
 
+from fedkin.client.client import Client
 from fedkin.client.http.threads import submit_work
 from fedkin.client.pytorch.digests import compute_tensor_digest, is_readable
+from fedkin.client.pytorch.extra_states import compute_state_digests
 from fedkin.client.pytorch.structure import ModuleStructure, is_internal_read, list_own_tensors
 from fedkin.protocol.files import sync_directory, sync_path, write_atomically
 from fedkin.protocol.schema import compute_digest
@@ -134,19 +135,94 @@ def _read_digests(path: Path, model_sequence: int) -> set[str]:
     return digests
 
 
-@dataclass
-class HookOwner:
-    """The adapter that has had a module last."""
+class CheckpointRecorder:
+    """Writes one adapter's log. The hooks of a module refer to the recorder that has had it last."""
 
-    directory: Path
-    sequence: int
-    """The client's highest at that adapter's start or last sync."""
-    cloud_tensors: dict[str, torch.Tensor] = field(default_factory=dict)
-    """Those of that adapter's model, by name. The cluster may have rebuilt it since, as after an erasure."""
+    def __init__(self, client: Client) -> None:
+        directory = client.directory
+        self.log, self.path = CheckpointLog(directory.path), directory.path.resolve()
+        self.sequence = directory.state.highest_sequence
+        """The client's highest at the adapter's start or last sync."""
+        self.cloud_tensors: dict[str, torch.Tensor] = {}
+        """Those of the adapter's model, by name. The cluster may rebuild it, as after an erasure."""
+        self._client, self._is_syncing = client, False
+        self._tracked_names: set[str] = set()
+
+    @contextmanager
+    def track_sync(self) -> Iterator[None]:
+        """A checkpoint that is taken meanwhile is older than the result of the sync."""
+        self.sequence, self._is_syncing = self._client.directory.state.highest_sequence, True
+        try:
+            yield
+        finally:
+            self.sequence, self._is_syncing = self._client.directory.state.highest_sequence, False
+
+    def install_hooks(self, structure: ModuleStructure, local_names: Collection[str]) -> None:
+        """Replace earlier hooks. Frozen layers get one too, since the program may train them later."""
+        module = structure.layers[""]
+        self._tracked_names = {*self.cloud_tensors, *local_names, *structure.list_extra_state_layers()}
+        self._tracked_names |= {
+            name for key, name in structure.names.items() if structure.is_small_buffer(key)
+        }
+        attributes_by_layer: dict[torch.nn.Module, dict[str, str | None]] = {}
+        for layer in module.modules():
+            hooks = layer._state_dict_pre_hooks
+            for hook_id in [hook_id for hook_id, hook in hooks.items() if isinstance(hook, _CheckpointHook)]:
+                del hooks[hook_id]
+            if any(True for _ in layer.children()):
+                attributes_by_layer[layer] = {}
+        for key, name in structure.names.items():
+            if name in self._tracked_names or not structure.is_buffer(key):
+                layer = structure.list_enclosing_layers(key)[0]
+                attributes_by_layer.setdefault(layer, {})[name] = structure.get_attribute_name(key)
+        callbacks = [
+            (layer, functools.partial(self._record_layer, module, layer, attributes, set(layer.children())))
+            for layer, attributes in attributes_by_layer.items()
+            if not isinstance(layer, torch.jit.ScriptModule)  # It has no hooks.
+        ]
+        for name, layer in structure.list_extra_state_layers().items():
+            callbacks.append((layer, functools.partial(self._record_extra_state, name, layer)))
+        for layer, callback in callbacks:
+            layer.register_state_dict_pre_hook(_CheckpointHook(self, callback))  # type: ignore[no-untyped-call]
+
+    def _record_layer(
+        self,
+        module: torch.nn.Module,
+        layer: torch.nn.Module,
+        attributes: dict[str, str | None],
+        children: set[torch.nn.Module],
+    ) -> None:
+        # The tensors are looked up again, since `to()` replaces buffers.
+        own_tensors = list_own_tensors(layer)
+        tensors = {name: own_tensors[key] for name, key in attributes.items() if key in own_tensors}
+        new_children = set(layer.children()) - children  # They have no hooks.
+        if new_children or len(tensors) < len(attributes):  # A hook may create or rename tensors.
+            current = ModuleStructure(module)
+            tensors = {name: current.tensors[key] for name, key in current.find_keys([*attributes]).items()}
+            for key in current.tensors if new_children else ():
+                if not new_children.isdisjoint(current.list_enclosing_layers(key)):
+                    tensors[current.names[key]] = current.tensors[key]
+        self._record_tensors(tensors)
+
+    def _record_extra_state(self, name: str, layer: torch.nn.Module) -> None:
+        """A restart sees a state that has become a tensor as a buffer."""
+        is_tensor = isinstance(state := layer.get_extra_state(), torch.Tensor)
+        self._record_tensors({name: state} if is_tensor else compute_state_digests({name: layer}))
+
+    def _record_tensors(self, tensors: dict[str, torch.Tensor]) -> None:
+        """A frozen backbone is skipped, since its digests would take long and nothing replaces it."""
+        self.log.add_tensors(
+            self.sequence if self._is_syncing else self._client.directory.state.highest_sequence,
+            {
+                name: item
+                for name, item in tensors.items()
+                if name in self._tracked_names or item.requires_grad
+            },
+        )
 
 
 class _CheckpointHook:
-    def __init__(self, owner: HookOwner, callback: Callable[[], None]) -> None:
+    def __init__(self, owner: CheckpointRecorder, callback: Callable[[], None]) -> None:
         self.owner, self._callback = owner, callback
 
     def __call__(self, *arguments: object) -> None:
@@ -159,7 +235,7 @@ class _CheckpointHook:
 
         In it the hook becomes a builtin that ignores its three arguments, so that it loads without fedkin.
         """
-        self._callback()
+        self()
         return functools.partial, (slice,)
 
 
@@ -172,61 +248,12 @@ def has_checkpoint_hooks(module: torch.nn.Module) -> bool:
     )
 
 
-def find_hook_owner(module: torch.nn.Module, directory: Path, sequence: int) -> HookOwner | None:
-    """Return the adapter of `directory` that has had `module` itself since upload `sequence`, if any."""
+def find_hook_owner(module: torch.nn.Module, directory: Path, sequence: int) -> CheckpointRecorder | None:
+    """Return the recorder of `directory` that has had `module` itself since upload `sequence`, if any."""
     owners = (
         hook.owner
         for layer in module.modules()
         for hook in layer._state_dict_pre_hooks.values()
         if isinstance(hook, _CheckpointHook)
     )
-    return next((each for each in owners if each.directory == directory and each.sequence >= sequence), None)
-
-
-def install_checkpoint_hooks(
-    module: torch.nn.Module,
-    owner: HookOwner,
-    structure: ModuleStructure,
-    keys: Collection[str],
-    record_tensors: Callable[[dict[str, torch.Tensor]], None],
-    record_extra_states: Callable[[dict[str, torch.nn.Module]], None],
-) -> None:
-    """Pass the tensors with `keys`, by name, to `record_tensors` at each `state_dict()` of their layers.
-
-    Likewise pass each layer with an extra state to `record_extra_states`. This replaces earlier hooks.
-    """
-    for layer in module.modules():
-        hooks = layer._state_dict_pre_hooks
-        for hook_id in [hook_id for hook_id, hook in hooks.items() if isinstance(hook, _CheckpointHook)]:
-            del hooks[hook_id]
-
-    def record_layer(
-        layer: torch.nn.Module, attributes: dict[str, str | None], children: set[torch.nn.Module]
-    ) -> None:
-        # The tensors are looked up again, since `to()` replaces buffers.
-        own_tensors = list_own_tensors(layer)
-        tensors = {name: own_tensors[key] for name, key in attributes.items() if key in own_tensors}
-        new_children = set(layer.children()) - children  # They have no hooks.
-        if new_children or len(tensors) < len(attributes):  # A hook may create or rename tensors.
-            current = ModuleStructure(module)
-            tensors = {name: current.tensors[key] for name, key in current.find_keys([*attributes]).items()}
-            for key in current.tensors if new_children else ():
-                if not new_children.isdisjoint(current.list_enclosing_layers(key)):
-                    tensors[current.names[key]] = current.tensors[key]
-        record_tensors(tensors)
-
-    attributes_by_layer: dict[torch.nn.Module, dict[str, str | None]] = {
-        layer: {} for layer in module.modules() if any(True for _ in layer.children())
-    }
-    for key in keys:
-        layer, attribute = structure.list_enclosing_layers(key)[0], structure.get_attribute_name(key)
-        attributes_by_layer.setdefault(layer, {})[structure.names[key]] = attribute
-    for layer, attributes in attributes_by_layer.items():
-        if not isinstance(layer, torch.jit.ScriptModule):  # It has no hooks.
-            hook = _CheckpointHook(
-                owner, functools.partial(record_layer, layer, attributes, set(layer.children()))
-            )
-            layer.register_state_dict_pre_hook(hook)  # type: ignore[no-untyped-call]
-    for name, layer in structure.list_extra_state_layers().items():
-        hook = _CheckpointHook(owner, functools.partial(record_extra_states, {name: layer}))
-        layer.register_state_dict_pre_hook(hook)  # type: ignore[no-untyped-call]
+    return next((each for each in owners if each.path == directory and each.sequence >= sequence), None)

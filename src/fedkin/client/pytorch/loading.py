@@ -1,0 +1,90 @@
+"""Writes values into a module in place, and finds the load code that this bypasses."""
+
+import copy
+from collections.abc import Iterator, Mapping
+
+import torch
+
+from fedkin.client.pytorch.digests import compute_object_digest, has_equal_values
+from fedkin.client.pytorch.structure import ModuleStructure, mark_internal_read, read_state_dict
+from fedkin.protocol.errors import ConfigurationError
+
+_LIBRARY_NAMES = ("torch", "torchvision", "opacus", "peft", "transformers")
+"""Their load code only renames keys and converts old checkpoints."""
+
+
+def load_tensors(structure: ModuleStructure, tensors: Mapping[str, torch.Tensor]) -> None:
+    """Copy `tensors`, by key. Only an entry that `state_dict()` computes needs the module's load code."""
+    module, unowned = structure.layers[""], {}
+    try:
+        for key, values in tensors.items():
+            target, attribute = structure.tensors[key], structure.get_attribute_name(key)
+            if torch.nn.parameter.is_lazy(target):
+                target.materialize(values.shape)
+            if attribute is None:
+                unowned[key] = values
+            if has_equal_values(target, values):
+                continue
+            if target.shape == values.shape and not (structure.is_buffer(key) and 0 in target.stride()):
+                with torch.inference_mode(target.is_inference()):
+                    target.detach().copy_(values)
+            elif attribute:  # The buffer is an expanded view, or training has resized it.
+                setattr(
+                    structure.list_enclosing_layers(key)[0], attribute, values.to(target.device, copy=True)
+                )
+        state_dict = read_state_dict(module) if unowned else {}
+        computed = {
+            key: values for key, values in unowned.items() if not has_equal_values(state_dict[key], values)
+        }
+        for key in [key for key in computed if key.endswith("_extra_state")]:
+            structure.list_enclosing_layers(key)[0].set_extra_state(computed.pop(key).clone())
+        if computed:
+            module.load_state_dict(read_state_dict(module) | computed)
+    except RuntimeError as error:
+        raise ConfigurationError(f"the module does not accept its tensors: {error}") from error
+
+
+def list_load_code(structure: ModuleStructure, probes_extra_states: bool) -> Iterator[str]:
+    """Name the program's functions that may derive values from the tensors in `load_state_dict`."""
+    for layer in structure.layers[""].modules():
+        functions = [type(layer).load_state_dict, type(layer)._load_from_state_dict]
+        functions += [*layer._load_state_dict_pre_hooks.values(), *layer._load_state_dict_post_hooks.values()]
+        for function in functions:
+            for wrapper_attribute in ("hook", "func"):
+                function = getattr(function, wrapper_attribute, function)
+            if str(getattr(function, "__module__", "")).partition(".")[0] not in _LIBRARY_NAMES:
+                yield getattr(function, "__qualname__", type(function).__name__)
+        has_setter = (
+            probes_extra_states and type(layer).set_extra_state is not torch.nn.Module.set_extra_state
+        )
+        if has_setter and any(True for _ in layer.parameters()) and _may_derive_values(layer):
+            yield f"{type(layer).__name__}.set_extra_state"
+
+
+def _may_derive_values(layer: torch.nn.Module) -> bool:
+    """Whether the effect of `set_extra_state` on a copy of `layer` depends on that copy's parameters."""
+
+    def compute_effect(changes_parameters: bool) -> str:
+        duplicate = copy.deepcopy(layer)
+        state = copy.deepcopy(duplicate.get_extra_state())
+        for parameter in duplicate.parameters() if changes_parameters else ():
+            parameter.mul_(-2).add_(1)
+        duplicate.set_extra_state(state)
+        for parameter in duplicate.parameters():
+            parameter.zero_()
+        attributes = [{**vars(each), **each._buffers} for each in duplicate.modules()]
+        return compute_object_digest(
+            [
+                compute_object_digest(each[name])
+                for each in attributes
+                for name in each
+                if name not in base_names
+            ]
+        )
+
+    base_names = vars(torch.nn.Module())
+    try:
+        with torch.no_grad(), mark_internal_read():
+            return compute_effect(False) != compute_effect(True)
+    except Exception:  # The methods are the program's.
+        return True

@@ -1,0 +1,149 @@
+"""`keep_module=True` loads nothing, `False` loads the whole last sync, and a sync runs no load code."""
+
+import pytest
+
+from fedkin import ConfigurationError, KeyConflictError
+from tests.client.torch_modules import (
+    Network,
+    StateLayer,
+    assert_state,
+    copy_state,
+    create_checkpoint,
+    create_module_with_constant,
+    federation,
+    load_checkpoint,
+    nn,
+    restart,
+    torch,
+    train_and_sync,
+    train_module,
+)
+
+# isort: split
+from fedkin.client.pytorch import TorchAdapter, export_parameters
+from fedkin.client.pytorch.inference.replaced_values import MAX_FILE_COUNT
+
+__all__ = ["federation"]
+
+
+def test_argument_decides_whatever_the_age_of_a_checkpoint(federation):
+    adapter = train_and_sync(federation.create_client(), module := Network())
+    older = create_checkpoint(module)
+    train_module(module)
+    adapter.sync()
+    synced = copy_state(module)
+    train_module(module)
+    for checkpoint in (older, create_checkpoint(module)):
+        assert_state(restart(federation, load_checkpoint(checkpoint), keep_module=True), dict(checkpoint))
+        assert_state(restart(federation, load_checkpoint(checkpoint), keep_module=False), synced)
+
+
+@pytest.mark.parametrize("keep_module", [True, False, None])
+def test_buffer_that_was_fitted_before_the_adapter_survives_a_restart(federation, keep_module):
+    """Its twin is a constant that the program has changed, so a restart without the argument raises."""
+    module = create_module_with_constant("", [1.0, 2.0])
+    TorchAdapter(federation.create_client(), module, keep_module=keep_module).sync()
+    restarted = create_module_with_constant("", [0.0, 0.0])
+    with pytest.raises(ConfigurationError, match=r"'product_bias' was constant.*persistent=False"):
+        restart(federation, restarted)
+    assert not restart(federation, restarted, keep_unsaved_tensors=True).product_bias.any()
+    assert_state(restart(federation, restarted, keep_module=False), copy_state(module))
+
+
+@pytest.mark.parametrize("is_trained", [True, False])
+def test_extra_state_that_starts_at_random_is_restored(federation, is_trained):
+    module, restarted = Network(), Network()
+    module.extra, restarted.extra = StateLayer([0.13]), StateLayer([0.84])
+    adapter = TorchAdapter(federation.create_client(), module, keep_module=False)
+    module.extra.state[0] += is_trained
+    adapter.sync()
+    assert restart(federation, restarted, keep_module=False).extra.state == module.extra.state
+
+
+def test_partly_random_module_that_has_created_the_federation_is_restored(single_node, create_federation):
+    module, restarted = (nn.Linear(16, 16, bias=False) for _ in range(2))
+    for each in (module, restarted):
+        each.weight.data = torch.eye(16) + 0.01 * torch.randn(16, 16)
+    federation = create_federation(single_node, export_parameters(module))
+    adapter = TorchAdapter(federation.create_client(), module, keep_module=False)
+    module.weight.data += 0.1 * torch.randn(16, 16)
+    adapter.sync()
+    assert_state(restart(federation, restarted, keep_module=False), copy_state(module))
+
+
+def test_small_checkpoint_from_named_parameters_is_kept_or_saved(single_node, create_federation):
+    torch.manual_seed(0)
+    module, restarted = nn.Linear(4, 1), nn.Linear(4, 1)
+    federation = create_federation(single_node, export_parameters(module))
+    train_and_sync(federation.create_client(), module)
+    train_module(module)
+    restarted.load_state_dict(expected := copy_state(module))
+    restart(federation, restarted)
+    (path,) = (federation.directory / "a").glob("replaced-*.pt")
+    restarted.load_state_dict(torch.load(path))
+    assert_state(restart(federation, restarted, keep_module=True), expected)
+
+
+def test_first_and_newest_replaced_values_are_retained(federation):
+    weights = []
+    for _ in range(MAX_FILE_COUNT + 3):
+        weights.append((module := Network()).body[0].weight.tolist())
+        restart(federation, module)
+    saved = [
+        torch.load(path)["body.0.weight"].tolist() for path in federation.directory.glob("a/replaced-*.pt")
+    ]
+    assert sorted(saved) == sorted(weights[:1] + weights[1 - MAX_FILE_COUNT :])
+
+
+@pytest.mark.parametrize("keep_module", [True, False])
+def test_sync_runs_no_load_code(federation, keep_module):
+    calls = []
+
+    class Layer(StateLayer):
+        def set_extra_state(self, state):
+            calls.append("set_extra_state")
+
+    (module := Network()).extra = Layer({})
+    module.register_load_state_dict_pre_hook(lambda *arguments: calls.append("pre-hook"))
+    module.register_load_state_dict_post_hook(lambda *arguments: calls.append("post-hook"))
+    TorchAdapter(federation.create_client(), module, keep_module=keep_module).sync()
+    assert calls == []
+
+
+@pytest.mark.parametrize("exclude", [[], ["_extra_state", "offset"]], ids=["shared", "local"])
+def test_tensors_that_state_dict_computes_are_restored(single_node, create_federation, exclude):
+    class Layer(nn.Linear):
+        scale = offset = 1.0
+
+        def get_extra_state(self):
+            return torch.tensor([self.scale])
+
+        def set_extra_state(self, state):
+            self.scale = state.item()
+
+        def _save_to_state_dict(self, destination, *arguments):
+            super()._save_to_state_dict(destination, *arguments)
+            destination["offset"] = torch.tensor([self.offset])
+
+        def _load_from_state_dict(self, state_dict, *arguments):
+            self.offset = state_dict.pop("offset").item()
+            super()._load_from_state_dict(state_dict, *arguments)
+
+    federation = create_federation(single_node, export_parameters(Layer(4, 1), exclude=exclude))
+    adapter = TorchAdapter(federation.create_client(), module := Layer(4, 1), keep_module=False)
+    module.scale, module.offset = 2.0, 3.0
+    adapter.sync()
+    restarted = restart(federation, Layer(4, 1), keep_module=False)
+    assert (restarted.scale, restarted.offset) == (2, 3)
+
+
+def test_sync_with_a_key_is_applied_once(federation):
+    adapter = TorchAdapter(federation.create_client(), module := Network(), keep_module=False)
+    train_module(module)
+    resumed = load_checkpoint(create_checkpoint(module))
+    receipt = adapter.sync(key=1).receipt
+    adapter = TorchAdapter(federation.create_client(), resumed, keep_module=True)
+    assert adapter.sync(key=1).receipt == receipt
+    train_module(resumed)
+    with pytest.raises(KeyConflictError):
+        adapter.sync(key=1)
