@@ -46,6 +46,19 @@ def check_answers(path, options=""):
     return list(totals.values())
 
 
+def find_answers(path, expected_total, options=""):
+    """Assert a question, and return offered options that give `expected_total`."""
+    assert inspect_file(path, options).exit_code == 1
+    pending = [options]
+    while pending:
+        result = inspect_file(path, options := pending.pop())
+        if result.exit_code == 0 and f"total units: {expected_total}\n" in result.output:
+            return options
+        answers = re.findall(r"^ +(--.*?)  \(", result.output.split("\n2. ")[0], re.MULTILINE)
+        pending += [f"{options} {answer}" for answer in answers[::-1]]
+    raise AssertionError(f"no answer gives the total {expected_total}")
+
+
 def check_refusal(path, expected_error, options=""):
     result = inspect_file(path, options)
     assert result.exit_code == 1 and expected_error in result.output, result.output

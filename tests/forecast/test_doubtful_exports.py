@@ -20,7 +20,7 @@ from fedkin.forecast.completeness import describe_cut_period
 from fedkin.forecast.local_data import LocalData
 from fedkin.forecast.order_plan import OrderPlan
 from fedkin.forecast.sales import read_sales, tables, workbooks
-from tests.forecast.answers import check_answers, check_refusal, inspect_file, read_total
+from tests.forecast.answers import check_answers, check_refusal, find_answers, inspect_file, read_total
 from tests.forecast.test_periods import PRODUCTS, TODAY, add_days, create_rows, get_orders, load_store
 from tests.forecast.test_row_meaning import write_export
 from tests.forecast.test_sales import write_workbook
@@ -72,6 +72,12 @@ QUESTIONED_EXPORTS = {
         "Receipt,Date,SKU,Qty|1,2024-03-18,A,5|2,2024-03-19,A,5|Voids|Receipt,Date,SKU,Qty|3,2024-03-18,A,4",
         "", {10, 14},
     ),
+    "pages": (f"{SALES}|Page 2|Date,SKU,Qty|20,A,1|21,A,2|Page 3|Date,SKU,Qty|21,A,4", "", {22}),
+    "categories": ("Date,SKU,Qty|Bakery|18,A,1|19,A,2|Dairy|18,B,4|19,B,8|Printed by Ann", "", {15}),
+    "notes in rows of their own": (
+        "Date,SKU,Note,Qty|18,A,,1|,,no salt,|18,A,,2|,,to go,|18,A,,4|,,no salt,|18,A,,8", "", {15}
+    ),
+    "returns with a sign": (f"{SALES}|Returns|19,A,-4", "", {11}),
     "cut cents": ("Date,SKU,Qty,Price|17,A,1,2.99|18,A,2,2.99|19,A,1,2", "", {4}),
     "pieces and kilograms": ("Date,SKU,Qty|18,A,20 pcs|19,A,0.5 kg", "", {20.5}),
     "pounds and grams": ("Date,SKU,Qty|18,A,2 lb|19,A,500 g", "", {1.4072}),
@@ -103,16 +109,10 @@ READABLE_EXPORTS = {
     ),
     "grams in the cells and the header": ("Date,SKU,Qty,Weight (g)|18,A,1,500 g|19,A,1,1500", 2),
     "units of two products": ("Date,SKU,Qty|18,A,20 pcs|19,B,0.5 kg|20,B,500 g", 21),
-    "pages": (f"{SALES}|Page 2|Date,SKU,Qty|20,A,1|21,A,2|Page 3|Date,SKU,Qty|21,A,4", 22),
-    "categories": ("Date,SKU,Qty|Bakery|18,A,1|19,A,2|Dairy|18,B,4|19,B,8|Printed by Ann", 15),
-    "notes in rows of their own": (
-        "Date,SKU,Note,Qty|18,A,,1|,,no salt,|18,A,,2|,,to go,|18,A,,4|,,no salt,|18,A,,8", 15
-    ),
     "subtotal under several rows of a product": (
         "Date,SKU,Qty|14,A,6|,A,4|,A,10|,B,2|,B,3|,B,5|,C,7|15,A,1|,A,3|,A,4|,B,9|,C,8", 43
     ),
     "unknown unit in the header": ("Date,SKU,Aantal (stuks)|14,A,4|15,A,7|16,A,2|17,A,5|18,A,3", 21),
-    "returns with a sign": (f"{SALES}|Returns|19,A,-4", 11),
     "note of several lines": ('Date,SKU,Note,Qty|18,A,"Ann, 5 Main St,|Rye, NY|2024-03-19",1|19,A,,2', 3),
     "low last number with a line break": ("Date,SKU,Qty|17,A,120|18,A,130|19,A,1|", 251),
     "partial refund": (f"Date,SKU,Qty,Net Sales{MARGINS}", 6),
@@ -187,9 +187,9 @@ def test_day_that_was_exported_in_its_morning_is_not_complete(tmp_path, last_uni
     assert OrderPlan(today=TODAY).prepare_sales(read_sales(path)).rows["units"].sum() == expected_total
 
 
-@pytest.mark.parametrize("age_days", [2, 3, 4])
+@pytest.mark.parametrize("age_days", [2, 3, 4, 5])
 def test_weeks_dated_by_their_last_day_under_a_plain_header_keep_their_days(load_store, age_days):
-    store = load_store(create_rows(map(add_days, range(-70 - age_days, 0, 7)), 140))
+    store = load_store(create_rows(map(add_days, range(-70 - age_days, 0, 7)), 140), week_date="last")
     assert store.history.start_date == add_days(-76 - age_days)
 
 
@@ -277,11 +277,11 @@ def test_rare_other_portions_are_weighed_and_a_new_package_is_not(tmp_path, othe
 )
 def test_section_of_voids_spans_pages_and_ends_at_an_appended_day(write_export, text, expected_total):
     path = write_export(f"{SALES}|Voids|Date,SKU,Qty|18,A,4|{text}")
-    assert read_total(path, "--where 'section title!=Voids'") == expected_total
+    assert find_answers(path, expected_total, "--where 'section title!=Voids'")
 
 
-def test_summary_line_above_the_next_day_is_no_section(write_export):
-    assert read_total(write_export(f"{SALES}|Returns,,3|21,A,5"), "") == 20
+def test_summary_line_above_the_next_day_can_be_answered(write_export):
+    assert find_answers(write_export(f"{SALES}|Returns,,3|21,A,5"), 20)
 
 
 def test_discount_of_zero_in_a_lowercase_currency_is_no_promotion(write_export):
@@ -311,7 +311,7 @@ def format_daily_reports(days, units):
 def test_section_of_another_store_continues_on_a_closed_day(write_export, title, closed_day):
     north = format_daily_reports([day for day in range(14, 20) if day != closed_day], 1)
     path = write_export(f"{north}|{title}|{format_daily_reports(range(14, 20), 30)}")
-    assert read_total(path, f"--where 'section title!={title}'") == 5
+    assert find_answers(path, 5, f"--where 'section title!={title}'")
 
 
 @pytest.mark.parametrize(
@@ -327,11 +327,11 @@ def test_section_of_another_store_continues_on_a_closed_day(write_export, title,
         ("Store: South", "19,A,30|20,A,30|Date,SKU,Qty|21,A,5|Store: South|21,A,30"),
     ],
 )
-def test_excluded_section_with_days_of_its_own_is_refused(write_export, title, text):
+def test_excluded_section_with_days_of_its_own_is_a_question(write_export, title, text):
     path, row_filter = write_export(f"{SALES}|{title}|{text}"), f"section title!={title}"
     result = inspect_file(path, f"--where '{row_filter}'")
-    assert result.exit_code == 1 and re.search(r"2024-03-2[12].*appended", result.output)
-    assert read_total(path, f"--where '{row_filter}' --count-unknown 'section title'") == 15
+    assert result.exit_code == 1 and re.search(f"under {title!r}.*appended", result.output)
+    assert find_answers(path, 15, f"--where '{row_filter}'")
 
 
 @pytest.mark.parametrize("package_weight", [0.015, 0.033, 0.125])
@@ -366,9 +366,9 @@ def test_filter_for_the_untitled_section_drops_no_appended_days(write_export):
     assert result.exit_code == 1 and "appended" in result.output
 
 
-def test_summary_line_above_the_next_product_is_no_section(write_export):
+def test_summary_line_above_the_next_product_can_be_answered(write_export):
     text = f"{SALES}|Returns,,3|18,B,2|19,B,2|Returns,,1|18,C,1|Returns,,0"
-    assert read_total(write_export(text)) == 20
+    assert find_answers(write_export(text), 20)
 
 
 @pytest.mark.parametrize("text", ["Voids,,5|18,B,1|18,A,4", "Voids|18,B,5"])
@@ -448,21 +448,24 @@ def test_filter_applies_to_the_title_above_the_first_header(write_export, title,
     text = "Date,SKU,Qty|18,A,1|Store: South|18,A,10|Store: North|19,A,2|Store: South|19,A,20"
     path = write_export(text)
     path.write_text(title.replace("|", "\n") + "\n" + path.read_text())
-    options = f"--where 'section title{operator}Store: North' --count-unknown 'section title'"
+    options = f"--where 'section title{operator}Store: North'"
+    options += " --count-section 'Item Sales' --count-section 'Currency: EUR'"
+    if operator == "!=":
+        options += " --count-section 'Store: South' --continue-section Store:=Currency:"
     assert read_total(path, options) == expected_total
 
 
 def test_first_section_of_returns_is_a_question(write_export):
     path = write_export("Date,SKU,Qty|18,A,4|Sales|18,A,5|19,A,5|20,A,5")
     path.write_text("Returns\n" + path.read_text())
-    assert set(check_answers(path)) == {11, 15, 19}
+    assert {11, 15, 19} <= set(check_answers(path))
 
 
 @pytest.mark.parametrize("title", ["Revenue", "Returns,4", "Voids\nSales"])
-def test_report_title_above_categories_needs_no_question(write_export, title):
+def test_report_title_above_categories_can_be_answered(write_export, title):
     path = write_export(f"{SALES}|Dairy|18,B,2")
     path.write_text(f"{title}\n{path.read_text()}")
-    assert read_total(path) == 17
+    assert find_answers(path, 17)
 
 
 @pytest.mark.parametrize(
@@ -476,13 +479,13 @@ def test_word_with_the_total_of_the_rows_below_it_is_a_section(write_export, tex
 def test_single_report_appended_below_an_excluded_store_is_refused(write_export):
     path = write_export(f"{SALES}|Store: South|Date,SKU,Qty|19,A,30|20,A,30|Date,SKU,Qty|21,A,5")
     result = inspect_file(path, "--where 'section title!=Store: South'")
-    assert result.exit_code == 1 and re.search("2024-03-21.*appended", result.output)
+    assert result.exit_code == 1 and re.search("row 10 under .*appended", result.output)
 
 
 @pytest.mark.parametrize("summary", ["Voids,,0|Total,,5", "Sales,,5|Returns,,0|Date,SKU,Qty", "Returns,,0|"])
-def test_summary_line_with_a_total_of_zero_is_no_section(write_export, summary):
+def test_summary_line_with_a_total_of_zero_can_be_answered(write_export, summary):
     days = "|".join(f"{day},A,2|{day},B,2|{day},C,1|{summary}" for day in (18, 19, 20))
-    assert read_total(write_export(f"Date,SKU,Qty|{days}|")) == 15
+    assert find_answers(write_export(f"Date,SKU,Qty|{days}|"), 15)
 
 
 @pytest.mark.parametrize("title", ["Refunds: 0.00", "Target:,5000", "Customer Purchases"])

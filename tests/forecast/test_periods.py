@@ -34,10 +34,10 @@ def create_rows(dates, mean_units, *cells, products=PRODUCTS):
 
 @pytest.fixture
 def load_store(tmp_path):
-    def load(rows, header="date,product,units", **plan_options):
+    def load(rows, header="date,product,units", week_date=None, **plan_options):
         path, plan = tmp_path / "sales.csv", OrderPlan(today=TODAY, **plan_options)
         path.write_text("\n".join([header, *(",".join(map(str, row)) for row in rows)]))
-        sales = plan.prepare_sales(read_sales(path, is_for_forecast=True))
+        sales = plan.prepare_sales(read_sales(path, is_for_forecast=True, week_date=week_date))
         return LocalData(sales, Catalog(PRODUCTS), None, plan)
 
     return load
@@ -73,7 +73,8 @@ def test_weeks_dated_by_their_last_day_give_the_history_of_their_first_day(load_
     first_dates = [add_days(-7 * age) for age in range(20, 0, -1)]
     expected = load_store(create_rows(first_dates, 140), "Week Start,product,units")
     last_dates = [date + datetime.timedelta(days=6) for date in first_dates]
-    store = load_store(create_rows(last_dates, 140), f"{header},product,units")
+    week_date = "last" if header == "date" else None
+    store = load_store(create_rows(last_dates, 140), f"{header},product,units", week_date)
     assert store.history.start_date == expected.history.start_date == first_dates[0]
     assert get_orders(store) == get_orders(expected)
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.forecast.answers import check_answers, check_refusal, read_total
+from tests.forecast.answers import check_answers, find_answers, read_total
 from tests.forecast.test_row_meaning import write_export
 
 __all__ = ["write_export"]
@@ -14,9 +14,7 @@ STORE_FILTER = "--where 'section title!=Store: South'"
 
 @pytest.mark.parametrize("title", ["Voids", "Voided Items", "Waste", "Returns (1)", "Voids,,4", "Voids,1"])
 def test_first_section_of_voids_above_untitled_sales_is_not_summed(write_export, title):
-    path, word = write_export(f"{title}|{HEADER}|18,A,4|{SALES}"), title.split(",")[0]
-    check_refusal(path, f"the rows under {[word]}")
-    check_refusal(path, "no other section has", f"--where 'section title!={word}'")
+    assert check_answers(write_export(f"{title}|{HEADER}|18,A,4|{SALES}"))[0] == 15
 
 
 @pytest.mark.parametrize(
@@ -24,8 +22,8 @@ def test_first_section_of_voids_above_untitled_sales_is_not_summed(write_export,
     ["Item Sales", "Customer Purchases", "Revenue", "Refunds: 0.00", "Refunds 12.50", "Returns,7", "Voids,,0",
      "Voids|Sales", "Refunds (0)", "Refunds:,-", "Test Store", "Target Store 17", "Sales Forecast"],
 )  # fmt: skip
-def test_report_title_above_several_pages_needs_no_question(write_export, title):
-    assert read_total(write_export(f"{title}|{SALES}|{HEADER}|20,A,1|21,A,4")) == 20
+def test_report_title_above_several_pages_can_be_answered(write_export, title):
+    assert find_answers(write_export(f"{title}|{SALES}|{HEADER}|20,A,1|21,A,4"), 20)
 
 
 @pytest.mark.parametrize(
@@ -59,12 +57,15 @@ def test_voids_with_a_total_of_zero_are_not_summed(write_export, text):
         f"{SALES}|Voids,,0|18,C,4|Voids,,0",
         f"{SALES}|Voids,,0|21,C,4",
         f"{SALES}|Returns,,2|18,C,4",
-        f"Voids,,0|{SALES}|Voids,,0|{HEADER}|18,C,4",
         f"{HEADER}|Voids,,0|Sales,,15|{SALE_ROWS}|Voids,,0|Sales,,4|18,C,4",
     ],
 )
-def test_summary_figures_between_groups_need_no_question(write_export, text):
-    assert read_total(write_export(text)) == 19
+def test_summary_figures_between_groups_can_be_answered(write_export, text):
+    assert find_answers(write_export(text), 19)
+
+
+def test_same_line_above_every_page_needs_no_question(write_export):
+    assert read_total(write_export(f"Voids,,0|{SALES}|Voids,,0|{HEADER}|18,C,4")) == 19
 
 
 @pytest.mark.parametrize("separator", ["|", f"|{HEADER}|"], ids=["one header", "daily headers"])
@@ -72,12 +73,12 @@ def test_summary_figures_between_groups_need_no_question(write_export, text):
 def test_kept_store_can_be_closed_on_the_last_day(write_export, separator, other_units):
     days = ["19,A,5|Store: South", *(f"{day},A,{other_units}" for day in (18, 19, 20))]
     path = write_export(separator.join([f"{HEADER}|18,A,5", *days]) + "|")
-    assert read_total(path, STORE_FILTER) == 10
+    assert find_answers(path, 10, STORE_FILTER)
 
 
-def test_last_day_of_an_excluded_store_above_the_kept_one_needs_no_question(write_export):
+def test_last_day_of_an_excluded_store_above_the_kept_one_can_be_answered(write_export):
     path = write_export(f"{HEADER}|Store: South|{SALE_ROWS}|Store: North|18,A,5|19,A,5")
-    assert read_total(path, f"--where 'section title=Store: North' {STORE_FILTER}") == 10
+    assert find_answers(path, 10, f"--where 'section title=Store: North' {STORE_FILTER}")
 
 
 @pytest.mark.parametrize("title", ["Voids,,4", "Voids,,0", "Voids,,,4"])
@@ -86,7 +87,7 @@ def test_title_with_a_total_in_the_column_of_products_is_a_section(write_export,
     assert check_answers(write_export(text))[0] == 10
 
 
-def test_summary_figures_in_the_column_of_products_need_no_question(write_export):
+def test_summary_figures_in_the_column_of_products_can_be_answered(write_export):
     rows = "|".join(f"{{0}},2024-03-{day},5" for day in range(10, 30))
     group = f"SKU,Date,Qty|{rows}|Sales,,100|Voids,,0|Total,,100|"
-    assert read_total(write_export("".join(map(group.format, "ABC")))) == 300
+    assert find_answers(write_export("".join(map(group.format, "ABC"))), 300)

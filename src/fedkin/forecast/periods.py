@@ -6,7 +6,6 @@ journal/bugs/young-weekly-store-orders-sevenfold.md has the reasons.
 
 import dataclasses
 import datetime
-import re
 
 import numpy as np
 import polars as pl
@@ -14,12 +13,9 @@ import polars as pl
 from fedkin.forecast.availability import MAX_OUT_OF_STOCK_DAYS
 from fedkin.forecast.history import Dates, Indexes, detect_period_days
 from fedkin.forecast.sales import SalesTable
-from fedkin.forecast.sales.headers import (
-    WEEK_END_PATTERN,
-    WEEK_START_PATTERN,
-    is_week_header,
-    normalize_header,
-)
+from fedkin.forecast.sales.headers import is_week_header
+from fedkin.forecast.sales.options import SalesOptions
+from fedkin.forecast.sales.questions import Question
 from fedkin.protocol.errors import ConfigurationError
 
 _DAY = datetime.timedelta(days=1)
@@ -56,7 +52,7 @@ def align_periods(sales: SalesTable, today: datetime.date | None = None) -> Sale
     dates = list_sale_dates(sales)
     if _choose_period_days(sales, dates, today) == 1:
         return dataclasses.replace(sales, period_days=1)
-    is_dated_by_end = _is_dated_by_end(sales, dates, today)
+    is_dated_by_end = sales.week_date == "last"
     # Mirrored in time, last days are first days.
     sign, row_dates = -1 if is_dated_by_end else 1, sales.rows["date"].unique()
     days, sale_days = sign * row_dates.to_physical().to_numpy(), sign * dates.astype(np.int64)
@@ -67,6 +63,22 @@ def align_periods(sales: SalesTable, today: datetime.date | None = None) -> Sale
     rows = sales.rows.filter(~pl.col("date").is_in(row_dates.filter(is_partial).implode()))
     rows = rows.with_columns(pl.col("date").replace_strict(row_dates, first_dates))
     return dataclasses.replace(sales, rows=rows, period_days=7)
+
+
+def check_week_date(sales: SalesTable) -> None:
+    """Ask whether weekly dates are first or last days. The default of `align_periods` is first days."""
+    if sales.week_date is not None:
+        return
+    dates = list_sale_dates(_drop_weekly_prefix(sales))
+    try:
+        period_days = _choose_period_days(sales, dates, None)
+    except ConfigurationError:
+        return  # The periods are longer than weeks, which `align_periods` reports.
+    if period_days == 7:
+        raise Question(
+            f"the sales are weekly. Is {dates[-1].item():%A, %Y-%m-%d} the first or last day of its week?",
+            [SalesOptions(week_date="first"), SalesOptions(week_date="last")],
+        )
 
 
 def exclude_running_periods(sales: SalesTable, first_date: datetime.date, today: datetime.date) -> SalesTable:
@@ -161,21 +173,6 @@ def _choose_period_days(sales: SalesTable, dates: Dates, today: datetime.date | 
             "the next day with sales decides it"
         )
     return detect_period_days(dates)
-
-
-def _is_dated_by_end(sales: SalesTable, dates: Dates, today: datetime.date | None) -> bool:
-    """Under a header that does not say, dates are first days unless the last week cannot have just begun."""
-    header = normalize_header(sales.headers.get("date", ""))
-    if sales.has_week_cells or re.search(WEEK_START_PATTERN, header):
-        return False
-    if re.search(WEEK_END_PATTERN, header):
-        return True
-    known_dates = [date for date in (sales.exported_on, today) if date is not None]
-    if not known_dates or len(dates) < 2:
-        return False
-    day_count = (min(known_dates) - dates[-1].item()).days + 1
-    min_share = max(_MIN_COMPLETE_SHARE, day_count / _MIN_OPEN_DAY_COUNT + _MAX_EXCESS_SHARE)
-    return min_share < 1 and _compute_last_share(sales) >= min_share
 
 
 def _is_exported_before_closing(sales: SalesTable) -> bool:

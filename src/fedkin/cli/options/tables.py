@@ -29,9 +29,12 @@ class SalesReader:
     """The file that some of `options` come from."""
 
     def read_file(self, path: Path, *, is_for_forecast: bool = False) -> "SalesTable":
+        from fedkin.forecast.periods import check_week_date
         from fedkin.forecast.sales import read_sales
 
-        return read_sales(path, options=self.options, is_for_forecast=is_for_forecast)
+        return read_sales(
+            path, options=self.options, is_for_forecast=is_for_forecast, check_table=check_week_date
+        )
 
     def describe_options(self) -> list[str]:
         return (
@@ -107,6 +110,24 @@ def pass_sales_reader(function: Command) -> Command:
     @click.option("--row-per-unit", is_flag=True, help="Count each row as one unit.")
     @click.option("--column-per-product", is_flag=True, help="The headers are products.")
     @click.option("--negate-units", is_flag=True, help="Sales are negative in the file.")
+    @click.option(
+        "--count-section", multiple=True, metavar="TITLE", help="The rows under it are sales. Repeatable."
+    )
+    @click.option(
+        "--end-section",
+        multiple=True,
+        metavar="TITLE=LINE",
+        help="A dropped or subtracted section ends at this line. Repeatable.",
+    )
+    @click.option(
+        "--continue-section", multiple=True, metavar="TITLE=LINE", help="It continues there. Repeatable."
+    )
+    @click.option(
+        "--overlap",
+        type=click.Choice(["sum", "replace", "replace-reports", "replace-sections"]),
+        help="For sales that occur again beyond a header or a title.",
+    )
+    @click.option("--week-date", type=click.Choice(["first", "last"]), help="The day that dates a week.")
     @functools.wraps(function)
     def run_command(options_path: Path | None, **arguments: Any) -> None:
         # Imported here, since `fedkin federation` runs without polars.

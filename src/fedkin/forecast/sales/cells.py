@@ -72,7 +72,7 @@ def arrange_cells(
         values = _list_pivot_values(table, warnings)
         headers |= {pivot_column: f"{len(values)} headers", "units": "the cells below"}
         if pivot_column == "date":
-            _check_date_columns(cells, table, columns)
+            _check_date_columns(table, columns)
         cells = _unpivot_cells(
             cells.drop(set(map(str, table.header.pivot_indexes)) - {*values}), pivot_column, values
         )
@@ -105,7 +105,7 @@ def _list_pivot_values(table: Table, warnings: list[str]) -> dict[str, str]:
     return values
 
 
-def _check_date_columns(cells: pl.DataFrame, table: Table, columns: Columns) -> None:
+def _check_date_columns(table: Table, columns: Columns) -> None:
     def get_shape(index: int) -> str:
         return re.sub(r"\d+", "0", re.sub(r"[^\W\d]+\.?", "a", table.header.cells[index]))
 
@@ -118,10 +118,19 @@ def _check_date_columns(cells: pl.DataFrame, table: Table, columns: Columns) -> 
             )
     if "" in table.header.cells[table.header.pivot_indexes[0] : table.header.pivot_indexes[-1]]:
         raise ConfigurationError(SEVERAL_COLUMNS_MESSAGE)
+
+
+def check_repeated_products(
+    rows: pl.DataFrame, table: Table, columns: Columns, block_rows: list[int]
+) -> None:
+    """With a column per date, a product's second row holds another measure, such as its revenue."""
+    if table.header.pivot_column != "date":
+        return
+    cells = rows.unique("row").sort("row").with_columns(block=pl.col("row").is_in(block_rows).cum_sum())
     products = cells.filter(
         "is_selected", pl.col("product").is_not_null(), ~match_pattern(cells["product"], TOTAL_PATTERN)
     )
-    repeated = products.filter(~pl.struct("store", "product").is_first_distinct())
+    repeated = products.filter(~pl.struct("store", "product", "block").is_first_distinct())
     if repeated.height:
         row, product = repeated.select("row", "product").row(0)
         text = f"the file has a column per date, and row {row} repeats the product {product!r}"

@@ -17,6 +17,13 @@ _MONTH_PREFIXES = (
     "jan|ene|gen", "feb|fev", "mar|mrz|maa|mrt", "apr|avr|abr", "may|mai|mei|mag", "jun|juin|giu",
     "jul|juil|lug", "aug|aou|ago", "sep|set", "oct|okt|ott|out", "nov", "dec|dez|dic",
 )  # fmt: skip
+_MONTH_WORD = rf"\b(?:{'|'.join(_MONTH_PREFIXES)}|mär|fév|aoû|déc)\w{{0,6}}\b\.?"
+DATE_PATTERN = re.compile(
+    r"(?i)(?:\b(?:\w+day|\w+tag|mittwoch|mon|tue|wed|thu|fri|sat|sun),? )?"
+    rf"(?:\d+[-/.]\d+[-/.]\d+|(?:\d\d?\.?[ -])?{_MONTH_WORD}(?: \d\d?,?)?[ -]\d{{4}})"
+    r"|\d\d?(?::\d\d)+(?: ?[ap]m\b)?"
+)
+"""A date or a time within a longer text."""
 _WEEK_WORD = r"(?:w|wk|week|kw|cw|woche|s|sem|semaine|semana)\.? ?"
 _WEEK_PATTERNS = (
     rf"(?P<year>\d{{4}})[-/,. ]*{_WEEK_WORD}(?P<week>\d\d?)",

@@ -10,9 +10,11 @@ from fedkin.forecast.sales.kind_words import find_kind, list_word_kinds
 from fedkin.forecast.sales.numbers import list_unknown_flags, parse_flags
 from fedkin.forecast.sales.options import SalesOptions
 from fedkin.forecast.sales.questions import Question
+from fedkin.forecast.sales.tables import Table
 from fedkin.forecast.sales.text_columns import list_distinct
 
 FLAG_PATTERN = r"(?i)^(true|false|yes|no|[ynx01])$"
+_PROMOTION_PATTERN = r"promo|aktion|angebot|oferta|offer|deal(?!er)|special|onsale|markdown|campaign|discount"
 _AMOUNT_PATTERN = r"^\W*([2-9]|\d\d+|\d+[.,]\d*[1-9])([.,]\d+)*\W*$"
 _TIME_PATTERN = r"\d:\d\d|^1[0-8]\d{8}(\d{3}|\.\d+)?$|^\d{8}T?\d{6}"
 """A time of day, a Unix time, or a compact timestamp."""
@@ -62,6 +64,18 @@ def check_unused_flags(cells: pl.Series, header: str, options: SalesOptions) -> 
     is_settled |= "" in (options.headers.get("voided"), options.headers.get("returned"))
     if (values := texts.filter(parse_flags(texts) > 0).to_list()) and not is_settled:
         raise _create_flag_question(header, values, is_void="void" in kinds)
+
+
+def describe_unused_promotions(table: Table, unused_indexes: list[int]) -> list[str]:
+    """Return a warning for each column of flags under a header such as 'promo_item_yn'."""
+    warnings = []
+    for index in unused_indexes:
+        if re.search(_PROMOTION_PATTERN, normalize_header(header := table.header.cells[index])):
+            texts = list_distinct(table.get_column(index))
+            if len(texts) <= 4 and not list_unknown_flags(texts) and (parse_flags(texts) == 1).any():
+                answer = SalesOptions(headers={"promotion": header}).format_arguments()
+                warnings.append(f"{header!r} is not read. If it marks promotions, pass {answer}")
+    return warnings
 
 
 def _create_flag_question(header: str, values: list[str], is_void: bool) -> Question:

@@ -12,10 +12,11 @@ from dataclasses import dataclass, field
 from fedkin.forecast.sales.aliases import COLUMN_ALIASES
 from fedkin.forecast.sales.dates import is_date
 from fedkin.forecast.sales.numbers import COUNT_UNITS
+from fedkin.forecast.sales.options import WeekDate
 from fedkin.protocol.errors import ConfigurationError
 
-WEEK_START_PATTERN = r"start|begin|commenc"
-WEEK_END_PATTERN = r"ending|end(e|ed|s)?(date|day|on)?$|^we(date)?$"
+_WEEK_START_PATTERN = r"start|begin|commenc"
+_WEEK_END_PATTERN = r"ending|end(e|ed|s)?(date|day|on)?$|^we(date)?$"
 COUNT_PATTERN = r"qty|quantit|sold|pieces|pcs|units|volume|menge|^count$"
 _WEEK_PATTERN = r"week|^we(date)?$|^kw$|woche|semaine|semana"
 _UNIT_WORD_PATTERN = (
@@ -258,6 +259,13 @@ def find_cells(cells: Cells, header: str) -> list[int]:
 
 def is_week_header(header: str) -> bool:
     return bool(re.search(_WEEK_PATTERN, normalize_header(header)))
+
+
+def find_week_date(header: str) -> WeekDate | None:
+    """Return which day of its week a date under `header` is, if the header states it."""
+    if re.search(_WEEK_START_PATTERN, key := normalize_header(header)):
+        return "first"
+    return "last" if re.search(_WEEK_END_PATTERN, key) else None
 
 
 def is_store_header(header: str) -> bool:

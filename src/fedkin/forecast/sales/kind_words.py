@@ -22,7 +22,8 @@ _PATTERNS: dict[Kind, str] = {
     "sale": rf"{SALE_PATTERN}|payment|paid|partially ?(paid|refunded|returned)|closed|completed?|done|posted"
     r"|invoiced?|salesreceipt|order|fulfilled|shipped|delivered|picked ?up|success(ful)?|succeeded|approved"
     r"|authori[sz]ed|captured|pending|settled|confirmed|processing|ok|valid|normal|regular|actual|active"
-    r"|inactive|discontinued|rechnung|bezahlt|abgeschlossen",
+    r"|inactive|discontinued|(ausgangs|bar)?rechnung|(bar|karten)verkauf|(kassen)?bon|kassenbeleg|quittung"
+    r"|bezahlt|abgeschlossen",
 }
 _PREPOSITIONS = ("by", "at", "in", "to", "via", "due", "after")
 _NEUTRAL_WORDS = (

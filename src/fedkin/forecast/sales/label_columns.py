@@ -58,7 +58,12 @@ def list_label_columns(rows: pl.DataFrame, columns: Columns, headers: Sequence[s
             and match_pattern(rows[str(index)], rf"(?i)^(?:{SALE_PATTERN})$").sum() >= rows.height / 3
             and not re.search("(?i)pri[cx]|preis", headers[index])  # A sale price.
         )
-        label_columns.append(LabelColumn(str(index), headers[index], "transaction_type" if is_type else None))
+        # 'Item status' is as often the product's, whose 'Deleted' or 'Draft' voids no sale.
+        is_status = normalize_header(headers[index]).endswith("itemstatus") and (
+            match_pattern(rows[str(index)], r"(?i)^(shipped|delivered|fulfilled)$").any()
+        )
+        purpose = "transaction_type" if is_type else "status" if is_status else None
+        label_columns.append(LabelColumn(str(index), headers[index], purpose))
     numbers = (LabelColumn(str(index), headers[index], None, True) for index in columns.number_indexes)
     return [*label_columns, *numbers]
 

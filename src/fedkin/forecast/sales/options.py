@@ -13,6 +13,8 @@ from fedkin.protocol.files import write_atomically
 
 DateOrder: TypeAlias = Literal["dmy", "mdy", "ymd"]
 DecimalMark: TypeAlias = Literal["point", "comma"]
+WeekDate: TypeAlias = Literal["first", "last"]
+Overlap: TypeAlias = Literal["sum", "replace", "replace-reports", "replace-sections"]
 
 REQUIRED_COLUMNS = ("date", "product", "units")
 KIND_COLUMNS = ("status", "transaction_type", "voided", "returned")
@@ -65,6 +67,12 @@ class SalesOptions(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unkno
     has_row_per_unit: bool = msgspec.field(name="row-per-unit", default=False)
     has_column_per_product: bool = msgspec.field(name="column-per-product", default=False)
     negates_units: bool = msgspec.field(name="negate-units", default=False)
+    counted_titles: tuple[str, ...] = msgspec.field(name="count-section", default=())
+    section_ends: tuple[str, ...] = msgspec.field(name="end-section", default=())
+    """Each is TITLE=LINE: the section under TITLE, which a filter drops or subtracts, ends at LINE."""
+    section_continuations: tuple[str, ...] = msgspec.field(name="continue-section", default=())
+    overlap: Overlap | None = None
+    week_date: WeekDate | None = msgspec.field(name="week-date", default=None)
 
     def __post_init__(self) -> None:
         for column, header in self.headers.items():

@@ -41,6 +41,9 @@ class _Outcome:
     digest: object = None
     error: str | None = None
 
+    def list_option_names(self) -> list[str]:
+        return [question.answers[0].format_arguments().partition(" ")[0] for question in self.questions]
+
 
 def resolve_questions(read_table: _Reader, options: SalesOptions) -> SalesTable:
     """Return `read_table(options)`. Raises `ConfigurationError` with the questions whose answers differ."""
@@ -57,7 +60,7 @@ def resolve_questions(read_table: _Reader, options: SalesOptions) -> SalesTable:
         outcomes += [
             _read_with_first_answers(read_table, options.merge(each)) for each in question.answers[1:]
         ]
-        results = {(each.digest, len(each.questions)) for each in outcomes}
+        results = {(each.digest, *each.list_option_names()) for each in outcomes}
         if first.error or len(outcomes) == 1 or len(results) > 1:
             sections.append(_format_question(len(sections) + 1, question, outcomes))
             answers.append(question.answers[0].format_arguments())
@@ -98,7 +101,7 @@ def _read_with_first_answers(read_table: _Reader, options: SalesOptions) -> _Out
                 "mean price": format_number(sales["price"].mean()),
             }
             digest = tuple(table.left_out), rows["store"].n_unique(), rows.drop("store").hash_rows().sum()
-            return _Outcome(questions, figures, digest)
+            return _Outcome(questions, figures, (digest, table.week_date))
     return _Outcome(questions, error=f"there are more than {MAX_QUESTION_COUNT} questions")
 
 

@@ -2,17 +2,20 @@
 
 import dataclasses
 import os
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 import polars as pl
 
-from fedkin.forecast.sales.cells import add_repeated_row_column, arrange_cells
+from fedkin.forecast.sales.blocks import SectionAnswers, apply_sections
+from fedkin.forecast.sales.cells import add_repeated_row_column, arrange_cells, check_repeated_products
 from fedkin.forecast.sales.column_choice import choose_columns
 from fedkin.forecast.sales.column_inference import create_encoding_question
 from fedkin.forecast.sales.daily_rows import sort_rows
 from fedkin.forecast.sales.dates import is_week_text
-from fedkin.forecast.sales.headers import TableLayout
+from fedkin.forecast.sales.flag_columns import describe_unused_promotions
+from fedkin.forecast.sales.headers import TableLayout, find_week_date
 from fedkin.forecast.sales.label_columns import LABEL_PURPOSES, check_label_columns, list_label_columns
 from fedkin.forecast.sales.options import (
     OPTIONAL_COLUMNS,
@@ -20,6 +23,7 @@ from fedkin.forecast.sales.options import (
     DateOrder,
     SalesOptions,
 )
+from fedkin.forecast.sales.overlaps import remove_overlaps
 from fedkin.forecast.sales.quantities import (
     check_units_of_measure,
     subtract_returned_units,
@@ -35,16 +39,10 @@ from fedkin.forecast.sales.row_selection import (
     check_single_store,
     remove_unselected_rows,
 )
-from fedkin.forecast.sales.sections import (
-    add_first_title,
-    add_section_column,
-    check_excluded_sections,
-    check_sections,
-    find_section_titles,
-)
 from fedkin.forecast.sales.tables import Table, find_undecoded_code, read_table
 from fedkin.forecast.sales.text_columns import list_distinct
 from fedkin.forecast.sales.timestamps import check_time_zone, get_time_zone
+from fedkin.forecast.sales.titles import find_blocks, find_sale_rows
 from fedkin.forecast.sales.typed_rows import add_stock, complete_units, parse_cells
 from fedkin.forecast.sales.valid_rows import check_last_number, remove_invalid_rows
 from fedkin.protocol.errors import ConfigurationError
@@ -60,18 +58,25 @@ def read_sales(
     accepts_money: bool = False,
     is_for_forecast: bool = False,
     keeps_promotion_kinds: bool = False,
+    check_table: Callable[[SalesTable], None] = lambda table: None,
     **fields: Any,
 ) -> SalesTable:
     """Read a CSV (also gzipped), Excel or Parquet file. `fields` of `SalesOptions` add to `options`.
 
     `is_for_forecast` requires a single store, and sums the rows of each product and day. It implies
     `keeps_promotion_kinds`, without which a named promotion gives the same rows as a flag.
-    Raises `ConfigurationError` with all questions if the file is ambiguous.
+    Raises `ConfigurationError` with all questions if the file is ambiguous. `check_table` may add one.
     """
     options = (options or SalesOptions()).merge(SalesOptions(date_order, **fields))
     check_time_zone(options.time_zone)
+    file = _SalesFile(Path(path), accepts_money, is_for_forecast)
+
+    def read_checked_rows(options: SalesOptions) -> SalesTable:
+        check_table(table := file.read_rows(options))
+        return table
+
     try:
-        table = resolve_questions(_SalesFile(Path(path), accepts_money, is_for_forecast).read_rows, options)
+        table = resolve_questions(read_checked_rows, options)
     except ConfigurationError as error:
         raise ConfigurationError(f"sales file {path}: {error}") from error
     if is_for_forecast or keeps_promotion_kinds:
@@ -92,14 +97,20 @@ class _SalesFile:
     def read_rows(self, options: SalesOptions) -> SalesTable:
         warnings: list[str] = []
         table = self._load_table(options)
+        answers = SectionAnswers(options, table.header.cells)
+        options = answers.row_options
         columns = choose_columns(table, options, self._accepts_money)
-        titles = find_section_titles(table, columns.indexes.get("date"), columns.indexes.get("product"))
-        titles = add_first_title(titles, table, columns.indexes.get("product"), options)
-        table = add_section_column(table, titles, options)
+        if "promotion" not in (*columns.indexes, *options.headers):
+            warnings += describe_unused_promotions(table, [*columns.text_indexes, *columns.number_indexes])
+        whole_table = table
         table = table.drop_empty_rows([*columns.indexes.values(), *table.header.pivot_indexes])
         table = add_repeated_row_column(table, columns.indexes, options)
         rows, headers = arrange_cells(table, columns, options, warnings)
-        check_excluded_sections(rows, titles, options)
+        rows = rows.with_columns(is_sale=find_sale_rows(rows))
+        blocks = find_blocks(whole_table, rows, columns)
+        del whole_table
+        rows = apply_sections(rows, blocks, answers)
+        check_repeated_products(rows, table, columns, list(blocks))
         warnings += check_dropped_reversals(rows, table, columns, options)
         rows, excluded = remove_unselected_rows(rows, columns)
         if options.encoding is None and (cause := find_undecoded_code(rows["product"], rows["row"])):
@@ -109,7 +120,8 @@ class _SalesFile:
         # With only its last row, the table no longer keeps the columns of `rows` in memory.
         table = dataclasses.replace(table, cells=table.cells[[-1]])
         rows = parse_cells(rows, table, columns, headers, options, warnings)
-        check_sections(rows, titles, options)
+        rows, replaced = remove_overlaps(rows, blocks, options.overlap)
+        rows, excluded = rows.drop("time", "is_sale"), excluded + replaced
         check_last_number(rows, table, columns, options)
         rows = complete_units(rows, table, columns, headers, options, warnings)
         label_columns = list_label_columns(rows, columns, table.header.cells)
@@ -148,6 +160,7 @@ class _SalesFile:
             get_time_zone(options.time_zone),
             has_week_cells,
             table.ends_with_line_break,
+            week_date="first" if has_week_cells else find_week_date(headers["date"]) or options.week_date,
         )
         return sales.replace_export_time(table.modified_at)
 

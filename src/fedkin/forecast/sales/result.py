@@ -7,6 +7,7 @@ from dataclasses import dataclass, field, replace
 
 import polars as pl
 
+from fedkin.forecast.sales.options import WeekDate
 from fedkin.protocol.errors import ConfigurationError
 
 RowCheck = tuple[str, str, pl.Expr]
@@ -61,12 +62,16 @@ class SalesTable:
     """Set by `align_periods`."""
     export_hour: int = 0
     """The whole hours from the start of the business day `exported_on` to the export."""
+    week_date: WeekDate | None = None
+    """Which day of its week a weekly date is, if the file or an option states it."""
 
     def split_by_store(self) -> dict[str, "SalesTable"]:
         """Return each store's rows. Rows without a store have the key ''."""
         partitions = self.rows.partition_by("store", as_dict=True)
         return {
-            str(store or ""): SalesTable(rows, headers=self.headers, has_week_cells=self.has_week_cells)
+            str(store or ""): SalesTable(
+                rows, headers=self.headers, has_week_cells=self.has_week_cells, week_date=self.week_date
+            )
             for (store,), rows in partitions.items()
         }
 

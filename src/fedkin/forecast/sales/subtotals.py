@@ -15,7 +15,7 @@ _TOTAL_WORDS = (
 )
 TOTAL_PATTERN = rf"(?i)^[*= ]*(?:{_TOTAL_WORDS}|\*)[*=: ]*$"
 """A cell that is only the label of a total."""
-_NAMED_TOTAL_PATTERN = rf"(?i)^(?:{_TOTAL_WORDS})[ :]+|[ :-]+(?:{_TOTAL_WORDS}):?$"
+NAMED_TOTAL_PATTERN = rf"(?i)^(?:{_TOTAL_WORDS})[ :]+|[ :-]+(?:{_TOTAL_WORDS}):?$"
 MIN_DISTINCT_SUM_COUNT = 3
 """A product can equal the sum of its neighbors by chance, but hardly for this many different sums."""
 _TOLERANCE = 1e-6
@@ -40,7 +40,7 @@ def find_subtotals(rows: pl.DataFrame, product_header: str, options: SalesOption
 
 def _find_named_subtotals(rows: pl.DataFrame, is_label: pl.Series, product_header: str) -> pl.Series:
     """'Bakery Total' and 'Toothpaste Total' differ only in whether the units sum the adjacent rows."""
-    is_named = match_pattern(rows["product"], _NAMED_TOTAL_PATTERN) & ~is_label
+    is_named = match_pattern(rows["product"], NAMED_TOTAL_PATTERN) & ~is_label
     if not is_named.any():
         return is_named
     is_total = pl.lit(is_named | is_label | rows["product"].is_null())
@@ -63,7 +63,7 @@ def _find_named_subtotals(rows: pl.DataFrame, is_label: pl.Series, product_heade
     codes, names = set(list_distinct(rows["product"])), list_distinct(named["product"]).to_list()
     is_covering = named["units"].sum() > float(rows["summand"].sum()) - _TOLERANCE
     if not (len(totals) and is_covering) and totals.n_unique() < MIN_DISTINCT_SUM_COUNT:
-        names = [name for name in names if is_covering and re.sub(_NAMED_TOTAL_PATTERN, "", name) in codes]
+        names = [name for name in names if is_covering and re.sub(NAMED_TOTAL_PATTERN, "", name) in codes]
     elif len(names) == 1 and not is_label.any() and totals.n_unique() < MIN_DISTINCT_SUM_COUNT:
         raise Question(
             f"{names[0]!r} equals the sum of the adjacent rows. Is it a subtotal or a product?",

@@ -41,6 +41,9 @@ from fedkin.protocol.errors import ConfigurationError
 MAX_TITLE_ROW_COUNT = 100
 BATCH_ROW_COUNT = 2**17
 
+_Content = tuple[Header, pl.DataFrame, pl.Series]
+"""`header`, `cells` and `receipt_words` of a `Table`."""
+
 
 @dataclass(frozen=True)
 class Table:
@@ -56,6 +59,15 @@ class Table:
     modified_at: datetime.datetime
     ends_with_line_break: bool | None
     """None for a binary or compressed file, which is unreadable if it is cut."""
+    receipt_words: pl.Series
+    """The cells in the column of receipts that may be titles."""
+
+    def decode_receipts(self, hashes: pl.Series) -> pl.Series:
+        """Return the text of each of `hashes` that is one of `receipt_words`, and otherwise null."""
+        words = self.receipt_words
+        return hashes.replace_strict(words.hash(), words, default=None, return_dtype=pl.String).cast(
+            pl.String
+        )
 
     def get_column(self, index: int) -> pl.Series:
         return self.cells[str(index)]
@@ -116,15 +128,17 @@ class Table:
         """Drop the rows that are empty or repeat the header in all columns of `indexes`."""
         texts = {str(index): self.header.cells[index] for index in indexes}
         is_empty = pl.all_horizontal(pl.col(texts).is_null())
-        is_header = pl.all_horizontal(
-            pl.col(name) == text if _can_hold(self.cells[name], text) else False
-            for name, text in texts.items()
-        )
         self._check_repeated_headers(texts)
-        is_dropped = self.cells.select(is_empty | (is_header.fill_null(False) & self.header.is_in_file))
-        if not is_dropped.to_series().any():
-            return self
-        return dataclasses.replace(self, cells=self.cells.filter(~is_dropped.to_series()))
+        is_dropped = self.cells.select(is_empty).to_series() | self.find_repeated_headers(map(int, texts))
+        return dataclasses.replace(self, cells=self.cells.filter(~is_dropped)) if is_dropped.any() else self
+
+    def find_repeated_headers(self, indexes: Iterable[int]) -> pl.Series:
+        """Return whether each row repeats the header in all text columns of `indexes`."""
+        is_header = pl.repeat(self.header.is_in_file, self.cells.height, eager=True)
+        for index in indexes:
+            if isinstance((cells := self.get_column(index)).dtype, pl.Enum) and is_header.any():
+                is_header &= match_values(cells, [self.header.cells[index]])
+        return is_header
 
     def _check_repeated_headers(self, texts: dict[str, str]) -> None:
         """Refuse a later header with other columns, since the rows below it would be misread."""
@@ -177,7 +191,7 @@ def read_table(path: Path, layout: TableLayout, options: SalesOptions) -> Table:
         modified_at = datetime.datetime.fromtimestamp(path.stat().st_mtime, datetime.UTC)
         with _open_file(path) as file:
             is_binary = file.peek(4).startswith((b"PAR1", b"PK\3\4", b"\xd0\xcf\x11"))
-            header, cells = (
+            header, cells, receipt_words = (
                 run_parser(_read_binary_file, path, layout, options)
                 if is_binary
                 else _read_csv(file, layout, options)
@@ -187,7 +201,7 @@ def read_table(path: Path, layout: TableLayout, options: SalesOptions) -> Table:
         cause = str(error).partition("\n")[0][:300]
         raise ConfigurationError(f"the file is unreadable: {cause}") from error
     cells = cells.with_row_index("row", offset=header.row_index + 1 + header.is_in_file)
-    return Table(cells, header, layout, is_binary, modified_at, ends_with_line_break)
+    return Table(cells, header, layout, is_binary, modified_at, ends_with_line_break, receipt_words)
 
 
 def find_undecoded_code(codes: pl.Series, row_numbers: pl.Series) -> str | None:
@@ -216,10 +230,6 @@ def _ends_with_line_break(path: Path) -> bool | None:
         return file.read().rstrip(b"\0").endswith((b"\n", b"\r"))
 
 
-def _can_hold(cells: pl.Series, text: str) -> bool:
-    return isinstance(cells.dtype, pl.Enum) and text in cells.dtype.categories
-
-
 def _find_index(header: Header, name: str) -> int:
     if len(matches := find_cells(header.cells, name)) != 1:
         raise ConfigurationError(f"the header {name!r} must match exactly one of {header.cells[:100]}")
@@ -243,6 +253,20 @@ class _TableEncoder:
         indexes = range(len(header.cells)) if layout.optional_columns else used_indexes.union(*ranks)
         self._encoders = {index: ColumnEncoder(index in used_indexes) for index in sorted(indexes)}
         self._receipts = [pl.Series(dtype=pl.UInt64)]
+        self._receipt_words: set[str] = set()
+        self._key_indexes = [
+            header.candidates[key][0] for key in ("date", "product") if key in header.candidates
+        ]
+
+    def collect_receipt_words(self, frame: pl.DataFrame) -> None:
+        """Keep the receipts' text in rows without a date or a product. `frame` has indexes as its names."""
+        if (name := str(self._receipt_index)) in frame.columns:
+            keys = pl.selectors.by_name(*map(str, self._key_indexes), name, require_all=False)
+            cells = frame.select(pl.col(name).filter(pl.any_horizontal(keys.fill_null("") == ""))).to_series()
+            self._receipt_words.update(cells.filter(cells.str.contains(r"\p{L}")))
+
+    def list_receipt_words(self) -> pl.Series:
+        return pl.Series(list(self._receipt_words), dtype=pl.String)
 
     def list_indexes(self) -> list[int]:
         return [index for index, encoder in self._encoders.items() if not encoder.is_dropped]
@@ -268,7 +292,7 @@ class _TableEncoder:
         )
 
 
-def _read_csv(file: IO[bytes], layout: TableLayout, options: SalesOptions) -> tuple[Header, pl.DataFrame]:
+def _read_csv(file: IO[bytes], layout: TableLayout, options: SalesOptions) -> _Content:
     blocks = decode_blocks(file, options.encoding)
     text = next(blocks) + next(blocks, "")
     lines = text[: 2**20].split("\n", MAX_TITLE_ROW_COUNT)[:MAX_TITLE_ROW_COUNT]
@@ -293,20 +317,21 @@ def _read_csv(file: IO[bytes], layout: TableLayout, options: SalesOptions) -> tu
         max(required_indexes, default=0) + 1,
         encoder.list_indexes,
     ):
+        encoder.collect_receipt_words(frame)
         for column in frame.slice(skipped_count):
             encoder.append_batch(int(column.name), column)
         skipped_count = max(0, skipped_count - frame.height)
-    return header, encoder.finish_table()
+    return header, encoder.finish_table(), encoder.list_receipt_words()
 
 
-def _read_binary_file(path: Path, layout: TableLayout, options: SalesOptions) -> tuple[Header, pl.DataFrame]:
+def _read_binary_file(path: Path, layout: TableLayout, options: SalesOptions) -> _Content:
     with _open_file(path) as file:
         content = file.read(MAX_FILE_BYTES + 1)
     check_file_size(len(content))
     return (_read_parquet if content.startswith(b"PAR1") else _read_excel)(content, layout, options)
 
 
-def _read_parquet(content: bytes, layout: TableLayout, options: SalesOptions) -> tuple[Header, pl.DataFrame]:
+def _read_parquet(content: bytes, layout: TableLayout, options: SalesOptions) -> _Content:
     schema = pl.read_parquet_schema(io.BytesIO(content))
     names = [name for name, dtype in schema.items() if not (dtype.is_nested() or dtype == pl.Binary)]
     first_rows = pl.read_parquet(content, columns=names, n_rows=MAX_TITLE_ROW_COUNT).cast(pl.String).rows()
@@ -315,10 +340,10 @@ def _read_parquet(content: bytes, layout: TableLayout, options: SalesOptions) ->
     encoder = _TableEncoder(header, layout, options)
     for index in encoder.list_indexes():
         encoder.append_column(index, pl.read_parquet(content, columns=[names[index]]).to_series())
-    return header, encoder.finish_table()
+    return header, encoder.finish_table(), encoder.list_receipt_words()
 
 
-def _read_excel(content: bytes, layout: TableLayout, options: SalesOptions) -> tuple[Header, pl.DataFrame]:
+def _read_excel(content: bytes, layout: TableLayout, options: SalesOptions) -> _Content:
     workbooks = map(fastexcel.read_excel, split_workbook(content))
     name, header, frame = _choose_sheet(next(workbooks), layout, options)
     encoder = _TableEncoder(header, layout, options)
@@ -326,12 +351,14 @@ def _read_excel(content: bytes, layout: TableLayout, options: SalesOptions) -> t
     frame = frame.slice(header.row_index + header.is_in_file)
     while not frame.is_empty():
         frame = frame.head(frame.height - is_split)
+        frame.columns = list(map(str, range(frame.width)))
+        encoder.collect_receipt_words(frame)
         for index in encoder.list_indexes():
             cells = frame.to_series(index) if index < frame.width else frame.to_series().clear(frame.height)
             encoder.append_column(index, cells)
         workbook = next(workbooks, None) if is_split else None
         frame = pl.DataFrame() if workbook is None else _load_sheet(workbook, name, skip_rows=None)
-    return header, encoder.finish_table()
+    return header, encoder.finish_table(), encoder.list_receipt_words()
 
 
 def _load_sheet(workbook: fastexcel.ExcelReader, name: str, skip_rows: int | None) -> pl.DataFrame:

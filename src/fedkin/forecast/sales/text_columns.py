@@ -98,6 +98,11 @@ def unify_letter_case(cells: pl.Series) -> pl.Series:
     )
 
 
+def unify_time_precision(cells: pl.Series) -> pl.Series:
+    """Round all times of a column in which `ColumnEncoder` may have rounded the later ones."""
+    return edit_texts(cells, _round_times) if cells.n_unique() > MAX_DISTINCT_COUNT else cells
+
+
 def match_pattern(cells: pl.Series, pattern: str) -> pl.Series:
     return map_distinct(cells, lambda texts: texts.str.contains(pattern)).fill_null(False)
 

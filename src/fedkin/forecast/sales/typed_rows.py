@@ -92,7 +92,7 @@ def parse_cells(
                 f"it is unknown whether {words[:5]} under {headers[column]!r} mean in stock, so the "
                 "sales decide"
             )
-    rows = rows.drop("time", "time_zone", "year", "month", "is_selected").with_columns(
+    rows = rows.drop("time_zone", "year", "month", "is_selected").with_columns(
         *parse_promotion_kinds(rows["promotion"]),
         pl.col("date", "units", "price").name.suffix("_text"),
         *numbers,

@@ -1,0 +1,146 @@
+"""Finds the rows that are no sales and have words or repeat the header. They split a file into blocks."""
+
+import itertools
+import re
+from collections.abc import Callable
+from typing import NamedTuple
+
+import polars as pl
+
+from fedkin.forecast.sales.column_choice import Columns
+from fedkin.forecast.sales.dates import DATE_PATTERN, is_date
+from fedkin.forecast.sales.subtotals import NAMED_TOTAL_PATTERN, TOTAL_PATTERN
+from fedkin.forecast.sales.tables import Table
+from fedkin.forecast.sales.text_columns import list_distinct, match_pattern
+
+_WORD_PATTERN = re.compile(r"[^\W\d_]")
+_NUMBER_PATTERN = re.compile(r"-?\d+([.,]\d+)*")
+_PAGE_PATTERN = re.compile(
+    r"(?i)\W*\b(page|seite|p[aá]gina|sida|side|sivu|strona)\W*\d+(\W*\w{0,3}\W*\d+)?\W*$"
+    r"|[\s,(-]+(continued|cont'?d?\.?)\)?$"
+)
+
+
+class Title(NamedTuple):
+    text: str
+    """All cells of the row, with # for dates and times."""
+    name: str
+    """The cells with words, as in the file."""
+    label: str
+    """`name` with # for dates and numbers, which differ in the next export."""
+
+
+def find_blocks(table: Table, rows: pl.DataFrame, columns: Columns) -> dict[int, list[Title | None]]:
+    """Return the titles above each block by its first sale's row. None is a repeated header.
+
+    `rows` comes from `arrange_cells`, with `is_sale`.
+    """
+    sale_rows = rows["row"].filter(rows["is_sale"])
+    if table.header.pivot_column:
+        sale_rows = sale_rows.unique().sort()
+    if sale_rows.is_empty():
+        return {}
+    is_other = pl.repeat(True, table.cells.height, eager=True)
+    is_other = is_other.scatter(sale_rows - table.cells["row"][0], False)
+    is_other &= table.cells["row"] < sale_rows[-1]  # A footer has no sale below it.
+    lines: list[tuple[int, tuple[str | None, ...] | None]] = [(0, (*row,)) for row in table.header.title_rows]
+    values: set[str] = set()
+    if is_other.any():
+        is_header = table.find_repeated_headers([*columns.indexes.values(), *table.header.pivot_indexes])
+        lines += [(row, None) for row in table.cells["row"].filter(is_other & is_header)]
+        cells, values = _find_title_cells(table, rows, columns, is_other & ~is_header, sale_rows)
+        lines += [(row[0], row[1:]) for row in cells.iter_rows()]
+    lines.sort(key=lambda line: line[0])
+    distinct_cells = {cells for _, cells in lines if cells}
+    values.update(filter(None, itertools.chain(*distinct_cells)))
+    titles = {cells: _create_title(cells, values) for cells in distinct_cells}
+    starts = sale_rows.gather(sale_rows.search_sorted(pl.Series([row for row, _ in lines], dtype=pl.UInt32)))
+    blocks: dict[int, list[Title | None]] = {sale_rows[0]: []}
+    for start, (_, line) in zip(starts, lines, strict=True):
+        if line is None or titles.get(line):
+            blocks.setdefault(start, []).append(None if line is None else titles[line])
+    return blocks
+
+
+def find_sale_rows(rows: pl.DataFrame) -> pl.Series:
+    """Return whether each of `rows` has a date, and a product for which the file states any value."""
+    is_sale = _find_dates(rows["date"], is_date) & rows["product"].is_not_null()
+    values = pl.col("units", "price", "promotion", "in_stock", "out_of_stock", "weight", "returned_units")
+    has_value = rows.select(pl.any_horizontal(values.is_not_null())).to_series()
+    if (is_empty := is_sale & ~has_value).any():
+        is_known = rows["product"].is_in(rows["product"].filter(is_sale & has_value).unique().implode())
+        # A file that leaves the units of its products empty may also list products that never sold.
+        if not (is_known & is_empty).any():
+            return is_sale & has_value
+    return is_sale
+
+
+def _is_only_date(text: str) -> bool:
+    """`is_date` also accepts 'Voids 2026-03-14', whose word could be a weekday in another language."""
+    return not re.search(r"[^\W\d_]{2}", DATE_PATTERN.sub("#", text)) and is_date(text, allows_time=True)
+
+
+def _find_dates(cells: pl.Series, is_valid: Callable[[str], bool]) -> pl.Series:
+    """A cell that begins with a digit is a date, if a damaged one. 'Store 2' is none."""
+    is_dated = match_pattern(cells, r"\d")
+    texts = list_distinct(cells.filter(is_dated & match_pattern(cells, r"^\W*\p{L}")))
+    days = texts.str.replace(r"[ T]\d\d?:\d\d.*", "")
+    others = texts.filter(days.is_in([day for day in days.unique() if not is_valid(day)]))
+    return is_dated & ~cells.is_in(others.to_list()).fill_null(False) if len(others) else is_dated
+
+
+def _find_title_cells(
+    table: Table, rows: pl.DataFrame, columns: Columns, is_other: pl.Series, sale_rows: pl.Series
+) -> tuple[pl.DataFrame, set[str]]:
+    """Return the rows of `is_other` with a word that no sale has in its column, and the sales' values."""
+    others, names = table.cells.filter(is_other), {str(index): key for key, index in columns.indexes.items()}
+    keys = {key: others[name] for name, key in names.items() if name in others.columns}
+    if others.is_empty():
+        return others, set()
+    is_entry = has_new_word = is_dated = pl.repeat(False, others.height, eager=True)
+    values: set[str] = set()
+    is_known, indexes = {}, sale_rows - table.cells["row"][0]
+    for cells in others.drop("row"):
+        key = names.get(cells.name, "")
+        is_filled = key in ("product", "store", "receipt", "date")
+        known = rows[key].filter(rows["is_sale"]) if is_filled else table.cells[cells.name].gather(indexes)
+        if isinstance(cells.dtype, pl.Enum):
+            cells, known = cells.cast(pl.String), list_distinct(known)
+            values.update(known)
+        else:
+            others = others.with_columns(table.decode_receipts(cells))
+            known = known.filter(known.is_in(cells.drop_nulls().implode()))
+        is_known[key] = cells.is_in(known.implode()).fill_null(False)
+        if int(cells.name) not in map(table.find_index, table.layout.ignored_headers):
+            has_new_word = has_new_word | (match_pattern(others[cells.name], r"\p{L}") & ~is_known[key])
+    has_units = keys["units"].is_not_null() if "units" in keys else is_entry
+    if "date" in keys:
+        is_dated = _find_dates(keys["date"], _is_only_date)
+    # The other checks report a sale with a damaged date or without a product, and a receipt's other rows.
+    is_entry = has_units & (is_dated | is_known.get("product", False)) | is_known.get("receipt", False)
+    for index in (*columns.kinds, *([columns.indexes["receipt"]] if "receipt" in keys else ())):
+        is_entry |= is_dated & others[str(index)].is_not_null()
+    # With empty cells for 0, a product without sales looks like a title. Sections would repeat products.
+    if (
+        table.header.pivot_column == "date"
+        and rows.height < len(sale_rows) * len(table.header.pivot_indexes)
+        and rows.filter("is_sale").n_unique(["store", "product"]) == len(sale_rows)
+    ):
+        is_entry |= keys["product"].is_not_null()
+    return others.filter(has_new_word & ~is_entry), values
+
+
+def _create_title(row: tuple[str | None, ...], values: set[str]) -> Title | None:
+    """Return None if `row` has only numbers, dates, a page number, or the total of one of `values`."""
+    cells = [text for cell in row if (text := " ".join(_PAGE_PATTERN.sub("", (cell or "")[:200]).split()))]
+    words = []
+    for cell in filter(_WORD_PATTERN.search, cells):
+        subject = re.sub(NAMED_TOTAL_PATTERN, "", cell)
+        is_total = re.search(TOTAL_PATTERN, cell) or (subject != cell and subject in values)
+        if not (is_total or _is_only_date(subject)):
+            words.append(cell)
+    if not words:
+        return None
+    name = " ".join(words)
+    label = _NUMBER_PATTERN.sub("#", DATE_PATTERN.sub("#", name))
+    return Title(DATE_PATTERN.sub("#", " ".join(cells)), name, label)
