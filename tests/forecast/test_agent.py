@@ -231,7 +231,7 @@ def test_new_discontinued_and_planned_products(store):
 
 def test_weekly_sales_and_a_closed_weekday(store):
     create_sales(60, period_days=7).write_csv(store.directory / "sales.csv")
-    store.run_command()
+    store.run_command("--week-date", "first")
     assert set(store.read_forecast()["date"]) == {datetime.date(2024, 7, 7), datetime.date(2024, 7, 14)}
     create_sales().filter(pl.col("date").dt.weekday() != 7).write_csv(store.directory / "sales.csv")
     store.run_command("--accept-smaller-export")

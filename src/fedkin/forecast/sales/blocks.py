@@ -10,7 +10,7 @@ from typing import Literal, get_args
 import msgspec
 import polars as pl
 
-from fedkin.forecast.sales.kind_words import list_word_kinds
+from fedkin.forecast.sales.kind_words import may_name_other_rows
 from fedkin.forecast.sales.options import SECTION_HEADER, RowFilter, SalesOptions
 from fedkin.forecast.sales.questions import Question
 from fedkin.forecast.sales.text_columns import edit_texts, encode_texts
@@ -84,7 +84,9 @@ def apply_sections(rows: pl.DataFrame, blocks: _Blocks, answers: SectionAnswers)
         _check_titles(blocks, [title for title, action in actions.items() if action is None])
     if {"skip", "subtract"}.isdisjoint(actions.values()):
         return rows
-    sales = rows.select("row", day=edit_texts(rows["date"], _remove_times)).filter(rows["is_sale"])
+    sales = (
+        rows.select("row", day=edit_texts(rows["date"], _remove_times)).filter(rows["is_sale"]).sort("row")
+    )
     sections = _find_sections(blocks, actions, answers)
     new_days = sales.join_asof(sections, on="row").filter((pl.col("action") != "count").all().over("day"))
     if first_rows := new_days.unique("day", keep="first")["row"].to_list():
@@ -101,7 +103,7 @@ def _check_titles(blocks: _Blocks, unanswered: list[Title]) -> None:
     if not unanswered:
         return
     labels = list(dict.fromkeys(title.label for title in unanswered))
-    doubtful = list(filter(_may_name_other_rows, labels))[:1]
+    doubtful = list(filter(may_name_other_rows, labels))[:1]
     labels = doubtful or labels
     titles = [title for title in unanswered if title.label in labels[:100]]
     keys = [_get_key(text) for text in dict.fromkeys(title.text for title in titles[:100])]
@@ -165,11 +167,11 @@ def _create_end_question(
     answers = [SalesOptions(section_ends=(_format_pair(section, line),)) for line in lines[::-1][:5]]
     # A section of another store has all the headings that this store's has.
     headings = [title for title in actions if _get_key(title.label) != _get_key(section.label)]
-    groups = [headings, lines] if lines[0] in actions and not _may_name_other_rows(section.label) else [lines]
+    groups = [headings, lines] if lines[0] in actions and not may_name_other_rows(section.label) else [lines]
     pairs = dict.fromkeys(
         tuple(dict.fromkeys(_format_pair(section, each) for each in group)) for group in groups
     )
-    index = len(answers) if is_recurring or _may_name_other_rows(section.label) else 0
+    index = len(answers) if is_recurring or may_name_other_rows(section.label) else 0
     answers[index:index] = [SalesOptions(section_continuations=each) for each in pairs]
     cause = f"follows {[line.label for line in lines]}"
     if lines == [_NEW_DAY]:
@@ -187,11 +189,7 @@ def _check_sizes(sales: pl.DataFrame, answers: SectionAnswers) -> None:
     min_count = max(_MIN_APPENDED_ROW_COUNT, _MIN_APPENDED_FRACTION * counted_count)
     for label, count in sales["label"].value_counts().sort("label").rows():
         section = Title(label, label, label)
-        if (
-            count >= min_count
-            and _may_name_other_rows(label)
-            and answers.get_end(section, _MANY_ROWS) is None
-        ):
+        if count >= min_count and may_name_other_rows(label) and answers.get_end(section, _MANY_ROWS) is None:
             raise Question(
                 f"{count} rows are under {label!r} and {counted_count} in the other sections, so some may be "
                 "sales of an appended report. If so, export the sales without that section.",
@@ -210,11 +208,6 @@ def _get_key(text: str) -> str:
 
 def _format_pair(section: Title, line: Title) -> str:
     return "=".join("".join(title.label.partition(":")[:2]) for title in (section, line))
-
-
-def _may_name_other_rows(label: str) -> bool:
-    singular = re.sub(r"s\b", "", re.sub(r"cancell?ation", "cancelled", label.casefold()))
-    return not list_word_kinds(singular).isdisjoint(("void", "other", "return", "refunded"))
 
 
 def _remove_times(dates: pl.Series) -> pl.Series:

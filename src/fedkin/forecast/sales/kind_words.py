@@ -57,6 +57,12 @@ def list_word_kinds(text: str) -> set[Kind | None]:
     return set(map(_match_kind, _split_words(re.sub(r"(?<=[a-z])(?=[A-Z])", " ", text))))
 
 
+def may_name_other_rows(label: str) -> bool:
+    """Return whether any word of a title, also in the plural, names rows that are no sales."""
+    singular = re.sub(r"s\b", "", re.sub(r"cancell?ation", "cancelled", label.casefold()))
+    return not list_word_kinds(singular).isdisjoint(("void", "other", "return", "refunded"))
+
+
 def _split_words(text: str) -> list[str]:
     letters = "".join(
         each for each in unicodedata.normalize("NFKD", text[:200]) if not unicodedata.combining(each)

@@ -9,16 +9,18 @@ import polars as pl
 
 from fedkin.forecast.sales.column_choice import Columns
 from fedkin.forecast.sales.dates import DATE_PATTERN, is_date
+from fedkin.forecast.sales.kind_words import may_name_other_rows
 from fedkin.forecast.sales.subtotals import NAMED_TOTAL_PATTERN, TOTAL_PATTERN
 from fedkin.forecast.sales.tables import Table
-from fedkin.forecast.sales.text_columns import list_distinct, match_pattern
+from fedkin.forecast.sales.text_columns import list_distinct, match_pattern, match_values
 
 _WORD_PATTERN = re.compile(r"[^\W\d_]")
 _NUMBER_PATTERN = re.compile(r"-?\d+([.,]\d+)*")
 _PAGE_PATTERN = re.compile(
     r"(?i)\W*\b(page|seite|p[aá]gina|sida|side|sivu|strona)\W*\d+(\W*\w{0,3}\W*\d+)?\W*$"
-    r"|[\s,(-]+(continued|cont'?d?\.?)\)?$"
+    r"|[\s,(-]+(continued|cont'?d?\.?)\)?$|^sep=.?$"
 )
+"""Page numbers, '(continued)' and Excel's line for the delimiter."""
 
 
 class Title(NamedTuple):
@@ -81,9 +83,9 @@ def _is_only_date(text: str) -> bool:
 
 
 def _find_dates(cells: pl.Series, is_valid: Callable[[str], bool]) -> pl.Series:
-    """A cell that begins with a digit is a date, if a damaged one. 'Store 2' is none."""
+    """A cell of numbers is a date, if a damaged one. 'Store 2' and '2. Voids' are none."""
     is_dated = match_pattern(cells, r"\d")
-    texts = list_distinct(cells.filter(is_dated & match_pattern(cells, r"^\W*\p{L}")))
+    texts = list_distinct(cells.filter(is_dated & match_pattern(cells, r"^\W*\p{L}|^\d{1,3}\W+\p{L}\D*$")))
     days = texts.str.replace(r"[ T]\d\d?:\d\d.*", "")
     others = texts.filter(days.is_in([day for day in days.unique() if not is_valid(day)]))
     return is_dated & ~cells.is_in(others.to_list()).fill_null(False) if len(others) else is_dated
@@ -126,7 +128,8 @@ def _find_title_cells(
         and rows.height < len(sale_rows) * len(table.header.pivot_indexes)
         and rows.filter("is_sale").n_unique(["store", "product"]) == len(sale_rows)
     ):
-        is_entry |= keys["product"].is_not_null()
+        products = [text for text in list_distinct(keys["product"]) if not may_name_other_rows(text)]
+        is_entry |= match_values(keys["product"], products)
     return others.filter(has_new_word & ~is_entry), values
 
 

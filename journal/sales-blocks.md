@@ -1,0 +1,54 @@
+# Blocks instead of guessed sections
+
+## Problem
+
+0.4.0 decided from words and sums whether a line such as `Voids,,4` was a title or a summary. Each fix added a rule, and the tests came to
+demand opposite answers for one shape: `Returns,3` above three rows is a summary in one store's export and a row count in another's.
+Four known misreads remained, and a review found seven more. An appended export that repeats a day gave 30 units for 21, `Stock on hand` 155 for 15,
+and another store's title in the product column 105 for 15. Weekly dates had the same fault: a week that ended five days ago and one that began then can have equal sales.
+
+## Decision
+
+- `titles.py` finds the rows that are no sale and have a word that no sale has in that column, and repeated headers. They start blocks.
+- `blocks.py` needs one answer per label if the blocks' titles differ. A label has `#` for dates and numbers.
+- `overlaps.py` asks about a store, product, date, time and receipt that two blocks have.
+- `inspect` and `run` ask which day dates a week. Evaluation and the library take first days unless told: a shift that all stores share hardly affects a comparison (not measured).
+
+Known words such as `Voids` never choose a reading. They order the answers, and add two questions: the size check, and a title in a sheet with empty cells for 0.
+
+## Options
+
+| Option | Result |
+|---|---|
+| More words and sums | Cannot work: the files in `TWINS` of `tests/forecast/test_blocks.py` each have two right totals |
+| Refuse every file with titles | No misread, but category headings would be unreadable |
+| Count, skip or subtract per label; refuse a skipped block with a day of its own (a 70-line prototype) | On 512 test files: all misreads ended, 31 of 491 plain readings got a question, and 22 of 125 answered readings were refused with no way on |
+| The same, with the end of an excluded section as an answer (chosen) | Every section test of 0.4.0 reaches its total through offered answers. The till layouts get no new question |
+| A fourth role per label, "no title" | Not built. It gives the same total as "count" until some section is skipped, so a user cannot choose. And `Sales` ends `Voids` but not `Store: South`, so the fact belongs to a pair |
+
+The parts are independent: labels end the misreads of titles, the question about ends those of appended days, and the overlap check the double counts.
+
+## What failed
+
+- Comparing masked labels makes `Store 1` and `Store 2` one title, and with receipts they do not overlap. Blocks are compared by their whole text; only answers are masked.
+- The date parser ignores unknown words, so `Exported 2024-03-22` passed as a date. A title is a date only if no word remains.
+- A saved "replace" would let tomorrow's `Online` section replace the till's. It now holds only while replacing across headers and replacing under one title agree.
+- Questions whose answers gave equal rows and equally many later questions were hidden, and a later answer then relied on the hidden one. The later options must now be the same too.
+- `--count-unknown 'section title'` meant both "count every section" and "drop every day under this title". Neither is safe for a later export, so it loads and answers nothing.
+- The estimate was 300 fewer lines. The prototype only judged. With answers that read every twin, nested sections, and overlaps, the three modules are as long as `sections.py` was, and the package grew by about 100 lines.
+
+## Cost
+
+`benchmarks/read_sales.py`, 2,000,000 rows without titles, two busy cores, one run:
+
+| | 0.4.0 | Blocks |
+|---|---|---|
+| Daily CSV | 2.4 s, 351 MB | 2.2 s, 352 MB |
+| Receipt lines | 7.7 s, 461 MB | 7.0 s, 446 MB |
+| Ledger, until its question | 7.1 s, 452 MB | 7.8 s, 455 MB |
+
+Category headings, summary lines, notes, a title above only the first page, and a page break within a product's day now get a question.
+
+## What no rule here sees
+
+Repeated rows without a header or a title between them; a few unmarked sales of a known day below a skipped section; and a dated title in the product column of a file that leaves units empty.
