@@ -112,7 +112,7 @@ def import_unverified(admin, path):
 
 def restore_and_audit(cluster, name, path, *options):
     output = run_command(cluster, "federation", "restore", path, *options)
-    run_command(cluster, "federation", "resume", name, "--confirm", name)
+    run_command(cluster, "federation", "resume", name, "--confirm", name, "--rehearsal")
     for client in cluster.admin.list_clients(name):
         prefix = f"/v1/federations/{name}/clients/{client.client_id}"
         assert RawClient(cluster, cluster.admin_token, prefix).send("GET", "/model").status == 200

@@ -132,8 +132,7 @@ def test_one_cluster_takes_over_when_the_other_is_lost_after_the_hand_over(survi
         arguments = ["federation", "resume", name, "--confirm", name]
         if survivor == "source":  # It cannot know whether the destination is lost, or what that has changed.
             assert "must not serve it any more" in run_command(first, *arguments, exit_code=1)
-            arguments.append("--trust-credentials")
-        run_command(first, *arguments)
+        run_command(first, *arguments, "--trust-credentials")  # The lost cluster had another archive.
     assert [each.sequence for each in first.admin.list_clients(name)] == [2, 2, 2]
     assert sync_client(first.create_client(name, "new"), 10).version > 10**12
     get_status(first)

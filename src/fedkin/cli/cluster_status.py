@@ -30,7 +30,7 @@ def show_status(admin: AdminClient, as_json: bool) -> None:
         raise SystemExit(7)
     if not status.has_quorum:
         raise SystemExit(1)
-    is_rolled_back = bool(status.fenced_federations) if status.archive else _report_rollbacks(admin)
+    is_rolled_back = _report_rollbacks(admin, status) or bool(status.fenced_federations)
     if any(node.state != "ready" for node in status.nodes):
         raise SystemExit(3)
     if any(node.lost_upload_count for node in status.nodes):
@@ -43,16 +43,17 @@ def show_status(admin: AdminClient, as_json: bool) -> None:
         raise SystemExit(7)
 
 
-def _report_rollbacks(admin: AdminClient) -> bool:
+def _report_rollbacks(admin: AdminClient, status: ClusterStatus) -> bool:
     """Compare each federation with its saved state, and update that. Return whether one is older."""
+    names = [federation.name for federation in admin.list_federations()]
     messages = [
         f"federation {name!r} has served in this cluster, which has no record of it. Restore a backup, or "
         f"end this report with 'fedkin federation delete {name} --confirm {name}'"
-        for name in admin.local_files.list_lost_federations()
+        for name in admin.local_files.list_lost_federations(names)
     ]
-    for federation in admin.list_federations():
+    for name in [] if status.archive else names:
         try:
-            admin.local_files.check_federation(federation.name)
+            admin.local_files.check_federation(name)
         except RolledBackError as error:
             messages.append(str(error))
         except (NotFoundError, FederationMovedError) as error:

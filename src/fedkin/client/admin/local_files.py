@@ -19,7 +19,7 @@ from fedkin.protocol.transfer import PhaseStatus, get_cluster_id
 
 
 class LocalFiles:
-    """It writes nothing without `admin_path`, for a cluster with an archive, or for a rehearsal."""
+    """It writes nothing without `admin_path`, or for a rehearsal."""
 
     def __init__(self, admin: AdminApi, admin_path: Path | None) -> None:
         self._admin = admin
@@ -28,29 +28,27 @@ class LocalFiles:
 
     def save_federation(self, name: str, *, overwrites: bool = False) -> str | None:
         """Save a serving federation's state. Return the evidence of a rollback, unless it `overwrites`."""
-        if (
-            not self._states
-            or not (first_status := self._admin.find_phase(name))
-            or not _needs_saving(first_status)
-        ):
+        if not self._states or not (status := self._admin.find_phase(name)):
             return None
-        saved = (
-            None
-            if overwrites
-            else self._states.load_state(name, first_status.origin_id, first_status.history_id)
-        )
+        history_id = status.history_id
+        saved = None if overwrites else self._states.load_state(name, status.origin_id, history_id)
+        if not _needs_saving(status):
+            if not saved and status.phase == "active" and status.archive_state != "rehearsal":
+                # The archive has the credentials. `list_lost_federations` needs only the name.
+                self._states.save_state(SavedState.from_clients(0, name, status, []))
+            return None
         time_s, clients, status = time.time(), self._admin.list_clients(name), self._admin.get_phase(name)
-        if status.history_id != first_status.history_id or not _needs_saving(status):
+        if status.history_id != history_id or not _needs_saving(status):
             return None  # A concurrent restore or move has ended that history.
-        state = SavedState.from_clients(time_s, name, status, clients)
-        if overwrites:
-            self._states.save_state(state)
-            return None
         cause = saved.find_rollback(status, clients) if saved else None
-        self._states.save_state(
-            state,
-            lambda new, old: old.add_credentials(new) if cause or old != saved else new.add_credentials(old),
-        )
+
+        def merge_states(new: SavedState, old: SavedState) -> SavedState:
+            """After a rollback, or a concurrent command's write, the file's state may be the later one."""
+            if overwrites:
+                return new
+            return old.add_credentials(new) if cause or old != saved else new.add_credentials(old)
+
+        self._states.save_state(SavedState.from_clients(time_s, name, status, clients), merge_states)
         return cause
 
     def check_federation(self, name: str) -> None:
@@ -76,16 +74,18 @@ class LocalFiles:
             self._states.save_state(replace(state, end=end), SavedState.add_credentials)
         return True
 
-    def list_lost_federations(self) -> list[str]:
+    def list_lost_federations(self, present_names: Collection[str]) -> list[str]:
         """Return those that have served in this cluster, which has no record of them."""
         names = []
-        for state in self._list_serving_states("*"):
+        for name in sorted(
+            {state.federation for state in self._list_serving_states("*")} - set(present_names)
+        ):
             try:
-                self._admin.get_phase(state.federation)
+                self._admin.get_phase(name)
             except NotFoundError as error:
                 # A cluster keeps the names of all deleted federations, and answers "was deleted" for those.
-                if f"{state.federation!r} does not exist" in str(error):
-                    names.append(state.federation)
+                if f"{name!r} does not exist" in str(error):
+                    names.append(name)
         return names
 
     def load_saved_changes(
