@@ -124,6 +124,12 @@ def test_product_that_returns_to_its_group_looks_like_a_status(write_export):
     assert min(totals) < max(totals) == 480
 
 
+def test_warnings_state_the_units_without_a_product_and_the_applied_returns(write_export):
+    table = read_sales(write_export(f"{HEADER},Qty Returned|18,A,5,1|19,A,5,0|20,A,5,0|20,,9,2"))
+    assert table.rows["units"].sum() == 14
+    assert [warning[:16] for warning in table.warnings] == ["1 returned units", "7 units have no "]
+
+
 def test_unused_promotion_flag_is_named(write_export):
     path, option = write_export(f"{HEADER},promo_yn|18,A,2,N|19,A,2,Y"), "--column promotion=promo_yn"
     assert option in inspect_file(path).output

@@ -132,7 +132,8 @@ def subtract_returned_units(
             f"a product has both rows with returns and units under {header!r}. Are they the same returns?",
             [SalesOptions(headers={"returned_units": name}) for name in ("", header)],
         )
-    total = format_number(rows.select(returned.sum()).item())
+    is_usable = pl.all_horizontal(pl.col("date", "product").is_not_null())
+    total = format_number(rows.select(returned.filter(is_usable).sum()).item())
     warnings.append(f"{total} returned units are subtracted. --column returned_units= prevents that")
     # Beside the units that were returned, the status of their order only repeats them.
     order = pl.col("receipt") if rows["receipt"].count() else pl.col("row")

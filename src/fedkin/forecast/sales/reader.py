@@ -44,7 +44,7 @@ from fedkin.forecast.sales.text_columns import list_distinct
 from fedkin.forecast.sales.timestamps import check_time_zone, get_time_zone
 from fedkin.forecast.sales.titles import find_blocks, find_sale_rows
 from fedkin.forecast.sales.typed_rows import add_stock, complete_units, parse_cells
-from fedkin.forecast.sales.valid_rows import check_last_number, remove_invalid_rows
+from fedkin.forecast.sales.valid_rows import check_last_number, describe_missing_products, remove_invalid_rows
 from fedkin.protocol.errors import ConfigurationError
 
 _RESULT_COLUMNS = ("store", "date", "product", "units", "price", "promotion", "in_stock")
@@ -135,6 +135,7 @@ class _SalesFile:
         check_any_rows(rows, excluded)
         check_signs(rows, headers, options, warnings)
         rows = add_stock(rows.drop("receipt", "kind_text"))
+        warnings += describe_missing_products(rows)
         rows, left_out = remove_invalid_rows(rows, headers["product"], options)
         check_units_of_measure(rows, headers)
         is_unreadable = (

@@ -69,6 +69,12 @@ def remove_invalid_rows(
     return rows, left_out
 
 
+def describe_missing_products(rows: pl.DataFrame) -> list[str]:
+    """Return a warning with the units of the dated rows without a product, since few rows can hold many."""
+    units = rows["units"].filter(rows["product"].is_null() & rows["date"].is_not_null()).sum()
+    return [f"{format_number(units)} units have no product and are left out, as totals are"] if units else []
+
+
 def check_last_number(rows: pl.DataFrame, table: Table, columns: Columns, options: SalesOptions) -> None:
     """Ask about a file that ends, without a line break, in a number that seems to lack digits."""
     last_cells, last_row = table.cells.row(-1, named=True), rows.row(-1, named=True)
