@@ -13,7 +13,7 @@ from fedkin.ledger import records
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import create_attempt_id, decode_entry, encode_entry, encode_record
 from fedkin.ledger.replica import open_replica
-from fedkin.ledger.state import Client, Model, Upload
+from fedkin.ledger.state import Client, Lifecycle, Model, Upload
 from fedkin.protocol.errors import InvalidRequestError
 from fedkin.protocol.messages import FederationSettings, Location
 from fedkin.protocol.schema import TensorSpec, compute_digest
@@ -25,6 +25,7 @@ SEED_COUNT = int(os.environ.get("FEDKIN_FUZZ_SEED_COUNT", "150"))
 INTEGERS = [0, 1, 2, 3, -1, 2**31, 2**62, 2**62 + 1, 2**63 - 2, 2**63 - 1, 2**63, 2**64 - 1, -(2**63)]
 FLOATS = [0.0, -1.0, 1e300, math.inf, -math.inf, math.nan]
 STRINGS = ["", "a", "b", "f", "g", "\0", "é/", "int8", "fedamp", "I64", "active", "moved", "suspended"]
+ARCHIVE_ID, WRITER_ID = "a" * 32, "b" * 32
 ROW_TYPES = {"models": Model, "clients": Client}
 
 
@@ -70,9 +71,16 @@ def mutate_value(generator, value):
 def generate_records(driver):
     """Yield a valid history with every type of record. Each is built from the state at that time."""
 
-    def change_phase(name, phase, location=None):
+    def get_lifecycle(name):
         federation = driver.machine.state.federations.get(name)
-        generation = federation.lifecycle.generation if federation else 0
+        return federation.lifecycle if federation else Lifecycle()
+
+    def get_intent_nonce(name):
+        chain = get_lifecycle(name).chain
+        return chain.intent.nonce if chain and chain.intent else ""
+
+    def change_phase(name, phase, location=None):
+        generation = get_lifecycle(name).generation
         return records.PhaseRecord(name, generation, phase, location, 1000, bool(location))
 
     def report_progress(clock_s):
@@ -127,9 +135,18 @@ def generate_records(driver):
     yield report_progress(30.0)
     yield records.CopiedDiskRecord(0, 0, 2000, 2000)
     yield change_phase("f", "active")
+    yield records.ArchiveRecord(0, ARCHIVE_ID, "cluster", WRITER_ID)
+    yield records.ColdStartRecord(1, "")
+    yield records.ColdStartRecord(2, "nonce")
+    for name in "fg":
+        lifecycle = get_lifecycle(name)
+        yield records.ChainClaimRecord(name, ARCHIVE_ID, lifecycle.generation, 0, lifecycle.history_key)
+    yield records.ChainConfirmationRecord("f", get_intent_nonce("f"))
+    yield records.ChainConflictRecord("g", get_intent_nonce("g"), 3000)
     yield change_phase("f", "paused")
     yield change_phase("f", "moved", Location("other", ["http://127.0.0.1:1"], None))
     yield records.DeletionRecord("f", 0, "moved")
+    yield records.RollbackRecord(WRITER_ID, 4000)
     yield records.IncarnationRecord(0, 1, 2)
     yield report_progress(60.0)
 
