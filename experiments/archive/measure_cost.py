@@ -64,9 +64,10 @@ def measure_cluster(federation_count: int, **options: object) -> None:
         cluster.kill_node(0)
         started_at = time.monotonic()
         cluster.start_node(0)
+        start_s, revocation_ms = time.monotonic() - started_at, 1000 * statistics.median(durations_s)
         print(
-            f"archive {bool(cluster.archive)}: {count / IDLE_S:.1f} operations/s, {cpu_s / IDLE_S:.1%} of a core, "
-            f"revocation {1000 * statistics.median(durations_s):.1f} ms, start {time.monotonic() - started_at:.1f} s"
+            f"archive {bool(cluster.archive)}: {count / IDLE_S:.1f} operations/s, "
+            f"{cpu_s / IDLE_S:.1%} of a core, revocation {revocation_ms:.1f} ms, start {start_s:.1f} s"
         )
 
 

@@ -184,6 +184,23 @@ def test_rehearsal_writes_nothing_even_while_the_owner_is_stopped(source, tmp_pa
         assert [get_read_status(owner, each) for each in clients] == [401, 200, 200, 401]
 
 
+def test_clone_of_stopped_machines_that_starts_first_suspends_the_original_but_erases_nothing(tmp_path):
+    """The clone's start equals a restart, and the original's then equals a rollback."""
+    with LocalCluster(1) as cluster:
+        clients = create_federation(cluster)
+        kill_nodes(cluster)
+        snapshot_disks(cluster, tmp_path)
+        start_nodes(cluster)
+        cluster.admin.suspend_federation("chain")
+        assert resume_federation(cluster, is_rehearsal=True).status == 200
+        assert send_admin_request(cluster, "DELETE", "/clients/a/data?confirm=a").status == 200
+        roll_back_disks(cluster, tmp_path)
+        start_nodes(cluster)
+        assert get_phase(cluster)["phase"] == "suspended"
+        assert resume_federation(cluster).status == 200
+        assert [get_read_status(cluster, each) for each in clients] == [200, 200]
+
+
 @pytest.mark.parametrize("defect", ["a copy", "missing", "damaged"])
 def test_archive_that_may_lack_changes_needs_trust(defect, tmp_path):
     archive = tmp_path / "archive"

@@ -6,6 +6,7 @@ import shutil
 
 import pytest
 
+from fedkin import Client
 from fedkin.cluster.etcd.version import find_etcd
 from fedkin.protocol.errors import ConflictError
 from fedkin.testing import LocalCluster
@@ -26,6 +27,17 @@ def roll_back_one_sync(cluster, client, snapshot_path):
     replace_files(snapshot_path, cluster.get_data_directory(0))
     cluster.start_node(0)
     return lost_version
+
+
+def test_rollback_of_every_file_system_reuses_no_version(tmp_path):
+    with LocalCluster(1) as cluster:
+        cluster.create_federation("chain", create_parameters(size=4))
+        client = cluster.create_client("chain", "store", timeout_s=60)
+        version = roll_back_one_sync(cluster, client, tmp_path / "snapshot")
+        is_suspended = cluster.admin.get_phase("chain").phase == "suspended"
+        (credentials,) = cluster.create_credentials("chain", ["store"])
+        with Client(credentials, tmp_path / "state", timeout_s=60) as client:
+            assert is_suspended or client.sync(create_parameters(3, size=4)).version > version
 
 
 def test_client_that_has_received_a_lost_version_gets_it_for_no_other_model(tmp_path):

@@ -109,10 +109,11 @@ def test_plain_http_revocation_has_ended_stale_reads_when_it_returns():
         assert 200 not in [client.send("GET", "/model?min_version=1").status for _ in range(3)]
 
 
-def revoke_behind_broken_links(port_names):
-    """Return the status of a stale read at node 0, which has lost its etcd and its links to these ports."""
+@contextlib.contextmanager
+def break_links(port_names, max_stale_read_s):
+    """Yield a client at node 0, which has lost its etcd and its links to these ports, and its administrator."""
     with (
-        LocalCluster(3, node_settings={"max_stale_read_s": 3600}) as nodes,
+        LocalCluster(3, node_settings={"max_stale_read_s": max_stale_read_s}) as nodes,
         contextlib.ExitStack() as resources,
     ):
         nodes.create_federation("f", create_parameters(size=4))
@@ -133,12 +134,21 @@ def revoke_behind_broken_links(port_names):
             proxy.is_refusing = True
         wait_until(lambda: client.send("GET", "/model").status == 503, "node 0 has no quorum")
         wait_for_response(client, "GET", "/model?min_version=1")
-        wait_for_response(RawClient(nodes, nodes.admin_token, client.prefix, 1), "DELETE", "/credential")
-        return client.send("GET", "/model?min_version=1").status
+        yield client, RawClient(nodes, nodes.admin_token, client.prefix, 1)
 
 
 def test_node_without_etcd_serves_no_stale_model_once_a_plain_http_revocation_returns():
-    assert revoke_behind_broken_links(["etcd_client_port"]) == 503
+    with break_links(["etcd_client_port"], 3600) as (client, admin):
+        wait_for_response(admin, "DELETE", "/credential")
+        assert client.send("GET", "/model?min_version=1").status == 503
+
+
+def test_plain_http_revocation_is_complete_only_after_the_stale_reads_behind_a_partition():
+    with break_links(["etcd_client_port", "peer_port"], 30) as (client, admin):
+        response = wait_for_response(admin, "DELETE", "/credential")
+        assert (response.status, response.json["stale_reads"]["node_indexes"]) == (202, [0])
+        wait_until(lambda: admin.send("DELETE", "/credential").status == 204, "the revocation is complete")
+        assert client.send("GET", "/model?min_version=1").status == 503
 
 
 def test_change_without_should_wait_returns_while_a_failed_node_can_serve_stale_reads():

@@ -79,6 +79,10 @@ ORDERS = {
     "a client waits for a slow blend": (["BLEND_TIMEOUT_S"], "CLIENT_STALL_TIMEOUT_S"),
     "a stalled body gives way before its client gives up": (["SLOW_BODY_DELAY_S"], "CLIENT_STALL_TIMEOUT_S"),
     "a stopping node finishes a slow blend": (["BLEND_TIMEOUT_S"], "DRAIN_BODY_TIMEOUT_S"),
+    "a client waits for the status 202": (
+        ["READ_TIMEOUT_S", "COMMIT_TIMEOUT_S", "COMPLETION_TIMEOUT_S"],
+        "CLIENT_STALL_TIMEOUT_S",
+    ),
     "a client can try a second node": (["REFUSAL_TIMEOUT_S", "REFUSAL_TIMEOUT_S"], "CLIENT_TIMEOUT_S"),
 }
 

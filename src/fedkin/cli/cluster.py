@@ -120,7 +120,9 @@ def initialize_cluster(
         "  fedkin serve --config node.toml\n\n"
         f"Back up {directory} and keep it off the nodes: it holds the admin token{' and the CA key' * tls}."
     )
-    if not archive_url:
+    if archive_url:
+        click.echo(f"Every node must be able to write to the archive {archive_url}.")
+    else:
         click.echo(
             "The cluster has no archive, so a restore cannot know of later revocations and erasures. "
             "'fedkin cluster archive set' adds one."
@@ -218,6 +220,7 @@ def run_local_cluster(
             click.echo(
                 f"\nFor other commands: export FEDKIN_ADMIN_FILE={shlex.quote(str(cluster.admin_path))}"
             )
+            _wait_for_archive(cluster)
             click.echo("Ready. Press Ctrl-C to stop.")
             _report_exits(cluster)
     except KeyboardInterrupt:
@@ -232,6 +235,17 @@ def _parse_address(address: str) -> Member:
         return create_member(parts.hostname, DEFAULT_PORT if parts.port is None else parts.port)
     except ValueError as error:
         raise click.BadParameter(f"{address!r} is not HOST, HOST:PORT or [IPV6]:PORT: {error}") from error
+
+
+def _wait_for_archive(cluster: LocalNodes) -> None:
+    if cluster.is_waiting_for_archive(0):
+        click.echo(
+            "The nodes wait for the archive, and 'fedkin cluster status' says why. Bring it back, or run "
+            "'fedkin cluster archive skip-check' or 'fedkin cluster archive reset'.",
+            err=True,
+        )
+    while cluster.is_waiting_for_archive(0):
+        time.sleep(0.5)
 
 
 def _report_exits(cluster: LocalNodes) -> None:

@@ -11,7 +11,6 @@ import msgspec
 import numpy as np
 
 from fedkin.protocol.archive import RandomId
-from fedkin.protocol.change_log import Entry as LogEntry
 from fedkin.protocol.errors import InvalidRequestError
 from fedkin.protocol.messages import FederationSettings, Location, Phase
 from fedkin.protocol.schema import TensorSpec
@@ -125,12 +124,12 @@ class DeletionRecord(_Record, frozen=True):
     expected_import_position: int = 0
     expected_phase: Phase | None = None
     history: HistoryKey | None = None
-    log_entry: LogEntry | None = None
-    """See `ClusterState.deletion_entries`."""
+    log_entry: object = None
+    """Only release 0.4.0 set it."""
     creation_attempt_id: bytes = b""
     """Of the creation that replaces the federation. Both fail if its chunks have expired."""
     expected_credential_time_ms: int | None = None
-    """The sender has logged the credentials up to this time, and the deletion would lose a later change."""
+    """If set, a later change of credentials rejects the deletion."""
 
 
 class SettingsRecord(_Record, frozen=True):
@@ -195,13 +194,13 @@ class PhaseRecord(_Record, frozen=True):
     is_pending: bool = False
     history: HistoryKey | None = None
     branches: list[Branch] = []
-    """If set, those of the federation from then on."""
+    """Only release 0.4.0 set it."""
     rehearsal_origin_id: str = ""
     """If set, the federation becomes a rehearsal with this `origin_id`."""
 
 
 class ChangeLogRecord(_Record, frozen=True):
-    """An administrator's change log is in use, so a restore must ask for it."""
+    """Only entries up to version 6 have it."""
 
     federation: str
     change_log: ChangeLogInfo

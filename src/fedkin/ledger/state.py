@@ -8,7 +8,6 @@ import msgspec
 from fedkin.ledger.archive_state import Chain, ClusterArchive
 from fedkin.ledger.records import Blend, HistoryKey, get_start_position
 from fedkin.protocol.admin import CredentialState
-from fedkin.protocol.change_log import Entry
 from fedkin.protocol.messages import ClientStatus, FederationSettings, Location, Phase, Receipt
 from fedkin.protocol.schema import TensorSpec
 from fedkin.protocol.transfer import (
@@ -238,11 +237,12 @@ class Lifecycle(msgspec.Struct, array_like=True):
     credential_time_ms: int = 0
     """Orders credential changes. It follows the Unix time, so the order also holds across restores."""
     change_logs: list[ChangeLogInfo] = []
+    """See `fedkin.ledger.rules.legacy_change_logs`."""
     backup_time_s: float = 0.0
     history_start_ms: int = 0
     """Unix time of the creation, the import or the last restore in place. It is 0 before release 0.3.0."""
     branches: list[Branch] = []
-    """See `PhaseStatus`. It is empty unless release 0.4.0 or later imported the federation."""
+    """Of the restores by release 0.4.0, by which its change logs name the federation."""
     hand_over: HandOver | None = None
     counter_floor: int = 0
     """The highest floor of any restore."""
@@ -364,8 +364,6 @@ class ClusterState(msgspec.Struct):
     """The federations in `locations` whose destination is not known to serve them yet."""
     abandoned_imports: dict[str, str] = {}
     """The source ids of the imports that were deleted before they served, by federation."""
-    deletion_entries: dict[str, Entry] = {}
-    """By federation, the change log's entry for the last deletion of one that has served, oldest first."""
     newest_uploads: dict[str, tuple[int, int]] = {}
     """By federation, the id and the position of its last upload. They reveal missing rows."""
     archive: ClusterArchive = msgspec.field(default_factory=ClusterArchive)

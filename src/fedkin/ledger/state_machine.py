@@ -31,7 +31,17 @@ from fedkin.ledger.records import (
     SettingsRecord,
     UploadRecord,
 )
-from fedkin.ledger.rules import archive, chains, erasure, federations, imports, lifecycle, nodes, uploads
+from fedkin.ledger.rules import (
+    archive,
+    chains,
+    erasure,
+    federations,
+    imports,
+    legacy_change_logs,
+    lifecycle,
+    nodes,
+    uploads,
+)
 from fedkin.ledger.rules.validation import VALIDATION_ERRORS, check_record
 from fedkin.ledger.state import LedgerState
 
@@ -100,7 +110,7 @@ class StateMachine:
             case ImportPageRecord():
                 return Outcome(imports.apply_page(state, changes, record))
             case ChangeLogRecord():
-                return Outcome(federations.apply_change_log(state, changes, record, format_version))
+                return Outcome(legacy_change_logs.apply_change_log(state, changes, record, format_version))
             case BackupRecord():
                 return Outcome(federations.apply_backup(state, changes, record))
             case ArchiveRecord():

@@ -19,14 +19,9 @@ MAX_BATCH_PAYLOAD_BYTES = 8 * 2**20
 PAUSE_TIMEOUT_S = 45.0
 """Ledger time after which a paused federation resumes, so that an interrupted move cannot block it."""
 
-CHANGE_LOG_LIFETIME_MS = 90 * 86_400_000
-"""A restore does not ask for a change log that has been unused for this long."""
-
 MAX_COUNTER = 2**62
 COUNTER_MARGIN = 10**6
 """The versions that a client is assumed to have received since a restore that no clock has reached yet."""
-UNLOGGED_PATH = "(none)"
-"""The `path` of a `ChangeLogInfo` that stands for callers who invalidate tokens without a log."""
 
 Counter: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_COUNTER)]
 UnixTime: TypeAlias = Annotated[float, Meta(ge=0, le=1e11)]
@@ -39,7 +34,7 @@ TargetPhase: TypeAlias = Literal["active", "paused", "moved", "suspended"]
 
 
 class ChangeLogInfo(Struct, frozen=True, omit_defaults=True):
-    """An administrator's change log, as the cluster knows it. An empty `path` stands for unlisted logs."""
+    """A change log, as releases 0.3.0 and 0.4.0 listed it. An empty `path` stands for unlisted logs."""
 
     host: Annotated[str, Meta(max_length=256)]
     path: Annotated[str, Meta(max_length=4096)]
@@ -58,7 +53,7 @@ class ChangeLogInfo(Struct, frozen=True, omit_defaults=True):
 
 
 class Branch(Struct, frozen=True, array_like=True):
-    """A copy of a federation that is changed independently. Each restore starts one, and a move keeps it."""
+    """A copy of a federation in a change log. Each restore by release 0.4.0 started one."""
 
     branch_id: Annotated[str, Meta(max_length=128)]
     is_replacement: bool
@@ -194,21 +189,13 @@ class PhaseStatus(Struct, frozen=True):
     round_id: int = 0
     credential_time_ms: int = 0
     """Of the last credential change."""
-    change_logs: list[ChangeLogInfo] = []
     settings: FederationSettings | None = None
     settings_generation: int = 0
     """0 from a node before release 0.4.0, which takes no preconditions."""
-    branches: list[Branch] = []
-    """The federation's own branch is the last, after those from which it was restored."""
     hand_over: HandOver | None = None
     """Set from a hand-over until the federation serves here again."""
     counter_floor: int = 0
     """Of the last restore."""
-    accepts_is_logged: bool = False
-    """Whether changes of credentials take the query parameters `is_logged` and `should_wait`, and deletions
-    the first."""
-    phase_round_id: int | None = None
-    """Of the last change of the phase. None from a node before release 0.4.0."""
     archive_state: ArchiveState | None = None
     """None from a node before release 0.5.0."""
 

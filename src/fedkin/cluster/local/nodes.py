@@ -143,8 +143,14 @@ class LocalNodes:
     def is_node_ready(self, index: int) -> bool:
         return self._fetch_page(index, "/readyz") is not None
 
+    def is_waiting_for_archive(self, index: int) -> bool:
+        is_failing = b"\nfedkin_archive_failing 1" in (self._fetch_page(index, "/metrics") or b"")
+        return is_failing and self._fetch_page(index, "/servingz") is None
+
     def _is_node_started(self, index: int) -> bool:
-        """A node with a full disk serves reads, and the commands that free its space."""
+        """A node with a full disk or without its archive serves the commands that remedy that."""
+        if not self._requires_readiness and self.is_waiting_for_archive(index):
+            return True
         return self.is_node_ready(index) or (
             self._fetch_page(index, "/servingz") is not None
             and b"\nfedkin_disk_full 1" in (self._fetch_page(index, "/metrics") or b"")
@@ -210,10 +216,13 @@ class LocalNodes:
         raise NodeStartError(f"node {index} {cause}. Its log ends with:\n{self.get_log_tail(index)}")
 
     def _get_archive_setting(self, archive: str | os.PathLike[str] | UnsetType | None) -> dict[str, Any]:
-        if archive is not UNSET:
-            return {"archive": None if archive is None else normalize_store_url(os.fspath(archive))}
-        has_chosen = self.admin_path.exists() and self._files.load_configs()[0].format_version >= 3
-        return {} if has_chosen else {"archive": _DEFAULT_ARCHIVE}
+        """Return nothing if the setting stays, so that a missing archive is not replaced by an empty one."""
+        config = self._files.load_configs()[0] if self.admin_path.exists() else None
+        has_chosen = config is not None and config.format_version >= 3
+        if archive is UNSET:
+            return {} if has_chosen or (config and config.archive) else {"archive": _DEFAULT_ARCHIVE}
+        url = None if archive is None else normalize_store_url(os.fspath(archive))
+        return {} if config and has_chosen and url == config.archive else {"archive": url}
 
     def _provision_nodes(
         self, tls: bool, node_settings: Mapping[str, Any], first_port: int | None

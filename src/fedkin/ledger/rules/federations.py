@@ -5,7 +5,6 @@ import msgspec
 from fedkin.ledger.outcomes import Changes, Verdict
 from fedkin.ledger.records import (
     BackupRecord,
-    ChangeLogRecord,
     CredentialRecord,
     DeletionRecord,
     FederationRecord,
@@ -22,10 +21,7 @@ from fedkin.ledger.state import (
     LedgerState,
 )
 from fedkin.protocol.schema import TensorSpec, compute_digest
-from fedkin.protocol.transfer import CHANGE_LOG_LIFETIME_MS, UNLOGGED_PATH, ChangeLogInfo, get_cluster_id
 
-_MAX_CHANGE_LOG_COUNT = 64
-_MAX_DELETION_ENTRY_COUNT = 256
 _MAX_PENDING_BYTES = 512 * 2**20
 """The chunks of all unfinished creations are in one row of the checkpoint. SQLite refuses a row of 1 GB."""
 
@@ -125,43 +121,6 @@ def apply_credentials(
     return Verdict.APPLIED
 
 
-def apply_change_log(
-    state: LedgerState, changes: Changes, record: ChangeLogRecord, format_version: int
-) -> Verdict:
-    if not (federation := state.federations.get(record.federation)):
-        return Verdict.UNKNOWN_TARGET
-    if not lifecycle.accepts_changes(federation):
-        return Verdict.NOT_ACTIVE
-    log, known_logs = record.change_log, federation.lifecycle.change_logs
-    if log in known_logs:
-        return Verdict.DUPLICATE
-    if log.renewal_time_ms and not any(
-        msgspec.structs.replace(each, renewal_time_ms=log.renewal_time_ms) == log for each in known_logs
-    ):
-        return Verdict.DUPLICATE  # A delayed renewal must not replace the `time_ms` of a later registration.
-    # The logs of the cluster before a move or a restore get no further changes.
-    others = [
-        each
-        for each in known_logs
-        if each.get_key() != log.get_key()
-        and (each.cluster_id == log.cluster_id or (format_version >= 6 and _may_continue(each, log)))
-        and each.last_use_time_ms > log.last_use_time_ms - CHANGE_LOG_LIFETIME_MS
-    ]
-    if format_version >= 4 and len(others) >= _MAX_CHANGE_LOG_COUNT:
-        # A restore must learn that the list is incomplete.
-        others[:2] = [
-            ChangeLogInfo("", "", log.cluster_id, max(each.last_use_time_ms for each in others[:2]))
-        ]
-    federation.lifecycle.change_logs = [*others, log][-_MAX_CHANGE_LOG_COUNT:]
-    changes.federation_names.add(federation.name)
-    return Verdict.APPLIED
-
-
-def _may_continue(known: ChangeLogInfo, log: ChangeLogInfo) -> bool:
-    """Callers without a log follow a federation, and a cluster from copies may have replaced its original."""
-    return known.path == UNLOGGED_PATH or get_cluster_id(known.cluster_id) == log.cluster_id
-
-
 def apply_backup(state: LedgerState, changes: Changes, record: BackupRecord) -> Verdict:
     if not (federation := state.federations.get(record.federation)):
         return Verdict.UNKNOWN_TARGET
@@ -189,10 +148,6 @@ def apply_deletion(state: LedgerState, record: DeletionRecord) -> Verdict:
     if record.expected_phase == "importing" and progress and not progress.is_copied:
         cluster.abandoned_imports[record.federation] = progress.source_id
     cluster.deleted_federations.append(record.federation)
-    if record.log_entry:
-        entry = msgspec.structs.replace(record.log_entry, change_logs=federation.lifecycle.change_logs)
-        others = [item for item in cluster.deletion_entries.items() if item[0] != record.federation]
-        cluster.deletion_entries = dict([*others, (record.federation, entry)][-_MAX_DELETION_ENTRY_COUNT:])
     cluster.upload_counts.pop(record.federation, None)
     cluster.expiry_scans.pop(record.federation, None)
     return Verdict.APPLIED

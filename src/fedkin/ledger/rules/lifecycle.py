@@ -5,12 +5,12 @@ from msgspec.structs import replace
 from fedkin.ledger.outcomes import Changes, Outcome, Verdict
 from fedkin.ledger.placement.durability import get_quorum_size
 from fedkin.ledger.records import CopiedDiskRecord, PhaseRecord, Record, get_start_position
-from fedkin.ledger.rules import chains
+from fedkin.ledger.rules import chains, legacy_change_logs
 from fedkin.ledger.rules.validation import check_counters
 from fedkin.ledger.sequences import MAX_RANGE_COUNT, find_closed_gap
 from fedkin.ledger.state import Client, ClusterState, Federation, LedgerState, RestoreMark
 from fedkin.protocol.messages import Phase
-from fedkin.protocol.transfer import PAUSE_TIMEOUT_S, HandOver, get_cluster_id
+from fedkin.protocol.transfer import PAUSE_TIMEOUT_S, HandOver
 
 _NEXT_PHASES: dict[Phase, tuple[Phase, ...]] = {
     "active": ("paused", "suspended"),
@@ -63,7 +63,7 @@ def apply_phase(state: LedgerState, changes: Changes, record: PhaseRecord, forma
         if not _end_import(state, changes, federation, record):
             return Outcome(Verdict.PREDECESSOR_CHANGED)
         if format_version >= 6 and cluster.restore_count:
-            _mark_logs_as_inherited(changes, federation)
+            legacy_change_logs.mark_logs_as_inherited(changes, federation)
     elif record.phase == "suspended":
         lifecycle.history_start_ms = record.counter_floor
         _restore_in_place(state, changes, federation, record.counter_floor)
@@ -179,7 +179,7 @@ def apply_copied_disk(
     cluster.copied_node_indexes, cluster.restored_history_id = [], record.history_id
     if format_version >= 6:
         for federation in state.federations.values():
-            _mark_logs_as_inherited(changes, federation)
+            legacy_change_logs.mark_logs_as_inherited(changes, federation)
     restore_cluster_in_place(
         state, changes, record.time_ms, record.counter_floor, marks_imports=format_version >= 4
     )
@@ -207,18 +207,6 @@ def suspend_in_place(
     federation.lifecycle.history_start_ms, federation.lifecycle.overriding_client_ids = time_ms, []
     _restore_in_place(state, changes, federation, floor)
     _set_phase(state, changes, federation, "suspended")
-
-
-def _mark_logs_as_inherited(changes: Changes, federation: Federation) -> None:
-    """A cluster from copies has the id of its original, which may still run and use these logs.
-
-    They stay listed, but nothing appends to one whose `cluster_id` differs, until it is registered again.
-    """
-    federation.lifecycle.change_logs = [
-        replace(each, cluster_id=f"{get_cluster_id(each.cluster_id)[:48]}-inherited")
-        for each in federation.lifecycle.change_logs
-    ]
-    changes.federation_names.add(federation.name)
 
 
 def _set_phase(state: LedgerState, changes: Changes, federation: Federation, phase: Phase) -> None:

@@ -20,7 +20,6 @@ from fedkin.protocol.admin import (
     StaleReads,
 )
 from fedkin.protocol.archive import PendingChanges
-from fedkin.protocol.change_log import Entry
 from fedkin.protocol.errors import InvalidRequestError
 from fedkin.protocol.messages import ClusterStatus, FederationInfo, FederationSettings, FragmentReport
 from fedkin.protocol.names import validate_name
@@ -87,7 +86,7 @@ class AdminRoutes:
         if request.parameters.get("confirm") != name:
             raise InvalidRequestError(f"confirm must be the federation's name, {name!r}")
         await self._node.admin.delete_federation(
-            name, _get_change_precondition(request), get_credential_time(request)
+            name, _get_change_precondition(request), _get_credential_time(request)
         )
         _logger.info("federation_deleted", federation=name)
         return await self._finish_change(name)
@@ -275,11 +274,6 @@ class AdminRoutes:
         """Get each node's state and the number of further nodes that can be lost."""
         return create_json_response(await self._node.get_cluster_status())
 
-    @route("GET", "/v1/cluster/deletions", "admin", list[Entry])
-    async def list_deletions(self, request: Request) -> Response:
-        """Get the change log's entries for the last 256 deleted federations."""
-        return create_json_response(await self._node.admin.list_deletions())
-
     @route("GET", "/v1/cluster/stale-reads", "admin", StaleReads)
     async def find_stale_reads(self, request: Request) -> Response:
         """Get the time for which a node that is cut off may still accept a token that is invalid by now."""
@@ -315,7 +309,7 @@ def _get_change_precondition(request: Request) -> Precondition:
     return get_precondition(request, math.inf if is_named else time.monotonic() - request.get_age_s())
 
 
-def get_credential_time(request: Request) -> int | None:
+def _get_credential_time(request: Request) -> int | None:
     return request.get_integer("credential_time_ms") if "credential_time_ms" in request.parameters else None
 
 

@@ -20,7 +20,7 @@ class ArchiveRoutes:
 
     @route("GET", FEDERATION_PATH + "/take-over", "admin", TakeOverPlan, query=("is_rehearsal",))
     async def get_take_over_plan(self, request: Request) -> Response:
-        """Get the archived changes that a suspended federation lacks, and whether its owner still runs."""
+        """Get the archived changes that a federation lacks, and whether another owner still runs."""
         name, is_rehearsal = request.get_name("federation"), request.get_integer("is_rehearsal", maximum=1)
         return create_json_response(await self._take_over.get_plan(name, is_rehearsal=bool(is_rehearsal)))
 

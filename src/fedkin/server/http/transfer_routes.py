@@ -13,7 +13,6 @@ from fedkin.protocol.transfer import (
     MAX_BATCH_PAYLOAD_COUNT,
     MSGPACK_TYPE,
     BackupNotice,
-    ChangeLogInfo,
     Counter,
     ExportCursor,
     ExportDefinition,
@@ -22,7 +21,7 @@ from fedkin.protocol.transfer import (
     PhaseStatus,
     UploadBatch,
 )
-from fedkin.server.http.admin_routes import FEDERATION_PATH, get_credential_time, get_precondition
+from fedkin.server.http.admin_routes import FEDERATION_PATH, get_precondition
 from fedkin.server.http.exchange import Request, Response, create_json_response, decode_json
 from fedkin.server.http.routing import route
 from fedkin.server.node import Node
@@ -65,14 +64,6 @@ class TransferRoutes:
         _logger.info("phase_changed", federation=name, phase=status.phase)
         return create_json_response(status)
 
-    @route("POST", FEDERATION_PATH + "/change-logs", "admin", None, ChangeLogInfo)
-    async def register_change_log(self, request: Request) -> Response:
-        """Record that an administrator's change log is in use, so that a restore asks for it."""
-        name = request.get_name("federation")
-        change_log = decode_json("body", await request.receive_body(None, MAX_MESSAGE_BYTES), ChangeLogInfo)
-        await self._lifecycle.register_change_log(name, change_log, get_precondition(request))
-        return Response(b"", status=204)
-
     @route("POST", FEDERATION_PATH + "/backups", "admin", None, BackupNotice)
     async def record_backup(self, request: Request) -> Response:
         """Record the time of a complete backup, for the metrics."""
@@ -107,28 +98,16 @@ class TransferRoutes:
         payloads = await self._exporter.read_payloads(name, message.upload_ids)
         return request.admit_response(_create_response(payloads))
 
-    @route(
-        "PUT",
-        FEDERATION_PATH + "/import",
-        "admin",
-        MSGPACK_TYPE,
-        MSGPACK_TYPE,
-        query=("replaces", "credential_time_ms"),
-    )
+    @route("PUT", FEDERATION_PATH + "/import", "admin", MSGPACK_TYPE, MSGPACK_TYPE, query=("replaces",))
     async def start_import(self, request: Request) -> Response:
-        """Create a federation for an import, or get the progress of the same import.
-
-        A replacement is a conflict if `credential_time_ms` is not that of the replaced federation.
-        """
+        """Create a federation for an import, or get the progress of the same import."""
         name = request.get_name("federation")
         definition = await _receive_message(request, MAX_IMPORT_BODY_BYTES, ExportDefinition)
         if definition.name != name or not definition.source_id:
             raise InvalidRequestError(f"the export must have a source_id and the name {name!r}")
         replaced_history_id = request.parameters.get("replaces", "")
         return _create_response(
-            await self._importer.start_import(
-                definition, replaced_history_id, get_precondition(request), get_credential_time(request)
-            )
+            await self._importer.start_import(definition, replaced_history_id, get_precondition(request))
         )
 
     @route("DELETE", FEDERATION_PATH + "/import", "admin", bool, query=("source_id",))

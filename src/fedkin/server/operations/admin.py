@@ -2,7 +2,6 @@
 
 import asyncio
 import secrets
-import time
 from collections.abc import Callable, Sequence
 
 import msgspec
@@ -18,7 +17,6 @@ from fedkin.ledger.records import (
     create_attempt_id,
 )
 from fedkin.ledger.state import Federation
-from fedkin.protocol.change_log import Entry
 from fedkin.protocol.errors import (
     ConflictError,
     InvalidRequestError,
@@ -36,10 +34,10 @@ from fedkin.protocol.schema import (
     compute_digest,
     load_parameters,
 )
-from fedkin.protocol.transfer import Branch, PhaseStatus
+from fedkin.protocol.transfer import Branch
 from fedkin.server.operations.preconditions import Precondition, check_generation, create_repetition_error
 from fedkin.server.state.context import NodeContext
-from fedkin.server.state.phases import check_not_moved, create_phase_status, get_time_ms
+from fedkin.server.state.phases import check_not_moved, get_time_ms
 
 MAX_FEDERATION_COUNT = 256
 _CHUNK_BYTES = 512 * 2**10
@@ -108,11 +106,6 @@ class AdminService:
         *deletion_outcomes, outcome = await context.ledger.commit_all([*deletions, record])
         if any(each.verdict is Verdict.ATTEMPT_EXPIRED for each in deletion_outcomes):
             raise UnavailableError(f"the replacement of federation {name!r} has expired, and changed nothing")
-        if any(each.verdict is Verdict.CREDENTIAL_CHANGED for each in deletion_outcomes):
-            raise ConflictError(
-                f"federation {name!r} was not replaced, because its credentials have changed meanwhile: "
-                "repeat the command"
-            )
         if outcome.verdict is Verdict.LIMIT_REACHED:
             raise _create_federation_limit_error()
         if name not in context.state.federations:
@@ -133,21 +126,15 @@ class AdminService:
             check_generation(
                 f"the phase of federation {name!r}", federation.lifecycle.generation, precondition.generation
             )
-            status = create_phase_status(self._context.config, self._context.state, federation)
-            log_entry = _create_deletion_entry(name, status) if status.has_served else None
-            if credential_time_ms not in (None, status.credential_time_ms):
+            if credential_time_ms not in (None, federation.lifecycle.credential_time_ms):
                 raise ConflictError(
                     f"federation {name!r} was not deleted, because its credentials have changed meanwhile: "
                     "repeat the command"
                 )
-            record = create_deletion_record(federation, log_entry)
+            record = create_deletion_record(federation)
             await self.commit_record(
                 msgspec.structs.replace(record, expected_credential_time_ms=credential_time_ms)
             )
-
-    async def list_deletions(self) -> list[Entry]:
-        await self.wait_until_current()
-        return list(self._context.state.cluster.deletion_entries.values())
 
     async def list_federations(self) -> list[FederationInfo]:
         await self.wait_until_current()
@@ -215,27 +202,9 @@ class AdminService:
                 raise UnavailableError(f"the ledger rejected the change: {outcome.verdict.value}")
 
 
-def create_deletion_record(federation: Federation, log_entry: Entry | None = None) -> DeletionRecord:
+def create_deletion_record(federation: Federation) -> DeletionRecord:
     lifecycle = federation.lifecycle
-    return DeletionRecord(
-        federation.name, lifecycle.import_position, lifecycle.phase, lifecycle.history_key, log_entry
-    )
-
-
-def _create_deletion_entry(name: str, status: PhaseStatus) -> Entry:
-    """The state machine adds `change_logs`, which can grow until the commit."""
-    return Entry(
-        time.time(),
-        name,
-        status.origin_id,
-        "delete",
-        {},
-        status.history_id,
-        status.round_id,
-        settings=status.settings,
-        branches=status.branches,
-        counter_floor=status.counter_floor,
-    )
+    return DeletionRecord(federation.name, lifecycle.import_position, lifecycle.phase, lifecycle.history_key)
 
 
 def _create_federation_limit_error() -> InvalidRequestError:

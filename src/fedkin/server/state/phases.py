@@ -6,7 +6,7 @@ from fedkin.cluster.config import NodeConfig
 from fedkin.ledger.state import Federation, LedgerState
 from fedkin.protocol.errors import FederationMovedError, OverloadedError, UploadRefusedError
 from fedkin.protocol.messages import ArchiveState
-from fedkin.protocol.transfer import Branch, PhaseStatus, get_cluster_id, is_move_source
+from fedkin.protocol.transfer import PhaseStatus
 
 
 def get_time_ms() -> int:
@@ -30,18 +30,6 @@ def was_restored(federation: Federation) -> bool:
 
 def get_history_id(cluster_id: str, state: LedgerState, federation: Federation) -> str:
     return federation.lifecycle.get_history_id(cluster_id, state.cluster.restore_count)
-
-
-def list_branches(config: NodeConfig, federation: Federation) -> list[Branch]:
-    """A federation without stored branches is named by the clusters in which it is known to have been."""
-    lifecycle = federation.lifecycle
-    if lifecycle.branches:
-        return lifecycle.branches
-    source_id = lifecycle.imported.source_id if lifecycle.imported else config.cluster_id
-    if (source_cluster_id := get_cluster_id(source_id)[:128]) == config.cluster_id:
-        return [Branch(config.cluster_id, True)]
-    is_replacement = config.replaces_cluster or is_move_source(source_id)
-    return [Branch(source_cluster_id, False), Branch(config.cluster_id, is_replacement)]
 
 
 def check_not_moved(state: LedgerState, name: str) -> None:
@@ -111,13 +99,9 @@ def create_phase_status(config: NodeConfig, state: LedgerState, federation: Fede
         get_history_id(cluster_id, state, federation),
         federation.get_round_id(state.cluster.position),
         lifecycle.credential_time_ms,
-        lifecycle.change_logs,
         federation.settings,
         federation.settings_generation,
-        list_branches(config, federation),
         lifecycle.hand_over,
         lifecycle.counter_floor,
-        accepts_is_logged=True,
-        phase_round_id=federation.get_round_id(lifecycle.changed_position),
         archive_state=get_archive_state(config, state, federation.name),
     )

@@ -24,7 +24,7 @@ from fedkin.protocol.transfer import (
 )
 from fedkin.server.holder.reader import UploadLostError
 from fedkin.server.node import Node
-from fedkin.server.state.phases import check_not_moved, get_history_id, list_branches
+from fedkin.server.state.phases import check_not_moved, get_history_id
 
 ROWS_PER_PAGE = 4096
 """The limit for each of uploads, models and clients."""
@@ -49,7 +49,7 @@ class Exporter:
             definition.initial_payload,
             federation.settings,
             origin_id,
-            list_branches(self._context.config, federation),
+            federation.lifecycle.branches,
         )
 
     async def read_page(self, name: str, cursor: ExportCursor) -> ExportPage:
@@ -73,7 +73,7 @@ class Exporter:
             cluster.upload_counts.get(name, 0),
             len(federation.clients),
             lifecycle.restore_point,
-            lifecycle.change_logs,
+            [],
             lifecycle.backup_time_s,
             lifecycle.counter_floor,
         )

@@ -41,11 +41,7 @@ class Importer:
         self._context = node.context
 
     async def start_import(
-        self,
-        definition: ExportDefinition,
-        replaced_history_id: str,
-        precondition: Precondition,
-        credential_time_ms: int | None = None,
+        self, definition: ExportDefinition, replaced_history_id: str, precondition: Precondition
     ) -> ImportStatus:
         """Create the federation in the phase `importing`, or return the progress of the same import."""
         with _reject_invalid():
@@ -55,8 +51,7 @@ class Importer:
         old, deletions = state.federations.get(name), []
         precondition.check_history(self._context, old)
         if old and self._get_history_id(old) == replaced_history_id:
-            deletion = create_deletion_record(old)
-            deletions = [msgspec.structs.replace(deletion, expected_credential_time_ms=credential_time_ms)]
+            deletions = [create_deletion_record(old)]
         if deletions or not old:
             payload, settings = view_bytes(definition.initial_payload), definition.settings
             await self._node.admin.commit_creation(

@@ -2,34 +2,24 @@
 
 from msgspec.structs import replace
 
-from fedkin.ledger.outcomes import Verdict
-from fedkin.ledger.records import BackupRecord, ChangeLogRecord, DeletionRecord, PhaseRecord
+from fedkin.ledger.records import BackupRecord, DeletionRecord, PhaseRecord
 from fedkin.ledger.sequences import list_gaps
 from fedkin.ledger.state import Client, Federation
 from fedkin.protocol.admin import RestoreGap, RestoreReport
 from fedkin.protocol.archive import TakeOverRequest
-from fedkin.protocol.errors import ConflictError, InvalidRequestError, UnavailableError
+from fedkin.protocol.errors import ConflictError, InvalidRequestError
 from fedkin.protocol.transfer import (
-    CHANGE_LOG_LIFETIME_MS,
-    Branch,
-    ChangeLogInfo,
     PhaseChange,
     PhaseStatus,
-    get_cluster_id,
 )
 from fedkin.server.node import Node
 from fedkin.server.operations.preconditions import Precondition, report_partial_change
 from fedkin.server.state.phases import (
     compute_counter_floor,
     create_phase_status,
-    get_history_id,
-    get_time_ms,
-    list_branches,
 )
 from fedkin.server.timeouts import COMPLETION_TIMEOUT_S
 from fedkin.server.transfer.take_over import TakeOverService
-
-_DAY_MS = 86_400_000
 
 
 class LifecycleService:
@@ -65,7 +55,7 @@ class LifecycleService:
             return (await self._take_over.resume_federation(name, request, precondition)).status
         floor = max(compute_counter_floor(), change.min_counter_floor)
         record = PhaseRecord(name, generation, change.phase, change.location, floor, change.is_pending)
-        await self._context.ledger.commit(self._complete_record(record, federation) if federation else record)
+        await self._context.ledger.commit(_complete_record(record, federation) if federation else record)
         if change.phase == "suspended":  # So that another cluster can take the federation over next.
             await self._archive.wait_until_archived(name, COMPLETION_TIMEOUT_S)
         with report_partial_change():
@@ -79,29 +69,6 @@ class LifecycleService:
             )
         return status
 
-    def _complete_record(self, record: PhaseRecord, federation: Federation) -> PhaseRecord:
-        config, lifecycle = self._context.config, federation.lifecycle
-        # The floor of a restore in place also names the new history.
-        floor = max(record.counter_floor, lifecycle.history_start_ms + 1)
-        record = replace(record, counter_floor=floor, history=lifecycle.history_key)
-        history_id = get_history_id(config.cluster_id, self._context.state, federation)
-        if (lifecycle.phase, record.phase) == ("moved", "suspended"):  # The destination has the branch now.
-            branch = Branch(f"{history_id}.{floor}", True)
-            return replace(record, branches=[*list_branches(config, federation), branch])
-        if lifecycle.phase != "importing" or not (progress := lifecycle.imported):
-            return record
-        if progress.is_copied and record.phase == "active":
-            raise ConflictError(
-                f"this cluster started from copies of an unfinished import of {federation.name!r}, "
-                "which may have served since: run 'fedkin federation suspend' and 'resume' on it"
-            )
-        source_cluster_id = get_cluster_id(progress.source_id)[:128]
-        branches = lifecycle.branches or [Branch(source_cluster_id, False)]
-        if record.phase == "suspended":
-            is_replacement = config.replaces_cluster or source_cluster_id == config.cluster_id
-            branches = [*branches, Branch(history_id, is_replacement)]
-        return replace(record, branches=branches)
-
     async def abandon_import(self, name: str, source_id: str, precondition: Precondition) -> bool:
         """Delete the import from `source_id` unless it has ended. Return whether it never served here."""
         await self._admin.wait_until_current()
@@ -113,19 +80,6 @@ class LifecycleService:
                     DeletionRecord(name, lifecycle.import_position, "importing")
                 )
         return self._context.state.cluster.abandoned_imports.get(name) == source_id
-
-    async def register_change_log(
-        self, name: str, change_log: ChangeLogInfo, precondition: Precondition
-    ) -> None:
-        lifecycle = (await self._admin.read_changeable_federation(name, precondition)).lifecycle
-        if lifecycle.phase == "suspended":
-            return  # The list names the logs that its restore still needs.
-        _check_registration_time(change_log, lifecycle.change_logs)
-        change_log = replace(change_log, cluster_id=self._context.config.cluster_id)
-        record = ChangeLogRecord(name, change_log, lifecycle.history_key)
-        verdict = (await self._context.ledger.commit(record)).verdict
-        if verdict not in (Verdict.APPLIED, Verdict.DUPLICATE):
-            raise UnavailableError(f"the ledger rejected the change: {verdict.value}")
 
     async def record_backup(self, name: str, time_s: float) -> None:
         await self._admin.read_federation(name)
@@ -139,17 +93,17 @@ class LifecycleService:
         return RestoreReport(*restore_point, list(gaps))
 
 
-def _check_registration_time(change_log: ChangeLogInfo, known_logs: list[ChangeLogInfo]) -> None:
-    """The ledger expires the other logs by the caller's clock, which must not be far ahead for that."""
-    time_ms, caller_time_ms = get_time_ms(), change_log.last_use_time_ms
-    for each in known_logs:
-        expiry_time_ms = each.last_use_time_ms + CHANGE_LOG_LIFETIME_MS
-        if each.get_key() != change_log.get_key() and time_ms + _DAY_MS < expiry_time_ms <= caller_time_ms:
-            raise ConflictError(
-                f"the clock of host {change_log.host} is {(caller_time_ms - time_ms) / _DAY_MS:,.0f} days "
-                f"ahead of the node's, so backups would no longer list the change log {each.path}: correct "
-                "the clock"
-            )
+def _complete_record(record: PhaseRecord, federation: Federation) -> PhaseRecord:
+    lifecycle = federation.lifecycle
+    is_activation = (lifecycle.phase, record.phase) == ("importing", "active")
+    if is_activation and lifecycle.imported and lifecycle.imported.is_copied:
+        raise ConflictError(
+            f"this cluster started from copies of an unfinished import of {federation.name!r}, "
+            "which may have served since: run 'fedkin federation suspend' and 'resume' on it"
+        )
+    # The floor of a restore in place also names the new history.
+    floor = max(record.counter_floor, lifecycle.history_start_ms + 1)
+    return replace(record, counter_floor=floor, history=lifecycle.history_key)
 
 
 def _get_import_id(history_id: str) -> str:

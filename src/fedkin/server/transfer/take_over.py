@@ -47,7 +47,6 @@ class TakeOverService:
 
     async def get_plan(self, name: str, *, is_rehearsal: bool) -> TakeOverPlan:
         federation = await self._node.admin.read_federation(name)
-        _check_suspended(federation, None)
         plan, states, archived_override_ids = await self._read_archive(federation, is_rehearsal)
         changes, erased_ids = {}, []
         overriding_ids = set(federation.lifecycle.overriding_client_ids) - archived_override_ids
@@ -108,7 +107,10 @@ class TakeOverService:
     def _get_suspended_federation(self, name: str, precondition: Precondition) -> Federation:
         federation = self._context.registry.get_runtime(name).federation
         precondition.check_history(self._context, federation)
-        _check_suspended(federation, precondition.generation)
+        lifecycle = federation.lifecycle
+        if lifecycle.phase != "suspended":
+            raise ConflictError(f"federation {name!r} is {lifecycle.phase}, expected suspended")
+        check_generation(f"the phase of federation {name!r}", lifecycle.generation, precondition.generation)
         return federation
 
     async def _read_archive(self, federation: Federation, is_rehearsal: bool) -> _Findings:
@@ -225,10 +227,3 @@ def _compute_floor(plan: TakeOverPlan) -> int:
     time_ms = max(compute_counter_floor(), plan.last_write_time_ms)
     last_floor = plan.head.counter_floor if plan.head else 0
     return time_ms if time_ms > last_floor else last_floor + COUNTER_MARGIN
-
-
-def _check_suspended(federation: Federation, expected_generation: int | None) -> None:
-    name, lifecycle = federation.name, federation.lifecycle
-    if lifecycle.phase != "suspended":
-        raise ConflictError(f"federation {name!r} is {lifecycle.phase}, expected suspended")
-    check_generation(f"the phase of federation {name!r}", lifecycle.generation, expected_generation)
