@@ -61,6 +61,9 @@ class ArchivedCredential(Struct, frozen=True, array_like=True, gc=False):
     erased_sequence: int
     retired_token_prefixes: tuple[str, ...] = ()
 
+    def has_had_token(self, token_hash: str) -> bool:
+        return token_hash == self.token_hash or token_hash.startswith(self.retired_token_prefixes)
+
 
 class ControlRecord(ArchiveObject, frozen=True):
     """One link of a federation's chain. The writer of the last one owns the federation.

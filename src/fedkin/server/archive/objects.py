@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from fedkin.ledger.state import Client, Federation
+from fedkin.ledger.state import Federation
 from fedkin.object_store import ObjectStore
 from fedkin.protocol.archive import (
     ArchivedCredential,
@@ -104,15 +104,19 @@ class ArchiveObjects:
         Every later owner has known such a change, so it must not outrank theirs.
         """
         name, origin_id = federation.name, federation.lifecycle.origin_id
-        overriding_ids, archived_ids = set(federation.lifecycle.overriding_client_ids), set()
+        overriding_ids = set(federation.lifecycle.overriding_client_ids)
+        superseded_ids, known_token_ids, reused_token_ids = set[str](), set[str](), set[str]()
         indexes = await self._list_indexes(name, origin_id) if overriding_ids else []
         async for record in self._read_records(name, origin_id, indexes[::-1], ChainContent(0)):
-            archived_ids |= {
-                each
-                for each in overriding_ids.intersection(record.credentials)
-                if _knows_credential(record, federation.clients[each], history_id)
-            }
-        return archived_ids
+            for client_id in overriding_ids.intersection(record.credentials):
+                archived, client = record.credentials[client_id], federation.clients[client_id]
+                is_earlier = archived.time_ms < client.credential_time_ms
+                if record.history_id == history_id and not is_earlier:
+                    superseded_ids.add(client_id)
+                elif client.token_hash and archived.has_had_token(client.token_hash):
+                    (reused_token_ids if is_earlier else known_token_ids).add(client_id)
+        # A token identifies its change in any history, unless the operator has registered it again.
+        return superseded_ids | (known_token_ids - reused_token_ids)
 
     async def _list_indexes(self, name: str, origin_id: str) -> list[int]:
         names = await self.store.list_names(get_chain_prefix(name, origin_id))
@@ -132,13 +136,3 @@ class ArchiveObjects:
                         content.defect = str(error)
             for record in sorted(records, key=lambda each: -each.index):
                 yield record
-
-
-def _knows_credential(record: ControlRecord, client: Client, history_id: str) -> bool:
-    """A token is unique, but a revocation is identified only by its history and its time."""
-    archived = record.credentials[client.client_id]
-    if client.token_hash:
-        return client.token_hash == archived.token_hash or client.token_hash.startswith(
-            archived.retired_token_prefixes
-        )
-    return record.history_id == history_id and archived.time_ms >= client.credential_time_ms
