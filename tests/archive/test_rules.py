@@ -107,8 +107,9 @@ class History:
         cluster = self.generator.choice(self.clusters)
         steps = [self.change_token, self.write_record, self.claim_chain, self.activate_federation] * 4
         steps += [self.take_snapshot, self.start_snapshot, self.suspend_federation, self.replay_record]
+        steps += [self.reset_archive, self.restart_cluster, *[self.write_record] * 8, *[self.take_over] * 2]
         with suppress(ObjectStoreError):
-            await self.generator.choice([*steps, self.reset_archive, *[self.write_record] * 8])(cluster)
+            await self.generator.choice(steps)(cluster)
         if (chain := cluster.lifecycle.chain) and not chain.intent:
             self.counts["completions"] += len(cluster.ended_tokens)
             self.ended_tokens.update(cluster.ended_tokens)
@@ -158,17 +159,25 @@ class History:
         if await cluster.change_phase("active"):
             self.check_tokens(cluster, "take-overs")
 
+    async def take_over(self, cluster):
+        await self.claim_chain(cluster)
+        await self.activate_federation(cluster)
+
     async def take_snapshot(self, cluster):
         self.snapshots.append((copy.deepcopy(cluster.state), list(cluster.log)))
 
     async def start_snapshot(self, _):
-        cluster = Cluster(self, *self.generator.choice(self.snapshots[-2:]))
+        cluster = Cluster(self, *self.generator.choice(self.snapshots[-4:]))
         if self.generator.random() < 0.3:
             count, time_ms = cluster.state.cluster.restore_count, self.advance_time()
             await cluster.commit(records.CopiedDiskRecord(0, count, time_ms, time_ms, str(time_ms)))
         await cluster.chains.verify_chain("f")
         self.clusters = [*self.clusters[-2:], cluster]
         self.counts["fences"] += cluster.lifecycle.is_fenced
+        self.check_tokens(cluster, "starts")
+
+    async def restart_cluster(self, cluster):
+        await cluster.chains.verify_chain("f")
         self.check_tokens(cluster, "starts")
 
     async def suspend_federation(self, cluster):
@@ -204,7 +213,8 @@ async def test_no_cluster_begins_to_serve_a_token_whose_end_was_complete(monkeyp
         except Exception as error:
             error.add_note(f"seed {seed}")
             raise
-    assert min(counts[name] for name in ("completions", "take-overs", "fences", "starts")) > SEED_COUNT / 2
+    for name in ("completions", "take-overs", "fences", "starts"):
+        assert counts[name] > SEED_COUNT / 2, counts
 
 
 def test_backlog_holds_one_record_however_many_changes_wait():

@@ -111,7 +111,7 @@ def test_plain_http_revocation_has_ended_stale_reads_when_it_returns():
 
 @contextlib.contextmanager
 def break_links(port_names, max_stale_read_s):
-    """Yield a client at node 0, which has lost its etcd and its links to these ports, and its administrator."""
+    """Yield a client at node 0, which has lost its etcd and its links to these ports, and an admin."""
     with (
         LocalCluster(3, node_settings={"max_stale_read_s": max_stale_read_s}) as nodes,
         contextlib.ExitStack() as resources,
@@ -148,7 +148,8 @@ def test_plain_http_revocation_is_complete_only_after_the_stale_reads_behind_a_p
         response = wait_for_response(admin, "DELETE", "/credential")
         assert (response.status, response.json["stale_reads"]["node_indexes"]) == (202, [0])
         wait_until(lambda: admin.send("DELETE", "/credential").status == 204, "the revocation is complete")
-        assert client.send("GET", "/model?min_version=1").status == 503
+        # The node learns of the revocation if it replaces its stopped etcd before its lease ends.
+        assert client.send("GET", "/model?min_version=1").status in (401, 503)
 
 
 def test_change_without_should_wait_returns_while_a_failed_node_can_serve_stale_reads():

@@ -30,6 +30,8 @@ class Outcome(NamedTuple):
     displaced_upload: Upload | None = None
     needs_reset: bool = False
     """Whether the record changed so much that data derived from the state must be rebuilt."""
+    ends_access: bool = False
+    """Whether a node without the record may serve a token or a model that it has ended."""
 
 
 @dataclass

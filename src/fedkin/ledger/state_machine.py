@@ -42,6 +42,7 @@ from fedkin.ledger.rules import (
     nodes,
     uploads,
 )
+from fedkin.ledger.rules.access import can_end_access
 from fedkin.ledger.rules.validation import VALIDATION_ERRORS, check_record
 from fedkin.ledger.state import LedgerState
 
@@ -63,6 +64,7 @@ class StateMachine:
             check_record(self.state, record)
             if lifecycle.has_other_history(self.state, record):
                 return Outcome(Verdict.PREDECESSOR_CHANGED)
+            ends_access = can_end_access(self.state, record)
             outcome = self._apply_rule(record, format_version)
         except VALIDATION_ERRORS as error:
             _logger.error("record_rejected", position=position, type=type(record).__name__, cause=str(error))
@@ -72,7 +74,7 @@ class StateMachine:
             erasure.count_late_sketch(self.state, record)
         elif not is_rejected and isinstance(record, chains.ControlChange):
             chains.track_record(self.state, record)
-        return outcome
+        return outcome._replace(ends_access=True) if ends_access and not is_rejected else outcome
 
     def _apply_rule(self, record: Record, format_version: int) -> Outcome:
         state, changes = self.state, self.changes

@@ -27,7 +27,7 @@ from fedkin.cluster.snapshots import SnapshotExchange
 from fedkin.ledger.ledger import Ledger
 from fedkin.ledger.outcomes import Outcome
 from fedkin.ledger.placement.durability import get_quorum_size
-from fedkin.ledger.records import IncarnationRecord, ProgressRecord, Record
+from fedkin.ledger.records import IncarnationRecord, Record
 from fedkin.ledger.replica import open_replica
 from fedkin.protocol.admin import Shard
 from fedkin.protocol.errors import ConfigurationError, OutcomeUnknownError, UnavailableError
@@ -203,8 +203,7 @@ class Node:
     def handle_applied(self, record: Record, outcome: Outcome) -> None:
         self.context.registry.handle_applied(record)
         self.archive.handle_applied(record)
-        if isinstance(record, ProgressRecord):
-            self.stale_reads.handle_report(record.node_index)
+        self.stale_reads.handle_applied(record, outcome)
         if outcome.upload:
             self._catch_up.handle_upload(outcome.upload)
 

@@ -16,6 +16,8 @@ from contextlib import suppress
 import msgspec
 
 from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S, PeerError
+from fedkin.ledger.outcomes import Outcome
+from fedkin.ledger.records import ProgressRecord, Record
 from fedkin.protocol.admin import StaleReads
 from fedkin.server.state.context import MAX_LEASE_PAUSE_S, NodeContext
 from fedkin.server.timeouts import FAILURE_TIMEOUT_S
@@ -41,6 +43,9 @@ class StaleReadTracker:
         self._context = context
         self._report_times_s: list[float] = []
         """By node, a monotonic time that is not before the start of its last applied report."""
+        self._reported_positions = [0] * context.config.node_count
+        self._change_position = 0
+        """Of the last record that has ended an access. A node that has reported it needs no request."""
         context.peers.register(WaitForPosition, self._handle_request)
         self._detect_pause()
 
@@ -52,12 +57,17 @@ class StaleReadTracker:
         context.listening_at = time.monotonic() if context.has_peer_quorum else math.inf
         asyncio.get_running_loop().call_later(HEARTBEAT_INTERVAL_S, self._detect_pause)
 
-    def handle_report(self, node_index: int) -> None:
-        self._report_times_s[node_index] = time.monotonic()
+    def handle_applied(self, record: Record, outcome: Outcome) -> None:
+        if isinstance(record, ProgressRecord):
+            self._report_times_s[record.node_index] = time.monotonic()
+            self._reported_positions[record.node_index] = record.applied_position
+        elif outcome.ends_access:
+            self._change_position = self._context.state.cluster.position
 
     def handle_reset(self) -> None:
         """A loaded state does not tell when its reports were made."""
         self._report_times_s = [time.monotonic()] * self._context.config.node_count
+        self._change_position = self._context.state.cluster.position
 
     async def notify_nodes(self) -> StaleReads:
         """Return the nodes behind a partition that can serve without the changes that this one has."""
@@ -73,6 +83,7 @@ class StaleReadTracker:
             index: end_s
             for index, (node, time_s) in enumerate(zip(cluster.nodes, self._report_times_s, strict=True))
             if (end_s := time_s + node.max_stale_read_s * _MAX_CLOCK_RATE_RATIO) > now_s
+            and self._reported_positions[index] < self._change_position
         }
         results = await asyncio.gather(*(self._has_applied(index, cluster.position) for index in end_times_s))
         indexes = [index for index, is_applied in zip(end_times_s, results, strict=True) if not is_applied]
