@@ -45,7 +45,8 @@ def test_week_counts_once_it_is_complete(header, last_units, export_day, current
     rows = pl.DataFrame(
         {"date": [add_days(7 * week) for week in range(-5, 1)], "units": [140] * 5 + [last_units]}
     ).with_columns(in_stock=True, product=pl.lit("a"), price=3.0, promotion=0)
-    sales = SalesTable(rows, headers={"date": header}, exported_on=add_days(export_day))
+    week_date = "last" if header == "Date" and not is_running else None
+    sales = SalesTable(rows, headers={"date": header}, exported_on=add_days(export_day), week_date=week_date)
     units = OrderPlan(today=add_days(current_day)).prepare_sales(sales).rows["units"]
     assert units.drop_nulls().to_list() == [140] * 5 + [last_units] * (not is_running)
 

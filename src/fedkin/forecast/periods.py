@@ -13,8 +13,8 @@ import polars as pl
 from fedkin.forecast.availability import MAX_OUT_OF_STOCK_DAYS
 from fedkin.forecast.history import Dates, Indexes, detect_period_days
 from fedkin.forecast.sales import SalesTable
-from fedkin.forecast.sales.headers import is_week_header
-from fedkin.forecast.sales.options import SalesOptions
+from fedkin.forecast.sales.headers import find_week_date, is_week_header
+from fedkin.forecast.sales.options import SalesOptions, WeekDate
 from fedkin.forecast.sales.questions import Question
 from fedkin.protocol.errors import ConfigurationError
 
@@ -52,7 +52,7 @@ def align_periods(sales: SalesTable, today: datetime.date | None = None) -> Sale
     dates = list_sale_dates(sales)
     if _choose_period_days(sales, dates, today) == 1:
         return dataclasses.replace(sales, period_days=1)
-    is_dated_by_end = sales.week_date == "last"
+    is_dated_by_end = _get_week_date(sales) == "last"
     # Mirrored in time, last days are first days.
     sign, row_dates = -1 if is_dated_by_end else 1, sales.rows["date"].unique()
     days, sale_days = sign * row_dates.to_physical().to_numpy(), sign * dates.astype(np.int64)
@@ -67,7 +67,7 @@ def align_periods(sales: SalesTable, today: datetime.date | None = None) -> Sale
 
 def check_week_date(sales: SalesTable) -> None:
     """Ask whether weekly dates are first or last days. The default of `align_periods` is first days."""
-    if sales.week_date is not None:
+    if _get_week_date(sales) is not None:
         return
     dates = list_sale_dates(_drop_weekly_prefix(sales))
     try:
@@ -173,6 +173,13 @@ def _choose_period_days(sales: SalesTable, dates: Dates, today: datetime.date | 
             "the next day with sales decides it"
         )
     return detect_period_days(dates)
+
+
+def _get_week_date(sales: SalesTable) -> WeekDate | None:
+    """What the cells or the header state takes precedence over the option."""
+    if sales.has_week_cells:
+        return "first"
+    return find_week_date(sales.headers.get("date", "")) or sales.week_date
 
 
 def _is_exported_before_closing(sales: SalesTable) -> bool:

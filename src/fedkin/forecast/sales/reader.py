@@ -15,7 +15,7 @@ from fedkin.forecast.sales.column_inference import create_encoding_question
 from fedkin.forecast.sales.daily_rows import sort_rows
 from fedkin.forecast.sales.dates import is_week_text
 from fedkin.forecast.sales.flag_columns import describe_unused_promotions
-from fedkin.forecast.sales.headers import TableLayout, find_week_date
+from fedkin.forecast.sales.headers import TableLayout
 from fedkin.forecast.sales.label_columns import LABEL_PURPOSES, check_label_columns, list_label_columns
 from fedkin.forecast.sales.options import (
     OPTIONAL_COLUMNS,
@@ -161,7 +161,7 @@ class _SalesFile:
             get_time_zone(options.time_zone),
             has_week_cells,
             table.ends_with_line_break,
-            week_date="first" if has_week_cells else find_week_date(headers["date"]) or options.week_date,
+            week_date=options.week_date,
         )
         return sales.replace_export_time(table.modified_at)
 

@@ -63,7 +63,7 @@ class SalesTable:
     export_hour: int = 0
     """The whole hours from the start of the business day `exported_on` to the export."""
     week_date: WeekDate | None = None
-    """Which day of its week a weekly date is, if the file or an option states it."""
+    """Which day of its week a weekly date is, if an option states it."""
 
     def split_by_store(self) -> dict[str, "SalesTable"]:
         """Return each store's rows. Rows without a store have the key ''."""
