@@ -12,8 +12,10 @@ from tests.transfer.commands import (
     get_status,
     replace_by_empty_cluster,
     resume_federation,
+    roll_back_cluster,
     run_command,
     suspend_federation,
+    take_snapshot,
 )
 
 
@@ -134,3 +136,25 @@ def test_rehearsal_from_copies_with_the_real_admin_file_erases_no_real_client(ha
         transfer.restore_federation(cluster.admin, tmp_path / "backup")
         cluster.admin.resume_federation("chain", confirm="chain", trust_credentials=not has_archive)
         assert get_client_states(cluster, "chain") == expected
+
+
+@pytest.mark.parametrize("was_original_restarted", [True, False])
+def test_clone_of_whole_disks_is_a_copy_only_after_the_original_has_restarted(
+    was_original_restarted, tmp_path
+):
+    """Otherwise nothing distinguishes it from the original. One data directory holds each of them in turn."""
+    with LocalCluster(1) as cluster:
+        create_history(cluster, "chain")
+        take_snapshot(cluster, tmp_path / "clone")
+        cluster.stop_node(0)
+        shutil.copytree(cluster.get_data_directory(0), tmp_path / "original" / "0")
+        roll_back_cluster(cluster, tmp_path / ("clone" if was_original_restarted else "original"))
+        resume_federation(cluster, "chain", "--rehearsal", exit_code=not was_original_restarted)
+        cluster.admin.erase_client("chain", "a", confirm="a")
+
+        roll_back_cluster(cluster, tmp_path / "original")
+        if not was_original_restarted:
+            resume_federation(cluster, "chain", "--skip-erasure=a")
+        assert "SUSPENDED" not in get_status(cluster)
+        token_hash, has_upload = get_client_states(cluster, "chain")["a"]
+        assert has_upload and bool(token_hash) == was_original_restarted
