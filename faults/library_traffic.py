@@ -33,7 +33,7 @@ class LibraryClient:
         self._nonces = itertools.count()
 
     async def read_and_sync(self) -> None:
-        """Read the model before every `SYNCS_PER_READ`th sync."""
+        """Read the model before every `SYNCS_PER_READ`th sync. As many syncs are part of a call of `fit`."""
         nonce = next(self._nonces)
         if nonce % SYNCS_PER_READ == 1:
             calls = await self._repeat_call(self.client.get_model)
@@ -43,7 +43,13 @@ class LibraryClient:
                 for call in calls:
                     self._recorder.writer.write_event(call)
         parameters = self._recorder.workload.create_parameters(self._client_id, nonce)
-        write_sync(self._recorder.writer, await self._repeat_call(lambda: self.client.sync(parameters)))
+        if nonce % SYNCS_PER_READ == 2:
+            calls = await self._repeat_call(
+                lambda: self.client.fit(lambda *_: parameters, lambda *_: 0.0, 10, new_row_count=2)
+            )
+        else:
+            calls = await self._repeat_call(lambda: self.client.sync(parameters))
+        write_sync(self._recorder.writer, calls)
 
     async def _repeat_call(self, create_request: Callable[[], Awaitable[Model]]) -> list[LibraryCall]:
         calls = [await self._record_call(create_request())]

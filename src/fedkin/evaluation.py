@@ -1,18 +1,21 @@
 """Compares fedkin with local training and FedAvg on a caller's own model, without a cluster."""
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from fedkin.client.validation.dataset import RowIndexes
+from fedkin.client.validation.tensors import copy_parameters
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.schema import Encoding, Parameters
 from fedkin.simulation.evaluation.aggregator import Aggregator, ServerAggregator
 from fedkin.simulation.evaluation.baselines import FedAvg, LocalOnly
 from fedkin.simulation.evaluation.encoded_aggregator import EncodedAggregator
-from fedkin.simulation.evaluation.function_task import FunctionTask
+from fedkin.simulation.evaluation.fit_aggregator import FitAggregator
+from fedkin.simulation.evaluation.function_task import FunctionTask, RowFunctionTask
 from fedkin.simulation.evaluation.own_rows_aggregator import OwnRowsAggregator
 from fedkin.simulation.evaluation.runner import run_rounds
 from fedkin.simulation.evaluation.tables import format_table
@@ -27,7 +30,7 @@ FINE_TUNING_PASS_COUNT = 4
 
 @dataclass(frozen=True)
 class Comparison:
-    """Results by method: `local`, `fedavg`, `fedavg_finetuned` and `fedkin`. `str()` gives a table."""
+    """Results by method: `local`, `fedavg`, `fedavg_finetuned`, `fedkin`, `fedkin_fit`. Prints as a table."""
 
     client_errors: dict[str, NDArray[np.float64]]
     curves: dict[str, dict[int, float]]
@@ -54,10 +57,12 @@ class Comparison:
 
 def compare_methods(
     initial_parameters: Mapping[str, ArrayLike],
-    train: Callable[[int, Parameters], Mapping[str, ArrayLike]],
+    train: Callable[..., Mapping[str, ArrayLike]],
     compute_error: Callable[[int, Parameters], float],
     client_count: int,
     *,
+    compute_loss: Callable[[int, Parameters, RowIndexes], float] | None = None,
+    row_counts: Sequence[int] | None = None,
     exclude: str | Iterable[str] = (),
     round_count: int = 30,
     online_probability: float = ONLINE_PROBABILITY,
@@ -70,6 +75,9 @@ def compare_methods(
     `train(client_index, parameters)` returns the parameters after one pass over that client's data, and
     `compute_error(client_index, parameters)` a held-out error, for which lower is better. Both may modify
     their argument. Neither may keep a client's model between calls, since the methods share them.
+
+    `compute_loss(client_index, parameters, row_indexes)` and each client's `row_counts` add the method
+    `fedkin_fit`, whose clients call `fit`. `train` then gets `row_indexes` too, under every method.
 
     `exclude` has the names or shell patterns of tensors that are never blended, such as a personal head. Each
     client has its own under each method, FedAvg included, and both functions get them with the others.
@@ -107,8 +115,30 @@ def compare_methods(
             if count - best_count >= max_idle_count:
                 break
 
+    def create_task() -> FunctionTask:
+        if compute_loss is None and row_counts is None:
+            return FunctionTask(initial_parameters, train, compute_error, client_count, patterns)
+        if compute_loss is None or row_counts is None or len(row_counts) != client_count:
+            raise ConfigurationError(
+                f"fedkin_fit needs compute_loss, and row_counts with {client_count} values"
+            )
+        return RowFunctionTask(initial_parameters, train, compute_error, compute_loss, row_counts, patterns)
+
+    def run_fit(name: str, task: FunctionTask) -> None:
+        fleet = Fleet(task, seed, round_count, online_probability=online_probability)
+        aggregator, curves[name] = (
+            FitAggregator(OwnRowsAggregator(aggregators[encoding](fleet, settings))),
+            {},
+        )
+        for count in range(1, round_count + 1):
+            aggregator.run_round(count - 1)
+            if count in curves["fedkin"]:
+                models = map(aggregator.compute_parameters, range(client_count))
+                client_errors[name] = task.evaluate_models(map(copy_parameters, models))
+                curves[name][count] = float(client_errors[name].mean())
+
     patterns = [exclude] if isinstance(exclude, str) else list(exclude)
-    tasks = [FunctionTask(initial_parameters, train, compute_error, client_count, patterns) for _ in range(3)]
+    tasks = [create_task() for _ in range(3)]
     fleets = [Fleet(task, seed, round_count, online_probability=online_probability) for task in tasks]
     # Created first, so that invalid settings are reported before any training.
     fedkin = OwnRowsAggregator(aggregators[encoding](fleets[2], settings))
@@ -120,4 +150,6 @@ def compare_methods(
     fine_tuning.models = fedavg.models
     find_best_pass("fedavg_finetuned", fine_tuning, FINE_TUNING_PASS_COUNT)
     run_method("fedkin", fedkin, tasks[2])
+    if compute_loss:
+        run_fit("fedkin_fit", create_task())
     return Comparison(client_errors, curves)

@@ -147,3 +147,27 @@ def test_encoding_of_the_settings_is_evaluated():
         == compute_error(encoding="int8")
         != compute_error()
     )
+
+
+def test_fit_is_compared_when_the_functions_take_rows():
+    generator = np.random.default_rng(0)
+    means = 3 + generator.standard_normal((6, 40))
+    rows = means[:, None] + 0.3 * generator.standard_normal((6, 20, 40))
+
+    def train(client_index, parameters, row_indexes):
+        parameters["weights"] += 0.1 * (rows[client_index, row_indexes].mean(axis=0) - parameters["weights"])
+        return parameters
+
+    def compute_loss(client_index, parameters, row_indexes):
+        return np.square(rows[client_index, row_indexes] - parameters["weights"]).mean()
+
+    def compute_error(client_index, parameters):
+        return np.square(means[client_index] - parameters["weights"]).mean()
+
+    arguments = INITIAL_PARAMETERS, train, compute_error, 6
+    errors = compare_methods(
+        *arguments, compute_loss=compute_loss, row_counts=[20] * 6, exclude="bias"
+    ).errors
+    assert errors["fedkin_fit"] < 1.15 * errors["local"] < errors["fedavg"]
+    with pytest.raises(ConfigurationError, match="row_counts with 6 values"):
+        compare_methods(*arguments, compute_loss=compute_loss)

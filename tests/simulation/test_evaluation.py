@@ -63,3 +63,9 @@ def test_command_reports_the_cost_of_the_encoding(tmp_path):
 def test_sales_options_need_a_sales_file():
     result = CliRunner().invoke(main, ["evaluate", "--history-days", "30"])
     assert result.exit_code == 2 and "need --sales" in result.output
+
+
+def test_fit_lowers_the_error_of_an_undertrained_fleet():
+    fleet = create_fleet("small-fleet", seed=7, round_count=3)
+    errors = [run_rounds(METHODS[name].create_aggregator(fleet)).error for name in ("fedkin", "fedkin_fit")]
+    assert errors[1] < errors[0]

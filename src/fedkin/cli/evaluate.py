@@ -83,7 +83,7 @@ def command(
 
     In each round 70% of the stores train and then sync one at a time. Each baseline is tuned on the
     held-out error of the first seed; fedkin is not tuned. fedkin_int8 is fedkin with the encoding int8.
-    lightgbm is a gradient-boosted model that each store fits alone.
+    In fedkin_fit the stores call fit. lightgbm is a gradient-boosted model that each store fits alone.
     """
     factories: dict[str, Callable[[int], Fleet]]
     seeds, gains = range(1, seed_count + 1), []
@@ -101,8 +101,8 @@ def command(
         }
         methods = methods or tuple(METHODS)
     else:
-        if fleet_names or "oracle" in methods:
-            raise click.UsageError("--sales cannot be combined with --fleet or --method oracle")
+        if fleet_names or {"oracle", "fedkin_fit"} & set(methods):
+            raise click.UsageError("--sales cannot be combined with --fleet or --method oracle or fedkin_fit")
         create_task = functools.partial(
             create_sales_task,
             sales_path,

@@ -9,7 +9,7 @@ from numpy.typing import ArrayLike
 from fedkin.client.model import Model
 from fedkin.client.parameters import convert_to_arrays, describe_tensors
 from fedkin.client.sync.keys import UploadKey, compute_key_digest
-from fedkin.client.sync.state import StateDirectory
+from fedkin.client.sync.state import MAX_KEYED_UPLOAD_COUNT, StateDirectory
 from fedkin.client.validation.dataset import Dataset
 from fedkin.client.validation.selection import Selector
 from fedkin.client.validation.state_file import Header, read_state, write_state
@@ -19,8 +19,6 @@ from fedkin.protocol.file_lock import FileLock
 from fedkin.protocol.files import create_directory
 from fedkin.protocol.messages import Receipt
 from fedkin.protocol.schema import Parameters
-
-MAX_KEY_COUNT = 64
 
 
 class FitCall:
@@ -80,7 +78,9 @@ class FitCall:
             selector.update_choice(self._dataset, cloud, any(entry.weight for entry in model.lineage[1:]))
             self._header.start_sequence = None
             if self._key_digest:
-                self._header.key_digests = [*self._header.key_digests, self._key_digest][-MAX_KEY_COUNT:]
+                self._header.key_digests = [*self._header.key_digests, self._key_digest][
+                    -MAX_KEYED_UPLOAD_COUNT:
+                ]
             self._save_state()
         if (receipt := model.receipt) is None and model.lineage:
             own = model.lineage[0]

@@ -8,6 +8,7 @@ from fedkin.simulation.evaluation.aggregator import Aggregator, ServerAggregator
 from fedkin.simulation.evaluation.baselines import FedAghn, FedAmp, FedAvg, HeurFedAmp, LocalOnly, Oracle
 from fedkin.simulation.evaluation.diagnostics import Diagnostics, compute_diagnostics
 from fedkin.simulation.evaluation.encoded_aggregator import EncodedAggregator
+from fedkin.simulation.evaluation.fit_aggregator import FitAggregator
 from fedkin.simulation.evaluation.runner import RunResult, run_rounds
 from fedkin.simulation.evaluation.task import Fleet
 
@@ -58,6 +59,7 @@ METHODS = {
     ),
     "fedkin": Method(ServerAggregator, {}, {}),
     "fedkin_int8": Method(EncodedAggregator, {}, {}),
+    "fedkin_fit": Method(lambda fleet: FitAggregator(ServerAggregator(fleet)), {}, {}),
     "oracle": Method(
         Oracle, {"relative_bandwidth": 0.1}, {"relative_bandwidth": (0.01, 0.025, 0.05, 0.1, 0.2, 0.4, 1, 4)}
     ),

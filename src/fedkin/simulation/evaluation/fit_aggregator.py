@@ -3,6 +3,7 @@
 from fedkin.client.validation.selection import Selector
 from fedkin.protocol.schema import Parameters
 from fedkin.simulation.evaluation.aggregator import Aggregator
+from fedkin.simulation.evaluation.function_task import FunctionTask
 from fedkin.simulation.evaluation.task import DatasetTask, Indexes, Matrix
 
 
@@ -24,19 +25,25 @@ class FitAggregator(Aggregator):
         for client in clients.tolist():
             previous_round = self._previous_rounds.get(client, round_index)
             dataset = self._task.get_dataset(client, round_index, previous_round)
-            cloud = {name: tensor[0, ...] for name, tensor in self.stack(self.models[[client]]).items()}
-            self.selectors[client].update_choice(dataset, cloud | self.get_local_parameters(client))
+            self.selectors[client].update_choice(dataset, self._get_cloud_parameters(client))
             self._previous_rounds[client] = round_index
             self.extra_pass_counts.append(dataset.pass_count)
-
-    def get_local_parameters(self, client: int) -> Parameters:
-        """Return the tensors that the client trains but does not upload."""
-        return {}
 
     def get_evaluated_models(self, round_index: int) -> Matrix:
         models = self.models.copy()
         for client in self._previous_rounds:
-            parameters = self.selectors[client].compute_parameters()
+            parameters = self.compute_parameters(client)
             for name, columns in self.columns.items():
                 models[client, columns] = parameters[name].ravel()
         return models
+
+    def compute_parameters(self, client: int) -> Parameters:
+        """Return the parameters with which `client` predicts."""
+        selector = self.selectors[client]
+        return selector.compute_parameters() if selector.models else self._get_cloud_parameters(client)
+
+    def _get_cloud_parameters(self, client: int) -> Parameters:
+        stacked = self.stack(self.models[[client]])
+        if isinstance(self._task, FunctionTask):
+            return self._task.get_parameters(client, stacked, 0)
+        return {name: tensor[0, ...] for name, tensor in stacked.items()}

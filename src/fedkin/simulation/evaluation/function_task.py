@@ -1,12 +1,14 @@
 """A task that is defined by a caller's functions for one client's model."""
 
-from collections.abc import Callable, Iterable, Mapping
+import functools
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from fedkin.client.name_patterns import match_names
 from fedkin.client.parameters import convert_to_arrays
+from fedkin.client.validation.dataset import Dataset, RowIndexes
 from fedkin.protocol.errors import ConfigurationError, InvalidUploadError
 from fedkin.protocol.schema import FLOAT_DTYPES, Parameters, Schema
 from fedkin.simulation.evaluation.task import Indexes
@@ -44,7 +46,7 @@ class FunctionTask:
     def train(self, client_indexes: Indexes, stacked: Parameters, round_index: int) -> Parameters:
         trained = {name: np.empty_like(tensor) for name, tensor in stacked.items()}
         for row, client in enumerate(client_indexes.tolist()):
-            result = self._train(client, self._get_parameters(client, stacked, row))
+            result = self._train(client, self.get_parameters(client, stacked, row))
             try:
                 arrays = convert_to_arrays(result)
                 self._check_parameters(arrays)
@@ -58,12 +60,13 @@ class FunctionTask:
         return trained
 
     def compute_errors(self, stacked: Parameters) -> NDArray[np.floating]:
-        errors = np.array(
-            [
-                float(self._compute_error(client, self._get_parameters(client, stacked, client)))
-                for client in range(self.client_count)
-            ]
+        return self.evaluate_models(
+            self.get_parameters(index, stacked, index) for index in range(self.client_count)
         )
+
+    def evaluate_models(self, models: Iterable[Parameters]) -> NDArray[np.float64]:
+        """`models` has all tensors of each client. The caller's function may modify them."""
+        errors = np.array([float(self._compute_error(client, model)) for client, model in enumerate(models)])
         if not np.isfinite(errors).all():
             client = np.isfinite(errors).argmin()
             raise ConfigurationError(
@@ -80,10 +83,41 @@ class FunctionTask:
             raise InvalidUploadError(f"the excluded tensors {missing_names[:10]} are missing")
         self._schema.check_finite(self._schema.pack(self._select_shared(arrays)))
 
-    def _get_parameters(self, client: int, stacked: Parameters, row: int) -> Parameters:
+    def get_parameters(self, client: int, stacked: Parameters, row: int) -> Parameters:
         """Return copies, in the caller's order and dtypes."""
         tensors = {name: tensor[row] for name, tensor in stacked.items()} | self._unblended[client]
         return {name: np.array(tensors[name], dtype) for name, dtype in self._dtypes.items()}
 
     def _copy_unblended(self, arrays: Parameters) -> Parameters:
         return {name: array.copy() for name, array in arrays.items() if name not in self.initial_parameters}
+
+
+class RowFunctionTask(FunctionTask):
+    """Implements `DatasetTask`, for functions that take row indexes."""
+
+    def __init__(
+        self,
+        initial_parameters: Mapping[str, ArrayLike],
+        train: Callable[[int, Parameters, RowIndexes], Mapping[str, ArrayLike]],
+        compute_error: Callable[[int, Parameters], float],
+        compute_loss: Callable[[int, Parameters, RowIndexes], float],
+        row_counts: Sequence[int],
+        exclude: Iterable[str] = (),
+    ) -> None:
+        self._callbacks, self._row_counts = (train, compute_loss), row_counts
+        rows = [self.get_dataset(client, 0, 0).list_rows() for client in range(len(row_counts))]
+        super().__init__(
+            initial_parameters,
+            lambda client, parameters: train(client, parameters, rows[client].copy()),
+            compute_error,
+            len(row_counts),
+            exclude,
+        )
+
+    def get_dataset(self, client: int, round_index: int, previous_round_index: int) -> Dataset:
+        train, compute_loss = self._callbacks
+        return Dataset(
+            functools.partial(train, client),
+            functools.partial(compute_loss, client),
+            self._row_counts[client],
+        )

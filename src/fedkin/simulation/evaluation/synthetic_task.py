@@ -11,6 +11,7 @@ import numpy as np
 import optax
 from numpy.typing import NDArray
 
+from fedkin.client.validation.dataset import Dataset
 from fedkin.protocol.schema import Parameters
 from fedkin.simulation.evaluation.architectures import ARCHITECTURES, Tensors
 from fedkin.simulation.evaluation.task import Indexes, Matrix
@@ -90,6 +91,29 @@ class SyntheticTask:
             self._targets[round_index >= self._change_round].take(rows),
         )
 
+    def get_dataset(self, client: int, round_index: int, previous_round_index: int) -> Dataset:
+        training, generator = self._training, np.random.default_rng([self._seed, 3, round_index, client])
+        columns = *self._rows[:2], self._targets[round_index >= self._change_round]
+
+        def apply_to_rows(
+            function: Callable[..., Tensors], parameters: Parameters, rows: Indexes
+        ) -> Parameters:
+            stacked = {name: tensor[None] for name, tensor in parameters.items()}
+            outputs = function(stacked, *(column[client, rows][None] for column in columns))
+            return {name: np.asarray(tensor)[0] for name, tensor in outputs.items()}
+
+        def train(parameters: Parameters, rows: Indexes) -> Parameters:
+            batches = generator.choice(rows, (training.step_count, training.batch_size))
+            return apply_to_rows(_compile_training(training), parameters, batches)
+
+        def compute_loss(parameters: Parameters, rows: Indexes) -> float:
+            # The rows are padded to a power of 2, since each length is compiled separately.
+            padded_rows = np.resize(rows, 2 ** (len(rows) - 1).bit_length())
+            outputs = apply_to_rows(_compile_testing(training.architecture), parameters, padded_rows)
+            return float(outputs["squared_residuals"][: len(rows)].mean())
+
+        return Dataset(train, compute_loss, int(self._row_counts[client]))
+
     def compute_errors(self, stacked: Parameters) -> NDArray[np.floating]:
         compute = _compile_testing(self._training.architecture)
         return _map_in_chunks(compute, stacked, *self._test_rows[:2], self._test_targets)["error"]
@@ -156,6 +180,6 @@ def _compile_training(training: Training) -> Callable[..., Tensors]:
 def _compile_testing(architecture: str) -> Callable[..., Tensors]:
     def compute_error(tensors: Tensors, items: jax.Array, features: jax.Array, y: jax.Array) -> Tensors:
         residuals = ARCHITECTURES[architecture].predict(tensors, items, features) - y
-        return {"error": jnp.sqrt(jnp.square(residuals).mean())}
+        return {"error": jnp.sqrt(jnp.square(residuals).mean()), "squared_residuals": jnp.square(residuals)}
 
     return jax.jit(jax.vmap(compute_error))
