@@ -28,12 +28,12 @@ class Tracker(NamedTuple):
 
 TRACKERS: dict[Source, Tracker] = {
     "local": Tracker(0.0, 1),
-    "anchored": Tracker(0.1, 6),
-    "adapted": Tracker(0.5, 1),
+    "anchored": Tracker(0.1, 5),
+    "adapted": Tracker(0.3, 2),
     "smoothed": Tracker(0.25, 0),
 }
 MIN_Z_SCORE = 1.0
-SCORE_EXPONENT = 4
+SCORE_EXPONENT = 2
 """The gains of the nth call with new rows have a weight of about n to this power."""
 MAX_SCORE_DECAY = 0.95
 
@@ -86,7 +86,7 @@ class Selector:
         statistics = self.statistics
         statistics.call_count += 1
         if dataset.new_row_count and "cloud" in self.models:
-            self._score_trackers(dataset)
+            self._score_trackers(dataset, cloud)
             self._train_trackers(dataset, cloud)
         self.models["cloud"] = cloud
         # Scores expire after as many calls without new rows as there were calls with them.
@@ -147,7 +147,7 @@ class Selector:
                 return Choice("imported", 1.0, gain)
         return Choice()
 
-    def _score_trackers(self, dataset: Dataset) -> None:
+    def _score_trackers(self, dataset: Dataset, cloud: Parameters) -> None:
         """Evaluate the models of the previous call, none of which has seen the new rows."""
         statistics = self.statistics
         if not statistics.scored_call_count:
@@ -159,6 +159,10 @@ class Selector:
         batches = split_rows(dataset.list_rows()[dataset.row_count - dataset.new_row_count :], FOLD_COUNT)
         row_counts = np.array(list(map(len, batches)))
         cloud_losses = dataset.compute_losses(self.models["cloud"], batches)
+        # The new blend has seen the rows, which favors it. If it is worse all the same, that counts at once.
+        increase, margin = estimate_gain(losses := dataset.compute_losses(cloud, batches), cloud_losses)
+        if increase > margin:
+            self.models["cloud"], cloud_losses = cloud, losses
         statistics.scored_row_count = decay * statistics.scored_row_count + int(dataset.new_row_count)
         for source, weight in itertools.product(TRACKERS, PRIVATE_WEIGHTS):
             losses = dataset.compute_losses(self._mix_model(source, weight), batches)

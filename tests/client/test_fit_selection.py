@@ -1,0 +1,82 @@
+"""The choice of `fit` with few rows, changing rows, failing callbacks and folds, and its cost."""
+
+import numpy as np
+import pytest
+
+from fedkin.client.validation.dataset import Dataset
+from fedkin.client.validation.selection import Selector
+from fedkin.client.validation.state_file import Header, read_state, write_state
+
+CLOUD = {"mean": np.zeros(4, np.float32)}
+
+
+def create_dataset(rows, rate=0.1, **arguments):
+    return Dataset(
+        lambda parameters, indexes: {"mean": (1 - rate) * parameters["mean"] + rate * rows[indexes].mean(0)},
+        lambda parameters, indexes: np.square(rows[indexes] - parameters["mean"]).mean(),
+        len(rows),
+        **arguments,
+    )
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_any_calls_give_finite_parameters_and_a_state_that_can_be_stored(seed, tmp_path):
+    generator, selector = np.random.default_rng(seed), Selector()
+
+    def train(parameters, indexes):
+        assert indexes.min() >= 0 and indexes.max() < row_count
+        return {"mean": parameters["mean"] + (1 if generator.random() < 0.95 else np.nan)}
+
+    def compute_loss(parameters, indexes):
+        assert indexes.max() < row_count and np.isfinite(parameters["mean"]).all()
+        is_valid = generator.random() < 0.95
+        return -parameters["mean"][0] if is_valid else generator.choice([np.nan, np.inf, -np.inf, 1e300])
+
+    for _ in range(30):
+        row_count = generator.choice([1, 2, 3, 4, 7, 50])
+        new_row_count = generator.integers(row_count + 1) * (generator.random() < seed / 19)
+        selector.update_choice(Dataset(train, compute_loss, row_count, new_row_count), CLOUD)
+        assert np.isfinite(selector.compute_parameters()["mean"]).all()
+        write_state(tmp_path / "fit.bin", Header(statistics=selector.statistics), selector.models)
+        header, models = read_state(tmp_path / "fit.bin")
+        assert header.statistics == selector.statistics
+        np.testing.assert_equal(models, selector.models)
+
+
+def test_fine_tuned_model_is_dropped_as_soon_as_the_cloud_model_or_the_rows_outdate_it():
+    rows = np.random.default_rng(0).normal(3, 0.1, (20, 4))
+    for cloud, later_rows in (({"mean": np.full(4, 3, np.float32)}, rows), (CLOUD, rows - 3)):
+        selector = Selector()
+        selector.update_choice(create_dataset(rows), CLOUD)
+        assert selector.statistics.choice.source == "fine_tuned"
+        assert not selector.statistics.choice.is_federation_helpful
+        selector.update_choice(create_dataset(later_rows), cloud)
+        assert (
+            selector.statistics.choice.source == "cloud" and selector.statistics.choice.is_federation_helpful
+        )
+
+
+@pytest.mark.parametrize("new_row_count", [0, 5])
+def test_extra_passes_are_within_the_documented_bounds(new_row_count):
+    selector, pass_counts = Selector(), []
+    for _ in range(1000):
+        dataset = create_dataset(np.full((10, 4), 3.0), 1e-4, new_row_count=new_row_count)
+        selector.update_choice(dataset, CLOUD)
+        pass_counts.append(dataset.pass_count)
+    assert pass_counts[0] <= 96 and max(pass_counts) <= 768
+    assert (np.cumsum(pass_counts) <= 768 + 48 * np.arange(1000)).all()
+    assert np.mean(pass_counts[-480:]) <= 8
+
+
+@pytest.mark.parametrize(
+    ("folds", "expected"),
+    [
+        (2, [([2, 3], [0, 1]), ([0, 1], [2, 3])]),
+        ([range(3, 4), []], [([0, 1, 2], [3])]),
+        (np.array([[0, 3], [1, 2]]), [([1, 2], [0, 3]), ([0, 3], [1, 2])]),
+        (iter([([0], [1]), ([0, 1], [2, 3])]), [([0], [1]), ([0, 1], [2, 3])]),
+    ],
+)
+def test_folds_give_the_training_and_validation_rows(folds, expected):
+    splits = create_dataset(np.zeros((4, 4)), folds=folds).list_splits()
+    assert [(training.tolist(), validation.tolist()) for training, validation in splits] == expected
