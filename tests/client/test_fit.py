@@ -176,6 +176,12 @@ def test_call_with_an_earlier_key_neither_trains_nor_uploads(federation):
     assert MeanEstimator().call_fit(federation.create_client(), key="day-2").version == 2
 
 
+def test_chosen_parameters_are_available_after_a_restart(federation):
+    assert federation.create_client().load_fit_parameters() is None
+    model = MeanEstimator().call_fit(federation.create_client())
+    np.testing.assert_equal(federation.create_client().load_fit_parameters(), model.parameters)
+
+
 def test_corrupt_or_newer_state_is_reported_and_kept(federation):
     MeanEstimator().call_fit(client := federation.create_client())
     path, newer = client.directory.path / "fit.bin", b'{"format_version":2}\n'

@@ -1,4 +1,4 @@
-"""Fleets that uploads cannot decide: with `fit`, distinct clients do as well as alone, and alike ones pool."""
+"""Fleets that uploads cannot decide: with `fit`, distinct clients do as well as alone; alike ones pool."""
 
 import copy
 
@@ -53,7 +53,7 @@ class TaskWithDatasets:
 
 
 def run_fleet(task, seed=0):
-    """Return the aggregators of clients that call `fit` and of clients alone, and the ratios of their errors."""
+    """Return the aggregators of clients that call `fit` and of clients alone, and their error ratios."""
     fleet = Fleet(TaskWithDatasets(task), seed, 60)
     fitting, local = FitAggregator(ServerAggregator(fleet)), LocalOnly(fleet, np.inf)
     return fitting, local, run_rounds(fitting).client_errors / run_rounds(local).client_errors
@@ -108,8 +108,7 @@ def test_distinct_clients_do_as_well_as_alone_and_their_alike_twins_keep_the_ble
         np.linalg.norm(models - coefficients)
         for models in (twin.get_evaluated_models(60), twin.models, local.models)
     )
-    print(name, ratios.mean(), fit_error, blend_error, local_error)
-    assert fit_error < min(1.1 * blend_error, 0.7 * local_error)
+    assert fit_error < 0.9 * blend_error + 0.1 * local_error < 0.3 * local_error
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -156,4 +155,4 @@ def test_first_arrivals_keep_the_models_that_they_bring(single_node, create_fede
             rows = table[call_index * new_row_count :]
             trained = None if call_index else {"mean": optimum + generator.normal(0, 0.05, 200)}
             model = client.fit(train, compute_loss, 10, new_row_count=new_row_count, parameters=trained)
-            assert np.sqrt(np.square(model.parameters["mean"] - optimum).mean()) < 1.5 * 0.05
+            assert np.sqrt(np.square(model.parameters["mean"] - optimum).mean()) < 1.5 * 0.05, model.choice

@@ -19,6 +19,7 @@ from fedkin.attention import SKETCH_SIZE, Attention, Sketcher
 from fedkin.attention.blend import blend_parameters
 from fedkin.client.model import parse_model
 from fedkin.client.sync.state import ClientState, StateDirectory
+from fedkin.client.validation import state_file
 from fedkin.cluster.etcd.member_state import History
 from fedkin.cluster.etcd.version import EtcdVersion
 from fedkin.cluster.membership.history import DiskReport
@@ -232,6 +233,12 @@ def load_client_state(data):
         StateDirectory(Path(directory), "f", "a").load_schema()
 
 
+def check_fit_state(data):
+    with tempfile.TemporaryDirectory() as directory, contextlib.suppress(ConfigurationError):
+        Path(directory, "fit.bin").write_bytes(compute_digest(data).encode() + b"\n" + data)
+        state_file.read_state(Path(directory, "fit.bin"))
+
+
 def create_attention(weighting_rule):
     attention = Attention(FederationSettings(weighting_rule=weighting_rule), Sketcher(SCHEMA, PAYLOAD))
     for client, sketch in enumerate(np.eye(4, SKETCH_SIZE, dtype=np.float32)):
@@ -278,6 +285,10 @@ TARGETS = {
     "client_state": (
         check_client_state,
         [msgspec.json.encode(ClientState(federation="f", client_id="a", tensors=tuple(SCHEMA.tensors)))],
+    ),
+    "fit_state": (
+        check_fit_state,
+        [msgspec.json.encode(state_file.Header(tensors=SCHEMA.tensors, sources=["cloud"])) + b"\n" + PAYLOAD],
     ),
     "profile": (
         check_profile,

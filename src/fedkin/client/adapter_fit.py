@@ -1,4 +1,4 @@
-"""What both adapters need for `fit`, besides `FitCall`."""
+"""What the clients and the adapters need for `fit`, besides `FitCall`."""
 
 import time
 from contextlib import closing

@@ -11,6 +11,7 @@ from typing import Self, TypeVar
 
 from numpy.typing import ArrayLike
 
+from fedkin.client.adapter_fit import read_private_parameters
 from fedkin.client.credentials import Credentials, load_credentials
 from fedkin.client.fit_call import FitCall
 from fedkin.client.http.call import MAX_TIMEOUT_FACTOR
@@ -27,6 +28,7 @@ from fedkin.client.validation.dataset import Dataset, Folds, LossCallback, Train
 from fedkin.protocol.errors import OutcomeUnknownError, UnavailableError
 from fedkin.protocol.file_lock import POLL_INTERVAL_S
 from fedkin.protocol.messages import ClientStatus, LineageEntry, Receipt
+from fedkin.protocol.schema import Parameters
 
 QUORUM_PROBE_TIMEOUT_S = 1.0
 
@@ -103,6 +105,10 @@ class AsyncClient:
             if (upload := await _run_step(dataset, call.prepare_upload, model)) is not None:
                 model = await self.sync(upload)
             return await _run_step(dataset, call.select_model, model)
+
+    async def load_fit_parameters(self) -> Parameters | None:
+        """Return the parameters of the last complete `fit`, or None before the first. Needs no cluster."""
+        return await asyncio.to_thread(read_private_parameters, self.directory) or None
 
     async def sync(self, parameters: Mapping[str, ArrayLike], *, key: UploadKey | None = None) -> Model:
         """Upload `parameters` and return the model blended from them and their neighbors.

@@ -2,14 +2,13 @@
 
 import asyncio
 import os
-import time
 import weakref
 from collections.abc import Callable, Mapping
-from contextlib import closing
 from typing import Self, TypeVar
 
 from numpy.typing import ArrayLike
 
+from fedkin.client.adapter_fit import lock_fit_call, read_private_parameters
 from fedkin.client.async_client import AsyncClient
 from fedkin.client.credentials import Credentials, load_credentials
 from fedkin.client.fit_call import FitCall
@@ -20,8 +19,8 @@ from fedkin.client.sync.keys import UploadKey
 from fedkin.client.sync.state import track_delivery
 from fedkin.client.sync.uploader import StageCallback
 from fedkin.client.validation.dataset import Dataset, Folds, LossCallback, TrainCallback
-from fedkin.protocol.file_lock import POLL_INTERVAL_S
 from fedkin.protocol.messages import ClientStatus, LineageEntry, Receipt
+from fedkin.protocol.schema import Parameters
 
 T = TypeVar("T")
 
@@ -85,13 +84,15 @@ class Client:
         """
         dataset = Dataset(train, compute_loss, row_count, new_row_count, folds)
         call = FitCall(self.directory, dataset, parameters, local_parameters, key)
-        while not (lock := call.try_lock()):
-            time.sleep(POLL_INTERVAL_S)
-        with closing(lock):
+        with lock_fit_call(call):
             model = self.get_model()
             if (upload := call.prepare_upload(model)) is not None:
                 model = self.sync(upload)
             return call.select_model(model)
+
+    def load_fit_parameters(self) -> Parameters | None:
+        """Return the parameters of the last complete `fit`, or None before the first. Needs no cluster."""
+        return read_private_parameters(self.directory) or None
 
     def sync(self, parameters: Mapping[str, ArrayLike], *, key: UploadKey | None = None) -> Model:
         """Upload `parameters` and return the model blended from them and their neighbors.

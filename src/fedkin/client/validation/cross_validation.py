@@ -11,7 +11,7 @@ from fedkin.client.validation.tensors import interpolate_parameters, is_finite
 from fedkin.protocol.schema import Parameters
 
 PRIVATE_WEIGHTS = (0.5, 1.0)
-MIN_T_STATISTIC = 2.0
+MIN_T_STATISTIC = 1.5
 MIN_GAIN_RATIO = 1.001
 """The search ends once doubling the pass count multiplies the largest mean gain by at most this."""
 

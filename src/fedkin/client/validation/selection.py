@@ -159,13 +159,15 @@ class Selector:
         batches = split_rows(dataset.list_rows()[dataset.row_count - dataset.new_row_count :], FOLD_COUNT)
         row_counts = np.array(list(map(len, batches)))
         cloud_losses = dataset.compute_losses(self.models["cloud"], batches)
-        # The new blend has seen the rows, which favors it. If it is worse all the same, that counts at once.
+        # The new blend has seen the rows, which favors it. If it is worse all the same, that counts at once,
+        # also for the part of it that each tracker is about to take.
         increase, margin = estimate_gain(losses := dataset.compute_losses(cloud, batches), cloud_losses)
-        if increase > margin:
+        if is_worse := increase > margin:
             self.models["cloud"], cloud_losses = cloud, losses
         statistics.scored_row_count = decay * statistics.scored_row_count + int(dataset.new_row_count)
         for source, weight in itertools.product(TRACKERS, PRIVATE_WEIGHTS):
-            losses = dataset.compute_losses(self._mix_model(source, weight), batches)
+            kept_weight = weight * (1 - is_worse * TRACKERS[source].cloud_weight)
+            losses = dataset.compute_losses(self._mix_model(source, kept_weight), batches)
             gains = (row_counts * (cloud_losses - losses))[~np.isnan(cloud_losses)].tolist()
             total, squares = statistics.scores.pop(f"{source} {weight}", (0.0, 0.0))
             squares = decay**2 * squares + sum(gain * gain for gain in gains)

@@ -8,7 +8,7 @@ import numpy as np
 
 from fedkin.client.parameters import describe_tensors
 from fedkin.client.validation.selection import Source, Statistics
-from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.errors import ConfigurationError, InvalidUploadError
 from fedkin.protocol.files import remove_temporary_files, write_atomically
 from fedkin.protocol.schema import Parameters, Schema, TensorSpec, compute_digest, view_bytes
 
@@ -51,7 +51,9 @@ def read_state(path: Path) -> tuple[Header, dict[Source, Parameters]]:
         raise ConfigurationError(f"{path} was written by a newer fedkin: {error}") from error
     if not header.sources:
         return header, {}
-    schema, parts = Schema(header.tensors), np.split(view_bytes(payloads), len(header.sources))
-    return header, {
-        name: schema.unpack(part.copy()) for name, part in zip(header.sources, parts, strict=True)
-    }
+    try:
+        schema, parts = Schema(header.tensors), np.split(view_bytes(payloads), len(header.sources))
+        models = [schema.unpack(part.copy()) for part in parts]
+    except (InvalidUploadError, ValueError) as error:
+        raise ConfigurationError(f"the models in {path} do not match its header: {error}") from error
+    return header, dict(zip(header.sources, models, strict=True))
