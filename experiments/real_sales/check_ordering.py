@@ -16,7 +16,7 @@ import numpy as np
 
 from fedkin.forecast.availability import classify_products
 from fedkin.forecast.features import FeatureTable
-from fedkin.forecast.model import add_local_correction, predict_periods
+from fedkin.forecast.model import forecast_demand
 from fedkin.forecast.training import train_model
 from fedkin.simulation.sales_file import create_sales_task
 
@@ -35,12 +35,11 @@ def collect_totals(history, parameters, totals):
     horizon, first_origin = max(week, 2), history.period_count - TESTED_DAYS // history.period_days
     for seed in range(3):
         parameters = train_model(parameters, table.truncate(first_origin), seed=seed)
-    parameters = add_local_correction(parameters, table.truncate(first_origin))
 
     def compare_totals(table, origin):
         units = history.units[origin : origin + horizon]
         is_open = history.is_open[origin : origin + horizon, None]
-        forecast = predict_periods(parameters, table.truncate(origin), horizon)
+        forecast = forecast_demand(parameters, table.truncate(origin), horizon)
         return np.column_stack([(forecast * is_open).sum(axis=0), np.nansum(units, axis=0)])
 
     for origin in range(first_origin, history.period_count - horizon, week):

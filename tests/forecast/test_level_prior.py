@@ -21,3 +21,7 @@ def forecast_steady_product(day_count, other_units):
 @pytest.mark.parametrize("day_count", [3, 4, 5])
 def test_far_larger_products_do_not_multiply_a_level(day_count):
     assert forecast_steady_product(day_count, 1_000_000) == pytest.approx(STEADY_UNITS, rel=0.2)
+
+
+def test_erratic_products_do_not_raise_a_steady_one_in_the_first_days():
+    assert forecast_steady_product(3, 100) == pytest.approx(STEADY_UNITS, rel=0.3)

@@ -220,7 +220,7 @@ def test_model_sizes():
     def count_parameters(*arguments, **options):
         return sum(tensor.size for tensor in create_initial_parameters(*arguments, **options).values())
 
-    assert 180_000 < count_parameters(3000) < 220_000
+    assert count_parameters(3000) == 220_487
     assert count_parameters(24, size="tiny") < 1500
 
 

@@ -473,13 +473,13 @@ def test_one_day_multibuy_of_a_slow_product_keeps_its_lift():
     assert np.nanmean(history.units[history.promotions > 0]) == pytest.approx(0.6, rel=0.25)
 
 
-def compute_bundle_lift_ratios(bundle_size, bundle_product_count, price_cut_lift):
+def compute_bundle_lift_ratios(bundle_size, bundle_product_count, price_cut_lift, has_calendar=False):
     """Return the estimated by the true promoted units, of the products with bundles and of the others."""
     generator, has_bundles = np.random.default_rng(0), np.arange(300) < bundle_product_count
     promotions = generator.random((252, 300)) < 0.05
     purchases = generator.poisson(0.2 * price_cut_lift ** (promotions & ~has_bundles))
     units = purchases + (bundle_size - 1) * generator.binomial(purchases, 0.7 * (promotions & has_bundles))
-    days, columns = np.nonzero(units)
+    days, columns = np.nonzero((units > 0) | (promotions & has_calendar))
     dates = np.datetime64("2025-01-06") + days
     history = SalesHistory.from_rows(dates, columns, units[days, columns], None, promotions[days, columns])
     return [

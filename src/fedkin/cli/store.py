@@ -79,7 +79,8 @@ def _parse_closures(
     metavar="DATE[..DATE]",
     multiple=True,
     callback=_parse_closures,
-    help="A day or a range of days on which the store will be closed. Repeatable.",
+    help="A day or a range of days on which the store was or will be closed. The sales of a day or week "
+    "that overlaps it are left out. Repeatable.",
 )
 @click.option(
     "--service-level",

@@ -29,6 +29,8 @@ _STORE_LEVEL_DAYS = 56
 # Leftovers are at most these units, or the first share of one period's earlier demand. They are also below
 # the second share of the demand since their first sale.
 _MAX_LEFTOVER_UNITS, _MAX_LEFTOVER_PERIOD_SHARE, _MAX_LEFTOVER_DEMAND_SHARE = 3, 0.1, 0.25
+_CLEARANCE_DAYS = 7
+"""Sales within fewer open days, followed by this many without any, are a clearance of leftovers."""
 
 
 class AssortmentChanges(NamedTuple):
@@ -56,7 +58,7 @@ def forecast_assortment_changes(
             units[:, column] = product.forecast_return()
             is_returning[column] = units[:, column].any()
             was_sold_last_year[column] = not is_returning[column] and product.had_single_season()
-        elif product.has_only_leftovers():
+        elif product.has_only_leftovers(bool(states.is_out_of_stock[column])):
             units[:, column], is_leftover[column] = 0, True
         elif product.has_returned:
             units[:, column] = product.forecast_season(bool(states.is_out_of_stock[column]))
@@ -154,8 +156,8 @@ class _Product:
         is_planned = store.targets <= max(store.history.list_planned_periods(self._column), default=-1)
         return np.where((units == 0) & is_planned, np.float32(np.nan), units)
 
-    def has_only_leftovers(self) -> bool:
-        """Whether it has sold only a few units since its break, and no stock, plan or season relists it."""
+    def has_only_leftovers(self, is_missing: bool) -> bool:
+        """Whether its sales since its break were few or brief, and no stock, plan or season relists it."""
         store, earlier, latest = self._store, self._seasons[:-1], self._seasons[-1]
         if not self.has_returned or not self._is_dense(earlier):
             return False
@@ -165,6 +167,9 @@ class _Product:
             _MAX_LEFTOVER_DEMAND_SHARE * demand * store.is_open[latest[0] :].sum(),
         )
         stock = store.history.stock
+        first_day, last_day, current_day = store.open_day_counts[[latest[0], latest[-1], -1]]
+        if is_missing and last_day - first_day < _CLEARANCE_DAYS <= current_day - last_day:
+            max_units = np.inf
         is_stated = stock is not None and stock[store.last_period, self._column] > 0
         if units > max_units or is_stated or len(store.history.list_planned_periods(self._column)):
             return False

@@ -78,6 +78,10 @@ class ZeroRuns:
         is_in_run[:, columns] = find_next_period(is_improbable[:, columns]) < next_sales
         return np.asarray(self._is_zero[start:origin] & is_in_run)
 
+    def detect_breaks(self, periods: NDArray[np.int64]) -> NDArray[np.bool_]:
+        """Return by product whether a run in `periods` was long enough to discontinue it."""
+        return np.asarray((self._lengths[periods] * self._period_days > MAX_OUT_OF_STOCK_DAYS).any(axis=0))
+
     def get_current_runs(self, origin: int) -> CurrentRuns:
         return CurrentRuns(
             self._surprisals[origin], self._lengths[origin].astype(np.int64) * self._period_days

@@ -247,6 +247,8 @@ def _describe_products(
     )
     availability = estimate_availability(surprisals, day_counts, (steps + 0.5) * reader.period_days + 0.5)
     available_shares = (recent.counts[:, LONG] + 1e-3) / (recent.is_observed @ recent.decays[:, LONG] + 1e-3)
+    # The network takes missing periods for a risk of stock-outs, which a break in the assortment is not.
+    has_break = assumes_restocking and reader.zero_runs.detect_breaks(recent.periods[recent.periods >= 0])
     zero_counts = window.is_used * (window.units == 0) @ recent.decays[:, LEVEL]
     return {
         "history_shortness": [1 / np.sqrt(1 + recent.counts[columns, LONGEST])],
@@ -255,7 +257,7 @@ def _describe_products(
         "log_availability": [np.log(availability)],
         "zero_run": [np.log1p(surprisals) / 4, np.log1p(day_counts) / 4],
         "zero_shares": [
-            ((1 - available_shares) * ~is_ignored)[columns],
+            ((1 - available_shares) * ~(is_ignored | has_break))[columns],
             (zero_counts / recent.counts[:, LEVEL].clip(1e-9))[columns] / 2,
         ],
         "noise": [np.sqrt(recent.dispersions[columns])],

@@ -9,7 +9,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from fedkin.forecast.features import FeatureTable
 from fedkin.forecast.history import Floats
-from fedkin.forecast.model import predict_periods, predict_units, prepare_forecast
+from fedkin.forecast.model import forecast_demand, predict_units, prepare_forecast
 from fedkin.forecast.product_states import find_product_states
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.schema import Parameters
@@ -52,12 +52,12 @@ def forecast_lead_time_demand(
     """
     if not all(0 < level < 1 for level in service_levels):
         raise ConfigurationError(f"service_levels {list(service_levels)} must lie between 0 and 1")
+    forecast = forecast_demand(parameters, table, period_count)
+    is_returning = find_product_states(table)["returning"]
     parameters, table = prepare_forecast(parameters, table)
-    forecast = predict_periods(parameters, table, period_count)
     forecast *= 1 if shares is None else shares
     means = forecast.sum(axis=0)
     examples = table.create_forecast_examples(period_count)
-    is_returning = find_product_states(table)["returning"]
     deviations = _estimate_deviations(
         forecast,
         examples.get_feature("noise")[: len(means)],

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 import numpy as np
 import polars as pl
 
-from fedkin.forecast.accuracy import compute_bias, compute_wape, forecast_seasonal_naive
+from fedkin.forecast.accuracy import compute_bias, compute_wape, flag_disagreements, forecast_seasonal_naive
 from fedkin.forecast.bulk_sales import clear_bulk_prices, find_bulk_sales
 from fedkin.forecast.catalog import Catalog, normalize_code
 from fedkin.forecast.closures import predict_closures
@@ -78,13 +78,17 @@ class LocalData:
             for code in self.unlisted_products
         }
         local_catalog = Catalog([*catalog.products, *local_products.values()])
-        self.history = history = local_catalog.create_history(sales)
+        history, plan = local_catalog.create_history(sales), plan or OrderPlan()
+        self.window = OrderWindow(plan, history, local_catalog)
+        self._last_week_units = np.nansum(history.units[-7 // history.period_days :], axis=0)
+        self.history = history = self.window.mask_stated_closures(history)
         self.products = [local_catalog.products[index] for index in history.product_indexes]
         self._local_capacity = len(local_catalog)
-        holdout_count = min(HOLDOUT_PERIOD_COUNTS[history.period_days], history.period_count // 4)
-        self._training_count = history.period_count - holdout_count
-        plan = plan or OrderPlan()
-        self.window = OrderWindow(plan, history, local_catalog)
+        # Periods of a stated closure cannot judge a model.
+        holdout_stop = history.period_count - int(history.is_open[::-1].argmax())
+        self._training_count = holdout_stop - min(
+            HOLDOUT_PERIOD_COUNTS[history.period_days], holdout_stop // 4
+        )
         running_date = np.datetime64(max(plan.first_running_date, self.window.gap_start))
         extended = history.append_closed_periods(self.window.gap_period_count, running_date)
         # The discount of a bulk sale is no regular price.
@@ -92,7 +96,7 @@ class LocalData:
         self._table = FeatureTable(extended.fill_regular_prices(MAX_HORIZON[history.period_days]), region)
         self._training_table = self._table.truncate(self._training_count)
         self._training_table.assumes_restocking = False
-        self._holdout_units = history.units[self._training_count :]
+        self._holdout_units = history.units[self._training_count : holdout_stop]
 
     @property
     def is_trainable(self) -> bool:
@@ -112,7 +116,10 @@ class LocalData:
         if secret is not None:
             keys = secret.list_product_keys([normalize_code(self.products[column]) for column in columns])
             table.history = dataclasses.replace(table.history, product_keys=keys)
-        training_table = table.truncate(max(1, count - HOLDOUT_PERIOD_COUNTS[self.history.period_days]))
+        holdout_stop = self._training_count + len(self._holdout_units)
+        training_table = table.truncate(
+            max(1, holdout_stop - HOLDOUT_PERIOD_COUNTS[self.history.period_days])
+        )
         local_parameters, key = self._add_local_rows(parameters), secret.key if secret else None
         settings = TrainingSettings(shared_fraction=shared_fraction * is_original, shares_dates=is_original)
         if training_table.is_trainable:
@@ -132,15 +139,15 @@ class LocalData:
         """Return the WAPE on the held-out periods: infinite for a broken model, 0 without such periods."""
         if not len(self._holdout_units):
             return 0.0
-        forecast = self._forecast_holdout(parameters)
+        forecast = self._forecast_holdout(parameters, is_bounded=False)
         return compute_wape(forecast, self._holdout_units) if np.isfinite(forecast).all() else math.inf
 
     def create_backtest(self, parameters: Parameters) -> Backtest | None:
         if not len(units := self._holdout_units):
             return None
-        forecast = self._forecast_holdout(parameters)
+        forecast = self._forecast_holdout(parameters, is_bounded=True)
         naive_forecast = forecast_seasonal_naive(self._training_table.history, len(units))
-        first_date, last_date = self.history.get_dates([self._training_count, self.history.period_count - 1])
+        first_date, last_date = self.history.get_dates(self._training_count + np.array([0, len(units) - 1]))
         wapes = compute_wape(forecast, units), compute_wape(naive_forecast, units)
         return Backtest(first_date.item(), last_date.item(), *wapes, compute_bias(forecast, units))
 
@@ -193,6 +200,8 @@ class LocalData:
             self._add_local_rows(parameters), self._table, len(shares), probabilities, shares
         )
         states = {code: state for state, codes in self.list_products_by_state().items() for code in codes}
+        history = self._table.history
+        open_shares = shares * ~predict_closures(history, len(shares), self._table.region)[:, None]
         return pl.DataFrame(
             {
                 "product": self.products,
@@ -204,12 +213,17 @@ class LocalData:
                     for level, units in zip(service_levels, demand.quantiles, strict=True)
                 },
                 "state": [states.get(code, "selling") for code in self.products],
+                "last_week_units": _round_units(self._last_week_units),
+                "check": flag_disagreements(history, demand.means, open_shares),
             }
         )
 
-    def _forecast_holdout(self, parameters: Parameters) -> Floats:
+    def _forecast_holdout(self, parameters: Parameters, is_bounded: bool) -> Floats:
         return forecast_demand(
-            self._add_local_rows(parameters), self._training_table, len(self._holdout_units)
+            self._add_local_rows(parameters),
+            self._training_table,
+            len(self._holdout_units),
+            is_bounded=is_bounded,
         )
 
     def _add_local_rows(self, parameters: Parameters) -> Parameters:

@@ -21,8 +21,6 @@ PRIOR_MEANS = np.array([-2, 0.2] + [0] * 11, np.float32)
 _STORE_DEVIATIONS = (1.0, 0.4, 0.3, 0.05)
 _PRODUCT_DEVIATIONS = (0.5, 0.2, 0.12, 0.04)
 _GROUP_SIZES = (1, 1, 7, 4)
-MAX_SHARED_EFFECTS = np.repeat(np.array([1.5, np.log(2.5), 0.7, 0.12], np.float32), _GROUP_SIZES)
-"""Bounds of other stores' estimates: three to six `_PRODUCT_DEVIATIONS`."""
 # The part of each store-wide estimate that is used. Errors that last for weeks make them too confident.
 _STORE_SHARES = np.repeat((0.5, 0.5, 0.9, 0.5), _GROUP_SIZES)
 _SHARED_SLOPE_DEVIATION = 0.3

@@ -12,6 +12,7 @@ import numpy as np
 from fedkin.forecast.calendar_features import CALENDAR_SIZE, EVENT_COUNT, MONTH_EVENTS
 from fedkin.forecast.features import Examples, FeatureTable
 from fedkin.forecast.history import Floats, SalesHistory
+from fedkin.forecast.influence import limit_influence
 from fedkin.forecast.inputs import (
     BASE_INPUT_COUNT,
     INITIAL_COEFFICIENTS,
@@ -29,7 +30,8 @@ from fedkin.protocol.schema import Parameters
 ModelSize: TypeAlias = Literal["tiny", "small", "large"]
 
 # A prefix versions the meaning of its tensors. Tiny models and federations of release 0.1.0 have only
-# "demand1." tensors, and those of 0.2.0 no "demand3." tensors. Missing ones keep their initial values.
+# "demand1." tensors, those of 0.2.0 also "demand2.", and those up to 0.4.0 also "demand3." tensors. Missing
+# ones keep their initial values.
 EMBEDDING_NAME = "demand1.embedding"
 INTERACTION_NAME = "demand1.interaction"
 CALENDAR_NAME = "demand1.calendar"
@@ -220,7 +222,7 @@ def add_local_correction(parameters: Parameters, table: FeatureTable) -> Paramet
 
 
 def prepare_forecast(parameters: Parameters, table: FeatureTable) -> tuple[Parameters, FeatureTable]:
-    """Return the arguments of `predict_periods`: the corrected network, and `table` with the priors."""
+    """Return the network with the local correction, and `table` with the priors of the evidence tables."""
     parameters = add_local_correction(parameters, table)
     tables = create_tables(get_product_capacity(parameters), False) | parameters
     priors = decode_priors(
@@ -232,24 +234,33 @@ def prepare_forecast(parameters: Parameters, table: FeatureTable) -> tuple[Param
     return parameters | dates, table.apply_priors(priors)
 
 
-def forecast_demand(parameters: Parameters, table: FeatureTable, horizon: int) -> Floats:
+def forecast_demand(
+    parameters: Parameters, table: FeatureTable, horizon: int, *, is_bounded: bool = True
+) -> Floats:
     """Return mean sales in the `horizon` periods after the history, as (period, product).
 
     The model gets the store's local correction first. The forecast is 0 for discontinued products, and
-    for days on which the store is regularly closed.
+    for days on which the store is regularly closed. With `is_bounded` it stays near the forecast of the
+    initial parameters, which would hide a broken model from a comparison.
     """
-    return predict_periods(*prepare_forecast(parameters, table), horizon)
-
-
-def predict_periods(corrected_parameters: Parameters, table: FeatureTable, horizon: int) -> Floats:
-    """Return `forecast_demand` for the results of `prepare_forecast`."""
     if not 1 <= horizon <= table.max_horizon:
         raise ConfigurationError(
             f"horizon {horizon} is outside the range 1 to {table.max_horizon} "
             f"for periods of {table.history.period_days} days"
         )
-    forecast = predict_units(corrected_parameters, table.create_forecast_examples(horizon)).reshape(
-        horizon, -1
-    )
-    assert table.reader.priors is not None
-    return apply_product_states(forecast, table, table.reader.priors.has_relative_level)
+    period_count = horizon + -horizon % (7 // table.history.period_days)
+    forecast, shared_table = _predict_periods(parameters, table, period_count)
+    if is_bounded:
+        own_forecast, own_table = _predict_periods(
+            recreate_initial_parameters(parameters), table, period_count
+        )
+        forecast = limit_influence(forecast, own_forecast, parameters, own_table)
+    assert shared_table.reader.priors is not None
+    return apply_product_states(forecast[:horizon], table, shared_table.reader.priors.has_relative_level)
+
+
+def _predict_periods(
+    parameters: Parameters, table: FeatureTable, horizon: int
+) -> tuple[Floats, FeatureTable]:
+    parameters, table = prepare_forecast(parameters, table)
+    return predict_units(parameters, table.create_forecast_examples(horizon)).reshape(horizon, -1), table

@@ -89,10 +89,17 @@ class OrderWindow:
             self._listing_dates[history.product_indexes == catalog.find_index(code)] = date
 
     def find_stated_closures(self, dates: Dates) -> NDArray[np.bool_]:
-        is_closed = np.zeros(len(dates), np.bool_)
+        is_closed = np.zeros(dates.shape, np.bool_)
         for first_date, last_date in self._plan.closures:
             is_closed |= (dates >= np.datetime64(first_date)) & (dates <= np.datetime64(last_date))
         return is_closed
+
+    def mask_stated_closures(self, history: SalesHistory) -> SalesHistory:
+        """Mark each period that overlaps a closure as unobserved, unless no other period has a sale."""
+        dates = history.get_dates(np.arange(history.period_count))[:, None] + np.arange(history.period_days)
+        is_closed = self.find_stated_closures(dates).any(axis=1, keepdims=True)
+        units = np.where(is_closed, np.float32(np.nan), history.units)
+        return dataclasses.replace(history, units=units) if (units > 0).any() else history
 
     def compute_period_shares(self, day_count: int) -> Floats:
         """Return, by (period, product), the share of each whole period in which the product can be sold."""

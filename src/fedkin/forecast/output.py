@@ -86,7 +86,12 @@ def _encode_workbook(forecast: pl.DataFrame) -> bytes:
         sheet.freeze_panes(1, 0)
         sheet.write_row(0, 0, forecast.columns)
         # A writer per type, since `write` would take a product code for a formula or a link.
-        writers = {datetime.date: sheet.write_datetime, str: sheet.write_string, float: sheet.write_number}
+        writers = {
+            datetime.date: sheet.write_datetime,
+            str: sheet.write_string,
+            float: sheet.write_number,
+            bool: sheet.write_boolean,
+        }
         for row_index, row in enumerate(forecast.iter_rows(), start=1):
             for column_index, value in enumerate(row):
                 writers[type(value)](row_index, column_index, value)

@@ -7,8 +7,8 @@ import numpy as np
 
 from fedkin.forecast.closures import find_trading_periods
 from fedkin.forecast.history import Floats
+from fedkin.forecast.level_guard import compute_guard_factors
 from fedkin.forecast.level_prior import pool_levels
-from fedkin.forecast.level_shifts import compute_shift_factors
 from fedkin.forecast.local_effects import LocalEffects, fit_local_effects
 from fedkin.forecast.priors import Priors
 from fedkin.forecast.seasons import fit_seasons
@@ -75,11 +75,11 @@ class RecentSales:
         self.usual_log_indexes = np.vecdot(level_weights, window.log_indexes) / level_weights.sum(axis=1)
         self.seasons = fit_seasons(reader, origin, start, self.periods, window, self.compute_factors)
         self.factors = self.compute_factors(window) * self.seasons.recent
-        self.factors *= compute_shift_factors(window, self.factors, reader.period_days)
+        level_decays = self.decays[:, LEVEL]
+        self.factors *= compute_guard_factors(window, self.factors, level_decays, reader.period_days)
         variances = self.effects.variances * self.seasons.unexplained_shares
         self.is_observed = ~np.isnan(reader.units[self.periods.clip(0)].T) & (self.periods >= 0)
         """`window.is_used` with the inferred stock-outs."""
-        level_decays = self.decays[:, LEVEL]
         plain_levels = divide_sums(window.units @ level_decays, window.is_used * self.factors @ level_decays)
         self.dispersions = (variances - 1 / plain_levels).clip(0.002, 4)
         """The squared relative error of one period, less its Poisson part."""
@@ -93,9 +93,12 @@ class RecentSales:
         shares = errors / (errors + _LEVEL_CHANGE_DEVIATION**2)
         own_levels = (1 - shares) * means[:, LEVEL] + shares * means[:, LONGEST]
         long_errors = variances / self.counts[:, LONGEST].clip(1)
-        self.levels, deviations = pool_levels(
+        levels, deviations = pool_levels(
             own_levels, long_errors, self.has_sales, self.store_level, reader.priors
         )
+        # The variance of a few periods is that of the store's other products, which may be far noisier.
+        max_levels = np.where(self.has_sales, window.units.max(axis=1) + 1, np.inf)
+        self.levels = np.minimum(levels, max_levels)
         is_new = self.counts[:, LONGEST] <= _NEW_PRODUCT_SHARE * self.counts[:, LONGEST].max()
         self.level_deviations = deviations * is_new
         self._variances = (self.dispersions + 1 / self.levels)[:, None]

@@ -41,13 +41,7 @@ def fill_unknown_offers(
     promotion makes purchases more frequent, it has fewer periods without one, and the rest are regular.
     """
     is_unknown = ~has_row & units.any(axis=1, keepdims=True) & np.logical_or.accumulate(has_row, axis=0)
-    if not is_unknown.any():
-        return
-    # An export that lists promoted periods without a sale leaves out only regular ones.
-    if (
-        is_promoted.any()
-        and (units[is_promoted] == 0).mean() > is_unknown.sum() / (is_unknown | has_row).sum() / 2
-    ):
+    if not is_unknown.any() or _has_promotion_calendar(is_promoted, has_row, is_unknown, units):
         return
     earlier, later = _find_adjacent_rows(has_row)
     sources = _choose_nearest_rows(earlier, later)
@@ -71,6 +65,15 @@ def fill_unknown_offers(
             source[regular] = _choose_nearest_rows(*adjacent)[regular, 0]
     for values in offers:
         np.copyto(values[: len(units)], np.take_along_axis(values, sources, axis=0), where=is_unknown)
+
+
+def _has_promotion_calendar(is_promoted: _Mask, has_row: _Mask, is_unknown: _Mask, units: _Doubles) -> bool:
+    """Return whether the export lists promoted periods without a sale, and so omits only regular ones."""
+    promoted, regular = units[is_promoted] == 0, units[has_row & ~is_promoted] == 0
+    # A returned sale also leaves a row with 0 units, but as often without a promotion.
+    max_return_count = 2 + 2 * len(promoted) * regular.sum() / max(1, len(regular))
+    expected_zero_count = len(promoted) * is_unknown.sum() / (is_unknown | has_row).sum()
+    return bool(promoted.sum() > min(max_return_count, expected_zero_count / 2))
 
 
 def _find_adjacent_rows(has_row: _Mask) -> tuple[NDArray[np.int16], NDArray[np.int16]]:

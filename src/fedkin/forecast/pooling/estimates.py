@@ -13,6 +13,7 @@ import numpy as np
 from fedkin.forecast.features import FeatureTable
 from fedkin.forecast.history import PROMOTION_KIND_COUNT, Floats, Indexes, SalesHistory
 from fedkin.forecast.local_effects import compute_design_shares
+from fedkin.forecast.pooling.agreement import create_vote, measure_offer_range, measure_season_ranges
 from fedkin.forecast.pooling.launch_course import estimate_launch_course, find_launch_periods
 from fedkin.forecast.pooling.past_sales import list_weeks, read_past_sales
 from fedkin.forecast.pooling.product_seasons import RecentWeeks, fit_product_seasons, select_recent_weeks
@@ -23,9 +24,11 @@ from fedkin.forecast.pooling.store_season import fit_store_season, list_season_p
 from fedkin.forecast.pooling.tables import (
     LAUNCH_COURSE_NAME,
     MAX_LOG_LEVEL,
+    OFFER_VOTES_NAME,
     PRODUCT_EFFECTS_NAME,
     PRODUCT_SEASONS_NAME,
     PROMOTION_KINDS_NAME,
+    SEASON_VOTES_NAME,
     STORE_SEASON_NAME,
     WEEK_COUNT,
 )
@@ -103,6 +106,8 @@ def estimate_tables(
             secret, f"promotions {_identify_sales(reader, origin)}", (PROMOTION_KIND_COUNT,)
         )
         tables[PROMOTION_KINDS_NAME] = estimate_promotion_lifts(recent, noise)
+    if shares_dates and (offer_range := measure_offer_range(recent)).any():
+        tables[OFFER_VOTES_NAME] = create_vote(offer_range, secret)
     if old_origin > 0:
         tables[LAUNCH_COURSE_NAME] = estimate_launch_course(
             reader, table.history.slice_periods(0, old_origin)
@@ -113,6 +118,9 @@ def estimate_tables(
     del recent  # Its window is as large as that of the next.
     noisy_sales = RecentSales(date_noise.apply_factors(reader), old_origin, 0)
     tables |= _estimate_seasons(noisy_sales, date_noise.variance, table.history, columns, secret)
+    if STORE_SEASON_NAME in tables:
+        ranges = measure_season_ranges(tables[STORE_SEASON_NAME][0], reader, origin)
+        tables[SEASON_VOTES_NAME] = create_vote(ranges, secret)
     return OwnEstimates(levels, tables, profile, select_recent_weeks(reader, past), date_noise)
 
 

@@ -3,7 +3,6 @@
 import numpy as np
 
 from fedkin.forecast.history import Floats, Indexes, SalesHistory
-from fedkin.forecast.pooling.tables import MAX_LOG_INDEX, MAX_UNCONFIRMED_RATIO, decode_evidence
 from fedkin.forecast.priors import LAUNCH_WEEK_COUNT
 from fedkin.forecast.windows import WindowReader
 
@@ -21,13 +20,6 @@ def find_launch_periods(history: SalesHistory) -> Indexes:
     periods = np.where(is_observed.any(axis=0), is_observed.argmax(axis=0), history.period_count)
     store_ages = (periods - history.is_open.argmax()) * history.period_days
     return np.where(store_ages >= _MIN_STORE_AGE_DAYS, periods, _NO_LAUNCH)
-
-
-def decode_launch_course(rows: Floats) -> Floats:
-    """Return the shared log ratios, scaled so that no two weeks differ by over `MAX_UNCONFIRMED_RATIO`."""
-    course = decode_evidence(rows, MAX_LOG_INDEX)[0]
-    log_range = float(np.ptp(np.append(course, 0)))
-    return course / np.float32(max(1, log_range / np.log(MAX_UNCONFIRMED_RATIO)))
 
 
 def estimate_launch_course(reader: WindowReader, history: SalesHistory) -> tuple[Floats, Floats]:

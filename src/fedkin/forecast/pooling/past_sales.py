@@ -47,7 +47,8 @@ def read_past_sales(recent: RecentSales, periods: Indexes) -> PastSales:
     # A window has 13 covariates for each cell, so a whole history would need too much memory.
     chunks = np.split(periods, range(_CHUNK_PERIOD_COUNT, len(periods), _CHUNK_PERIOD_COUNT))
     parts = []
-    for window in (reader.read_window(chunk, 0, recent.origin) for chunk in chunks):
+    origin = max(recent.origin, int(periods[-1]) + 1)
+    for window in (reader.read_window(chunk, 0, origin) for chunk in chunks):
         window.covariates[..., MONTH] = 0
         parts.append((window.units, window.is_used * recent.compute_factors(window)))
     units, exposures = map(np.hstack, zip(*parts, strict=True))

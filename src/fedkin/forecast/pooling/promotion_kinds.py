@@ -4,7 +4,6 @@ import numpy as np
 
 from fedkin.forecast.history import PROMOTION_KIND_COUNT, Floats
 from fedkin.forecast.local_effects import PROMOTION
-from fedkin.forecast.pooling.tables import MAX_UNCONFIRMED_RATIO
 from fedkin.forecast.recent_sales import RecentSales
 from fedkin.forecast.windows import WindowReader
 
@@ -53,7 +52,7 @@ def limit_promotion_lifts(
 ) -> Floats:
     """Return `center_promotion_lifts` of the shared `lifts`, within a tolerance of the store's own.
 
-    The tolerance is `MAX_UNCONFIRMED_RATIO` for a kind that it has not run, and narrows with its sales.
+    The tolerance narrows with its sales under a kind, and is unlimited for a kind that it has not run.
     """
     shared_lifts = center_promotion_lifts(lifts, known_shares, reader, origin, prior_lift)
     own_lifts = precisions = np.zeros(PROMOTION_KIND_COUNT, np.float32)
@@ -61,7 +60,7 @@ def limit_promotion_lifts(
         estimates, precisions = estimate_promotion_lifts(RecentSales(reader, origin, 0), own_lifts)
         is_known = (precisions > 0).astype(np.float32)
         own_lifts = center_promotion_lifts(estimates[:, 0] * is_known, is_known, reader, origin, prior_lift)
-    tolerances = precisions * _STORE_DEVIATION + (1 - precisions) * np.log(MAX_UNCONFIRMED_RATIO)
+    tolerances = _STORE_DEVIATION / precisions.clip(1e-3)
     # The bounds include 0, so that they only ever reduce the influence of the table.
     lower_bounds, upper_bounds = (own_lifts - tolerances).clip(max=0), (own_lifts + tolerances).clip(0)
     return np.asarray(shared_lifts.clip(lower_bounds, upper_bounds), np.float32)

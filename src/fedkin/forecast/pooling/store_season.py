@@ -35,7 +35,7 @@ def list_season_periods(origin: int, period_days: int) -> Indexes:
 
 def list_effect_indexes(reader: WindowReader, periods: Indexes) -> NDArray[np.int32]:
     """Return, by (period, day of the period, kind), the entries of the table that apply."""
-    dates = (reader.dates[periods, None] + np.arange(reader.period_days)).ravel()
+    dates = (reader.dates[0] + periods[:, None] * reader.period_days + np.arange(reader.period_days)).ravel()
     calendar = CalendarFeatures(dates, 1, reader.region)
     year_days = DATE_COUNT + dates.astype(np.int64) % YEAR_DAY_COUNT
     indexes = np.column_stack([calendar.indexes, year_days, _EVENT_START + calendar.event_indexes])

@@ -23,6 +23,8 @@ SEASON_SLOPES_NAME = "demand3.season_slopes"
 STORE_SEASON_NAME = "demand3.store_season"
 PROMOTION_KINDS_NAME = "demand3.promotion_kinds"
 LAUNCH_COURSE_NAME = "demand3.launch_course"
+SEASON_VOTES_NAME = "demand4.season_votes"
+OFFER_VOTES_NAME = "demand4.offer_votes"
 PROFILE_NAME = "demand3.profile"
 """The only tensor of this package that counts in the server's distances. It holds no precisions."""
 PRODUCT_TABLE_NAMES = (RELATIVE_LEVELS_NAME, PRODUCT_EFFECTS_NAME, PRODUCT_SEASONS_NAME)
@@ -32,17 +34,18 @@ TABLE_NAMES = (
     STORE_SEASON_NAME,
     PROMOTION_KINDS_NAME,
     LAUNCH_COURSE_NAME,
+    SEASON_VOTES_NAME,
+    OFFER_VOTES_NAME,
 )
 
 WEEK_COUNT, EASTER_WEEK_COUNT = 52, 2
 DATE_COUNT, YEAR_DAY_COUNT = 366, 364
 STORE_SEASON_SIZE = DATE_COUNT + YEAR_DAY_COUNT + EVENT_COUNT
 SEASON_COMPONENT_COUNT = 4
+VOTE_ROW_COUNT = 12
 PROFILE_EFFECT_COUNT, PROFILE_WEEK_COUNT = MONTH.start, 16
 PROFILE_SIZE = PROFILE_EFFECT_COUNT + PROFILE_WEEK_COUNT
 MAX_LOG_INDEX = 3.0
-MAX_UNCONFIRMED_RATIO = 2.5
-"""By this factor a table may move a forecast beyond what the store's own sales confirm."""
 MAX_LOG_LEVEL = 5.0
 """The table holds relative levels divided by this."""
 
@@ -65,6 +68,8 @@ def create_tables(product_capacity: int, has_calendar_effects: bool) -> dict[str
         STORE_SEASON_NAME: (STORE_SEASON_SIZE + 1,),
         PROMOTION_KINDS_NAME: (PROMOTION_KIND_COUNT, 2),
         LAUNCH_COURSE_NAME: (LAUNCH_WEEK_COUNT + 1,),
+        SEASON_VOTES_NAME: (VOTE_ROW_COUNT, WEEK_COUNT + 1),
+        OFFER_VOTES_NAME: (VOTE_ROW_COUNT, 2),
         PROFILE_NAME: (PROFILE_SIZE,),
     }
     return {name: np.zeros(shape, np.float32) for name, shape in shapes.items()}

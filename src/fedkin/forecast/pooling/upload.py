@@ -5,7 +5,6 @@ from weakref import WeakKeyDictionary
 from fedkin.forecast.features import FeatureTable
 from fedkin.forecast.history import Indexes
 from fedkin.forecast.pooling.estimates import OwnEstimates, estimate_tables
-from fedkin.forecast.pooling.launch_course import decode_launch_course
 from fedkin.forecast.pooling.product_seasons import fit_season_slopes
 from fedkin.forecast.pooling.tables import (
     LAUNCH_COURSE_NAME,
@@ -17,15 +16,14 @@ from fedkin.forecast.pooling.tables import (
     PROFILE_NAME,
     RELATIVE_LEVELS_NAME,
     SEASON_SLOPES_NAME,
-    STORE_SEASON_NAME,
     decode_evidence,
     merge_evidence,
 )
 from fedkin.protocol.schema import Parameters
 
-# Every mature store writes the store's season, but few write a given product's rows.
-_STEPS = {STORE_SEASON_NAME: 1.0}
-_DEFAULT_STEP = 0.3
+# The rest of a row holds the neighbors' evidence, so that a blend averages the noise of more stores than it
+# has inputs. journal/young-stores.md has the measurements.
+_STEP = 0.3
 
 # A simulation uploads many times from one table.
 _estimates: WeakKeyDictionary[FeatureTable, tuple[object, OwnEstimates]] = WeakKeyDictionary()
@@ -63,7 +61,7 @@ def write_evidence(
     levels, product_indexes = own.levels.log_ratios, table.history.product_indexes
     if PROFILE_NAME in parameters:
         # The receiver applies the course to its own launch, so the level must be the later one.
-        course = decode_launch_course(parameters[LAUNCH_COURSE_NAME])
+        course = decode_evidence(parameters[LAUNCH_COURSE_NAME], MAX_LOG_INDEX)[0]
         levels = levels - own.levels.launch_shares @ course / MAX_LOG_LEVEL
     tables = own.tables | {RELATIVE_LEVELS_NAME: (levels[:, None], own.levels.precisions)}
     if own.recent_weeks:
@@ -72,13 +70,13 @@ def write_evidence(
         )
         tables[SEASON_SLOPES_NAME] = fit_season_slopes(own.recent_weeks, seasons), known_shares.mean()
     result = dict(parameters)
-    for name, (estimates, precisions) in tables.items():
+    for name in tables.keys() & parameters.keys():
+        estimates, precisions = tables[name]
         rows = product_indexes[shared_columns] if name in PRODUCT_TABLE_NAMES else slice(None)
         if name == PRODUCT_EFFECTS_NAME:
             estimates, precisions = (each[:, : result[name].shape[1]] for each in (estimates, precisions))
         result[name] = result[name].copy()
-        step = _STEPS.get(name, _DEFAULT_STEP)
-        result[name][rows] = merge_evidence(result[name][rows], estimates, precisions, step)
+        result[name][rows] = merge_evidence(result[name][rows], estimates, precisions, _STEP)
     if own.profile:
         result[PROFILE_NAME] = own.profile.update(parameters[PROFILE_NAME])
     return result

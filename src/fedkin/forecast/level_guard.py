@@ -1,0 +1,53 @@
+"""Moves an outdated level to a product's latest weeks. journal/level-guard.md has the measurements."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedkin.forecast.history import Floats
+from fedkin.forecast.windows import Window
+
+# By `period_days`. A shorter change is more often a holiday, or a promotion that the export does not flag.
+_WEEK_COUNTS = {1: 2, 7: 3}
+# A change of the log level exceeds this minimum, and this multiple of both a quantile of the product's
+# week-to-week steps and the Poisson deviation.
+_MIN_CHANGE, _NOISE_MULTIPLE, _STEP_QUANTILE = np.log(1.3), 2, 0.7
+# By `period_days`. A change has ended if these last periods show less than this share of it.
+_LAST_PERIOD_COUNTS, _MIN_REMAINING_SHARE = {1: 4, 7: 1}, 0.6
+
+
+def compute_guard_factors(window: Window, factors: Floats, decays: Floats, period_days: int) -> Floats:
+    """Return by (product, period) the ratio of each earlier week to the latest weeks, or 1.
+
+    The ratios apply where all latest weeks lie far to one side of the earlier mean under `decays`.
+    """
+    week_length, week_count = 7 // period_days, _WEEK_COUNTS[period_days]
+    exposures, ages = window.is_used * factors, np.arange(len(decays))[::-1]
+
+    def compute_means(weights: NDArray[Any]) -> Floats:
+        return np.asarray(window.units @ weights / (exposures @ weights).clip(1e-9))
+
+    is_latest = ages < week_count * week_length
+    levels, latest, last = map(
+        compute_means, (decays * ~is_latest, is_latest, ages < _LAST_PERIOD_COUNTS[period_days])
+    )
+    unit_sums, exposure_sums, counts = (
+        values.reshape(len(levels), -1, week_length).sum(axis=2)
+        for values in (window.units, exposures, window.is_used)
+    )
+    weeks = np.log1p(week_length * unit_sums / exposure_sums.clip(1e-9))
+    weeks[counts < min(week_length, 2)] = np.nan
+    log_levels = np.log1p(week_length * levels)
+    ranked = np.sort(weeks[:, -week_count:])  # NaN is last, so `nearest` needs two observed weeks.
+    nearest = log_levels.clip(ranked[:, 0], np.fmax(ranked[:, 1], ranked[:, -1]))
+    steps = np.sort(np.abs(np.diff(weeks[:, :-week_count])))  # `nanquantile` would loop over the products.
+    ranks = (_STEP_QUANTILE * (~np.isnan(steps)).sum(axis=1)).astype(int)
+    noise = np.maximum(steps[np.arange(len(ranks)), ranks], np.exp(-np.maximum(nearest, log_levels) / 2))
+    is_outdated = np.abs(nearest - log_levels) > np.maximum(_NOISE_MULTIPLE * noise, _MIN_CHANGE)
+    is_outdated &= (last - levels) * (latest - levels) > _MIN_REMAINING_SHARE * np.square(latest - levels)
+    # The mean of the latest weeks counts only as far as each of them confirms it.
+    latest = latest.clip(*(np.expm1(nearest + sign * _MIN_CHANGE) / week_length for sign in (-1, 1)))
+    ratios = (unit_sums + 0.5) / (exposure_sums * latest[:, None] + 0.5)
+    ratios[~is_outdated] = ratios[:, -week_count:] = 1
+    return np.asarray(ratios.repeat(week_length, axis=1), np.float32)

@@ -1,0 +1,73 @@
+"""The columns `last_week_units` and `check`, and orders that the sales cannot decide."""
+
+import numpy as np
+import pytest
+
+from fedkin.forecast.accuracy import flag_disagreements
+from fedkin.forecast.features import FeatureTable
+from fedkin.forecast.model import forecast_demand
+from tests.forecast.test_periods import add_days, create_rows, get_orders, load_store
+from tests.forecast.test_pooling import blend_tables, create_history, write_tables
+
+__all__ = ["load_store"]
+
+
+@pytest.mark.parametrize("lead_time_days", [2, 7, 21])
+def test_only_orders_far_from_the_last_weeks_are_flagged(load_store, lead_time_days):
+    dates = [add_days(day) for day in range(-120, 0) if day % 7 != 1]
+    rows = create_rows(dates, 50, products="cdefg") + create_rows(dates, 0.5, products="h")
+    rows += create_rows(dates[:-6], 50, products="ab")
+    rows += [(date, code, units) for date in dates[-6:] for code, units in (("a", 5), ("b", 50))]
+    orders = get_orders(load_store(rows, closures=[(add_days(3), add_days(6))]), lead_time_days)
+    assert [orders[code]["last_week_units"] for code in "ab"] == [30, 300]
+    assert [code for code, order in orders.items() if order["check"]] == ["a"]
+
+
+@pytest.mark.parametrize("day_count", [1, 3, 10])
+def test_first_days_of_a_store_and_of_a_product_are_not_flagged(load_store, day_count):
+    young = create_rows(map(add_days, range(-day_count, 0)), 50)
+    launch = create_rows(map(add_days, range(-60, -day_count)), 50, products="bcdefgh") + young
+    for rows in (young, launch):
+        assert not get_orders(load_store(rows))["a"]["check"]
+
+
+def test_second_of_two_moderate_bulk_sales_counts_as_demand(load_store):
+    """The demand is 140 if both were bulk sales, and 360 if a caterer now buys on two days of each week."""
+    rows = create_rows(map(add_days, range(-120, 0)), 20) + [(add_days(day), "a", 110) for day in (-3, -2)]
+    store = load_store(rows)
+    order = get_orders(store)["a"]
+    assert [sale.date for sale in store.list_bulk_sales()] == [add_days(-3)]
+    assert 150 < order["mean_units"] < 200 and order["check"]
+
+
+def forecast_after_dip(weak_days):
+    """Return the history of a store that sold 6 instead of 20 a day a year ago, and its weekly order."""
+    means = np.full((400, 8), 20)
+    means[weak_days] = 6
+    histories = [create_history(means, 0), *(create_history(np.full((400, 8), 20), seed) for seed in (1, 2))]
+    return histories[0], forecast_demand(blend_tables(histories), FeatureTable(histories[0]), 7).sum(axis=0)
+
+
+def test_dip_that_this_year_has_not_repeated_is_no_season():
+    assert forecast_after_dip(slice(15, 36))[1].mean() == pytest.approx(140, rel=0.2)
+
+
+def test_dip_in_the_coming_weeks_of_the_only_earlier_year_is_expected_again_and_flagged():
+    """The demand is 42 if the dip is yearly, and 140 if it was a single event."""
+    history, units = forecast_after_dip(slice(36, 57))
+    assert 42 < units.mean() < 90
+    assert flag_disagreements(history, units, np.ones((7, 8))).all()
+
+
+def test_noise_of_shared_seasons_raises_the_error_of_three_weekly_stores_by_under_a_fifth():
+    """Their products have no season, and so few stores do not average the noise that hides their sales."""
+    generator = np.random.default_rng(0)
+    histories = [create_history(generator.gamma(2, 50, (70, 8)), seed, period_days=7) for seed in range(3)]
+    uploads = [write_tables(history, secret=None) for history in histories]
+    exact_model = {name: np.mean([upload[name] for upload in uploads], axis=0) for name in uploads[0]}
+
+    def compute_error(model):
+        forecasts = [forecast_demand(model, FeatureTable(history), 4).mean(axis=0) for history in histories]
+        return np.abs(np.array(forecasts) - 100).mean()
+
+    assert compute_error(blend_tables(histories)) < 1.2 * compute_error(exact_model)
