@@ -227,7 +227,9 @@ def test_lora_example_exchanges_only_its_adapters_and_learns(
         run_example(monkeypatch, "lora_training.py", "train", *paths)
 
     module = example["create_module"]().eval()
-    assert TorchAdapter(federation.create_client("b"), module, keep_module=False).model.version == 3
+    adapter = TorchAdapter(federation.create_client("b"), module, keep_module=False)
+    adapter.load_private_model()
+    assert adapter.model.version == 3
     texts = [f"the soup was {word}" for word in ("terrible", "horrible", "excellent", "delicious")]
     tokenizer = example["AutoTokenizer"].from_pretrained(example["MODEL_NAME"])
     probabilities = module(**tokenizer(texts, padding=True, return_tensors="pt")).logits.softmax(1)
