@@ -5,6 +5,7 @@
 
 The CSV file has the columns `text` and `label` (0 or 1). Every machine downloads the frozen encoder (90 MB)
 itself. Only the LoRA matrices and the classifier are exchanged: 74,498 of 22.8 million parameters.
+`fit` validates with about 40 more epochs a call. Without them, call `train_epoch` and `adapter.sync()`.
 """
 
 import csv
@@ -26,7 +27,7 @@ def create_module() -> torch.nn.Module:
     return get_peft_model(encoder, LoraConfig(task_type="SEQ_CLS", r=8, target_modules=["query", "value"]))
 
 
-def train_module(credentials_path: str, state_directory: str, data_path: str, sync_count: int = 3) -> None:
+def train_module(credentials_path: str, state_directory: str, data_path: str, sync_count: int = 8) -> None:
     with open(data_path, newline="", encoding="utf-8-sig") as file:
         examples = [(row["text"], int(row["label"])) for row in csv.DictReader(file)]
     tokenizer, module = AutoTokenizer.from_pretrained(MODEL_NAME), create_module()
@@ -56,7 +57,7 @@ def train_module(credentials_path: str, state_directory: str, data_path: str, sy
             print(f"version {model.version}: {len(model.lineage)} inputs, {model.choice.source}")
 
 
-def split_rows(rows: np.ndarray, batch_size: int = 16) -> list[np.ndarray]:
+def split_rows(rows: np.ndarray, batch_size: int = 8) -> list[np.ndarray]:
     return [rows[start : start + batch_size] for start in range(0, len(rows), batch_size)]
 
 

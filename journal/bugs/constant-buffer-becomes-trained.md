@@ -8,4 +8,6 @@
 
 **Fix.** Only a difference from the first start's value makes a checkpoint's buffer trained, and `keep_module` marks nothing.
 
-**Test.** `tests/client/test_torch_unknown_values.py`: `test_constant_of_a_kept_or_checkpointed_module_stays_the_program_s`, `test_other_backbone_keeps_its_own_statistics`.
+**Test.** `tests/client/test_torch_unknown_values.py`: `test_constant_of_a_kept_or_checkpointed_module_is_not_replaced`, `test_other_backbone_keeps_its_own_statistics`.
+
+The [adapter's contract](../adapter-contract.md) has replaced this fix.

@@ -9,7 +9,9 @@
 **Fix.** PyTorch's own reparametrization buffers are restored. Any other constant keeps the program's value. In a local layer, whose saved
 parameters may depend on it, a difference raises `ConfigurationError`.
 
-**Test.** `test_constant_buffer_beside_shared_parameters_keeps_the_value_of_the_program` and
+**Test.** `test_buffer_that_was_fitted_before_the_adapter_survives_a_restart` and
 `test_constant_buffer_of_a_personal_head_with_other_values_is_refused`.
 
 **Cost.** A head with a random buffer of the program's own needs a fixed seed or a checkpoint.
+
+The [adapter's contract](../adapter-contract.md) has replaced this fix.

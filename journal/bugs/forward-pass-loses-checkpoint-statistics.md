@@ -8,4 +8,6 @@
 
 **Fix.** Beside a parameter from a newer checkpoint, statistics whose `num_batches_tracked` exceeds the saved one are newer too. Without that parameter the counter proves nothing, since a new module counts its own passes. That rule was [too wide](pretrained-statistics-replace-recalibrated.md).
 
-**Test.** `test_statistics_of_a_checkpoint_are_kept_after_a_forward_pass`.
+**Test.** `test_statistics_of_a_checkpoint_are_not_replaced_after_a_forward_pass`.
+
+The [adapter's contract](../adapter-contract.md) has replaced this fix.

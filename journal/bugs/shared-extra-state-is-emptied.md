@@ -10,7 +10,9 @@
 
 **Cost.** Such an object without a pickle again makes the whole state compare by its `repr`, as in 1bf1886.
 
-**Test.** `test_sync_keeps_a_refilled_state_that_deepcopy_accepts`.
+**Test.** `test_sync_keeps_a_refilled_state_without_a_safe_copy`.
 
 **Open.** A refilled state whose `__deepcopy__` raises, or whose type has `__del__`, is emptied as in 0.3.0 (`test_sync_keeps_a_refilled_state_without_a_safe_copy`). 1bf1886 kept the second.
 I did not undo that: the finalizer of a copy would run at every sync, also for layers that refill nothing and work in 0.3.0.
+
+The [adapter's contract](../adapter-contract.md) has replaced this fix.

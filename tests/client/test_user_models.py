@@ -229,7 +229,7 @@ def test_lora_example_exchanges_only_its_adapters_and_learns(
     module = example["create_module"]().eval()
     adapter = TorchAdapter(federation.create_client("b"), module, keep_module=False)
     adapter.load_private_model()
-    assert adapter.model.version == 3
+    assert adapter.model.version == 8
     texts = [f"the soup was {word}" for word in ("terrible", "horrible", "excellent", "delicious")]
     tokenizer = example["AutoTokenizer"].from_pretrained(example["MODEL_NAME"])
     probabilities = module(**tokenizer(texts, padding=True, return_tensors="pt")).logits.softmax(1)
