@@ -1,0 +1,63 @@
+# One guard for outdated levels
+
+## Problem
+
+A product's level is a mean with a half-life of 20 days. `level_shifts.py` (114 lines, 12 constants) searched for a fivefold change point, and each of its
+conditions had come from one wrong order. Four expected failures remained, and any smaller change was not followed: three weeks after a threefold
+fall or rise the order was 271 for 140 or 420, worse than five plain methods. On real sales the rule changed the error by at most 0.14 points.
+
+## Options
+
+Two-week totals of trained models at every fourth week of a year, on a third to a half of the sampled stores: WAPE and bias in percent. These data chose the rule.
+Rows are comparable within a block, since the seasons' code changed between them.
+
+| Rule | Favorita | Rossmann | M5 | Orange juice |
+|---|---|---|---|---|
+| None | 6.34 | 3.53 | 32.77, +1.9 | 41.32, -0.8 |
+| Level shifts | 6.34 | 3.53 | 32.72, +1.8 | 41.45, -1.3 |
+| A: the margin is the 90th percentile of how far a week left the range of the two before | 6.38 | 3.53 | 32.82, +1.2 | 41.76, -2.9 |
+| A with the 96th percentile | 6.38 | 3.53 | 32.80, +1.5 | 41.50, -1.9 |
+| | | | | |
+| None | 6.33 | 3.51 | 32.75, +1.5 | 41.10, -1.7 |
+| Level shifts | 6.33 | 3.51 | 32.73, +1.5 | 41.24, -2.2 |
+| **B: the margin is twice the 70th percentile of the steps between weeks** | 6.39 | 3.51 | 32.80, +1.3 | 41.10, -1.8 |
+| B with 1.5 times | 6.39 | 3.51 | 32.82, +1.1 | 41.10, -2.1 |
+| B with 2.5 times | 6.39 | 3.51 | 32.75, +1.4 | 41.10, -1.8 |
+| B with four weeks instead of three in weekly sales | 6.39 | 3.51 | 32.80, +1.3 | 41.18, -1.9 |
+
+A under-orders juice: with unlisted promotions, four ordinary weeks lie far below the mean, and that is no change. B's margin is wide for such products.
+With the median step, a cycle of 14 high and 14 low days counts as a change (36 for 350). With 2.5 times, a rise is dropped too early (373 for 420 after six weeks).
+So the guard gains nothing on these chains. It is there for the rare large error.
+
+Weekly orders of the untrained model:
+
+| Case | Right | No rule | Level shifts | Guard |
+|---|---|---|---|---|
+| Three weeks after a threefold fall, and rise | 140, 420 | 270, 270 | 271, 270 | 161, 364 |
+| The same with 40% daily variation | 140, 420 | 271, 282 | 266, 284 | 146, 402 |
+| The same for 2 and 6 units a day | 14, 42 | 27, 28 | 20, 43 | 14, **30** |
+| Noisy sevenfold rise | 735 | 428 | 483 | 679 |
+| Irregular new level | 507 | 197 | 197 | 424 |
+| 14 high and 14 low days (a mean week is 192) | 350 | 148 | 35 | 145 |
+| Fall with a run of zeros | 7 or 11 | 43 | 43 | 12 |
+| Four days after an unflagged holiday peak | under 250 | 169 | 169 | 168 |
+
+The rise of a slow seller is the one case that got worse: Poisson noise at the old level makes its margin wide.
+
+## Design
+
+- The guard rescales the earlier weeks inside `RecentSales`, and does not clip the output. Training and the calibration of quantiles then see it too, and it cannot clip a holiday effect.
+- The target is the mean of the latest weeks. With the nearer week, a slow weekend product stayed at 16.7 for 12.5 (now 14.6).
+- The last four days must still show 60% of the change. Clipping the target to the last two days instead left the holiday case at 286.
+- Also requiring the change in sales without exposures altered no figure by over 0.01, and was dropped.
+
+## Fixes that the guard needs, and others
+
+- **Stated closures.** A mostly closed week looks like a fall, so periods that overlap `--closed` are unobserved.
+- **A refuted season.** A dip of the year before, which this year did not repeat, inflated the level: 199 for 140, and 274 with a first form of the guard.
+  The last 13 weeks' season is now scaled by the slope of their sales on it. Later dates keep theirs, or the noise of a flat quarter would shrink Christmas.
+- **A long break.** Orders after it were 59 to 89% of the demand in daily sales of 20 units, and down to 38% in weekly ones, but only with a trained model. The network
+  had learned from the input `zero_shares` that a missing product stays missing. Orders now get 0 there if the run exceeded 42 days: 94 to 109% in daily sales.
+  Setting it to 0 for all products raised the bias of M5's orders against sales from 5.9 to 7.3%.
+  Not traced: a weekly store of eight products, trained alone while one is missing, then forecasts all eight about 20% too high.
+- **Pooled levels** are at most the product's largest period plus one unit. Dividing that period by its exposure failed, since three days determine no weekday effects (14.3 for 9).
