@@ -1,5 +1,7 @@
 """A task in which each client fits a linear regression on its own rows."""
 
+import copy
+
 import numpy as np
 
 
@@ -28,6 +30,16 @@ class RegressionTask:
         """Give each odd client the first `row_count` rows of the client before it."""
         for values in (self._features, self._targets):
             values[1::2, :row_count] = values[::2, :row_count]
+
+    def create_twin(self, group_size):
+        """Return a task with the same rows, whose true coefficients fit those of each group of clients."""
+        twin, group_count = copy.copy(self), self.client_count // group_size
+        features = self._features.reshape(group_count, -1, self._features.shape[2])
+        targets = self._targets.reshape(group_count, -1, 1)
+        coefficients = np.linalg.pinv(features, 0.1) @ targets
+        twin._coefficients = coefficients[:, :, 0].repeat(group_size, axis=0)
+        twin._noise_deviation = np.std(features @ coefficients - targets)
+        return twin
 
     def train(self, client_indexes, stacked, round_index):
         pairs = zip(client_indexes, stacked["weights"], strict=True)

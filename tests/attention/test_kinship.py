@@ -19,11 +19,11 @@ OPTIMIZERS = {
 }
 
 
-def compute_error_ratios(task, seed, round_count=60, **arguments):
+def compute_error_ratios(task, seed, round_count=60, settings=None, **arguments):
     """Return each client's error with the server's rule over its error alone."""
     fleet = Fleet(task, seed, round_count, **arguments)
     local_errors = run_rounds(LocalOnly(fleet, np.inf)).client_errors
-    return run_rounds(ServerAggregator(fleet)).client_errors / local_errors
+    return run_rounds(ServerAggregator(fleet, settings)).client_errors / local_errors
 
 
 def create_task(groups, optimizer, seed, row_count=500, noise_deviation=0.2, shared_fraction=0.0):
@@ -53,9 +53,9 @@ def test_distinct_clients_stay_apart_while_alike_ones_pool(distinct_count, group
     assert ratios[-distinct_count:].mean() < 1.1 and ratios[:-distinct_count].max() < 0.97
 
 
-def compute_error_after_upgrade(client_count, rate):
+def compute_error_after_upgrade(client_count, rate, seed=0):
     """Run 40 passes without isolation, cut the profiles to version 2, and run 60 more."""
-    generator, driver = np.random.default_rng(0), AttentionDriver(np.full(300, 1e-3))
+    generator, driver = np.random.default_rng(seed), AttentionDriver(np.full(300, 1e-3))
     optima, constants = generator.standard_normal((client_count, 300)), driver.attention.constants
     driver.attention.constants = constants._replace(min_kinship=-9.0)
     models = np.zeros(optima.shape)
@@ -78,8 +78,9 @@ def test_fleet_that_an_earlier_release_has_averaged_separates(client_count, rate
     assert compute_error_after_upgrade(client_count, rate) < 0.01
 
 
-def test_slow_pair_that_an_earlier_release_has_averaged_separates():
-    assert compute_error_after_upgrade(2, 0.03) < 0.1
+@pytest.mark.parametrize("client_count", [2, 12])
+def test_slow_fleet_that_an_earlier_release_has_averaged_separates(client_count):
+    assert compute_error_after_upgrade(client_count, 0.03) < 0.1
 
 
 def test_isolated_client_pools_with_an_alike_one_that_joins_later():

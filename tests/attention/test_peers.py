@@ -98,3 +98,36 @@ def test_second_model_of_an_upload_has_no_more_unlike_inputs_than_the_first():
                     )
     first_weight, second_weight = np.mean(unlike_weights, axis=0)
     assert second_weight < first_weight + 0.002
+
+
+def test_noise_on_uploads_does_not_merge_unrelated_groups():
+    """The noise of each upload is 4.5 times as long as its clipped update."""
+    generator, driver = np.random.default_rng(0), AttentionDriver(np.zeros(2000))
+    optima = (generator.normal(size=(4, 2000)) / 2000**0.5)[np.arange(48) % 4]
+    models = np.zeros(optima.shape)
+    for _ in range(25):
+        for client in generator.permutation(48).tolist():
+            update = 0.2 * (optima[client] - models[client])
+            update *= min(1, 0.1 / np.linalg.norm(update))
+            models[client] = driver.sync_model(
+                client, models[client] + update + generator.normal(0, 0.01, 2000)
+            )
+    assert np.linalg.norm(models - optima, axis=1).mean() < 0.3
+
+
+def test_separated_pairs_of_profile_version_4_stay_separate():
+    aggregator = ServerAggregator(Fleet(create_conflicting_pairs_task(1), 1, online_probability=1.0))
+    for round_index in range(12):
+        aggregator.run_round(round_index)
+    table = aggregator.attention.table.arrays
+    for client in range(12):
+        stored = b"\4\0" + table.rows[client : client + 1].view(np.uint8).tobytes()[2:3280]
+        mean_update = np.float32(table.rows["mean_update"][client])
+        assert upgrade_profile(client, stored)[2:3280] == stored[2:]
+        aggregator.attention.set_profile(client, stored, int(table.ordinals[client]))
+        assert np.corrcoef(table.rows["mean_update"][client], mean_update)[0, 1] > 0.7
+    aggregator.run_round(12)
+    assert (
+        np.mean([weights @ (inputs % 6 != inputs[0] % 6) for _, inputs, weights in aggregator.history[-12:]])
+        < 0.05
+    )

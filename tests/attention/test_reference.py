@@ -9,6 +9,12 @@ from tests.attention.fleet import AttentionDriver
 from tests.attention.reference import compute_reference_weights, select_reference_peers
 
 
+def decode_directions(masks):
+    bits = np.unpackbits(masks.view(np.uint8), axis=-1, bitorder="little")
+    is_negative, is_large = np.split(bits, 2, axis=-1)
+    return np.where(is_negative, -1.0, 1.0) * is_large
+
+
 def compute_expected_weights(driver, client, upload, updates):
     """Return the reference's weights by client, from the stored profiles and the next one's measurements.
 
@@ -43,6 +49,7 @@ def compute_expected_weights(driver, client, upload, updates):
         step_signs=np.where(is_negative, -1, 1) * (rows["step_product"][clients, None] > 0),
         reciprocal_weights=(rows["link_weights"] * (rows["links"] == client)).sum(axis=1)[clients] / 255,
         noises=rows["noise"][clients],
+        directions=decode_directions(rows["history"]["direction"][clients]),
         ages=(driver.upload_count - rows["base_ordinal"][clients]) / len(driver.uploads),
     )
     history, weights = profile["history"], np.zeros(len(rows))
@@ -56,6 +63,7 @@ def compute_expected_weights(driver, client, upload, updates):
         float(profile["training_rate"]),
         np.clip(probe_rate, attention.constants.min_rate, 1),
         (float(profile["traits"]["foreign_share"]), float(profile["traits"]["foreign_energy"])),
+        decode_directions(history["direction"]),
         others,
         attention.settings.neighbor_count,
         attention.search_limits,

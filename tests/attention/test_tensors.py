@@ -5,10 +5,10 @@ import pytest
 
 from fedkin.attention import Attention, Sketcher
 from fedkin.attention.blend import blend_parameters
-from fedkin.attention.statistics import Statistic
 from fedkin.protocol.int8 import create_schema
 from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.schema import Schema
+from fedkin.protocol.statistics import Statistic
 
 ENCODINGS = ["float32", "int8"]
 
@@ -290,10 +290,11 @@ def test_layer_of_two_trained_scales_and_biases_counts_toward_similarity(layer):
     assert driver.attention.sketcher.compute_sketch(driver.schema.pack(upload)).any()
 
 
-def test_changes_whose_squares_underflow_blend_no_unrelated_clients():
+def test_tiny_changes_are_not_compared_with_ordinary_ones():
+    """A tiny sketch is multiplied by 2**96, which makes it equal to an ordinary one here."""
     generator, driver = np.random.default_rng(0), TensorDriver({"values": np.zeros(700, np.float32)})
-    centers = generator.standard_normal((3, 700))
-    for client in range(15):
-        values = 1e-23 * (centers[client % 3] + 0.3 * generator.standard_normal(700))
+    center = generator.standard_normal(700)
+    for client in range(12):
+        values = 2.0 ** (-96 * (client % 2)) * (center + 0.3 * generator.standard_normal(700))
         _, weights = driver.sync(client, {"values": np.float32(values)})
-        assert all(other % 3 == client % 3 for other in weights)
+        assert sorted(weights) == list(range(client % 2, client + 1, 2))

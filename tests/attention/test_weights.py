@@ -28,7 +28,9 @@ def test_untrained_groups_blend_within_their_group_from_the_first_sync(
         assert (weights * (groups[:, None] != groups)).sum(axis=1)[has_mate].max() < 0.05
 
 
-@pytest.mark.parametrize(("seed", "group_count", "size"), [(11, 3, 7), (616, 4, 3), (9716, 3, 11)])
+@pytest.mark.parametrize(
+    ("seed", "group_count", "size"), [(11, 3, 7), (616, 4, 3), (9716, 3, 11), (1617, 2, 2)]
+)
 def test_untrained_groups_blend_within_their_group_for_every_seed(seed, group_count, size):
     """In these cases a client's only peer was first blended with unlike clients."""
     test = test_untrained_groups_blend_within_their_group_from_the_first_sync
@@ -59,6 +61,13 @@ def test_weights_do_not_depend_on_the_scale_of_the_parameters(seed, scale):
     for _ in range(3):
         uploads = draw_uploads()
         np.testing.assert_allclose(scaled.sync_all(scale * uploads), plain.sync_all(uploads), atol=1e-6)
+
+
+@pytest.mark.parametrize("scale", [1e-19, 1e-23, 1e-35])
+def test_weights_do_not_depend_on_a_tiny_scale(scale):
+    uploads = draw_groups(np.random.default_rng(0), np.arange(15) % 3, 700, noise=0.3)()
+    expected = AttentionDriver(np.zeros(700)).sync_all(uploads)
+    np.testing.assert_allclose(AttentionDriver(np.zeros(700)).sync_all(scale * uploads), expected, atol=1e-6)
 
 
 @pytest.mark.parametrize("value", [1e4, 1e12, 1e30])

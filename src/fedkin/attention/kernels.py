@@ -1,8 +1,7 @@
 """Compiled numerical routines that know nothing of clients.
 
 The kernels of this package use plain loops, which Numba compiles several times faster than array
-expressions. Its cache does not notice a change in a kernel that another file calls: after editing one,
-delete this package's `__pycache__`.
+expressions.
 """
 
 from typing import Any, TypeAlias

@@ -33,8 +33,6 @@ SKETCH_SIZE = 512
 MAX_SKETCH_MAGNITUDE = 1e15
 """Every element of a *saturated* sketch has this value. Below it, squared distances fit in float32."""
 _MAX_HIDDEN_ENERGY_RATIO = 16.0
-_MIN_SKETCH_ENERGY = 1e-38
-"""Below this squared norm, float32 squares underflow and all uploads would look equal."""
 _PREFETCH_DISTANCE_BYTES = 8192
 _MAX_ROUNDING_RATIO = 2.0**-26
 """Blends round a float64 constant by far less than this fraction. No other format has so small a step."""
@@ -91,7 +89,6 @@ def compute_sketches(
         # Large values may also cancel in the projection.
         sketch_energy = _sum_squares(sums)
         is_represented = energy <= _MAX_HIDDEN_ENERGY_RATIO * sketch_energy
-        is_represented &= not 0 < sketch_energy < _MIN_SKETCH_ENERGY
         for index in range(SKETCH_SIZE):
             sketches[row, index] = sums[index]
             is_represented &= abs(sums[index]) < MAX_SKETCH_MAGNITUDE

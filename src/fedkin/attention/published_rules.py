@@ -76,15 +76,17 @@ def compute_fedaghn_weights(
     state = np.zeros(1, _FEDAGHN_DTYPE)[0]
     state["settings"] = p, q, learning_rate
     previous = np.frombuffer(_get_fedaghn_state(table, query.client_index), _FEDAGHN_DTYPE)[0]
-    if _get_learning_settings(previous) == state["settings"].tolist():
+    if previous["p"] > 0 and not previous["settings"].any() and learning_rate:
+        p = _upgrade_p(float(previous["p"]), p, query)
+    elif previous["settings"].tolist() == state["settings"].tolist():
         row, max_p = table.arrays.rows[query.client_index], max(p, _MAX_LEARNED_P)
         p, q = float(previous["p"]), float(previous["q"])
         # The step for an upload is taken once, also if its model is built later.
         update = query.update.astype(np.float64) * (query.sketch != row["sketch"]).any()
         p_step = learning_rate * row["residual_scale"] * (row["residual"] @ update) / (1 + p)
         q_step = learning_rate * previous["q_derivative_scale"] * (previous["q_derivative"] @ update)
-        p = RULE_PARAMETERS["fedaghn"]["p"].clip(min(p + min(p_step, 1 + p), max_p))
-        q = RULE_PARAMETERS["fedaghn"]["q"].clip(q + min(q_step, 1 + q))
+        p = RULE_PARAMETERS["fedaghn"]["p"].clip(min(_take_bounded_step(p, p_step), max_p))
+        q = RULE_PARAMETERS["fedaghn"]["q"].clip(_take_bounded_step(q, q_step))
 
     state["p"], state["q"] = p, q
     quantize_vector(query.update, state["update_direction"])
@@ -115,14 +117,23 @@ def compute_fedaghn_weights(
     return Weights(neighbors, shares, 1 / (1 + p), offset), state.tobytes()
 
 
-def _get_learning_settings(state: np.void) -> list[float]:
-    """Return the settings under which `state` was learned.
+def _take_bounded_step(value: float, step: float) -> float:
+    """Return `value` after a step that at most doubles 1 + `value`, or lowers it by a tenth."""
+    return value + min(max(step, -(1 + value) / 10), 1 + value)
 
-    A state of 0.3.0 has none. The defaults are assumed, unless it is empty or an outlier has raised its p.
+
+def _upgrade_p(stored_p: float, initial_p: float, query: Query) -> float:
+    """Return the p that continues a state of 0.3.0, which has no record of its settings.
+
+    An outlier may have raised `stored_p` above `_MAX_LEARNED_P`. It then starts again from `initial_p`,
+    but only if the candidates are so near that two updates undo a blend with them.
     """
-    if state["settings"].any() or not 0 < state["p"] <= _MAX_LEARNED_P:
-        return list(state["settings"].tolist())
-    return [float(np.float32(parameter.default)) for parameter in RULE_PARAMETERS["fedaghn"].values()]
+    if (
+        stored_p > _MAX_LEARNED_P
+        and np.median(query.candidates.distances) <= 4 * np.square(query.update, dtype=np.float64).sum()
+    ):
+        return initial_p
+    return max(min(stored_p, _MAX_LEARNED_P), initial_p)
 
 
 def _get_fedaghn_state(table: ProfileTable, client_index: int) -> bytes:

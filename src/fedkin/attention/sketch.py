@@ -22,12 +22,12 @@ from fedkin.attention.projection import (
     Projection,
     compute_sketches,
 )
-from fedkin.attention.statistics import find_unlisted_statistics
 from fedkin.attention.traits import Traits, create_trait_layout, measure_traits
 from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
 from fedkin.protocol.errors import InvalidUploadError
 from fedkin.protocol.int8 import BLOCK_BYTES, BLOCK_HEADER_BYTES, VALUES_PER_BLOCK, Int8Schema
 from fedkin.protocol.schema import DTYPES, FLOAT_DTYPES, Buffer, Bytes, Schema, TensorSpec, view_bytes
+from fedkin.protocol.statistics import find_unlisted_statistics
 
 __all__ = ["MAX_SKETCH_MAGNITUDE", "SKETCH_SIZE", "Sketch", "Sketcher", "is_saturated"]
 
@@ -37,9 +37,12 @@ Sketch: TypeAlias = NDArray[np.float32]
 class Sketcher:
     """Computes sketches of uploads, relative to the initial parameters. Thread-safe."""
 
-    def __init__(self, schema: Schema, initial_payload: Buffer) -> None:
+    def __init__(
+        self, schema: Schema, initial_payload: Buffer, statistic_patterns: Sequence[str] = ()
+    ) -> None:
+        """`statistic_patterns` is the federation setting `running_statistics`."""
         self._schema = schema
-        statistics = find_unlisted_statistics(schema.declared, initial_payload)
+        statistics = find_unlisted_statistics(schema.declared, initial_payload, statistic_patterns)
         compared = [each for each in schema.declared.list_trained_tensors() if each.name not in statistics]
         ranges = _list_float_ranges(schema.declared, compared)
         element_count = int(ranges["count"] @ ranges["is_compared"])
@@ -96,7 +99,7 @@ class Sketcher:
     def compute_sketch(self, payload: Buffer) -> Sketch:
         """Return the sketch of a finite payload, which is saturated if it would not represent it.
 
-        That is the case for huge or tiny changes, and for large values that cancel in the projection.
+        That is the case for huge changes, and for large values that cancel in the projection.
         """
         sketch: Sketch = self._compute_sketches([payload])[0][0]
         return sketch

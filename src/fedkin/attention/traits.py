@@ -10,10 +10,10 @@ from numpy.typing import NDArray
 
 from fedkin.attention.kernels import Float32Array, Float64Array, compile_short_kernel
 from fedkin.attention.projection import FLOAT_FORMATS, load_float, subtract_initial
-from fedkin.attention.statistics import Statistic
 from fedkin.compiled.vectors import load_scalar
 from fedkin.protocol.int8 import BLOCK_BYTES, BLOCK_HEADER_BYTES, EXPONENT_BIAS, VALUES_PER_BLOCK, Int8Schema
 from fedkin.protocol.schema import DTYPES, FLOAT_DTYPES, Buffer, Parameters, Schema
+from fedkin.protocol.statistics import Statistic
 
 LEVEL_COUNT = 128
 LEVELS_PER_OCTAVE = 4
@@ -31,7 +31,7 @@ TRAITS_DTYPE = np.dtype(
         # For each layer with running statistics and each group of its channels, the logarithm of the largest
         # mean or standard deviation, from 1 to 255. All are 0 if they are unknown or there is no such layer.
         ("levels_per_layer", "<i2"),
-        # Whether the sketch omits the tensors of statistics.py. Those of earlier releases contain them.
+        # Whether the sketch omits the tensors of protocol/statistics.py, unlike those of earlier releases.
         ("has_unlisted_statistics", "<u2"),
         ("levels", "u1", LEVEL_COUNT),
     ],

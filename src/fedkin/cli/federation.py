@@ -2,6 +2,7 @@
 
 import math
 import typing
+from collections import defaultdict
 from pathlib import Path
 from typing import Any
 
@@ -20,7 +21,17 @@ from fedkin.protocol.messages import (
     FederationInfo,
     FederationSettings,
 )
-from fedkin.protocol.schema import MAX_PAYLOAD_BYTES, Encoding, Parameters, load_parameters
+from fedkin.protocol.schema import (
+    FLOAT_DTYPES,
+    MAX_PAYLOAD_BYTES,
+    Encoding,
+    Parameters,
+    Schema,
+    load_parameters,
+)
+from fedkin.protocol.statistics import find_unlisted_statistics
+
+_MAX_LISTED_NAME_COUNT = 40
 
 
 @click.group()
@@ -56,6 +67,14 @@ for transfer_command in transfer.COMMANDS:
     help="How float tensors travel and are stored: as declared, or in a quarter of the bytes. It cannot be "
     "changed later. Default: int8 with --catalog, else float32.",
 )
+@click.option(
+    "--running-statistics",
+    multiple=True,
+    metavar="PATTERN",
+    callback=lambda context, option, patterns: patterns or None,
+    help="Tensors that are measured instead of trained, such as '*.sigma2'. They are blended, but count in "
+    "no distance. Repeatable. It cannot be changed later. The usual names are recognized without it.",
+)
 @pass_catalog_options
 @pass_admin_client
 @pass_settings
@@ -78,6 +97,7 @@ def create_federation(
     else:
         raise click.UsageError("give either --parameters, or --catalog with its optional sizes")
     _print_federation(admin.create_federation(name, parameters, FederationSettings(**settings)))
+    _print_tensor_classes(parameters, settings.get("running_statistics", ()))
 
 
 @command.command("configure")
@@ -162,6 +182,24 @@ def _read_parameters(path: Path) -> Parameters:
         raise ConfigurationError(f"{path}: {error}") from error
 
 
+def _print_tensor_classes(parameters: Parameters, statistic_patterns: tuple[str, ...]) -> None:
+    schema = Schema.from_parameters(parameters)
+    unlisted = find_unlisted_statistics(schema, schema.pack(parameters), statistic_patterns)
+    trained_names = {tensor.name for tensor in schema.list_trained_tensors()} - unlisted.keys()
+    names_by_class: dict[str, list[str]] = defaultdict(list)
+    for tensor in schema.tensors:
+        if tensor.name in trained_names:
+            label = "Trained tensors, compared and blended"
+        elif tensor.dtype in FLOAT_DTYPES and tensor.size_bytes:
+            label = "Running statistics, only blended"
+        else:
+            label = "Other tensors, returned unblended"
+        names_by_class[label].append(repr(tensor.name)[1:-1])
+    for label, names in names_by_class.items():
+        listed_names = ", ".join(names[:_MAX_LISTED_NAME_COUNT])
+        click.echo(f"{label} ({len(names)}): {listed_names}{', ...' * (len(names) > _MAX_LISTED_NAME_COUNT)}")
+
+
 def _count_parameters(federation: FederationInfo) -> int:
     return sum(math.prod(tensor.shape) for tensor in federation.tensors)
 
@@ -178,5 +216,5 @@ def _print_federation(federation: FederationInfo) -> None:
         f"{len(federation.tensors)} tensors, {federation.client_count:,} clients"
     )
     for name, value in msgspec.structs.asdict(federation.settings).items():
-        if name != "catalog_fingerprints":
+        if name != "catalog_fingerprints" and value is not msgspec.UNSET:
             click.echo(f"  {name} = {value}")

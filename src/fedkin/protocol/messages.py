@@ -30,19 +30,31 @@ MAX_CATALOG_FINGERPRINT_COUNT = 8
 CatalogFingerprints = Annotated[
     tuple[Annotated[str, Meta(pattern="^[0-9a-f]{80}$")], ...], Meta(max_length=MAX_CATALOG_FINGERPRINT_COUNT)
 ]
+ClientSizes = Annotated[
+    dict[
+        Annotated[str, Meta(pattern=r"^[A-Za-z0-9._-]*\*?$", min_length=1, max_length=65)],
+        Annotated[float, Meta(ge=1e-6, le=1e12)],
+    ],
+    Meta(max_length=256),
+]
+TensorPatterns = Annotated[tuple[Annotated[str, Meta(max_length=256)], ...], Meta(max_length=32)]
 
 
 class FederationSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     weighting_rule: WeightingRule = "adaptive"
     neighbor_count: Annotated[int, Meta(ge=1, le=256)] = 32
     rule_parameters: dict[str, float] = {}
-    """Parameters of the `fedamp` and `fedaghn` rules. The `adaptive` rule has none."""
+    """Parameters of `weighting_rule`. Those that are omitted have their defaults."""
     upload_retention_s: Annotated[float, Meta(ge=0, le=1e10)] = 24 * 3600.0
     history_retention_s: Annotated[float, Meta(ge=0, le=1e10)] = 90 * 24 * 3600.0
     encoding: Encoding = "float32"
     """How float tensors travel and are stored: as declared, or in 8 bits. Fixed at creation."""
     catalog_fingerprints: CatalogFingerprints | UnsetType = UNSET
     """The latest catalogs that `fedkin federation extend-catalog` registered, oldest first."""
+    client_sizes: ClientSizes | UnsetType = UNSET
+    """Relative amounts of data for the `adaptive` rule, by client id or a prefix and `*`. Others have 1."""
+    running_statistics: TensorPatterns | UnsetType = UNSET
+    """Glob patterns of further tensors that are blended but count in no distance. Fixed at creation."""
 
 
 class FederationInfo(Struct, frozen=True):

@@ -26,7 +26,7 @@ def _parse_duration(context: click.Context, option: click.Parameter, text: str |
     return float(match[1]) * _UNITS_S[match[2]]
 
 
-def _parse_rule_parameters(
+def _parse_named_numbers(
     context: click.Context, option: click.Parameter, texts: tuple[str, ...]
 ) -> dict[str, float] | None:
     parameters = {}
@@ -55,8 +55,17 @@ def pass_settings(callback: Callable[..., None]) -> Callable[..., None]:
         "rule_parameters",
         multiple=True,
         metavar="NAME=NUMBER",
-        callback=_parse_rule_parameters,
-        help="Parameter of the fedamp or fedaghn rule. Repeatable; those not given take their defaults.",
+        callback=_parse_named_numbers,
+        help="Parameter of the weighting rule. Repeatable; those not given take their defaults.",
+    )
+    @click.option(
+        "--client-size",
+        "client_sizes",
+        multiple=True,
+        metavar="ID=NUMBER",
+        callback=_parse_named_numbers,
+        help="Relative amount of data of a client, or of all with a prefix, such as 'hub-*=200'. "
+        "Repeatable; clients that are not given have 1.",
     )
     @click.option(
         "--upload-retention",

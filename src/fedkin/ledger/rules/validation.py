@@ -38,6 +38,7 @@ from fedkin.protocol.int8 import create_schema
 from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.names import MAX_SEQUENCE, validate_name, validate_sequence
 from fedkin.protocol.schema import Schema, TensorSpec
+from fedkin.protocol.statistics import match_statistic_patterns
 from fedkin.protocol.transfer import MAX_COUNTER, UnixTime
 
 VALIDATION_ERRORS = (InvalidRequestError, ValueError, RecursionError, msgspec.DecodeError)
@@ -97,6 +98,7 @@ def check_definition(tensors: list[TensorSpec], payload: bytes, settings: Federa
         raise ValueError(f"the tensors do not describe the {len(payload)} bytes of the initial parameters")
     if Schema.from_parameters(declared.unpack(payload)).tensors != declared.tensors:
         raise ValueError("two tensors have the same name")
+    match_statistic_patterns(declared, settings.running_statistics or ())
     return create_schema(settings.encoding, declared, payload)
 
 
@@ -104,6 +106,8 @@ def check_settings_change(current: FederationSettings, changed: FederationSettin
     validate_settings(changed)
     if changed.encoding != current.encoding:
         raise ValueError(f"encoding is {changed.encoding!r}, but the federation has {current.encoding!r}")
+    if changed.running_statistics != current.running_statistics:
+        raise ValueError("running_statistics differs from the federation's")
 
 
 def check_model(federation: str, model: Model) -> None:

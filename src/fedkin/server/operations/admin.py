@@ -34,6 +34,7 @@ from fedkin.protocol.schema import (
     compute_digest,
     load_parameters,
 )
+from fedkin.protocol.statistics import match_statistic_patterns
 from fedkin.protocol.transfer import Branch
 from fedkin.server.operations.preconditions import Precondition, check_generation, create_repetition_error
 from fedkin.server.state.context import NodeContext
@@ -55,6 +56,7 @@ class AdminService:
         validate_settings(settings)
         schema, payload, digest = await asyncio.to_thread(_parse_initial_parameters, body)
         await asyncio.to_thread(create_schema, settings.encoding, schema, payload)  # Checks the tensor names.
+        await asyncio.to_thread(match_statistic_patterns, schema, settings.running_statistics or ())
         await self.wait_until_current()
         if name in self._context.state.cluster.deleted_federations:
             raise ConflictError(f"federation {name!r} was deleted, and its name cannot be used again")
@@ -166,6 +168,8 @@ class AdminService:
                 f"encoding is fixed at creation: federation {name!r} has {federation.settings.encoding!r}. "
                 f"Create another federation to use {settings.encoding!r}"
             )
+        if settings.running_statistics != federation.settings.running_statistics:
+            raise InvalidRequestError("running_statistics is fixed at creation. Create another federation")
         _check_catalog_extension(federation.settings, settings)
         if not (precondition.history_id and precondition.generation is not None):
             _check_retention_kept(federation.settings, settings)

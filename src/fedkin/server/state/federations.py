@@ -43,12 +43,14 @@ class FederationRuntime:
         """In the layout of `schema.declared`, under every encoding."""
         declared = Schema(federation.definition.tensors)
         self.schema = create_schema(federation.settings.encoding, declared, self.initial_payload)
-        sketcher = Sketcher(self.schema, self.initial_payload)
+        sketcher = Sketcher(self.schema, self.initial_payload, federation.settings.running_statistics or ())
         self.codec = FragmentCodec(get_grid(node_count), self.schema.size_bytes)
         identity = f"{federation.name}/{federation.lifecycle.import_position}"
         self.federation_id = int(compute_digest(identity.encode())[:15], 16)
         """Names the federation in frames. One that is later imported under the same name has another."""
-        self.attention = Attention(federation.settings, sketcher)
+        self.attention = Attention(
+            federation.settings, sketcher, lambda index: federation.clients_by_index[index].client_id
+        )
         self.settings_generation = federation.settings_generation
         """It changes after `attention.settings`, so a thread that reads it first never has older settings."""
         self.latest_uploads: Uploads = np.zeros(1, UPLOAD_DTYPE)

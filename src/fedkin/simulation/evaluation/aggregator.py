@@ -81,8 +81,9 @@ class ServerAggregator(SequentialAggregator):
 
     def __init__(self, fleet: Fleet, settings: FederationSettings | None = None) -> None:
         super().__init__(fleet)
-        self.sketcher = Sketcher(self.schema, self.initial.view(np.uint8))
-        self.attention = Attention(settings or FederationSettings(), self.sketcher)
+        settings = settings or FederationSettings()
+        self.sketcher = Sketcher(self.schema, self.initial.view(np.uint8), settings.running_statistics or ())
+        self.attention = Attention(settings, self.sketcher)
         self.history: list[SyncRecord] = []
 
     def build_model(self, client: int, round_index: int) -> Matrix:

@@ -16,7 +16,11 @@ class EncodedAggregator(ServerAggregator):
     def __init__(self, fleet: Fleet, settings: FederationSettings | None = None) -> None:
         super().__init__(fleet, settings)
         self._encoded_schema = Int8Schema(self.schema, self.initial.view(np.uint8))
-        self.sketcher = Sketcher(self._encoded_schema, self.initial.view(np.uint8))
+        self.sketcher = Sketcher(
+            self._encoded_schema,
+            self.initial.view(np.uint8),
+            self.attention.settings.running_statistics or (),
+        )
         self._payloads = np.zeros((len(self.models), self._encoded_schema.size_bytes), np.uint8)
         self.client_ids = list(map(str, range(len(self.models))))
         """They seed the rounding."""

@@ -1,4 +1,4 @@
-"""Recognizes running statistics that the schema takes for trained tensors, by their initial values.
+"""Recognizes running statistics that the schema takes for trained tensors, by names and initial values.
 
 The schema's pattern of names defines the layout of `int8` and cannot grow. These tensors are encoded like
 trained ones, but count in no distance.
@@ -6,9 +6,12 @@ trained ones, but count in no distance.
 
 import re
 from collections import defaultdict
+from collections.abc import Sequence
+from fnmatch import fnmatchcase
 from typing import NamedTuple
 
-from fedkin.protocol.schema import Buffer, Schema
+from fedkin.protocol.errors import InvalidRequestError
+from fedkin.protocol.schema import FLOAT_DTYPES, Buffer, Parameters, Schema
 
 _VARIANCE_NAME = re.compile(r"(?i)(?<!log_)(?<![a-z])var(iance)?(?=(:\d+)?$)")
 _AFFINE_WORD = re.compile(r"(?i)(scale|bias|offset|gamma|beta)")
@@ -26,7 +29,35 @@ class Statistic(NamedTuple):
     is_variance: bool
 
 
-def find_unlisted_statistics(schema: Schema, initial_payload: Buffer) -> dict[str, Statistic]:
+def match_statistic_patterns(schema: Schema, patterns: Sequence[str]) -> set[str]:
+    """Return the names of the float tensors that the setting `running_statistics` matches, or raise."""
+    float_names = [tensor.name for tensor in schema.tensors if tensor.dtype in FLOAT_DTYPES]
+    names: set[str] = set()
+    for pattern in patterns:
+        if not (matches := {name for name in float_names if name == pattern or fnmatchcase(name, pattern)}):
+            raise InvalidRequestError(f"running_statistics pattern {pattern!r} matches no float tensor")
+        names |= matches
+    if names and all(tensor.name in names for tensor in schema.list_trained_tensors()):
+        raise InvalidRequestError("running_statistics matches every trained tensor; at least one must remain")
+    return names
+
+
+def find_unlisted_statistics(
+    schema: Schema, initial_payload: Buffer, patterns: Sequence[str] = ()
+) -> dict[str, Statistic]:
+    """Return by name the trained tensors that match one of `patterns`, or are recognized as statistics."""
+    initial, stated_names = schema.unpack(initial_payload), match_statistic_patterns(schema, patterns)
+    trained = {tensor.name: initial[tensor.name] for tensor in schema.list_trained_tensors()}
+    stated = {
+        name: Statistic(_LAST_NAME_PART.sub("", name), bool((values > 0).all()))
+        for name, values in trained.items()
+        if name in stated_names
+    }
+    statistics = stated | _recognize_statistics(trained)
+    return statistics if len(statistics) < len(trained) else stated
+
+
+def _recognize_statistics(trained: Parameters) -> dict[str, Statistic]:
     """Return by name a normalization's positive vector `var`, and the vectors of a new batch normalization.
 
     That is a layer with the name of a normalization, two vectors of ones and two of zeros, of which at most
@@ -34,8 +65,6 @@ def find_unlisted_statistics(schema: Schema, initial_payload: Buffer) -> dict[st
     `mean` and `var` may be trained, so they count only as a pair beside a scale or bias. `var` also counts
     if its layer has the name of a normalization.
     """
-    initial = schema.unpack(initial_payload)
-    trained = {tensor.name: initial[tensor.name] for tensor in schema.list_trained_tensors()}
     statistics: dict[str, Statistic] = {}
     layers: dict[str, list[str]] = defaultdict(list)
     for name in trained:
