@@ -40,11 +40,11 @@ def test_noisy_clients_that_become_alike_pool_without_isolation():
     assert assert_switch_decides(task, twin, "isolation", 7, 0.65) < 0.7
 
 
-def test_alike_pairs_that_share_most_of_their_rows_pool_without_the_peer_filter():
+def test_alike_pairs_that_share_most_of_their_rows_pool_without_grouping():
     coefficients = draw_coefficients(np.random.default_rng(0), np.zeros(16, int), 200)
     task = RegressionTask(coefficients, 100, 0.5, Optimizer(0.05, 4), 0)
     task.share_rows_in_pairs(80)
-    assert assert_switch_decides(task, task.create_twin(2), "peer_filter", 0, 0.7) < 0.9
+    assert assert_switch_decides(task, task.create_twin(2), "grouping", 0, 0.7) < 0.9
 
 
 def test_switch_is_0_or_1():

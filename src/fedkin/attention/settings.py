@@ -18,7 +18,7 @@ class _Parameter(NamedTuple):
 _SWITCH = _Parameter(1.0, 0.0, 1.0)
 
 RULE_PARAMETERS: dict[WeightingRule, dict[str, _Parameter]] = {
-    "adaptive": {"isolation": _SWITCH, "peer_filter": _SWITCH},
+    "adaptive": {"isolation": _SWITCH, "grouping": _SWITCH},
     "fedamp": {"sigma": _Parameter(1.0, 1e-30, 1e30), "alpha": _Parameter(0.03, 1e-30, 1e30)},
     "fedaghn": {
         "p": _Parameter(0.05, 1e-3, 1e3),
