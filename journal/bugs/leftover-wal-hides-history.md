@@ -17,6 +17,11 @@ An independent tester (a model) of the last fixes then showed that one run as ro
 That misses an upload which only filled a gap, so from log version 7 the state also names each federation's last upload. A row count would cover more, but the cleanup deletes rows outside checkpoints.
 One node is exempt: it takes a copy for a restore, which gives up the later uploads anyway.
 
-**Limits.** A hidden lineage without an upload is not noticed; the peers answer for it. A copy that was taken while `restore --replace` deleted the old history also lacks such rows, and is replaced or refused.
+**Limits.** A hidden lineage without an upload is not noticed; the peers answer for it.
 
-**Tests.** `test_copy_below_a_write_ahead_log_with_every_client_hides_no_upload` and `test_copy_below_a_write_ahead_log_hides_no_upload_that_filled_a_gap`.
+**A valid file without those rows.** `restore --replace` deletes the old history in many transactions, retained uploads first, before the checkpoint that drops the federation. All nodes do that at the same time,
+so the check refused every copy from such a moment, and no node had a peer to copy from. The cluster's row now names the federations that are being replaced, until the next checkpoint rewrites it.
+Keeping the retained uploads until that checkpoint would have put a day of rows into one transaction.
+
+**Tests.** `test_copy_below_a_write_ahead_log_with_every_client_hides_no_upload` and `test_copy_below_a_write_ahead_log_hides_no_upload_that_filled_a_gap`; for the valid file,
+`test_import_under_a_deleted_name_is_replayed_after_a_crash_before_its_checkpoint`.

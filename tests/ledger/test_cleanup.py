@@ -3,7 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
+from fedkin.ledger.database import Database
 from fedkin.ledger.records import DeletionRecord, SettingsRecord
+from fedkin.ledger.replica import Replica
 from tests.ledger.records import LedgerDriver
 from tests.ledger.test_history_gap import install_snapshot
 from tests.ledger.test_lifecycle import create_federation_record
@@ -41,7 +43,8 @@ async def test_write_ahead_log_stays_small_while_a_large_history_is_removed(tmp_
     assert count_history_rows(replica) == (2 if change == "settings" else 0)
 
 
-async def test_import_under_a_deleted_name_is_replayed_after_a_crash_before_its_checkpoint(tmp_path):
+@pytest.mark.parametrize("is_copy", [False, True])
+async def test_import_under_a_deleted_name_is_replayed_after_a_crash_before_its_checkpoint(tmp_path, is_copy):
     replica = open_replica(tmp_path / "ledger")
     driver = LedgerDriver(3, replica.machine)
     add_syncs(driver, range(1, 5))
@@ -52,7 +55,7 @@ async def test_import_under_a_deleted_name_is_replayed_after_a_crash_before_its_
     replica.database._cleanup.delete_history(["f"])
     replica.database.close()
 
-    replica = open_replica(tmp_path / "ledger")
+    replica = Replica(Database(tmp_path / "ledger", 3, is_copy=is_copy))
     assert replica.state.cluster.position == position
     for index, record in enumerate(driver.log[position:], position + 1):
         replica.machine.apply(index, record)

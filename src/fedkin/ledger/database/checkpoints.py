@@ -1,5 +1,6 @@
 """Converts the state to rows and back."""
 
+import dataclasses
 import itertools
 import sqlite3
 from pathlib import Path
@@ -122,8 +123,10 @@ def verify_newest_uploads(reader: sqlite3.Connection, state: LedgerState) -> Non
     `change_sum` does not reveal that. A checkpoint without one may lack rows for another reason: see above.
     """
     rows = reader.execute("SELECT data FROM cluster").fetchall()
-    if not rows or decode_row("cluster", rows[0][0], ClusterRow).change_sum is None:
+    if not rows or (row := decode_row("cluster", rows[0][0], ClusterRow)).change_sum is None:
         return
+    federations = {name: each for name, each in state.federations.items() if name not in row.replaced_names}
+    state = dataclasses.replace(state, federations=federations)
     gap_position = gap.last_position if (gap := read_gap(reader, "main")) else 0
     upload_ids = [
         upload_id
@@ -142,7 +145,7 @@ def read_state(reader: sqlite3.Connection, path: Path, node_count: int) -> Ledge
     client_counts: dict[str, int] = {}
     change_sum = None
     for (data,) in reader.execute("SELECT data FROM cluster"):
-        state.cluster, client_counts, change_sum = decode_row("cluster", data, ClusterRow)
+        state.cluster, client_counts, change_sum, _ = decode_row("cluster", data, ClusterRow)
     if len(state.cluster.nodes) != node_count:
         raise ConfigurationError(
             f"{path} belongs to a cluster of {len(state.cluster.nodes)} nodes, "

@@ -65,6 +65,8 @@ class HistoryCleanup:
         Their deletion is in the log, so a restart before that checkpoint deletes them again.
         """
         for name in names:
+            with self._open_transaction() as writer:
+                deletion.mark_federation_as_replaced(writer, name)
             row_count = _ROWS_PER_TRANSACTION
             while row_count == _ROWS_PER_TRANSACTION:
                 with self._open_transaction() as writer:

@@ -4,7 +4,8 @@ import sqlite3
 from itertools import filterfalse, islice
 from typing import NamedTuple
 
-from fedkin.ledger.database.tables import encode_ids, select_ids
+from fedkin.ledger.database.damage import decode_row, encode_row
+from fedkin.ledger.database.tables import ClusterRow, encode_ids, select_ids
 from fedkin.ledger.state import (
     Client,
     Retention,
@@ -87,6 +88,15 @@ def erase_history(writer: sqlite3.Connection, erasure: Erasure, position: int) -
 
 def delete_federation_state(writer: sqlite3.Connection, name: str) -> None:
     _delete_rows(writer, name, _STATE_COLUMNS)
+
+
+def mark_federation_as_replaced(writer: sqlite3.Connection, name: str) -> None:
+    """Call it before deleting the history of a federation that the stored state may still have."""
+    for (data,) in writer.execute("SELECT data FROM main.cluster").fetchall():
+        row = decode_row("cluster", data, ClusterRow)
+        if name not in row.replaced_names:
+            row = row._replace(replaced_names=(*row.replaced_names, name))
+            writer.execute("UPDATE main.cluster SET data = ?", (encode_row(row),))
 
 
 def delete_federation_history(writer: sqlite3.Connection, name: str, limit: int) -> int:

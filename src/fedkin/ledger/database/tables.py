@@ -55,6 +55,8 @@ class ClusterRow(NamedTuple):
     """By federation. It reveals a missing row."""
     change_sum: int | None = None
     """It reveals a row of another checkpoint. None in the checkpoint of an earlier release."""
+    replaced_names: tuple[str, ...] = ()
+    """The federations that lack rows, because the next checkpoint replaces them by imports."""
 
 
 class FederationRow(NamedTuple):
