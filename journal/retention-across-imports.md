@@ -40,7 +40,8 @@ Three logs of version 6 with imports and expiries, written by 0.4.0, give the sa
 **Two mistakes that reading found before any run.** A repeated page after the last one could lift the lineages' horizon over the end of the import, which would have released all receipts; it is now capped.
 And converting each mark by a scan of all id offsets was quadratic on the event loop.
 
-**Not counted:** for history, the duration of the import itself.
+**Not counted:** for history, the duration of the import itself. Lineages that arrive after a long interruption of a move get the age of the last one before it. Their receipts at first kept their true ages, and were deleted
+before them, which one node reports as a damaged file. An independent tester (a model) found it; a receipt's age now has the same cap (`test_receipts_outlast_their_lineages_after_an_interrupted_move`).
 
 ## Closed gaps
 

@@ -67,8 +67,13 @@ class SimulatedNode(LedgerDriver):
         self.apply(
             FederationRecord(attempt_id, "f", tensors, DIGEST, source.federation.settings, None, "source")
         )
-        cursor, importer = ExportCursor(model_key=FIRST_MODEL_KEY), Importer(self)
-        while not self.federation.lifecycle.imported.is_complete:
+        await self.import_pages(source, ExportCursor(model_key=FIRST_MODEL_KEY), convert_page)
+        if phase != "importing":
+            self.change_phase(phase)
+
+    async def import_pages(self, source, cursor, convert_page=lambda page: page):
+        importer, is_complete = Importer(self), False
+        while not is_complete:
             data = msgspec.msgpack.encode(convert_page(await Exporter(source).read_page("f", cursor)))
             page = msgspec.msgpack.decode(data, type=ExportPage)
             if page.uploads:
@@ -76,8 +81,7 @@ class SimulatedNode(LedgerDriver):
                 after_id = self.federation.lifecycle.imported.last_source_upload_id
                 await importer.import_uploads("f", UploadBatch(after_id, page.uploads, payloads), Mock())
             await importer.import_rows("f", page.rows, Mock())
-            cursor = page.rows.next_cursor
-        self.change_phase(phase)
+            cursor, is_complete = page.rows.next_cursor, self.federation.lifecycle.imported.is_complete
 
     def change_phase(self, phase):
         record = PhaseRecord("f", self.federation.lifecycle.generation, phase, None, 0)

@@ -62,6 +62,20 @@ async def test_rows_expire_at_their_own_ages_across_repeated_moves(seed, tmp_pat
             assert len(node.replica.find_uploads(model.get_upload_ids())) == len(model.get_upload_ids())
 
 
+async def test_receipts_outlast_their_lineages_after_an_interrupted_move(tmp_path):
+    """One node takes a retained lineage without the receipt of an input for a damaged file."""
+    source, node = await create_aged_node(tmp_path / "source"), SimulatedNode(tmp_path / "destination")
+    await node.import_federation(source, "importing")
+    for sequence in range(301, 501):
+        source.sync_client("a", sequence, [])
+        await source.run_for(STEP_S)
+    await node.import_pages(source, node.federation.lifecycle.imported.cursor)
+    node.change_phase("active")
+    while models := node.replica.database.list_models("f", "a", 2**62, 1000):
+        assert len(node.replica.find_uploads([each.own_upload_id for each in models])) == len(models)
+        await node.run_for(5 * STEP_S)
+
+
 def remove_ages(page):
     """Return the page as release 0.4.0 wrote it."""
     summary = replace(page.rows.summary, receipt_round_id=None)

@@ -84,6 +84,8 @@ def apply_uploads(state: LedgerState, changes: Changes, record: ImportUploadsRec
             verdict := check_fragments(state, upload.record, get_holder_mask(state, upload.record))
         ):
             return verdict
+    # Later lineages get at most this age, and a receipt must not be older than a lineage that lists it.
+    max_ages_s = [age_s for _, age_s in progress.model_ages[-1:]]
     for upload in uploads:
         _assign_upload_id(state.cluster, progress, upload.source_upload_id)
         add_upload(
@@ -95,7 +97,7 @@ def apply_uploads(state: LedgerState, changes: Changes, record: ImportUploadsRec
             get_holder_mask(state, upload.record),
             upload.gap_start,
         )
-        if age_s := round_age(upload.expiry_age_s):
+        if age_s := min([round_age(upload.expiry_age_s), *max_ages_s]):
             changes.expiry_ages_s[state.cluster.last_upload_id] = age_s
             progress.receipt_round_ids[age_s] = max(upload.round_id, progress.receipt_round_ids.get(age_s, 0))
         if upload.is_lost:
