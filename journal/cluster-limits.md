@@ -20,6 +20,8 @@ Two clients have no upload in a backup. One then uploads 1 to 3, which the resto
 | Answer | Fault |
 |---|---|
 | The floor of 10^12, until the client exceeds it | It is false for the second client for ever. A check of `highest_sequence >= n` then takes unsaved uploads for saved, and released clients no longer notice a rollback by their sequence |
+| The floor, with the true number in `restored_sequence`, as before the first upload | It is safe for resuming, but the faults above remain, since most clients never exceed the floor. Released clients also take `restored_sequence` for a recent restore, and would accept any node count at every start |
+| The floor until an upload states a version from after the restore | That shows a read since the restore, not that the sequence is new. A client without `Fedkin-Min-Version` keeps the floor for ever |
 | Refuse all sequences up to the floor | The client's pending upload, which is the newest data that survived, gets a conflict, and every client that continues its sequence breaks |
 | Recognize the first client by `Fedkin-Min-Version` | The old retry states the version from before the backup |
 | **Both numbers: `highest_sequence` and `sequence_floor`** | A client that loses its state and ignores the second reuses numbers of uploads that are already lost. Its uploads are still applied once |

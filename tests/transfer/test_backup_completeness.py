@@ -197,6 +197,21 @@ def test_clients_have_not_followed_a_restore_in_place_until_they_upload(first, n
     assert [each["client_id"] for each in json.loads(output)] == ["b"]
 
 
+def test_library_without_state_reuses_no_lost_sequence_after_an_old_retry(first, name, tmp_path):
+    first.create_federation(name, create_parameters(size=4))
+    (credentials,) = first.create_credentials(name, ["a"])
+    transfer.back_up_federation(first.admin, name, tmp_path / "backup")
+    with Client(credentials, tmp_path / "state") as client:
+        for sequence in (1, 2, 3):
+            client.upload(create_parameters(sequence, size=4), key=f"key-{sequence}")
+        transfer.restore_federation(first.admin, tmp_path / "backup", replaces=True)
+        first.admin.resume_federation(name, confirm=name)
+        assert client.upload(create_parameters(1, size=4), key="key-1").sequence == 1
+        assert client.get_status().highest_sequence == 1
+    with Client(credentials, tmp_path / "empty") as client:
+        assert client.upload(create_parameters(4, size=4)).sequence > 3
+
+
 def test_status_keeps_a_floor_above_the_lost_sequences_after_an_old_retry(first, name, tmp_path):
     first.create_federation(name, create_parameters(size=4))
     client, body = RawClient.enroll(first, name, "a"), create_body(1.0, size=4)

@@ -65,7 +65,7 @@ class ClusterReader:
             1, status.restored_sequence
         )
         if status.highest_sequence > state.highest_sequence and not is_continued:
-            changes["highest_sequence"] = status.highest_sequence
+            changes["highest_sequence"] = max(status.highest_sequence, status.sequence_floor)
         if state.version is not None and status.version > state.version:
             changes |= {"version": status.version, "version_digest": None}
         await self.directory.update(**changes)
