@@ -23,9 +23,9 @@ def main() -> None:
                     f"INSERT INTO uploads VALUES (NULL, 'f', ?, ?, zeroblob({ROW_BYTES}), 1)",
                     ((f"store-{row % CLIENT_COUNT}", 2 + row // CLIENT_COUNT) for row in range(ROW_COUNT)),
                 )
-            for label in ("first request", "retry"):
+            for label, may_be_late in ("in order", False), ("late", True), ("retry of a late one", True):
                 started_at = time.monotonic()
-                database.verify_row_is_absent("uploads", ("f", "store-0", 1))
+                database.verify_row_is_absent("uploads", ("f", "store-0", 1), may_be_late=may_be_late)
                 print(f"{label}: {time.monotonic() - started_at:.4f} s for {ROW_COUNT:,} rows")
 
 

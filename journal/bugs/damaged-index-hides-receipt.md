@@ -35,6 +35,12 @@ without a bound had been rejected because it outlasts the request. But it need n
 Lineages are in the order of their versions, so their scan ends at the client's next. A missing receipt takes the whole table: 2.6 s for 2 million cached rows on busy cores (`experiments/ledger_state/measure_missing_row.py`), so about 95 s for 72 million.
 A periodic `integrity_check` would only bound the time of the wrong answer. A stored highest deleted sequence proves nothing, since pinned receipts are deleted out of order. History with block checksums would make the scan unnecessary.
 
+**A bound for receipts.** During that scan every other miss, of a lineage too, waited 1 s in one of the four threads that also serve hits, and then failed. Only an upload that filled a gap can follow the client's next
+sequence in the table, so the state now has the highest such sequence (`Client.max_late_sequence`). Above it the scan ends at the client's next receipt. That one superseded a deleted receipt, so it is older than the retention, and near the table's start.
+In the same 2 million rows that took 1.8 ms, against 653 ms for the whole table on idler cores. A scan of one step needs no lock, and a long one is refused at once while another runs.
+`gap_start` alone cannot give the bound: the receipt that skipped the sequence may be deleted already. An upload id instead of the sequence would need a conversion in each import.
+The whole table is still read for a sequence from before the client's first upload to 0.5.0, one up to a filled gap, and a client without a later receipt. Rows of a federation with a longer retention lengthen the scan.
+
 **Cost.** An answer `expired` for a receipt or lineage takes one more round trip, and is a retryable error while no quorum has the whole history.
 The local check took 1 ms in a table of 400,000 cached rows, and 0.12 s for a client without any row.
 

@@ -163,22 +163,57 @@ async def test_damaged_page_header_hides_no_upload_that_filled_a_gap(tmp_path, m
 
 
 async def test_scan_that_outlasts_its_request_answers_the_retry(tmp_path, monkeypatch):
+    """Meanwhile a miss whose scan is short gets its answer."""
+    monkeypatch.setattr("fedkin.ledger.database.integrity.MAX_SCANNED_ROWS", 2)
     replica, release_event = open_replica(tmp_path / "ledger", 1), threading.Event()
-    add_syncs(driver := LedgerDriver(1, replica.machine), [1, 3])
+    add_syncs(driver := LedgerDriver(1, replica.machine), [2, 3, 5])
     await replica.write_checkpoint()
-    scan_table = Mock(side_effect=lambda *arguments: release_event.wait(60))
-    monkeypatch.setattr(replica.database._absence_check, "_scan_table", scan_table)
-    with pytest.raises(UnavailableError):
-        await lookups.find_upload(replica, "f", driver.federation.clients["a"], 2)
-    release_event.set()
-    assert await lookups.find_upload(replica, "f", driver.federation.clients["a"], 2) is None
-    scan_table.assert_called_once()
+    client, check, scanned_sequences = driver.federation.clients["a"], replica.database._absence_check, []
+
+    def scan_table(connection, table, key, *arguments):
+        scanned_sequences.append(key[2])
+        if key[2] == 4:
+            release_event.wait(60)
+
+    monkeypatch.setattr(check, "_scan_table", scan_table)
+    try:
+        with pytest.raises(UnavailableError):
+            await lookups.find_upload(replica, "f", client, 4)
+        assert await lookups.find_upload(replica, "f", client, 1) is None
+    finally:
+        release_event.set()
+    wait_until(lambda: not check._lock.locked(), "the scan ends")
+    assert await lookups.find_upload(replica, "f", client, 4) is None
+    assert scanned_sequences == [4, 1]
+
+
+@pytest.mark.parametrize("format_version", [6, 7])
+@pytest.mark.parametrize("is_late", [False, True])
+async def test_scan_ends_at_the_next_receipt_unless_the_upload_may_have_filled_a_gap(
+    tmp_path, monkeypatch, format_version, is_late
+):
+    replica = open_replica(tmp_path / "ledger", 1)
+    driver = LedgerDriver(1, replica.machine)
+    for sequence in [2, 1] if is_late else [1, 2]:
+        record = driver.create_upload("a", sequence, [])
+        replica.machine.apply(driver.cluster.position + 1, record, format_version)
+    add_syncs(driver, range(3, 20))
+    await replica.write_checkpoint()
+    replica.database._writer.execute("DELETE FROM uploads WHERE sequence = 1")
+    replica = open_replica(tmp_path / "ledger", 1)
+    monkeypatch.setattr(replica.database._absence_check, "_scan_table", scan_table := Mock())
+    assert find_row(replica, "uploads", "a", 1) is None
+    last_row_id = scan_table.call_args.args[3]
+    if is_late or format_version == 6:
+        assert last_row_id >= driver.cluster.last_upload_id
+    else:
+        assert last_row_id == find_row(replica, "uploads", "a", 2).upload_id
 
 
 async def test_checks_of_misses_do_not_delay_the_lookup_of_a_models_inputs(tmp_path):
     replica, release_event = await create_replica(tmp_path / "ledger", 3), threading.Event()
     client = replica.state.federations["f"].clients["a"]
-    replica.database.verify_row_is_absent = lambda table, key: release_event.wait()
+    replica.database.verify_row_is_absent = lambda table, key, may_be_late: release_event.wait()
     misses = asyncio.gather(
         *(lookups.find_upload(replica, "f", client, 100) for _ in range(32)), return_exceptions=True
     )

@@ -134,7 +134,10 @@ class Replica:
                     return upload
         if not (stored_upload := self.database.find_upload(federation, client.client_id, sequence)):
             self.check_history_complete()
-            self.database.verify_row_is_absent("uploads", (federation, client.client_id, sequence))
+            may_be_late = client.max_late_sequence is None or sequence <= client.max_late_sequence
+            self.database.verify_row_is_absent(
+                "uploads", (federation, client.client_id, sequence), may_be_late=may_be_late
+            )
             if client.upload:
                 self.database.verify_row_is_indexed(client.upload)
         return stored_upload

@@ -104,6 +104,8 @@ class Client(msgspec.Struct, array_like=True, gc=False):
     """The beginnings of its last token hashes before the present one."""
     erasure_base_version: int = 0
     """The `base_version` from before an import raised it for a lost upload, which erases no lineage."""
+    max_late_sequence: int | None = None
+    """No sequence above this one was applied after a higher one. None until an upload to release 0.5.0."""
 
     @property
     def version(self) -> int:

@@ -9,7 +9,6 @@ from fedkin.ledger.database.damage import InvalidRowError
 from fedkin.protocol.errors import UnavailableError
 
 _MAX_RESULT_COUNT = 1024
-_LOCK_TIMEOUT_S = 1.0
 
 
 class AbsenceCheck:
@@ -30,12 +29,17 @@ class AbsenceCheck:
     ) -> None:
         """Raises `InvalidRowError` if `table` has the row, and `UnavailableError` during another scan.
 
-        The row cannot be after `last_row_id`.
+        The row cannot be after `last_row_id`. Only scans of several steps exclude each other, and none waits
+        for another, so they occupy one thread.
         """
         absent_keys, generation = self._absent_keys, self._generation
         if (table, key) in absent_keys.copy():
             return
-        if not self._lock.acquire(timeout=_LOCK_TIMEOUT_S):
+        query = f"SELECT 1 FROM main.{table} NOT INDEXED WHERE rowid <= ? ORDER BY rowid LIMIT 1 OFFSET ?"
+        if not connection.execute(query, (last_row_id, integrity.MAX_SCANNED_ROWS)).fetchall():
+            self._scan_table(connection, table, key, last_row_id, generation)
+            return
+        if not self._lock.acquire(blocking=False):
             raise UnavailableError("this node is still scanning ledger.sqlite for a missing row")
         try:
             if (table, key) not in absent_keys:

@@ -209,13 +209,19 @@ class Database:
         with self._detect_damage():
             integrity.verify_row_is_indexed(self._get_reader(), row)
 
-    def verify_row_is_absent(self, table: str, key: tuple[str, str, int]) -> None:
-        """Call it after a lookup by (federation, client_id, sequence or version) has found no row."""
+    def verify_row_is_absent(
+        self, table: str, key: tuple[str, str, int], *, may_be_late: bool = False
+    ) -> None:
+        """Call it after a lookup by (federation, client_id, sequence or version) has found no row.
+
+        `may_be_late` means that the row may have been added after one of the client with a higher key.
+        """
         with self._detect_damage():
             with self._get_reader() as reader:
                 reader.execute("BEGIN")
                 last_row_id = integrity.verify_row_is_absent(reader, table, key)
             if self._node_count == 1:
+                last_row_id = integrity.MAX_ROW_ID if may_be_late else last_row_id
                 self._absence_check.verify_row_is_absent(reader, table, key, last_row_id)
 
     def find_uploads(self, upload_ids: Sequence[int]) -> list[Upload]:

@@ -26,6 +26,7 @@ KEY_COLUMNS = {
 """By table. Each column repeats the row's field of the same name."""
 RowKey = tuple[int | str, ...]
 
+MAX_ROW_ID = 2**63 - 1
 MAX_SCANNED_ROWS = 2**18
 """`verify_row_is_absent` reads at most this many rows of a table."""
 
@@ -134,7 +135,7 @@ def verify_row_is_absent(connection: sqlite3.Connection, table: str, key: tuple[
 
     A search that a damaged key has misled ends beside that key, so both neighbors are compared with the
     table. A damaged page hides consecutive entries, so the rows before the successor's are read too.
-    Return the highest row id that the row could have: versions are added in order, but sequences are not.
+    Return the row id of the client's next row, or `MAX_ROW_ID`.
     """
     column, index = UNIQUE_COLUMNS[table], f"main.{table} INDEXED BY sqlite_autoindex_{table}_1"
     columns, client_condition = f"federation, client_id, {column}", "federation = ?1 AND client_id = ?2"
@@ -164,7 +165,7 @@ def verify_row_is_absent(connection: sqlite3.Connection, table: str, key: tuple[
         (*key, last_row_id, next_key),
     ).fetchall():
         raise InvalidRowError(f"the unique index of table {table} lacks a row")
-    return int(last_row_id) if table == "models" and last_row_id else 2**63 - 1
+    return int(last_row_id or MAX_ROW_ID)
 
 
 def _create_key_query(table: str, index_clause: str = "") -> str:

@@ -48,6 +48,7 @@ def apply_upload(state: LedgerState, changes: Changes, record: UploadRecord, for
     )
     if format_version >= 7:
         cluster.newest_uploads[federation.name] = upload.upload_id, cluster.position
+        _update_max_late_sequence(client, record.sequence)
     if format_version >= 4:
         lifecycle.record_closed_gap(client, record.sequence)
     client.used_sequences = add_sequence(client.used_sequences, record.sequence)
@@ -60,6 +61,13 @@ def apply_upload(state: LedgerState, changes: Changes, record: UploadRecord, for
     client.upload, client.profile = upload, record.profile
     model = _add_model(state, changes, federation, client, upload, record)
     return Outcome(Verdict.APPLIED, upload, model, displaced_upload)
+
+
+def _update_max_late_sequence(client: Client, sequence: int) -> None:
+    if client.max_late_sequence is None:
+        client.max_late_sequence = client.highest_sequence
+    if client.max_late_sequence < sequence < client.highest_sequence:
+        client.max_late_sequence = sequence
 
 
 def apply_model(state: LedgerState, changes: Changes, record: ModelRecord) -> Outcome:
