@@ -20,3 +20,5 @@ Unix time at such a restart keeps them unique, but not the revocations, makes ve
 so reading the inodes of more files would pass it and detect no real snapshot.
 
 **Test.** `test_client_that_has_received_a_lost_version_gets_it_for_no_other_model`. The open case is `test_rollback_of_every_file_system_reuses_no_version`, which is expected to fail.
+
+**Release 0.5.0.** The archive now detects this rollback, and that test passes. See [the control archive](../control-archive.md).

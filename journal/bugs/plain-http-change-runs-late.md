@@ -23,3 +23,5 @@ Only a value that the sender chooses can separate the runs, and the precondition
 **Cost.** The three cases get a 409 even if they are meant. Each client stores up to 8 prefixes of 12 characters.
 
 **Tests.** `tests/transfer/test_plain_http_changes.py`. `test_delayed_copy_of_a_plain_http_change_of_settings_is_refused` is expected to fail.
+
+**Release 0.5.0.** A request without preconditions that shortens a retention now gets 428, and that test passes. See [the control archive](../control-archive.md).

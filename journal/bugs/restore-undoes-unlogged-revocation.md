@@ -22,3 +22,5 @@ log is in the same two runs again.
 
 **Tests.** `test_restore_keeps_the_changes_that_no_command_has_logged`, `test_resume_asks_about_a_caller_without_a_log`,
 `test_node_appends_to_no_other_file_than_a_change_log`. `test_restore_keeps_a_revocation_that_no_change_log_has_seen` now keeps the log on another host, and is expected to fail.
+
+**Release 0.5.0.** The archive has replaced this mechanism and closed the open case. See [the control archive](../control-archive.md).

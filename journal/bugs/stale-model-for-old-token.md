@@ -25,3 +25,5 @@ failure would break programs that work today, and a failed command stops a list 
 
 **Test.** `test_node_that_missed_a_change_serves_nothing_to_the_old_token_once_the_command_returns`, `test_command_does_not_wait_for_the_stale_reads_of_nodes_that_have_applied_the_change`,
 `test_plain_http_revocation_has_ended_stale_reads_when_it_returns`, `test_node_without_etcd_serves_no_stale_model_once_a_plain_http_revocation_returns`.
+
+**Release 0.5.0.** A plain request now gets 202 while a lease is open, and 204 afterwards. See [the control archive](../control-archive.md).

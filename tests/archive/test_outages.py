@@ -1,5 +1,6 @@
 """A cluster whose archive is unreachable, lost, outdated or not shared."""
 
+import shutil
 import sys
 from contextlib import suppress
 from pathlib import Path
@@ -28,7 +29,7 @@ from tests.archive.clusters import (
     wait_for_archive_error,
     wait_until_archived,
 )
-from tests.http.raw_client import read_metrics
+from tests.http.raw_client import create_parameters, read_metrics
 
 CRASHING_NODE = [sys.executable, str(Path(__file__).with_name("crashing_node.py"))]
 
@@ -163,6 +164,16 @@ def test_only_a_reset_continues_in_a_lost_archive(loss, tmp_path):
     with restore_backup(tmp_path / "backup", archive) as restored:
         assert resume_federation(restored).status == 200
         assert [get_read_status(restored, each) for each in clients] == [401, 401, 200]
+
+
+def test_periodic_check_reaches_the_last_of_many_idle_federations():
+    with LocalCluster(1) as cluster:
+        for index in range(40):
+            cluster.create_federation(f"idle-{index}", create_parameters(size=4))
+        shutil.rmtree(Path(cluster.archive, "federations", "idle-39"))
+        wait_for_archive_error(cluster, "lacks the object federations/idle-39")
+        create_federation(cluster)
+        assert revoke_client(cluster, "a").status == 204
 
 
 def test_removing_the_setting_needs_a_reset():

@@ -150,6 +150,19 @@ def test_restore_over_the_owner_keeps_its_changes_except_a_skipped_erasure(tmp_p
         assert [each["erased_sequence"] for each in summaries] == [1, 0, 0]
 
 
+def test_take_over_of_more_clients_than_one_record_holds(tmp_path):
+    with LocalCluster(1) as cluster:
+        create_federation(cluster)
+        transfer.back_up_federation(cluster.admin, "chain", tmp_path / "backup")
+        cluster.create_credentials("chain", [f"store-{index}" for index in range(4100)])
+        expected_hashes = {each.client_id: each.token_hash for each in cluster.admin.list_clients("chain")}
+        for _ in range(2):  # The second one reads the records of the first.
+            transfer.restore_federation(cluster.admin, tmp_path / "backup", replaces=True)
+            assert resume_federation(cluster).status == 200
+            clients = cluster.admin.list_clients("chain")
+            assert {each.client_id: each.token_hash for each in clients} == expected_hashes
+
+
 @pytest.mark.parametrize("source", ["backup", "copied disk"])
 def test_rehearsal_writes_nothing_even_while_the_owner_is_stopped(source, tmp_path):
     archive = tmp_path / "archive"

@@ -232,6 +232,17 @@ def test_backlog_holds_one_record_however_many_changes_wait():
     assert (chain.intent, chain.next_index) == (None, 2)
 
 
+@pytest.mark.parametrize(("record_size", "expected_base_index"), [(4, 0), (1, None)])
+def test_last_record_declares_a_backlog_that_it_cannot_hold(record_size, expected_base_index, monkeypatch):
+    monkeypatch.setattr("fedkin.ledger.rules.chains.MAX_CREDENTIAL_COUNT", record_size)
+    driver = LedgerDriver(1)
+    driver.apply(records.ArchiveRecord(0, ARCHIVE_ID, "cluster", "b" * 32))
+    driver.apply(records.ChainClaimRecord("f", ARCHIVE_ID, 0, 0, (0, 0)))
+    driver.apply(records.DeletionRecord("f"))
+    first, last = driver.cluster.archive.final_records
+    assert (first.index, last.index, last.phase, last.base_index) == (0, 1, "deleted", expected_base_index)
+
+
 @pytest.mark.parametrize(("erased_sequence", "expected_time_ms"), [(0, 1), (5, 0)])
 def test_erasure_without_a_time_is_repeated_only_if_the_backup_lacks_it(erased_sequence, expected_time_ms):
     client = Client("a", 0, "hash", 1, erased_sequence=erased_sequence)
