@@ -159,5 +159,5 @@ def test_worker_count_is_accepted_only_in_a_file_of_format_version_1(tmp_path):
     path.write_text(text := "worker_count = 2\n" + path.read_text())
     with pytest.raises(ConfigurationError, match="unknown field `worker_count`"):
         load_config(path)
-    path.write_text(text.replace("format_version = 2", "format_version = 1"))
+    path.write_text(text.replace("format_version = 3", "format_version = 1"))
     assert load_config(path).node_count == 1

@@ -41,7 +41,7 @@ def test_rollback_of_every_file_system_reuses_no_version(tmp_path):
 
 
 def test_client_that_has_received_a_lost_version_gets_it_for_no_other_model(tmp_path):
-    with LocalCluster(1) as cluster:
+    with LocalCluster(1, archive=None) as cluster:
         cluster.create_federation("chain", create_parameters(size=4))
         client, other_client = (cluster.create_client("chain", name, timeout_s=10) for name in "ab")
         client.sync(create_parameters(1, size=4))

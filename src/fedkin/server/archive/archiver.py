@@ -66,7 +66,7 @@ class Archiver:
             self.has_work.clear()
             is_attached = bool(context.state.cluster.archive.archive_id)
             try:
-                if self.error or self._is_first_usable_node():
+                if context.is_serving and (self.error or self._is_first_usable_node()):
                     await self._run_cycle()
                 else:
                     await self.probe_archive(_INTERVALS_PER_PROBE * interval_s)
@@ -131,7 +131,7 @@ class Archiver:
 
     def _is_first_usable_node(self) -> bool:
         context = self._context
-        return context.is_serving and not any(
+        return not any(
             index < context.config.node_index
             and status.has_quorum
             and status.archive_id

@@ -164,7 +164,7 @@ class ArchiveService:
                 if not any(each.lifecycle.needs_chain for each in self._context.state.federations.values()):
                     self._is_check_skipped = True
                     return not self._context.state.cluster.archive.writer_id
-                if time.monotonic() >= logged_at + _LOG_INTERVAL_S:
+                if self.error and time.monotonic() >= logged_at + _LOG_INTERVAL_S:
                     logged_at = time.monotonic()
                     hint = "if no disk was rolled back, 'fedkin cluster archive skip-check' serves without it"
                     _logger.warning("waiting_for_archive", cause=str(error), hint=hint)
