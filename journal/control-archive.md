@@ -47,7 +47,17 @@ object `identity`, which copying changes. So does `chown`; that errs toward aski
 
 ## Cost
 
-COST_TABLE
+`experiments/archive/measure_cost.py`: one node, a local directory, an interval of 2 s. Each row is one run on four cores that also ran tests, so the times are rough. A revocation is the median of 50.
+
+| Federations | Archive | Store operations/s when idle | CPU when idle | Revocation | Start |
+|---|---|---|---|---|---|
+| 1 | None | 0 | 1.6% | 16 ms | 3.7 s |
+| 1 | Directory | 3.0 | 1.9% | 22 ms | 3.2 s |
+| 4,096 | None | 0 | 78% | 83 ms | 10.2 s |
+| 4,096 | Directory | 18.1 | 88% | 280 ms | 19.2 s |
+
+Checking every chain in every interval would take 4,096 reads a second; that variant (`--check-all`) did not finish its run in 500 s. The script lifts the limit of 256 federations. At 4,096 a node is nearly saturated without an archive, which
+was not profiled, so the last row's CPU and latency need another measurement once that is fixed.
 
 ## What the tests found
 
@@ -76,6 +86,9 @@ That version then refused an operator who registers an old token again on purpos
 A repeated revocation never got 204 beside a node that reached etcd but no peer: its lease kept renewing, and nobody could ask it. A node's report has its applied position, so that now counts,
 and repeating a revocation does not move the position that it must reach.
 
+Random command sequences found that a move after a restore suspended its destination (11 of 41). The destination derived the federation's credential time from its clients, and so looked
+older than the head. Exports now carry that time.
+
 Two wrong guesses were caught by reading. A node could commit the next start on top of one that another node had not yet written, and so skip its conflict; a start now follows only a written one.
 And after `skip-check` the ledger overtakes the lost position, so the comparison uses the position at the skip.
 
@@ -87,6 +100,7 @@ Entries of version 6 were compared with release 0.4.0 once: 1,000 mutated histor
   Starting the original first avoids it. Copies of data directories are recognized, and write nothing.
 - A snapshot of running nodes from their last interval passes the check, and can reuse versions. One with memory serves until the next check. Neither completes a change on an outdated chain.
 - The archive fences records, not syncs. An old owner that cannot reach it serves until it can.
+- A federation that moves twice during one outage of a shared archive can be suspended in its last cluster, until `resume`.
 - An archive that is rolled back together with the machines proves nothing.
 - Chains are never compacted, since a fenced writer could create a deleted index again. A take-over reads back only to the last owner's first record, unless a credential was changed during the suspension.
 - Only local directories and MinIO were tested, not NFS or Amazon S3.

@@ -243,6 +243,10 @@ def test_destination_of_a_move_becomes_the_owner(destination_archive, tmp_path):
     ):
         clients = create_federation(source, "abcd")
         transfer.back_up_federation(source.admin, "chain", tmp_path / "backup")
+        # A restore advances the federation's `credential_time_ms` beyond that of every client.
+        assert revoke_client(source, "a").status == 204
+        transfer.restore_federation(source.admin, tmp_path / "backup", replaces=True)
+        assert resume_federation(source).status == 200
         moves = [(source, destination), (destination, source), (source, destination)]
         for client_id, (sender, receiver) in zip("abc", moves, strict=True):
             transfer.move_federation(sender.admin, receiver.admin, "chain", receiver.endpoints, None)

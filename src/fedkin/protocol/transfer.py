@@ -124,6 +124,8 @@ class ExportSummary(Struct, frozen=True):
     """Of the last restore."""
     receipt_round_id: Counter | None = None
     """The export has the receipts of all uploads after this round. None before release 0.5.0."""
+    credential_time_ms: Counter = 0
+    """See `PhaseStatus`. After a restore it is later than every client's."""
 
 
 class PageRows(Struct, frozen=True):

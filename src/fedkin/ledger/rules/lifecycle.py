@@ -140,6 +140,7 @@ def _end_import(state: LedgerState, changes: Changes, federation: Federation, re
     lifecycle.round_offset = max(0, summary.round_id + 1 - state.cluster.position)
     lifecycle.restore_point, lifecycle.change_logs = summary.restore_point, summary.change_logs
     lifecycle.backup_time_s, lifecycle.counter_floor = summary.backup_time_s, summary.counter_floor
+    lifecycle.credential_time_ms = max(lifecycle.credential_time_ms, summary.credential_time_ms)
     if record.phase == "suspended":
         lifecycle.restore_point, lifecycle.backup_time_s = (summary.round_id, summary.time_s), summary.time_s
         for client in federation.clients_by_index:

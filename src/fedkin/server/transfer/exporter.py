@@ -76,6 +76,7 @@ class Exporter:
             [],
             lifecycle.backup_time_s,
             lifecycle.counter_floor,
+            credential_time_ms=lifecycle.credential_time_ms,
         )
         clients, client_cursor = _select_clients(federation, cursor, summary.round_id)
 
