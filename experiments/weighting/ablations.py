@@ -76,6 +76,10 @@ ABLATIONS = {
     "no residual": create_variant(spread_gain=0),
     "no spread": create_variant(spread_gain=1e9),
     "self penalty 1.3": create_variant(self_penalty=1.3),
+    "no own noise": create_variant(max_own_noise_factor=1),
+    "no mean update": create_variant(update_memory=0),
+    "no size estimate": create_variant(agreement_exponent=0),
+    "no newcomer": create_variant(newcomer_lag_ratio=1e30),
     "no aligned": create_variant(aligned_count=0),
 }
 VARIANTS = ABLATIONS | {

@@ -38,6 +38,20 @@ def test_pairs_with_conflicting_labels_do_as_well_as_alone():
         )
 
 
+def test_distance_between_conflicting_pairs_is_not_taken_for_own_noise():
+    def compute_mean_error(**constants):
+        errors = []
+        for seed in range(6):
+            aggregator = ServerAggregator(
+                Fleet(create_conflicting_pairs_task(seed), seed, 40, online_probability=1.0)
+            )
+            aggregator.attention.constants = aggregator.attention.constants._replace(**constants)
+            errors.append(run_rounds(aggregator).error)
+        return np.mean(errors)
+
+    assert compute_mean_error() < 1.05 * compute_mean_error(max_own_noise_factor=1.0)
+
+
 def test_merged_pairs_of_profile_version_3_separate():
     aggregator = ServerAggregator(Fleet(create_conflicting_pairs_task(1), 1, online_probability=1.0))
     attention, constants = aggregator.attention, aggregator.attention.constants

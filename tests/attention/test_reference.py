@@ -64,6 +64,7 @@ def compute_expected_weights(driver, client, upload, updates):
         np.clip(probe_rate, attention.constants.min_rate, 1),
         (float(profile["traits"]["foreign_share"]), float(profile["traits"]["foreign_energy"])),
         decode_directions(history["direction"]),
+        not is_peer.all() and profile["update_weight_sum"] <= 1,
         others,
         attention.settings.neighbor_count,
         attention.search_limits,
