@@ -1,5 +1,6 @@
 """A state directory that was rolled back states no version floor until the cluster has confirmed it."""
 
+import errno
 import shutil
 import subprocess
 import sys
@@ -58,3 +59,18 @@ async def test_process_with_an_empty_environment_finds_the_stamp_through_a_symbo
     (tmp_path / "link").symlink_to(tmp_path / "state")
     command = [sys.executable, "-c", PRINT_CONFIRMATION, tmp_path / "link"]
     assert subprocess.check_output(command, env={}, text=True) == "True\n"
+
+
+async def test_running_client_stays_confirmed_if_the_table_is_full_or_deleted(tmp_path, monkeypatch):
+    """PyTorch's data loaders fill a container's /dev/shm, and systemd empties it at a logout."""
+
+    def raise_no_space(*arguments):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(stamp, "TABLE_DIRECTORY", tmp_path)
+    directory = await create_confirmed_directory(tmp_path / "state")
+    next(tmp_path.glob("fedkin-stamps-*")).unlink()
+    assert await is_confirmed(directory)
+    assert not await is_confirmed(StateDirectory(tmp_path / "state", "f", "a"))
+    monkeypatch.setattr("os.pwrite", raise_no_space)
+    assert await is_confirmed(await create_confirmed_directory(tmp_path / "other"))

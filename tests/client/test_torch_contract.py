@@ -147,3 +147,32 @@ def test_sync_with_a_key_is_applied_once(federation):
     train_module(resumed)
     with pytest.raises(KeyConflictError):
         adapter.sync(key=1)
+
+
+@pytest.mark.parametrize("keep_module", [True, False])
+def test_set_extra_state_that_a_sync_skips_is_reported(federation, caplog, keep_module):
+    class Head(nn.Linear):
+        def get_extra_state(self):
+            return {}
+
+        def set_extra_state(self, state):
+            self.scale = self.weight.abs().max().item()
+
+    (module := Network()).head = Head(6, 1)
+    restart(federation, module, keep_module=keep_module)
+    assert "Head.set_extra_state" in caplog.text and "after_load" in caplog.text
+
+
+def test_newer_checkpoint_that_keep_module_false_replaces_is_reported(federation, caplog):
+    """Release 0.4.0 kept it."""
+    train_and_sync(federation.create_client(), module := Network())
+    restart(federation, load_checkpoint(create_checkpoint(module)), keep_module=False)
+    assert not caplog.text
+    train_module(module)
+    restart(federation, load_checkpoint(checkpoint := create_checkpoint(module)), keep_module=False)
+    assert "newer than the last sync" in caplog.text
+    path = federation.directory / "a" / "local-tensors.pt"
+    torch.save(torch.load(path) | {"format_version": 3}, path)
+    with pytest.raises(ConfigurationError, match=r"newer than the last sync.*keep_module=True"):
+        restart(federation, restarted := load_checkpoint(checkpoint), keep_module=False)
+    assert_state(restarted, dict(checkpoint))

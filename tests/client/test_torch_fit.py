@@ -2,7 +2,7 @@
 
 import pytest
 
-from fedkin import ConfigurationError, OutcomeUnknownError
+from fedkin import ConfigurationError, InvalidUploadError, OutcomeUnknownError, UploadRefusedError
 from fedkin.testing import LocalCluster
 from tests.client.torch_modules import (
     Network,
@@ -131,3 +131,71 @@ def test_fit_continues_after_a_node_fails(create_federation):
         programs[0].fit_module()
         cluster.kill_node(0)
         assert [program.fit_module().receipt.sequence for program in programs] == [2, 1]
+
+
+def test_buffer_and_extra_state_that_the_program_sets_between_calls_are_kept(federation):
+    program = Program(federation.create_client())
+    program.module.register_buffer("temperature", torch.ones(2))
+    for value in (2, 3):
+        program.module.temperature.fill_(value)
+        program.module.extra.state["threshold"] = value
+        program.fit_module()
+        assert program.module.temperature[0] == program.module.extra.state["threshold"] == value
+
+
+@pytest.mark.parametrize("error_type", [InvalidUploadError, KeyboardInterrupt, UploadRefusedError])
+def test_pass_that_is_not_uploaded_does_not_advance_the_optimizer(federation, reference, error_type):
+    proxy, expected = federation.create_proxy(), Program(reference.create_client(), momentum=0.5)
+    client = federation.create_client(proxies=[proxy], timeout_s=2, keep_alive=False)
+    program = Program(client, momentum=0.5)
+
+    def train_and_fail(module, rows):
+        if error_type is InvalidUploadError:
+            module.body[0].bias.data.fill_(torch.nan)
+        program.train_pass(module, rows)
+        if error_type is KeyboardInterrupt:
+            raise KeyboardInterrupt
+        proxy.is_refusing = True
+
+    assert program.fit_module().digest == expected.sync_module().digest
+    with pytest.raises(error_type):
+        program.adapter.fit(train_and_fail, program.compute_loss, len(INPUTS))
+    proxy.is_refusing = False
+    assert program.fit_module().digest == expected.sync_module().digest
+
+
+@pytest.mark.parametrize("starts_frozen", [False, True])
+def test_head_and_body_can_train_in_turn(federation, reference, starts_frozen):
+    class AlternatingProgram(Program):
+        def train_pass(self, module, rows):
+            for trains_head in (True, False):
+                module.head.requires_grad_(trains_head)
+                module.body.requires_grad_(not trains_head)
+                super().train_pass(module, rows)
+
+    program, expected = (AlternatingProgram(each.create_client()) for each in (federation, reference))
+    program.module.head.requires_grad_(not starts_frozen)
+    for _ in range(3):
+        assert program.fit_module().digest == expected.sync_module().digest
+
+
+@pytest.mark.parametrize("new_row_count", [0, 10])
+def test_pruning_between_calls_is_kept(single_node, create_federation, new_row_count):
+    def create_module():
+        module = Network()
+        module.register_buffer("weight_mask", torch.ones(4))
+        return module
+
+    client = create_federation(single_node, export_parameters(module := create_module())).create_client()
+    adapter = TorchAdapter(client, module, keep_module=False)
+    for index in range(4):
+        module.weight_mask[index] = 0
+        model = adapter.fit(
+            lambda module, rows: module.head.bias.data.add_(1),
+            lambda module, rows: -module.head.bias.item(),
+            40,
+            new_row_count=new_row_count,
+        )
+        assert module.weight_mask.sum() == model.cloud_parameters["weight_mask"].sum() == 3 - index
+    TorchAdapter(client, restarted := create_module(), keep_module=False).load_private_model()
+    assert_state(restarted, copy_state(module))

@@ -18,7 +18,7 @@ from fedkin.client.pytorch.extra_states import compute_state_digests
 from fedkin.client.pytorch.inference.ages import ValueAges, list_program_constants
 from fedkin.client.pytorch.inference.checkpoints import CheckpointRecorder
 from fedkin.client.pytorch.inference.replaced_values import save_replaced_values
-from fedkin.client.pytorch.isolation import isolate_optimizers, preserve_modes
+from fedkin.client.pytorch.isolation import preserve_modes, record_optimizers
 from fedkin.client.pytorch.loading import list_load_code, load_tensors
 from fedkin.client.pytorch.local_tensors import (
     FILE_NAME,
@@ -33,7 +33,7 @@ from fedkin.client.pytorch.structure import ModuleStructure, is_binary
 from fedkin.client.sync.keys import UploadKey
 from fedkin.client.sync.own_rows import is_embedding
 from fedkin.client.validation.dataset import Dataset, Folds, RowIndexes
-from fedkin.protocol.errors import ConfigurationError, FedkinError, InvalidUploadError
+from fedkin.protocol.errors import ConfigurationError, FedkinError, InvalidUploadError, OutcomeUnknownError
 from fedkin.protocol.schema import Parameters
 
 Module = TypeVar("Module", bound=torch.nn.Module)
@@ -70,6 +70,7 @@ class TorchAdapter(Generic[Module]):
         self._proximal_weight, self._after_load = proximal_weight, after_load
         path, structure = client.directory.path, ModuleStructure(module)
         # Before the first request, which upgrades the state's format.
+        self._has_old_state = client.directory.state.format_version < _FIRST_IN_PLACE_FORMAT
         self._check_load_code(structure, keep_module)
         model, saved = client.get_model_and_files(
             lambda model: read_saved_tensors(path, model.get_upload_sequence())
@@ -147,7 +148,7 @@ class TorchAdapter(Generic[Module]):
         previous_model, previous_state = self.model, self._copy_local_state()
         is_trained = not all(np.array_equal(shared[name], self.model.parameters[name]) for name in shared)
         local = convert_to_parameters(self._select_trainable_local_tensors(structure))
-        state, reset_optimizers = previous_state, None
+        state, unblended, reset_optimizers = previous_state, _select_unblended(shared), None
 
         def load_parameters(model: Model, parameters: Parameters, has_local_tensors: bool = True) -> None:
             tensors = convert_to_state_dict({name: parameters[name] for name in local if has_local_tensors})
@@ -155,9 +156,8 @@ class TorchAdapter(Generic[Module]):
             structure = ModuleStructure(module)
             plan = RestorePlan(structure, self._list_loaded_keys(structure), saved, has_uploaded=False)
             plan.accept_mismatches()
-            self._load_state(
-                plan, dataclasses.replace(model, parameters={name: parameters[name] for name in shared})
-            )
+            parameters = {name: parameters[name] for name in shared} | unblended
+            self._load_state(plan, dataclasses.replace(model, parameters=parameters))
 
         def train_parameters(parameters: Parameters, row_indexes: RowIndexes) -> Parameters:
             # The uploaded pass continues from the adapter's local tensors, which a `sync` may have changed.
@@ -183,16 +183,22 @@ class TorchAdapter(Generic[Module]):
                 model, saved = self._client.get_model_and_files(
                     lambda model: read_saved_tensors(self._client.directory.path, model.get_upload_sequence())
                 )
-                is_resumed = model.get_upload_sequence() > previous_model.get_upload_sequence()
-                if self._has_private_model or (is_resumed and saved.is_from_fit):
-                    state = dataclasses.replace(saved, tensors=state.tensors | saved.tensors)
-                if call.prepare_upload(model) is not None:
-                    model = self._upload_module(None, is_from_fit=True)
-                    state = self._copy_local_state()
-                with isolate_optimizers(module) as reset_optimizers:
-                    result = call.select_model(model)
+                synced_state = dataclasses.replace(saved, tensors=state.tensors | saved.tensors)
+                if saved.is_from_fit and model.get_upload_sequence() > previous_model.get_upload_sequence():
+                    state, unblended = synced_state, _select_unblended(model.parameters)
+                elif self._has_private_model:  # Only these are private. The program may have set the others.
+                    synced = {name: synced_state.tensors[name] for name in local}
+                    state = dataclasses.replace(state, tensors=state.tensors | synced)
+                blend = self._train_and_upload(call, model)
+                state = self._copy_local_state() if blend else synced_state
+                unblended = _select_unblended((blend or model).parameters)
+                with record_optimizers(module) as reset_optimizers:
+                    try:
+                        result = call.select_model(blend or model)
+                    finally:
+                        reset_optimizers()
         except BaseException:
-            state = previous_state
+            state, unblended = previous_state, _select_unblended(shared)
             load_parameters(previous_model, shared, has_local_tensors=False)
             self._set_model(previous_model, ModuleStructure(module))
             raise
@@ -204,6 +210,7 @@ class TorchAdapter(Generic[Module]):
         """Load the result of the last `fit`, if there is one, to predict with after a restart."""
         if parameters := read_private_parameters(self._client.directory):
             shared = {name: parameters.pop(name) for name in self._keys}
+            shared |= _select_unblended(self.model.parameters)
             tensors = convert_to_state_dict(parameters)
             structure, self._has_private_model = ModuleStructure(self._module), True
             keys = structure.find_keys(list(tensors))
@@ -213,18 +220,14 @@ class TorchAdapter(Generic[Module]):
 
     def _check_load_code(self, structure: ModuleStructure, keep_module: bool | None) -> None:
         """Raise for a program that may rely on the `load_state_dict` call in the syncs of release 0.4.0."""
-        may_be_old = (
-            keep_module is None or self._client.directory.state.format_version < _FIRST_IN_PLACE_FORMAT
-        )
+        may_be_old = keep_module is None or self._has_old_state
         if self._after_load is None and (names := sorted(set(list_load_code(structure, may_be_old)))):
-            message = (
+            _report_changed_behavior(
                 f"the adapter copies tensors in place, and does not run {names[:10]} at a sync. Pass "
                 "after_load=function, where function(module) recomputes what that code derives from the "
-                "tensors, or after_load=lambda module: None if it derives nothing"
+                "tensors, or after_load=lambda module: None if it derives nothing",
+                may_be_old,
             )
-            if may_be_old:
-                raise ConfigurationError(message)
-            _logger.warning(message)
 
     def _plan_restore(
         self,
@@ -248,6 +251,12 @@ class TorchAdapter(Generic[Module]):
             _logger.warning("keep_module=False loads the saved %s: %s", constants[:10], _CONSTANT_ADVICE)
         if keep_module is None:
             plan.keep_values(newer_names := ages.find_newer_names(set(plan.mismatches)))
+        elif names := ages.list_newer_parameters():
+            _report_changed_behavior(
+                f"keep_module=False replaces {names[:10]}, which come from a checkpoint that is newer than "
+                "the last sync. Pass keep_module=True after loading a checkpoint, or do not load it",
+                self._has_old_state or saved.format_version < _FIRST_IN_PLACE_FORMAT,
+            )
         if plan.mismatches and not keep_unsaved_tensors:
             causes = [f"{name!r} {cause}" for name, cause in plan.mismatches.items()]
             raise ConfigurationError(
@@ -282,6 +291,19 @@ class TorchAdapter(Generic[Module]):
         load_tensors(structure, {key: self._cloud_tensors[key] for key in keys})
         if self._after_load:
             self._after_load(self._module)
+
+    def _train_and_upload(self, call: FitCall, model: Model) -> Model | None:
+        """Return None if an earlier attempt was applied. A pass that never will be resets the optimizers."""
+        is_trained = False
+        with record_optimizers(self._module) as reset_optimizers:
+            try:
+                is_trained = call.prepare_upload(model) is not None
+                return self._upload_module(None, is_from_fit=True) if is_trained else None
+            except BaseException as error:
+                is_refused = isinstance(error, FedkinError) and not isinstance(error, OutcomeUnknownError)
+                if is_refused or not is_trained:
+                    reset_optimizers()
+                raise
 
     def _upload_module(self, key: UploadKey | None, is_from_fit: bool) -> Model:
         parameters = self._read_shared_parameters(structure := ModuleStructure(self._module))
@@ -365,6 +387,7 @@ class TorchAdapter(Generic[Module]):
             name: structure.tensors[key]
             for name, key in structure.find_keys(list(self._select_local_tensors(structure))).items()
             if structure.tensors[key].requires_grad
+            or (name in self._local.trained_names and not structure.is_buffer(key))
             or (
                 structure.is_buffer(key)
                 and structure.is_builtin_buffer(key)
@@ -372,6 +395,18 @@ class TorchAdapter(Generic[Module]):
                 and not structure.is_mask(key)
             )
         }
+
+
+def _report_changed_behavior(message: str, may_be_old_program: bool) -> None:
+    """A program that states `keep_module` on a state of this release gets the contract, and a warning."""
+    if may_be_old_program:
+        raise ConfigurationError(message)
+    _logger.warning(message)
+
+
+def _select_unblended(parameters: Parameters) -> Parameters:
+    """All models of `fit` have the same masks and other tensors that are no floats."""
+    return {name: array for name, array in parameters.items() if array.dtype.kind in "biu"}
 
 
 def _copy_model(model: Model) -> Model:

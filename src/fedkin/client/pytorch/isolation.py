@@ -1,4 +1,4 @@
-"""Keeps the validation passes of `fit` from changing what the next upload is trained with."""
+"""Keeps the passes that `fit` does not upload from changing what the next upload is trained with."""
 
 import copy
 from collections.abc import Callable, Iterator
@@ -11,8 +11,8 @@ from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 
 @contextmanager
-def isolate_optimizers(module: torch.nn.Module) -> Iterator[Callable[[], None]]:
-    """The exit and the yielded function reset each optimizer of `module` to before its first step here."""
+def record_optimizers(module: torch.nn.Module) -> Iterator[Callable[[], None]]:
+    """The yielded function resets each optimizer of `module` to before its first step here."""
     states: WeakKeyDictionary[torch.optim.Optimizer, dict[str, Any]] = WeakKeyDictionary()
     parameter_ids = set(map(id, module.parameters()))
 
@@ -26,11 +26,8 @@ def isolate_optimizers(module: torch.nn.Module) -> Iterator[Callable[[], None]]:
         for optimizer, state in list(states.items()):
             optimizer.load_state_dict(copy.deepcopy(state))
 
-    try:
-        with register_optimizer_step_pre_hook(save_state):
-            yield reset_states
-    finally:
-        reset_states()
+    with register_optimizer_step_pre_hook(save_state):
+        yield reset_states
 
 
 @contextmanager

@@ -54,10 +54,8 @@ def list_load_code(structure: ModuleStructure, probes_extra_states: bool) -> Ite
                 function = getattr(function, wrapper_attribute, function)
             if str(getattr(function, "__module__", "")).partition(".")[0] not in _LIBRARY_NAMES:
                 yield getattr(function, "__qualname__", type(function).__name__)
-        has_setter = (
-            probes_extra_states and type(layer).set_extra_state is not torch.nn.Module.set_extra_state
-        )
-        if has_setter and any(True for _ in layer.parameters()) and _may_derive_values(layer):
+        has_setter = type(layer).set_extra_state is not torch.nn.Module.set_extra_state
+        if has_setter and list(layer.parameters()) and (not probes_extra_states or _may_derive_values(layer)):
             yield f"{type(layer).__name__}.set_extra_state"
 
 

@@ -11,7 +11,8 @@ TABLE_DIRECTORY = Path("/dev/shm")
 """In memory, so no rollback of a disk includes it. Unlike `XDG_RUNTIME_DIR`, all processes agree on it."""
 _SLOT_COUNT = 2**20
 _STAMP_SIZE_BYTES = 16
-_EMPTY_STAMP = bytes(_STAMP_SIZE_BYTES)
+_REVOKED_STAMP = b"\xff" * _STAMP_SIZE_BYTES
+"""Unlike a slot that was never written, it overrides the stamp in another process's memory."""
 
 
 class StateStamp:
@@ -25,16 +26,17 @@ class StateStamp:
         self._paths = paths
         slot_index = int(compute_digest(os.fsencode(os.path.realpath(paths[0]))), 16) % _SLOT_COUNT
         self._offset = slot_index * _STAMP_SIZE_BYTES
-        self._last_written = _EMPTY_STAMP
+        self._last_written = b""
 
     def verify_files(self) -> bool:
-        """Return whether the files match the stamp. If not, erase it: a rollback could match it again."""
-        stamp = self._last_written
+        """Return whether the files match the stamp. If not, revoke it: a rollback could match it again."""
+        stamp = b""
         with suppress(OSError), _open_table() as descriptor:
             stamp = os.pread(descriptor, _STAMP_SIZE_BYTES, self._offset)
+        stamp = stamp if any(stamp) else self._last_written
         is_valid = stamp == self._compute_stamp()
         if not is_valid and any(stamp):
-            self._write_stamp(_EMPTY_STAMP)
+            self._write_stamp(_REVOKED_STAMP)
         return is_valid
 
     def record_files(self) -> None:

@@ -63,6 +63,12 @@ class ValueAges:
         newer_ids = {id(values[name]) for name in names | earlier_names}
         return {name for name, value in values.items() if id(value) in newer_ids}
 
+    def list_newer_parameters(self) -> list[str]:
+        """Return the parameters that a checkpoint has had since the last sync, with other values than it."""
+        synced = self._cloud | self._saved.tensors
+        names = self._log.find_recorded_names(self._sequence, self._parameters, []) & synced.keys()
+        return sorted(name for name in names if not has_equal_values(self._parameters[name], synced[name]))
+
     def check_other_values(self, newer_names: set[str], extra_state_names: set[str]) -> None:
         """Raise for trained values that no `state_dict()` has read, which may be newer too."""
         unknown = self._find_unknown_parameters(newer_names)

@@ -6,7 +6,7 @@ So a hook on each layer records the digest of each tensor whenever the program r
 
 import functools
 import os
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
@@ -68,11 +68,6 @@ class CheckpointLog:
                 if compute_tensor_digest(tensors[name] for name in sorted(group)) in digests:
                     names.update(group)
         return {name for name in names if is_readable(tensors[name])}
-
-    def has_recorded_value(self, model_sequence: int, name: str, values: Iterable[torch.Tensor]) -> bool:
-        """Whether the tensor `name` was recorded with one of `values` after upload `model_sequence`."""
-        digests = _read_digests(self._path, model_sequence)
-        return any(_compute_named_digest(name, value) in digests for value in values)
 
     def find_earlier_names(self, model_sequence: int, tensors: Mapping[str, torch.Tensor]) -> set[str]:
         """Return the `tensors` that were recorded after upload `model_sequence`, but before the last sync."""

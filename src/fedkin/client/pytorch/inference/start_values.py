@@ -61,9 +61,6 @@ class StartValues:
     def has_buffer_changed(self, name: str, buffer: torch.Tensor) -> bool:
         return name in self._digests and self._digests[name] != compute_tensor_digest([buffer])
 
-    def has_first_value(self, name: str, buffer: torch.Tensor) -> bool:
-        return self._digests.get(name) == compute_tensor_digest([buffer])
-
     def find_trained_names(
         self, parameters: Mapping[str, torch.Tensor], synced: Mapping[str, torch.Tensor], has_uploaded: bool
     ) -> list[str]:
