@@ -228,9 +228,11 @@ def test_lora_example_exchanges_only_its_adapters_and_learns(
 
     module = example["create_module"]().eval()
     adapter = TorchAdapter(federation.create_client("b"), module, keep_module=False)
-    adapter.load_private_model()
     assert adapter.model.version == 8
     texts = [f"the soup was {word}" for word in ("terrible", "horrible", "excellent", "delicious")]
     tokenizer = example["AutoTokenizer"].from_pretrained(example["MODEL_NAME"])
-    probabilities = module(**tokenizer(texts, padding=True, return_tensors="pt")).logits.softmax(1)
-    assert probabilities[range(4), [0, 0, 1, 1]].min() > 0.8
+    tokens = tokenizer(texts, padding=True, return_tensors="pt")
+    cloud_logits = module(**tokens).logits
+    adapter.load_private_model()
+    for logits in (cloud_logits, module(**tokens).logits):
+        assert logits.softmax(1)[range(4), [0, 0, 1, 1]].min() > 0.8

@@ -8,17 +8,18 @@ from numpy.typing import ArrayLike
 
 from fedkin.client.model import Model
 from fedkin.client.parameters import convert_to_arrays, describe_tensors
+from fedkin.client.schemas import get_schema
 from fedkin.client.sync.keys import UploadKey, compute_key_digest
 from fedkin.client.sync.state import MAX_KEYED_UPLOAD_COUNT, StateDirectory
 from fedkin.client.validation.dataset import Dataset
 from fedkin.client.validation.selection import Selector
 from fedkin.client.validation.state_file import Header, read_state, write_state
 from fedkin.client.validation.tensors import check_shapes, copy_parameters
-from fedkin.protocol.errors import ConfigurationError, OutcomeUnknownError
+from fedkin.protocol.errors import ConfigurationError, InvalidUploadError, OutcomeUnknownError
 from fedkin.protocol.file_lock import FileLock
 from fedkin.protocol.files import create_directory
 from fedkin.protocol.messages import Receipt
-from fedkin.protocol.schema import Parameters
+from fedkin.protocol.schema import Parameters, compute_digest
 
 
 class FitCall:
@@ -51,7 +52,8 @@ class FitCall:
         if self._is_complete():
             return None
         if header.start_sequence is not None:
-            if model.get_upload_sequence() > header.start_sequence:
+            if model.get_upload_sequence() == self._find_upload_sequence(header.start_sequence):
+                self._local = {name: models.get("pending", self._local)[name] for name in self._local}
                 return None
             if model.is_stale and self._may_be_applied(header.start_sequence):
                 raise OutcomeUnknownError("the upload of the previous call of fit needs a quorum to complete")
@@ -64,8 +66,15 @@ class FitCall:
         ):
             models["imported"] = start
         trained = self._dataset.run_passes(start, self._dataset.list_rows())
+        for name in self._local:
+            if (np.isfinite(start[name]) & ~np.isfinite(trained[name])).any():
+                raise InvalidUploadError(f"the local tensor {name!r} of the result of train is not finite")
+        if self._local:
+            models["pending"] = dict(trained)
         self._local = {name: trained.pop(name) for name in self._local}
-        header.start_sequence = self._directory.state.highest_sequence
+        state = self._directory.state
+        header.start_sequence = state.highest_sequence
+        header.parameter_digest = compute_digest(get_schema(state.tensors).pack(trained))
         self._save_state()
         return trained
 
@@ -75,6 +84,7 @@ class FitCall:
         if self._is_complete():
             selector.models["cloud"] = cloud
         else:
+            selector.models.pop("pending", None)
             selector.update_choice(self._dataset, cloud, any(entry.weight for entry in model.lineage[1:]))
             self._header.start_sequence = None
             if self._key_digest:
@@ -97,6 +107,13 @@ class FitCall:
     def _is_complete(self) -> bool:
         return self._key_digest in self._header.key_digests
 
+    def _find_upload_sequence(self, start_sequence: int) -> int | None:
+        """Return the sequence of the incomplete call's upload, unless a `sync` or `upload` has followed."""
+        for entry in self._directory.state.uploads[-1:]:
+            if entry.sequence > start_sequence and entry.parameter_digest == self._header.parameter_digest:
+                return entry.sequence
+        return None
+
     def _may_be_applied(self, start_sequence: int) -> bool:
         state = self._directory.state
         return state.pending_digest is not None or state.acknowledged_sequence > start_sequence
@@ -107,12 +124,12 @@ class FitCall:
         with self._directory.translate_os_errors():
             self._header, models = read_state(self._path)
         tensors = model.parameters | self._local
-        if models and set(self._header.tensors) != set(describe_tensors(tensors)):
+        if models and not set(self._header.tensors) <= set(describe_tensors(tensors)):
             raise ConfigurationError(
                 f"{self._path} has other tensors than the federation and local_parameters. Pass the earlier "
                 "local_parameters, or delete the file to train new private models from the cloud model"
             )
-        models = {source: {name: stored[name] for name in tensors} for source, stored in models.items()}
+        models = {source: tensors | stored for source, stored in models.items()}
         self._selector = Selector(self._header.statistics, models)
         self._local = {name: models.get("cloud", self._local)[name] for name in self._local}
 

@@ -65,13 +65,15 @@ class Dataset:
         return [split for split in splits if all(map(len, split))]
 
     def run_passes(self, parameters: Parameters, rows: RowIndexes, pass_count: int = 1) -> Parameters:
-        """Return `parameters` after `pass_count` calls of `train`, in the same dtypes."""
+        """Return `parameters`, in the same dtypes, after `pass_count` passes or the first that diverges."""
         shapes = {name: array.shape for name, array in parameters.items()}
         for _ in range(pass_count):
             self.pass_count += 1
             trained = convert_to_arrays(self._run_callback(self.train, parameters, rows))
             check_shapes("the result of train", trained, shapes)
             parameters = {name: trained[name].astype(array.dtype) for name, array in parameters.items()}
+            if not is_finite(parameters):
+                break
         return parameters
 
     def compute_losses(self, parameters: Parameters, batches: Iterable[RowIndexes]) -> NDArray[np.float64]:

@@ -16,7 +16,10 @@ from fedkin.client.validation.dataset import FOLD_COUNT, Dataset, split_rows
 from fedkin.client.validation.tensors import interpolate_parameters, is_finite
 from fedkin.protocol.schema import Parameters
 
-Source: TypeAlias = Literal["cloud", "fine_tuned", "imported", "local", "anchored", "adapted", "smoothed"]
+Source: TypeAlias = Literal[
+    "cloud", "fine_tuned", "imported", "local", "anchored", "adapted", "smoothed", "pending"
+]
+"""`pending` is never chosen. It has the trained local parameters of an incomplete call."""
 
 
 class Tracker(NamedTuple):

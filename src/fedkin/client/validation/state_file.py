@@ -18,6 +18,8 @@ class Header(msgspec.Struct):
     statistics: Statistics = msgspec.field(default_factory=Statistics)
     start_sequence: int | None = None
     """While a call is incomplete: the sequence of the client's latest upload before that call's."""
+    parameter_digest: str | None = None
+    """Of the parameters that the last call has trained for its upload."""
     key_digests: list[str] = []
     """Of the last complete calls that had a key."""
     tensors: list[TensorSpec] = []
