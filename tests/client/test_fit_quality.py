@@ -101,9 +101,11 @@ def test_distinct_clients_do_as_well_as_alone_and_their_alike_twins_keep_the_ble
     distinct, _, ratios = run_fleet(task)
     assert ratios.mean() < 1.1
 
+    arguments = np.arange(task.client_count), {"weights": distinct.models}, 60
+    expected = task.train(*arguments)["weights"]
     coefficients = convert_to_alike_twin(task._tasks[1] if isinstance(task, ChangingTask) else task)
+    np.testing.assert_allclose(task.train(*arguments)["weights"], expected, atol=1e-4)
     twin, local, _ = run_fleet(task)
-    assert np.linalg.norm(twin.models - distinct.models) < 0.05 * np.linalg.norm(distinct.models)
     fit_error, blend_error, local_error = (
         np.linalg.norm(models - coefficients)
         for models in (twin.get_evaluated_models(60), twin.models, local.models)
