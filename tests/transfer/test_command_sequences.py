@@ -40,11 +40,16 @@ def test_revoked_stays_revoked_and_only_erased_uploads_are_gone(seed, tmp_path):
     archive.mkdir()
     with ExitStack() as resources:
         node_counts = int(os.environ.get("FEDKIN_NODE_COUNT", "1")), 1, 1
-        clusters = [resources.enter_context(LocalCluster(count, archive=archive)) for count in node_counts]
+        clusters = [
+            resources.enter_context(
+                LocalCluster(count, directory=tmp_path / f"cluster-{index}", archive=archive)
+            )
+            for index, count in enumerate(node_counts)
+        ]
         operator = Operator(clusters, tmp_path, generator)
         operator.check_production()
         for action in generator.choices(list(ACTIONS), list(ACTIONS.values()), k=STEP_COUNT):
             client_id = generator.choice(list(operator.clients))
-            print(action.__name__, client_id)
+            print(action.__name__, client_id, operator.production.directory.name)
             action(operator, client_id)
             operator.check_production()

@@ -139,9 +139,7 @@ def test_rehearsal_from_copies_with_the_real_admin_file_erases_no_real_client(ha
 
 
 @pytest.mark.parametrize("was_original_restarted", [True, False])
-def test_clone_of_whole_disks_is_a_copy_only_after_the_original_has_restarted(
-    was_original_restarted, tmp_path
-):
+def test_clone_is_recognized_only_after_the_original_has_restarted(was_original_restarted, tmp_path):
     """Otherwise nothing distinguishes it from the original. One data directory holds each of them in turn."""
     with LocalCluster(1) as cluster:
         create_history(cluster, "chain")

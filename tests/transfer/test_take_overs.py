@@ -243,3 +243,12 @@ def test_move_to_a_cluster_with_another_archive_is_not_hidden(first, second, nam
             cluster, name, exit_code=1
         )
     assert "revoked: a" in resume_federation(second, name, "--trust-credentials")
+
+
+def test_federation_moves_after_a_resume_that_has_repeated_a_change(first, second, name, path):
+    first.admin.revoke_client(name, "a")
+    run_command(first, "federation", "restore", path, "--replace")
+    resume_federation(first, name)
+    run_command(first, "federation", "move", name, "--to", second.admin_path)
+    status = second.admin.get_phase(name)
+    assert (status.phase, status.archive_state) == ("active", "archived")

@@ -84,6 +84,10 @@ def move_federation(
         source.change_phase(name, status.create_change("moved", location))
     source.wait_for_stale_reads()  # No revocation in the destination reaches a node of the source.
     destination.wait_for_archive(name, invalidates_tokens=False)
+    if destination.get_phase(name).phase == "suspended":
+        raise ConflictError(
+            f"federation {name!r} has moved, but is suspended in the destination: resume it there"
+        )
     return MoveResult(summary, pause_s)
 
 
