@@ -9,7 +9,7 @@ from fedkin.client.admin.missing_changes import LocalChanges, compute_missing_ch
 from fedkin.protocol.admin import ClientSummary, RestoreReport
 from fedkin.protocol.archive import TakeOverPlan
 from fedkin.protocol.errors import ConfigurationError
-from fedkin.protocol.transfer import Branch, PhaseStatus
+from fedkin.protocol.transfer import PhaseStatus
 
 
 def find_missing_changes(logs, status, clients, accepted_branch_ids=()):
@@ -75,15 +75,7 @@ def read_logs(tmp_path, logs, client, origin_id="", accepted_branch_ids=()):
         read_change_log(write_log(tmp_path / str(index), changes), "f", origin_id)
         for index, changes in enumerate(logs)
     ]
-    status = PhaseStatus(
-        "new",
-        "suspended",
-        1,
-        "cluster-0-0-file",
-        None,
-        origin_id=origin_id,
-        branches=[Branch("cluster", True)],
-    )
+    status = PhaseStatus("new", "suspended", 1, "cluster-0-0-file", None, origin_id=origin_id)
     return find_missing_changes(logs, status, [client], accepted_branch_ids)
 
 
