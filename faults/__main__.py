@@ -104,7 +104,16 @@ def main() -> None:
 )
 @click.option("--syncs", "sync_count", default=0, help="Minimum number of syncs.")
 @click.option("--duration-s", default=0.0, help="Minimum duration.")
-@click.option("--only", multiple=True, help="Run only the episodes that include this fault.")
+@click.option("--only", multiple=True, help="Run only the episodes that include this fault, or 'zone'.")
+@click.option(
+    "--zones", "has_zones", is_flag=True, help="Assign the zones a, b, c, a ..., and fail whole zones."
+)
+@click.option(
+    "--zone-round-trips-ms",
+    type=click.FloatRange(0, 1000),
+    nargs=3,
+    help="Round trips to add between zones a and b, a and c, and b and c. Implies --zones.",
+)
 @click.option("--isolate/--no-isolate", default=True, help="Add disk and network faults, which need root.")
 @click.option("--tls/--no-tls", default=True)
 @_add_traffic_options
@@ -115,17 +124,22 @@ def run_local(
     sync_count: int,
     duration_s: float,
     only: tuple[str, ...],
+    has_zones: bool,
+    zone_round_trips_ms: tuple[float, ...] | None,
     isolate: bool,
     tls: bool,
     settings: TrafficSettings,
 ) -> None:
     """Run seeded faults on one local cluster."""
+    if zone_round_trips_ms and not isolate:
+        raise click.UsageError("--zone-round-trips-ms and --no-isolate exclude each other")
+    has_zones |= bool(zone_round_trips_ms)
     if fault_count is None:
-        fault_count = max(MIN_FAULT_COUNT, count_round_faults(node_count, isolate))
+        fault_count = max(MIN_FAULT_COUNT, count_round_faults(node_count, isolate, has_zones=has_zones))
     if isolate:
         _enter_namespaces()
     try:
-        episodes = generate_episodes(node_count, isolate, settings.seed, only)
+        episodes = generate_episodes(node_count, isolate, settings.seed, only, has_zones=has_zones)
     except ValueError as error:
         raise click.BadParameter(str(error), param_hint="--only") from error
     report = run_faults(
@@ -139,6 +153,8 @@ def run_local(
         min_sync_count=sync_count,
         min_duration_s=duration_s,
         checks_timing=True,
+        zones=["abc"[index % 3] for index in range(node_count)] if has_zones else None,
+        zone_round_trips_s=[each / 1000 for each in zone_round_trips_ms or ()],
     )
     _exit_with_report(report)
 

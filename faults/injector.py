@@ -269,6 +269,13 @@ class IsolatedInjector(Injector):
     def throttle_link(self, nodes: list[int]) -> AbstractContextManager[None]:
         return self._network.limit_rates(nodes, THROTTLED_LINK_MBIT_PER_S)
 
+    def delay_links(
+        self, nodes: list[int], others: list[int], round_trip_s: float
+    ) -> AbstractContextManager[None]:
+        """Add `round_trip_s` between `nodes` and `others`, for etcd too."""
+        links = list(itertools.product(nodes, others))
+        return self._network.delay_packets(links + _reverse_links(links), round_trip_s / 2)
+
     def partition(self, nodes: list[int]) -> AbstractContextManager[None]:
         """Separate the nodes from the other nodes. Clients reach both sides."""
         links = self._list_outbound_links(nodes)

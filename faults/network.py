@@ -6,8 +6,12 @@ node that listens, and drops arriving packets by that mark. Needs root and nftab
 
 import contextlib
 import itertools
+import subprocess
+import sys
 from collections.abc import Iterable, Iterator
+from pathlib import Path
 
+from faults import delay
 from faults.disk import run_command
 from fedkin.cluster.config import Member
 
@@ -70,6 +74,35 @@ class Network:
             run_command("nft", "delete", "table", "ip", "rates")
             run_command("tc", "qdisc", "del", "dev", "lo", "root")
 
+    @contextlib.contextmanager
+    def delay_packets(self, links: Iterable[Link], delay_s: float) -> Iterator[None]:
+        """Delay the packets of each (source, target) link, through a TUN device. Needs iproute2."""
+        number = 1 + next(self._table_numbers)
+        name = f"delay{number}"
+        commands = [
+            f"tuntap add mode tun name {name}",
+            f"link set {name} mtu 65535 txqueuelen 10000 up",
+            f"route add default dev {name} src 127.0.0.1 table {1000 + number}",
+            f"rule add preference 1 fwmark {number} table {1000 + number}",
+            # The rule for local addresses must follow that one.
+            f"rule add preference {1 + number} table local",
+            "rule del table local",
+        ]
+        run_command("ip", "-batch", "-", input_text="\n".join([*commands, ""]))
+        for setting in ("route_localnet", "accept_local"):
+            Path("/proc/sys/net/ipv4/conf", name, setting).write_text("1")
+        command = [sys.executable, delay.__file__, name, str(delay_s)]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+            if not process.stdout or not process.stdout.readline():
+                raise RuntimeError(f"cannot attach to the TUN device {name}")
+            rules = [f"{match} meta mark set {number}" for link in links for match in _match_packets(*link)]
+            _create_table(name, "output", rules, chain_type="route", priority=1)
+            try:
+                yield
+            finally:
+                run_command("nft", "delete", "table", "ip", name)
+        run_command("ip", "link", "delete", name)
+
 
 def _match_packets(source: int, target: int) -> list[str]:
     """Match the packets from `source` to `target`: on connections that it opened, then on the others."""
@@ -79,11 +112,13 @@ def _match_packets(source: int, target: int) -> list[str]:
     ]
 
 
-def _create_table(name: str, hook: str, rules: list[str]) -> None:
+def _create_table(
+    name: str, hook: str, rules: list[str], chain_type: str = "filter", priority: int = 0
+) -> None:
     lines = [
         f"table ip {name} {{",
         "chain rules {",
-        f"type filter hook {hook} priority 0",
+        f"type {chain_type} hook {hook} priority {priority}",
         *rules,
         "}",
         "}\n",

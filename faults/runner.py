@@ -2,12 +2,13 @@
 
 import asyncio
 import contextlib
+import itertools
 import random
 import shutil
 import sys
 import threading
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 
 import psutil
@@ -51,6 +52,10 @@ class EpisodeRunner:
             leader = self._injector.find_leader()
             order.sort(key=lambda index: index != leader)
         faults = [(fault.name, [order[rank] for rank in fault.ranks]) for fault in episode.faults]
+        if episode.is_zone_failure:
+            configuration = self._cluster.configs[0].configuration
+            zone_nodes = configuration.list_zone_nodes(configuration.zone_by_node[order[0]])
+            faults = [(name, zone_nodes) for name, _ in faults]
         names = [name for name, _ in faults]
         print(f"{time.time():.3f} {faults}, leader first: {episode.is_leader_first}", file=sys.stderr)
         start_s = time.time()
@@ -157,12 +162,15 @@ def run_faults(
     min_sync_count: int = 0,
     min_duration_s: float = 0.0,
     checks_timing: bool = False,
+    zones: Sequence[str] | None = None,
+    zone_round_trips_s: Sequence[float] = (),
 ) -> Report:
     """Run `episodes` under load and check the history, which stays in `directory` with the nodes' logs.
 
     Without `min_fault_count` all episodes are run. With it they are run until every minimum is reached.
     `is_isolated` must only be set for root in private network and mount namespaces.
     `checks_timing` adds the checks of timing.py, which a starved machine fails.
+    `zone_round_trips_s` needs `is_isolated`, and has one value for each pair of zones, in sorted order.
     """
 
     has_traffic_ended = threading.Event()
@@ -204,14 +212,26 @@ def run_faults(
                 has_traffic_ended.set()
                 sampler.cancel()
 
-    with LocalCluster(
-        node_count,
-        directory=directory / "cluster",
-        tls=tls,
-        node_settings=NODE_SETTINGS,
-        node_command=_TIME_NAMESPACE * is_isolated + LAUNCHER,
-    ) as cluster:
-        asyncio.run(run_traffic((IsolatedInjector if is_isolated else Injector)(cluster, settings.seed)))
+    with (
+        LocalCluster(
+            node_count,
+            directory=directory / "cluster",
+            tls=tls,
+            node_settings=NODE_SETTINGS,
+            node_command=_TIME_NAMESPACE * is_isolated + LAUNCHER,
+            zones=zones,
+        ) as cluster,
+        contextlib.ExitStack() as delays,
+    ):
+        injector = (IsolatedInjector if is_isolated else Injector)(cluster, settings.seed)
+        if zone_round_trips_s:
+            assert isinstance(injector, IsolatedInjector)
+            configuration = cluster.configs[0].configuration
+            pairs = itertools.combinations(map(configuration.list_zone_nodes, configuration.list_zones()), 2)
+            for (nodes, others), round_trip_s in zip(pairs, zone_round_trips_s, strict=True):
+                if round_trip_s:
+                    delays.enter_context(injector.delay_links(nodes, others, round_trip_s))
+        asyncio.run(run_traffic(injector))
     return create_report(load_history([directory / HISTORY_NAME]), checks_timing)
 
 

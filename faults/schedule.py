@@ -17,6 +17,7 @@ NETWORK_FAULTS = (
 RESTORE_FAULTS = frozenset({"restart_from_copies", "restore_backup"})
 """They suspend the federation, which the runner resumes."""
 ARCHIVE_FAULT = "unmount_archive"
+ZONE_FAILURE = "zone"
 OUTAGE_DURATION_S = 7.0
 """Longer than the 5 s within which an upload must be refused."""
 SNAPSHOT_DURATION_S = 75.0
@@ -37,14 +38,17 @@ class Episode(msgspec.Struct, frozen=True):
     has_quorum: bool = True
     """Whether a majority of the nodes remains connected and able to store uploads."""
     is_leader_first: bool = False
+    is_zone_failure: bool = False
+    """Whether each fault extends to the whole zone of rank 0."""
 
 
 def generate_episodes(
-    node_count: int, is_isolated: bool, seed: int, only: Collection[str] = ()
+    node_count: int, is_isolated: bool, seed: int, only: Collection[str] = (), *, has_zones: bool = False
 ) -> Iterator[Episode]:
     """Return endless rounds. Each has every fault alone, random combinations, and losses of the quorum.
 
-    A nonempty `only` keeps just the episodes that include one of these faults.
+    A nonempty `only` keeps just the episodes that include one of these faults, or with
+    `ZONE_FAILURE` those of zones.
     """
     generator = random.Random(seed)
 
@@ -55,19 +59,36 @@ def generate_episodes(
         ]
         generator.shuffle(episodes)
         episodes += _create_archive_episodes(node_count)
-        return [item for item in episodes if not only or any(fault.name in only for fault in item.faults)]
+        episodes += _create_zone_episodes(is_isolated) * has_zones
+        return [
+            item
+            for item in episodes
+            if not only
+            or any(fault.name in only for fault in item.faults)
+            or (item.is_zone_failure and ZONE_FAILURE in only)
+        ]
 
     if not (first_round := create_round()):
         raise ValueError(f"no episode includes any of the faults {sorted(only)}")
     return itertools.chain(first_round, itertools.chain.from_iterable(iter(create_round, None)))
 
 
-def count_round_faults(node_count: int, is_isolated: bool) -> int:
+def count_round_faults(node_count: int, is_isolated: bool, *, has_zones: bool = False) -> int:
     """Return the number of faults in one round, which no seed changes."""
     generator = random.Random(0)
     creators = (_create_minority_episodes, _create_majority_episodes)
     episodes = [item for create in creators for item in create(node_count, is_isolated, generator)]
+    episodes += _create_zone_episodes(is_isolated) * has_zones
     return sum(len(item.faults) for item in episodes + _create_archive_episodes(node_count))
+
+
+def _create_zone_episodes(is_isolated: bool) -> list[Episode]:
+    """A zone fails and returns. In every other episode it has etcd's leader."""
+    names = ("kill", "pause", "wipe") + ("isolate", "partition", "cut_power") * is_isolated
+    return [
+        Episode([Fault(name, [0])], OUTAGE_DURATION_S, is_leader_first=index % 2 == 0, is_zone_failure=True)
+        for index, name in enumerate(names)
+    ]
 
 
 def _create_archive_episodes(node_count: int) -> list[Episode]:

@@ -11,7 +11,7 @@ DURATION_S = 900
 LARGE_PARAMETER_COUNT = 4_200_000
 """Above 16 MB in float32, at which the nodes extend their timeouts."""
 STAGE_NAMES = ("faults", "models", "transfers")
-_ISOLATION_COMMAND = ("unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh")
+ISOLATION_COMMAND = ("unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh")
 
 Stage: TypeAlias = dict[Path, list[str]]
 """The command of each run, by its output directory."""
@@ -27,13 +27,13 @@ def create_stages(output_directory: Path, seed: int, encoding: str) -> dict[str,
         command = [sys.executable, "-m", "experiments.promise_check.run_local", name]
         options = ["--duration-s=150", "--writes-per-s=6"]
         return {
-            output_directory / name: [*_ISOLATION_COMMAND, *command, str(output_directory / name), *options]
+            output_directory / name: [*ISOLATION_COMMAND, *command, str(output_directory / name), *options]
         }
 
     faults: Stage = {}
     for node_count, sync_count in SYNC_COUNTS.items():
         load = (f"--syncs={sync_count}", f"--syncs-per-s={1.3 * sync_count / DURATION_S:.0f}")
-        faults |= create_fault_run(f"nodes-{node_count}", node_count, *load)
+        faults |= create_fault_run(f"nodes-{node_count}", node_count, *load, *["--zones"] * (node_count == 9))
     large_load = (f"--parameter-count={LARGE_PARAMETER_COUNT}", "--client-count=12", "--syncs-per-s=1")
     return {
         "faults": faults,

@@ -60,7 +60,8 @@ FIELD_DESCRIPTIONS = {
     "format_version": "2, or 1 in a file of a release before 0.3.0.",
     "cluster_id": "Random id that keeps nodes of different clusters apart.",
     "node_index": "This node's index in `members`.",
-    "members": "Each node's `host`, `http_port`, `peer_port`, `etcd_client_port` and `etcd_peer_port`.",
+    "members": "Each node's `host`, `http_port`, `peer_port`, `etcd_client_port`, `etcd_peer_port` and "
+    "optional `zone`.",
     "admin_token_hash": "SHA-256 of the admin token.",
     "peer_secret": "Secret with which nodes authenticate each other.",
     "tls": "`ca_file`, `certificate_file` and `key_file`. Required beyond loopback.",

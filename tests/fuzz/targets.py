@@ -28,6 +28,7 @@ from fedkin.cluster.network.channel import Channel, ProtocolError
 from fedkin.cluster.network.frames import MAX_FRAME_BYTES, FrameKind, encode_frame
 from fedkin.cluster.network.transport import InboundConnection
 from fedkin.cluster.snapshots import ReadSnapshot
+from fedkin.ledger.placement.grid import get_grid
 from fedkin.ledger.records import FederationRecord, ModelRecord, decode_entry, encode_entry, encode_record
 from fedkin.ledger.state import Federation, FederationDefinition
 from fedkin.protocol.errors import ConfigurationError, FedkinError, InvalidUploadError
@@ -160,7 +161,7 @@ def check_initial_parameters(data):
     record = FederationRecord(bytes(16), "f", schema.tensors, digest, FederationSettings())
     (record,) = decode_entry(encode_entry(b"", [encode_record(record)])).records
     definition = FederationDefinition("f", record.tensors, digest, payload.tobytes())
-    runtime = FederationRuntime(Federation(definition, record.settings), 3)
+    runtime = FederationRuntime(Federation(definition, record.settings), get_grid(3))
     assert np.isfinite(runtime.attention.sketcher.compute_sketch(runtime.schema.parse_body(data))).all()
     assert _parse_initial_parameters(schema.create_header(b"{}") + payload.tobytes())[2] == digest
 

@@ -127,7 +127,7 @@ def load_inputs(config):
     """Return the latest uploads and the federation id, from the files of a stopped node."""
     replica = open_replica(config.data_path / "ledger.sqlite", config.node_count)
     with contextlib.closing(replica.database):
-        runtime = FederationRuntime(replica.state.federations["f"], config.node_count)
+        runtime = FederationRuntime(replica.state.federations["f"], replica.state.cluster.grid)
     return runtime.copy_latest_uploads(), runtime.federation_id
 
 

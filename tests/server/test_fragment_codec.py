@@ -122,7 +122,9 @@ def distribute_payload(codec, payload, holders):
         peers=SimpleNamespace(get_serving_nodes=lambda: statuses),
         create_refusal=TimeoutError,
     )
-    links = Links(SimpleNamespace(node_index=ANY, node_count=node_count), None, 1)
+    links = Links(
+        SimpleNamespace(node_index=ANY, node_count=node_count, round_trips_s=[0] * node_count), None, 1
+    )
     for node, holder in holders.items():
         links.stores[node]._holder = holder
     runtime, uploads = SimpleNamespace(codec=codec, federation_id=1), np.zeros(1, UPLOAD_DTYPE)

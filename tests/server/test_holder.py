@@ -34,7 +34,7 @@ class HolderNode:
             registry=self.registry,
             state=self.driver.machine.state,
             fragments=fragments,
-            peers=Mock(),
+            peers=Mock(round_trips_s=[0] * 3),
             is_serving=True,
             incarnation=1,
             get_held_slices=set,

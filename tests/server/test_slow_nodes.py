@@ -9,6 +9,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from fedkin.cluster.network.round_trips import SAMPLE_COUNT, RoundTrips
 from fedkin.cluster.network.slow_nodes import find_slow_nodes
 from fedkin.server.sync.links import Call, Link, Links
 from fedkin.testing.node_process import wait_until
@@ -40,7 +41,10 @@ def test_slow_nodes_need_more_than_half_of_the_coordinators_and_are_a_minority()
 
 
 def test_single_pause_makes_a_node_overdue_until_it_answers_but_not_suspected():
-    links, replies = Links(SimpleNamespace(node_index=0, node_count=3), None, 1), queue.Queue()
+    links, replies = (
+        Links(SimpleNamespace(node_index=0, node_count=3, round_trips_s=[0] * 3), None, 1),
+        queue.Queue(),
+    )
     may_answer = threading.Event()
 
     def submit_call():
@@ -59,7 +63,7 @@ def test_single_pause_makes_a_node_overdue_until_it_answers_but_not_suspected():
 
 
 def test_link_to_a_node_that_hangs_keeps_no_obsolete_call():
-    link, replies = Link(SimpleNamespace(node_index=0), None, 0, "store"), queue.Queue()
+    link, replies = Link(SimpleNamespace(node_index=0, round_trips_s=[0]), None, 0, "store"), queue.Queue()
     has_started, may_answer, references = threading.Event(), threading.Event(), []
 
     class Request:
@@ -76,3 +80,38 @@ def test_link_to_a_node_that_hangs_keeps_no_obsolete_call():
     assert [reference() for reference in references] == [None] * 99 + [request]
     may_answer.set()
     assert replies.get(timeout=60) and replies.get(timeout=60) is request
+
+
+@pytest.mark.parametrize("zones", ["abc", "abc" * 5])
+@pytest.mark.parametrize("round_trip_count", [1, 4])
+def test_distant_zone_is_not_slow_but_a_slow_node_in_it_is(zones, round_trip_count):
+    is_distant = np.array([zone == "c" for zone in zones])
+    round_trips_s = 0.05 * (is_distant[:, None] != is_distant)
+    latencies_s = 0.005 + round_trip_count * round_trips_s
+
+    def find_suspected(*matrices):
+        return find_slow_nodes(*(dict(enumerate(matrix.tolist())) for matrix in matrices))
+
+    assert find_suspected(latencies_s) == np.flatnonzero(is_distant).tolist()
+    assert find_suspected(latencies_s, round_trips_s) == []
+    latencies_s[:, 2] += 0.3
+    assert find_suspected(latencies_s, round_trips_s) == [2]
+
+
+def test_round_trip_of_a_zone_ignores_a_slow_node_and_follows_a_lasting_change():
+    round_trips = RoundTrips("abbcc")
+    round_trips.add_sample(1, 0.05)
+    round_trips.add_sample(2, 0.4)
+    assert round_trips.by_node_s == (0, 0.05, 0.05, 0, 0)
+    for _ in range(SAMPLE_COUNT):
+        round_trips.add_sample(1, 0.07)
+    assert round_trips.by_node_s == (0, 0.07, 0.07, 0, 0)
+
+
+def test_link_to_a_distant_zone_has_more_calls_in_flight():
+    link, replies = Link(SimpleNamespace(node_index=0, round_trips_s=[0.07]), None, 0, "blend"), queue.Queue()
+    barrier = threading.Barrier(4, timeout=30)
+    for _ in range(4):
+        request = SimpleNamespace(call_locally=lambda holder: barrier.wait())
+        link.submit_call(Call(request, replies.put, lambda: False, time.monotonic()))
+    assert {replies.get(timeout=60) for _ in range(4)} == set(range(4))

@@ -45,7 +45,7 @@ command.add_command(show_status)
 
 
 @command.command("init")
-@click.argument("addresses", nargs=-1, required=True, metavar="HOST[:PORT]...")
+@click.argument("addresses", nargs=-1, required=True, metavar="HOST[:PORT][@ZONE]...")
 @cluster_directory_option
 @click.option(
     "--data-directory",
@@ -83,7 +83,8 @@ def initialize_cluster(
     """Write the configuration, certificates and secrets of a new cluster.
 
     Give one address per node, an odd number of them. A node uses PORT (default 7400) for clients, and the
-    next three ports for its peers.
+    next three ports for its peers. With a ZONE for every node, the cluster tolerates the loss of any zone, so
+    each zone must be a minority of the nodes.
     """
     members = [_parse_address(address) for address in addresses]
     hosts = [*(member.host for member in members), *filter(None, [listen_host])]
@@ -155,7 +156,7 @@ def renew_certificates(directory: Path, extra_names: tuple[str, ...]) -> None:
 
 @command.command("move")
 @click.argument("node_index", type=int, metavar="INDEX")
-@click.argument("address", metavar="HOST[:PORT]")
+@click.argument("address", metavar="HOST[:PORT][@ZONE]")
 @cluster_directory_option
 def move_node(node_index: int, address: str, directory: Path) -> None:
     """Give one node a new address, with its old disk or an empty one."""
@@ -228,13 +229,17 @@ def run_local_cluster(
 
 
 def _parse_address(address: str) -> Member:
+    location, separator, zone = address.partition("@")
     try:
-        parts = urlsplit(f"//{address}")
-        if parts.netloc != address or parts.username is not None or not parts.hostname:
+        parts = urlsplit(f"//{location}")
+        if parts.netloc != location or not parts.hostname:
             raise ValueError("it is not a plain host")
-        return create_member(parts.hostname, DEFAULT_PORT if parts.port is None else parts.port)
+        port = DEFAULT_PORT if parts.port is None else parts.port
+        return create_member(parts.hostname, port, zone if separator else None)
     except ValueError as error:
-        raise click.BadParameter(f"{address!r} is not HOST, HOST:PORT or [IPV6]:PORT: {error}") from error
+        raise click.BadParameter(
+            f"{address!r} is not HOST, HOST:PORT or [IPV6]:PORT, with an optional @ZONE: {error}"
+        ) from error
 
 
 def _wait_for_archive(cluster: LocalNodes) -> None:

@@ -68,14 +68,18 @@ def _print_status(status: ClusterStatus) -> None:
     for node in status.nodes:
         figures = [node.applied_position, node.repair_backlog, f"{node.fragment_bytes / 1e6:,.1f} MB"]
         state = node.state.replace("no_quorum", "no quorum") + ", slow" * node.is_slow
-        rows.append(
-            [node.index, node.endpoint, state, *(["-"] * 3 if node.state == "unreachable" else figures)]
-        )
-    print_table(["Node", "Endpoint", "State", "Position", "Repair backlog", "Fragments"], rows)
+        identity = [node.index, node.endpoint, *([node.zone] if status.zones else [])]
+        rows.append([*identity, state, *(["-"] * 3 if node.state == "unreachable" else figures)])
+    zone_titles = ["Zone"] if status.zones else []
+    print_table(["Node", "Endpoint", *zone_titles, "State", "Position", "Repair backlog", "Fragments"], rows)
     if status.has_quorum:
         click.echo(f"\nQuorum: yes. Further nodes that can be lost now: {status.tolerable_failure_count}.")
     else:
         click.echo("\nQuorum: NO. Uploads are refused until a majority of the nodes has joined.")
+    if status.can_lose_any_zone:
+        click.echo("Zones: any one zone can be lost now.")
+    elif names := [zone.name for zone in status.zones if not zone.can_be_lost]:
+        click.echo(f"Zones that CANNOT be lost now: {', '.join(names)}.")
     if lost_count := max(node.lost_upload_count for node in status.nodes):
         click.echo(
             f"LOST: at least {lost_count:,} uploads are unrecoverable. 'fedkin audit uploads' lists them."

@@ -8,6 +8,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from fedkin.ledger.placement.configuration import Configuration, create_configuration
 from fedkin.object_store import normalize_store_url
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.messages import MAX_NODE_COUNT
@@ -16,6 +17,7 @@ _MAX_BYTES = 2**62
 
 Host = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9:][A-Za-z0-9.:_-]*\Z", max_length=253)]
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
+Zone = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]*\Z", max_length=63)]
 Text = Annotated[str, msgspec.Meta(min_length=1)]
 PositiveBytes = Annotated[int, msgspec.Meta(ge=1, le=_MAX_BYTES)]
 
@@ -23,14 +25,15 @@ ETCD_TLS_FILE_NAME = "etcd-tls.toml"
 """Holds `etcd_tls` beside a file of format 1, which so stays readable for the release that wrote it."""
 
 
-class Member(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The addresses of one node."""
+class Member(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """The addresses and the zone of one node."""
 
     host: Host
     http_port: Port
     peer_port: Port
     etcd_client_port: Port
     etcd_peer_port: Port
+    zone: Zone | None = None
 
     @property
     def ports(self) -> tuple[int, ...]:
@@ -103,6 +106,7 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
             )
         if not 0 <= self.node_index < self.node_count:
             raise ValueError(f"node_index {self.node_index} is outside 0 to {self.node_count - 1}")
+        create_configuration([member.zone for member in self.members])
         addresses = [member.get_address(port) for member in self.members for port in member.ports]
         if duplicates := [address for address in addresses if addresses.count(address) > 1]:
             raise ValueError(f"members uses the address {duplicates[0]} more than once")
@@ -118,6 +122,10 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     @property
     def node_count(self) -> int:
         return len(self.members)
+
+    @property
+    def configuration(self) -> Configuration:
+        return create_configuration([member.zone for member in self.members])
 
     @property
     def member(self) -> Member:

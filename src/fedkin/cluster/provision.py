@@ -25,6 +25,7 @@ from fedkin.cluster.network.tls import (
     get_host_names,
     issue_certificate,
 )
+from fedkin.ledger.placement.configuration import describe_slice_change
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.files import create_directory, write_atomically
 from fedkin.protocol.names import generate_token, hash_token
@@ -32,11 +33,11 @@ from fedkin.protocol.names import generate_token, hash_token
 _TLS_FILES = {"ca_file": "ca.pem", "certificate_file": "certificate.pem", "key_file": "key.pem"}
 
 
-def create_member(host: str, first_port: int) -> Member:
+def create_member(host: str, first_port: int, zone: str | None = None) -> Member:
     """Return a member with four consecutive ports."""
     try:
-        fields = dict(zip(Member.__struct_fields__, [host, *range(first_port, first_port + 4)], strict=True))
-        return msgspec.convert(fields, Member)
+        values = [host, *range(first_port, first_port + 4), zone]
+        return msgspec.convert(dict(zip(Member.__struct_fields__, values, strict=True)), Member)
     except msgspec.ValidationError as error:
         raise ConfigurationError(f"invalid address {host!r} with first port {first_port}: {error}") from error
 
@@ -138,12 +139,16 @@ class ClusterDirectory:
             self._write_certificate(config, [*self._get_host_names(config), *extra_names])
 
     def move_node(self, node_index: int, member: Member) -> None:
-        """Record a new address for one node in all files."""
+        """Record a new address for one node in all files. A `member` without a zone keeps its zone."""
         configs = self.load_configs()
         if not 0 <= node_index < len(configs):
             raise ConfigurationError(f"node index {node_index} is outside 0 to {len(configs) - 1}")
         old_config, members = configs[node_index], list(configs[0].members)
-        members[node_index] = member
+        members[node_index] = msgspec.structs.replace(member, zone=member.zone or old_config.member.zone)
+        fields = {**msgspec.to_builtins(old_config), "members": msgspec.to_builtins(members)}
+        slices = [each.configuration.slice_by_node for each in (old_config, _convert_config(fields))]
+        if slices[0] != slices[1]:
+            raise ConfigurationError(f"cannot move node {node_index}: {describe_slice_change(*slices)}")
         self.update_settings({"members": msgspec.to_builtins(members)})
         new_config = load_config(self.get_config_path(node_index))
         if new_config.certificate_files:

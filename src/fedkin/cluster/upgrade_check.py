@@ -61,9 +61,9 @@ async def _wait_until_no_peer_blocks(config: NodeConfig, endpoint: Endpoint) -> 
                 "upgrade_blocked",
                 node_indexes=indexes,
                 hint="these nodes run another release, are frozen, or fail the handshake because of an "
-                "expired certificate or another peer_secret: stop all nodes for an upgrade. This "
-                "node's data is unchanged and is converted as soon as they stop. To return to the earlier "
-                "release, stop this node first",
+                "expired certificate, another peer_secret or other zones: stop all nodes for an upgrade. "
+                "This node's data is unchanged and is converted as soon as they stop. To return to the "
+                "earlier release, stop this node first",
             )
         await asyncio.sleep(_RETRY_INTERVAL_S)
 

@@ -240,6 +240,7 @@ class Replica:
 def open_replica(
     path: Path,
     node_count: int,
+    slice_by_node: tuple[int, ...] = (),
     *,
     is_copy: bool = False,
     has_quorum: Callable[[], bool] = lambda: False,
@@ -259,7 +260,7 @@ def open_replica(
                 break
             verify_readable(path)
         try:
-            replica = Replica(Database(path, node_count, is_copy=is_copy or is_suspected))
+            replica = Replica(Database(path, node_count, slice_by_node, is_copy=is_copy or is_suspected))
         except DamagedDatabaseError as error:
             if node_count == 1:
                 raise
@@ -276,4 +277,4 @@ def open_replica(
                 "start this node again when its disk has no read errors, or when one has"
             )
     _logger.error("ledger_database_damaged", cause=cause, moved_to=str(quarantine_database(path)))
-    return Replica(Database(path, node_count))
+    return Replica(Database(path, node_count, slice_by_node))

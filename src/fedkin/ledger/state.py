@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from fedkin.ledger.archive_state import Chain, ClusterArchive
+from fedkin.ledger.placement.grid import Grid, assign_slices_by_index, get_grid
 from fedkin.ledger.records import Blend, HistoryKey, get_start_position
 from fedkin.protocol.admin import CredentialState
 from fedkin.protocol.messages import ClientStatus, FederationSettings, Location, Phase, Receipt
@@ -369,6 +370,15 @@ class ClusterState(msgspec.Struct):
     newest_uploads: dict[str, tuple[int, int]] = {}
     """By federation, the id and the position of its last upload. They reveal missing rows."""
     archive: ClusterArchive = msgspec.field(default_factory=ClusterArchive)
+    slice_by_node: tuple[int, ...] = ()
+    """See `Configuration`. The default is that of a cluster without zones."""
+
+    def __post_init__(self) -> None:
+        self.slice_by_node = self.slice_by_node or assign_slices_by_index(len(self.nodes))
+
+    @property
+    def grid(self) -> Grid:
+        return get_grid(len(self.nodes), self.slice_by_node)
 
 
 @dataclass
@@ -390,5 +400,5 @@ class LedgerState:
         return client is None or upload.sequence > client.erased_sequence
 
 
-def create_state(node_count: int) -> LedgerState:
-    return LedgerState(ClusterState([NodeState() for _ in range(node_count)]))
+def create_state(node_count: int, slice_by_node: tuple[int, ...] = ()) -> LedgerState:
+    return LedgerState(ClusterState([NodeState() for _ in range(node_count)], slice_by_node=slice_by_node))

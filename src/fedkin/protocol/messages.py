@@ -145,6 +145,16 @@ class NodeStatus(Struct, frozen=True):
     """Whether the other nodes skip this one because it answers much more slowly than they do."""
     purge_state: PurgeState = "unknown"
     """`finished`: no file of the node holds the bytes of any erasure or deletion so far."""
+    zone: str | None = None
+
+
+class ZoneStatus(Struct, frozen=True):
+    name: str
+    node_indexes: list[int]
+    can_be_lost: bool
+    """Whether the ready nodes of the other zones are a quorum and hold every slice."""
+    round_trip_s: float
+    """From the answering node. It is 0 for that node's zone, and until it is measured."""
 
 
 class ArchiveStatus(Struct, frozen=True):
@@ -175,6 +185,9 @@ class ClusterStatus(Struct, frozen=True):
     """Federations whose clients wait for a move out of this cluster."""
     archive: ArchiveStatus | None = None
     """None if the cluster has no archive."""
+    zones: list[ZoneStatus] = []
+    can_lose_any_zone: bool = False
+    """Whether the cluster has zones, and any one of them can be lost now."""
     rehearsal_federations: list[str] = []
     """Federations that were resumed as a rehearsal."""
     fenced_federations: list[str] = []

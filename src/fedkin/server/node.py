@@ -55,7 +55,7 @@ from fedkin.server.operations.models import ModelReader
 from fedkin.server.operations.service import SyncService
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRegistry
-from fedkin.server.state.health import LinkCheck, classify_status, is_usable_endpoint
+from fedkin.server.state.health import LinkCheck, classify_status, is_usable_endpoint, list_zone_statuses
 from fedkin.server.state.stale_reads import StaleReadTracker
 from fedkin.server.sync.coordinator import Coordinator
 from fedkin.server.sync.links import Links
@@ -90,6 +90,7 @@ class Node:
         replica = open_replica(
             config.data_path / "ledger.sqlite",
             config.node_count,
+            config.configuration.slice_by_node,
             is_copy=self._membership.was_copied,
             has_quorum=functools.partial(is_ledger_served_by_peers, config),
             has_peer_ledger=lambda: wait_for_peer_ledger(config, read_trim_bound(config.data_path)),
@@ -243,6 +244,7 @@ class Node:
         spare_count = sum(node.state == "ready" for node in nodes) - get_quorum_size(len(nodes))
         state = self.context.state
         phases = {name: federation.lifecycle.phase for name, federation in sorted(state.federations.items())}
+        zones = list_zone_statuses(self.config.configuration, nodes, self.context.peers.round_trips_s)
         return ClusterStatus(
             nodes,
             any(status.has_quorum for status in self.context.peers.get_serving_nodes().values()),
@@ -251,6 +253,8 @@ class Node:
             importing_federations=[name for name, phase in phases.items() if phase == "importing"],
             pending_moves=state.cluster.pending_moves,
             paused_federations=[name for name, phase in phases.items() if phase == "paused"],
+            zones=zones,
+            can_lose_any_zone=bool(zones) and all(zone.can_be_lost for zone in zones),
             archive=self.archive.get_status(),
             rehearsal_federations=[name for name in phases if state.federations[name].lifecycle.is_rehearsal],
             fenced_federations=[name for name in phases if state.federations[name].lifecycle.is_fenced],
@@ -318,6 +322,7 @@ class Node:
             is_repaired=self._catch_up.is_repaired,
             lost_upload_count=len(self._catch_up.lost_ids),
             store_latencies_s=self._links.get_store_latencies_s(),
+            round_trips_s=context.peers.round_trips_s,
             is_partitioned=context.is_serving and not context.has_peer_quorum,
             reachable_nodes=self._membership.list_reachable_nodes(),
             linked_nodes=self._link_check.linked_nodes,
@@ -340,9 +345,9 @@ class Node:
         )
 
     def _get_node_status(self, node_index: int) -> NodeStatus:
-        endpoint = self.config.get_endpoint(node_index)
+        endpoint, zone = self.config.get_endpoint(node_index), self.config.members[node_index].zone
         if not (status := self.context.peers.get_status(node_index)):
-            return NodeStatus(node_index, endpoint, "unreachable")
+            return NodeStatus(node_index, endpoint, "unreachable", zone=zone)
         return NodeStatus(
             node_index,
             endpoint,
@@ -354,6 +359,7 @@ class Node:
             status.lost_upload_count,
             node_index in self._slow_nodes,
             self._purge.classify_progress(status.purged_count, status.has_purge_failed),
+            zone,
         )
 
     def _handle_fatal_error(self, error: BaseException) -> None:

@@ -15,6 +15,8 @@ from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.etcd.version import EtcdVersion
 from fedkin.cluster.network.frames import PROTOCOL_VERSION
 from fedkin.cluster.quorum_check import is_ledger_served_by_peers
+from fedkin.ledger.placement.configuration import describe_slice_change
+from fedkin.ledger.placement.grid import assign_slices_by_index
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.file_lock import FileLock
 from fedkin.protocol.files import create_directory, remove_temporary_files, write_atomically
@@ -76,6 +78,8 @@ class MembershipState(msgspec.Struct, kw_only=True):
     may_resume_member: bool = False
     """Whether the phase is `replace` by the decision of a release that needed no quorum for it, or only
     because the disk was late for a history of copies."""
+    slice_by_node: tuple[int, ...] = ()
+    """With which the log in this directory is applied. The default is that of a cluster without zones."""
 
     def abandon_member(self) -> None:
         if self.phase == "bootstrap":
@@ -143,6 +147,11 @@ class StateFile:
                 f"data_directory {config.data_path} belongs to another node: its "
                 f"(cluster_id, node_index, node count) is {found}, expected {expected}"
             )
+        stored_slices = self.state.slice_by_node or assign_slices_by_index(config.node_count)
+        if stored_slices != (slices := config.configuration.slice_by_node):
+            raise ConfigurationError(
+                f"data_directory {config.data_path}: {describe_slice_change(stored_slices, slices)}"
+            )
         has_run = self.state.phase == "member" or self.state.disk_versions[config.node_index] > (1, 0)
         if self.state.format_version < 3 and has_run:
             self.state.history = History("")
@@ -170,6 +179,7 @@ def _create_empty_state(config: NodeConfig) -> MembershipState:
         node_index=config.node_index,
         phase="replace",
         disk_versions=[(0, 0)] * config.node_count,
+        slice_by_node=config.configuration.slice_by_node,
     )
 
 

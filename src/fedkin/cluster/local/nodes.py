@@ -12,6 +12,7 @@ from typing import Any, Self
 
 import psutil
 from msgspec import UNSET, UnsetType
+from msgspec.structs import replace
 
 from fedkin.cluster.config import Member, NodeConfig
 from fedkin.cluster.etcd.member_state import write_bootstrap_marker
@@ -47,7 +48,9 @@ class LocalNodes:
     same cluster. `node_settings` overrides `NodeConfig` fields. `node_command` replaces `python -m
     fedkin`; `serve --config FILE` is appended to it. Ports are chosen by the kernel, or are consecutive from
     `first_port`. `archive` is a directory, an S3 URL, or None for no archive. By default a cluster keeps the
-    one that it has, and a new or upgraded one gets the directory `archive` beside its admin file.
+    one that it has, and a new or upgraded one gets the directory `archive` beside its admin file. `zones`
+    has one name for each node. By default a cluster keeps the zones that it has, and `node_count` is the
+    length of `zones`, or 3.
     """
 
     _requires_readiness = False
@@ -55,7 +58,7 @@ class LocalNodes:
 
     def __init__(
         self,
-        node_count: int = 3,
+        node_count: int | None = None,
         *,
         directory: str | os.PathLike[str] | None = None,
         tls: bool = False,
@@ -63,7 +66,12 @@ class LocalNodes:
         node_command: Sequence[str] | None = None,
         first_port: int | None = None,
         archive: str | os.PathLike[str] | UnsetType | None = UNSET,
+        zones: Sequence[str] | None = None,
     ) -> None:
+        if node_count is None:
+            node_count = len(zones) if zones else 3
+        if zones is not None and (isinstance(zones, str) or len(zones) != node_count):
+            raise ConfigurationError(f"zones is {zones!r}, expected one name for each of {node_count} nodes")
         if node_count > 1:
             find_etcd()
         self.node_count = node_count
@@ -77,7 +85,7 @@ class LocalNodes:
             self._files = ClusterDirectory(Path(directory))
             self.directory, self.admin_path = self._files.path, self._files.admin_path
             node_settings = {**self._get_archive_setting(archive), **(node_settings or {})}
-            self.configs = self._provision_nodes(tls, node_settings, first_port)
+            self.configs = self._provision_nodes(tls, node_settings, first_port, zones)
             if url := node_settings.get("archive"):
                 self._files.create_archive_directory(url, self.configs[0].members)
             self._resources = self._resources.pop_all()
@@ -225,7 +233,7 @@ class LocalNodes:
         return {} if config and has_chosen and url == config.archive else {"archive": url}
 
     def _provision_nodes(
-        self, tls: bool, node_settings: Mapping[str, Any], first_port: int | None
+        self, tls: bool, node_settings: Mapping[str, Any], first_port: int | None, zones: Sequence[str] | None
     ) -> list[NodeConfig]:
         if self.admin_path.exists():
             config = self._files.load_configs()[0]
@@ -234,6 +242,11 @@ class LocalNodes:
                     f"{self.directory} holds a cluster with {config.node_count} nodes and "
                     f"tls={bool(config.tls)}, but {self.node_count} nodes and tls={tls} were requested"
                 )
+            if zones and tuple(zones) != (stored_zones := config.configuration.zone_by_node):
+                raise ConfigurationError(
+                    f"{self.directory} holds a cluster with the zones {list(stored_zones)}, but "
+                    f"{list(zones)} were requested"
+                )
             check_ports(config.members)
             self._files.update_settings(node_settings)
             return self._files.load_configs()
@@ -241,6 +254,8 @@ class LocalNodes:
             create_member(LOOPBACK_HOST, first_port + 4 * index) if first_port else self._reserve_member()
             for index in range(self.node_count)
         ]
+        if zones:
+            members = [replace(member, zone=zone) for member, zone in zip(members, zones, strict=True)]
         check_ports(members)
         # The nodes share the memory of one machine.
         cache_bytes = psutil.virtual_memory().total // (2 * self.node_count)

@@ -335,11 +335,13 @@ class DiskWitness:
             and report.disk_version >= self._state.disk_versions[index]
         )
         if request.address and is_current:
-            if self._peer_addresses.get(index, request.address) != request.address:
-                _logger.info("peer_moved", peer_index=index, host=request.address.host)
-                self._config.members[index] = request.address
+            # The zones of one file are valid together, but not mixed with those of another.
+            address = msgspec.structs.replace(request.address, zone=self._config.members[index].zone)
+            if self._peer_addresses.get(index, address) != address:
+                _logger.info("peer_moved", peer_index=index, host=address.host)
+                self._config.members[index] = address
                 self.on_peer_moved(index)
-            self._peer_addresses[index] = request.address
+            self._peer_addresses[index] = address
 
     def _get_report(self) -> DiskReport:
         state, versions = self._state, list(self._state.disk_versions)

@@ -35,6 +35,9 @@ NO_EXTENTS: Extents = np.empty((0, 2), np.int64)
 KEY_LIFETIME_BYTES = 2**34
 """Each end renews its sending key after this much, which is at most 2^21 records. RFC 8446 allows 2^24.5."""
 SENT_BYTES = Counter("fedkin_peer_sent_bytes", "Bytes sent to other nodes, without etcd's traffic.")
+_CROSS_ZONE_BYTES = Counter(
+    "fedkin_cross_zone_sent_bytes", "Bytes sent to nodes in other zones, without etcd's traffic."
+)
 
 _int: Any = types.intc
 _word: Any = types.intp
@@ -108,6 +111,7 @@ class Channel:
         """Take ownership of a connected socket. `host` is the server's name, or None on the server."""
         connection.setblocking(True)
         self.closed = threading.Event()
+        self.is_cross_zone = False
         self._socket = connection
         self._chain = BioChain(connection.fileno(), context, host)
         self._use_lock, self._close_lock = threading.Lock(), threading.Lock()
@@ -174,6 +178,8 @@ class Channel:
 
     def _count_sent_bytes(self, size_bytes: int) -> None:
         SENT_BYTES.inc(size_bytes)
+        if self.is_cross_zone:
+            _CROSS_ZONE_BYTES.inc(size_bytes)
         self._key_usage_bytes += size_bytes + RECORD_BYTES  # The last record counts as a full one.
         if self._chain.session and self._key_usage_bytes >= KEY_LIFETIME_BYTES:
             # The next call sends the KeyUpdate, which does not ask the other end for one.

@@ -31,6 +31,8 @@ class Endpoint:
     def __init__(self, config: NodeConfig) -> None:
         self.servers: dict[str, Callable[[Channel], None]] = {}
         self._config = config
+        self._slice_by_node = config.configuration.slice_by_node
+        self._cross_zone_nodes = config.configuration.get_cross_zone_nodes(config.node_index)
         self._tls = config.tls and ContextLoader(config.tls, TlsContext)
         self._unauthenticated: dict[Channel, None] = {}
         self._log_window_end = 0.0
@@ -57,15 +59,16 @@ class Endpoint:
                     await asyncio.sleep(0.1)
 
     def open_channel(self, node_index: int, name: str, group: ChannelGroup) -> Channel:
-        """Closing `group` ends the wait for the handshake."""
+        """Closing `group` ends the wait for the handshake, whose call id is this node's index."""
         member = self._config.members[node_index]
         try:
             connection = connect_to_peer(member.host, member.peer_port, HANDSHAKE_TIMEOUT_S)
         except OSError as error:
             raise ConnectionError(f"cannot connect to node {node_index}: {error}") from error
         channel = group.add(self._create_channel(connection, member.host))
+        channel.is_cross_zone = node_index in self._cross_zone_nodes
         message = self._compute_proof(node_index) + name.encode()
-        send_buffers(channel, encode_frame(FrameKind.REQUEST, 0, message))
+        send_buffers(channel, encode_frame(FrameKind.REQUEST, self._config.node_index, message))
         if rejection := receive_frame(channel, _MAX_HANDSHAKE_BYTES).message:
             channel.close()
             raise ProtocolError(rejection.decode(errors="replace"))
@@ -110,18 +113,19 @@ class Endpoint:
     def _serve_channel(self, channel: Channel) -> None:
         with closing(channel):
             try:
-                message = receive_frame(channel, _MAX_HANDSHAKE_BYTES).message
+                _, peer_index, message, _ = receive_frame(channel, _MAX_HANDSHAKE_BYTES)
             finally:
                 self._unauthenticated.pop(channel, None)
             proof = self._compute_proof(self._config.node_index)
             name, rejection = message[len(proof) :].decode(errors="replace"), ""
             if not hmac.compare_digest(message[: len(proof)], proof):
-                rejection = "the nodes differ in cluster_id, peer_secret or member list"
+                rejection = "the nodes differ in cluster_id, peer_secret or member list, including its zones"
             elif name not in self.servers:
                 rejection = f"no channel is registered as {name!r:.100}"
             send_buffers(channel, encode_frame(FrameKind.REPLY, 0, rejection.encode()))
             if rejection:
                 raise ProtocolError(rejection)
+            channel.is_cross_zone = peer_index in self._cross_zone_nodes
             self.servers[name](channel)
 
     def _close_unauthenticated(self, channel: Channel) -> None:
@@ -132,5 +136,6 @@ class Endpoint:
         return Channel(connection, self._tls.get_context() if self._tls else None, host)
 
     def _compute_proof(self, target_index: int) -> bytes:
-        subject = f"{self._config.cluster_id}/{self._config.node_count}/{target_index}"
+        """Nodes that disagree on any node's slice would misread each other's fragments."""
+        subject = f"{self._config.cluster_id}/{bytes(self._slice_by_node).hex()}/{target_index}"
         return hmac.digest(self._config.peer_secret.encode(), subject.encode(), "sha256")

@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+import time
 from collections.abc import Callable, Sequence
 from contextlib import closing, suppress
 from typing import Any, TypeAlias, TypeVar
@@ -13,6 +14,7 @@ from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.network.channel import Channel
 from fedkin.cluster.network.endpoint import Endpoint
 from fedkin.cluster.network.frames import FrameKind, encode_frame, receive_frame, send_buffers
+from fedkin.cluster.network.round_trips import RoundTrips
 from fedkin.cluster.network.transport import (
     Handler,
     Handlers,
@@ -33,6 +35,7 @@ DEAD_TICK_COUNT = 5
 RECONNECT_TICK_COUNT = 20
 # A running node is reachable again after this, even if its link had to be replaced.
 _RETURN_TICK_COUNT = 2 * RECONNECT_TICK_COUNT
+_PING_INTERVAL_S = 1.0
 
 ReplyT = TypeVar("ReplyT")
 Call: TypeAlias = asyncio.Future[tuple[ReplyT, list[Bytes]]]
@@ -87,6 +90,12 @@ class PeerStatus(msgspec.Struct, frozen=True, array_like=True):
     archive_id: str | None = ""
     """Of the archive that it saw last. None if its configuration has no archive."""
     archive_error: str = ""
+    round_trips_s: tuple[float, ...] = ()
+    """See `RoundTrips.by_node_s`."""
+
+
+class Ping(msgspec.Struct, frozen=True):
+    """Measures the round trip to another zone."""
 
 
 class _Link(OutboundConnection):
@@ -119,6 +128,8 @@ class Peers:
         self.node_index = config.node_index
         self.node_count = config.node_count
         self.local_status = PeerStatus()
+        self.cross_zone_nodes = config.configuration.get_cross_zone_nodes(config.node_index)
+        self._round_trips = RoundTrips(config.configuration.zone_by_node)
         self._endpoint = Endpoint(config)
         self._handlers: Handlers = {}
         self._links: dict[int, _Link] = {}
@@ -130,6 +141,11 @@ class Peers:
         self.register_channel("requests", self._serve_requests)
         self.register_channel("replies", self._serve_replies)
         self.register_channel("heartbeats", self._serve_heartbeats)
+        self.register(Ping, _answer_ping)
+
+    @property
+    def round_trips_s(self) -> tuple[float, ...]:
+        return self._round_trips.by_node_s
 
     def register(self, request_type: type[msgspec.Struct], handler: Handler) -> None:
         """Serve `request_type`, whose class name identifies it on the wire.
@@ -157,6 +173,8 @@ class Peers:
         accepting = self._add_task(start_supervised_task(self._endpoint.accept_channels(listener)))
         accepting.add_done_callback(lambda _: listener.close())
         self._add_task(start_supervised_task(self._exchange_heartbeats()))
+        for node_index in self.cross_zone_nodes:
+            self._add_task(start_supervised_task(self._measure_round_trips(node_index)))
 
     async def close(self) -> None:
         for task in self._tasks:
@@ -241,6 +259,18 @@ class Peers:
                     self._maintain_link(node_index)
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
+    async def _measure_round_trips(self, node_index: int) -> None:
+        """The timeout bounds the samples, and so every timeout that derives from them."""
+        while True:
+            started_at = time.monotonic()
+            try:
+                await self.call(node_index, Ping(), bool, timeout_s=DEAD_TICK_COUNT * HEARTBEAT_INTERVAL_S)
+            except PeerError:
+                await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+            else:
+                self._round_trips.add_sample(node_index, time.monotonic() - started_at)
+                await asyncio.sleep(_PING_INTERVAL_S)
+
     def _send_heartbeats(self) -> None:
         message = msgspec.msgpack.encode(self.local_status)
         for channel in list(self._subscribers):
@@ -303,6 +333,10 @@ class Peers:
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
         return task
+
+
+async def _answer_ping(request: Ping, buffers: list[Bytes]) -> tuple[bool, Sequence[Buffer]]:
+    return True, ()
 
 
 def retrieve_exception(future: asyncio.Future[Any]) -> None:

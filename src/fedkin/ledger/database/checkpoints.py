@@ -27,6 +27,7 @@ from fedkin.ledger.database.tables import (
     select_ids,
 )
 from fedkin.ledger.outcomes import Changes
+from fedkin.ledger.placement.configuration import describe_slice_change
 from fedkin.ledger.state import (
     Client,
     Federation,
@@ -139,9 +140,12 @@ def verify_newest_uploads(reader: sqlite3.Connection, state: LedgerState) -> Non
         raise InvalidPageError("table uploads lacks its newest rows, as after a restore over existing files")
 
 
-def read_state(reader: sqlite3.Connection, path: Path, node_count: int) -> LedgerState:
+def read_state(
+    reader: sqlite3.Connection, path: Path, node_count: int, slice_by_node: tuple[int, ...] = ()
+) -> LedgerState:
     """Return the last checkpoint's state. `path` names the file in errors."""
-    state = create_state(node_count)
+    state = create_state(node_count, slice_by_node)
+    configured_slices = state.cluster.slice_by_node
     client_counts: dict[str, int] = {}
     change_sum = None
     for (data,) in reader.execute("SELECT data FROM cluster"):
@@ -151,6 +155,8 @@ def read_state(reader: sqlite3.Connection, path: Path, node_count: int) -> Ledge
             f"{path} belongs to a cluster of {len(state.cluster.nodes)} nodes, "
             f"but members has {node_count} entries"
         )
+    if (stored_slices := state.cluster.slice_by_node) != configured_slices:
+        raise ConfigurationError(f"{path}: {describe_slice_change(stored_slices, configured_slices)}")
     query = "SELECT name, d.data, f.data FROM definitions AS d JOIN federations AS f USING (name)"
     for name, definition, data in reader.execute(query):
         row = decode_row("federations", data, FederationRow)

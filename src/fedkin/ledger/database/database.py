@@ -56,10 +56,13 @@ _logger = structlog.get_logger()
 class Database:
     """Writes block until they are synced, so run them in a thread. Any thread may read."""
 
-    def __init__(self, path: Path, node_count: int, *, is_copy: bool = False) -> None:
+    def __init__(
+        self, path: Path, node_count: int, slice_by_node: tuple[int, ...] = (), *, is_copy: bool = False
+    ) -> None:
         """The pages of a copy may date from different times, so it is checked in full."""
         self._path = path
         self._node_count = node_count
+        self._slice_by_node = slice_by_node
         self._is_copy = is_copy
         self._thread_state = threading.local()
         self._write_lock = threading.Lock()
@@ -107,7 +110,7 @@ class Database:
     def load_state(self) -> LedgerState:
         with self._detect_damage(), closing(self._open_connection()) as reader:
             reader.execute("BEGIN")
-            state = checkpoints.read_state(reader, self._path, self._node_count)
+            state = checkpoints.read_state(reader, self._path, self._node_count, self._slice_by_node)
             # One node takes a copy for a restore, which gives up the uploads after the copy anyway.
             if self._is_copy and self._node_count > 1:
                 checkpoints.verify_newest_uploads(reader, state)

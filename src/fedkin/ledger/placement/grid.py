@@ -1,6 +1,6 @@
 """Which node stores which symbols of an upload, and whether those survive any minority. All pure.
 
-A payload is cut into slices of `SYMBOLS_PER_SLICE` data symbols, and node i holds slice i mod `slice_count`.
+A payload is cut into slices of `SYMBOLS_PER_SLICE` data symbols, and node i holds slice `slice_by_node[i]`.
 Its *fragment* is that slice, followed by `parity_count` further symbols of one systematic Reed-Solomon code.
 Any `data_count` distinct symbols recover the payload. See journal/grid.md.
 """
@@ -17,10 +17,11 @@ _FIELD_SIZE = 256
 
 
 class Grid:
-    def __init__(self, node_count: int, slice_count: int) -> None:
-        self.node_count = node_count
-        self.slice_count = slice_count
-        self.data_count = slice_count * SYMBOLS_PER_SLICE
+    def __init__(self, slice_by_node: tuple[int, ...]) -> None:
+        self._slice_by_node = slice_by_node
+        self.node_count = node_count = len(slice_by_node)
+        self.slice_count = max(slice_by_node) + 1
+        self.data_count = self.slice_count * SYMBOLS_PER_SLICE
         self.full_parity_count = self.data_count - SYMBOLS_PER_SLICE
         """With this many further symbols, a fragment is a full copy: they are the other slices."""
         coded_count = min((_FIELD_SIZE - self.data_count) // node_count + 1, self.full_parity_count)
@@ -29,7 +30,7 @@ class Grid:
         self.is_durable = functools.lru_cache(maxsize=4096)(self._is_durable)
 
     def get_slice_index(self, node: int) -> int:
-        return node % self.slice_count
+        return self._slice_by_node[node]
 
     def list_symbols(self, node: int, parity_count: int) -> list[int]:
         """Return the symbols of a fragment, in their stored order. Those below `data_count` are data."""
@@ -69,10 +70,16 @@ class Grid:
         return symbol_count >= self.data_count
 
 
-@functools.cache
-def get_grid(node_count: int) -> Grid:
+def assign_slices_by_index(node_count: int) -> tuple[int, ...]:
     """The number of slices is part of the stored format. Up to five nodes it is 1: full copies."""
-    return Grid(node_count, max(1, node_count // MIN_HOLDER_COUNT))
+    slice_count = max(1, node_count // MIN_HOLDER_COUNT)
+    return tuple(node % slice_count for node in range(node_count))
+
+
+@functools.cache
+def get_grid(node_count: int, slice_by_node: tuple[int, ...] = ()) -> Grid:
+    """The default `slice_by_node` is that of a cluster without zones."""
+    return Grid(slice_by_node or assign_slices_by_index(node_count))
 
 
 def create_node_mask(nodes: Iterable[int]) -> int:

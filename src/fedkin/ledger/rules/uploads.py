@@ -4,7 +4,6 @@ from msgspec.structs import replace
 
 from fedkin.ledger.outcomes import Changes, Outcome, Verdict
 from fedkin.ledger.placement.chain import get_placement
-from fedkin.ledger.placement.grid import get_grid
 from fedkin.ledger.records import (
     Blend,
     BlendBasis,
@@ -94,7 +93,7 @@ def check_fragments(state: LedgerState, record: UploadRecord, holder_mask: int) 
         placement = get_placement(node_count, record.data_fragment_count, record.target_mask)
         is_durable = placement.is_durable([node for node in range(node_count) if holder_mask >> node & 1])
     else:
-        is_durable = get_grid(node_count).is_durable(holder_mask, record.parity_count)
+        is_durable = state.cluster.grid.is_durable(holder_mask, record.parity_count)
     return None if is_durable else Verdict.NOT_DURABLE
 
 

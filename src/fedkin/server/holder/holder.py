@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from prometheus_client import Counter
 
 from fedkin.attention.blend import blend_rows, blend_stream
+from fedkin.cluster.network.round_trips import FRAME_ROUND_TRIP_COUNT
 from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
 from fedkin.compiled.memory import INTEGERS, Integers, copy_ranges, get_row_addresses
 from fedkin.protocol.errors import UploadRefusedError
@@ -152,7 +153,12 @@ class Holder:
         self, runtime: FederationRuntime, slice_index: int, cache: SliceCache, inputs: Uploads
     ) -> Bytes:
         """Wait briefly for frames in flight. Return the inputs' states."""
-        deadline = time.monotonic() + IN_FLIGHT_TIMEOUT_S + self._write_duration_s
+        transit_s = FRAME_ROUND_TRIP_COUNT * max(self._context.peers.round_trips_s)
+        deadline = (
+            time.monotonic()
+            + max(IN_FLIGHT_TIMEOUT_S, min(transit_s, FAILURE_TIMEOUT_S))
+            + self._write_duration_s
+        )
         required_size = self._caches.get_required_size(runtime, slice_index)
         states = np.zeros(len(inputs), np.uint8)
         store_count, missing = self._store_count, cache.find_uncached(inputs["key"])

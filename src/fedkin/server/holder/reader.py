@@ -172,7 +172,7 @@ class UploadReader:
         peers = self._context.peers
         nodes = list(filter(peers.is_alive, random.sample(range(peers.node_count), peers.node_count)))
         stalled_nodes = get_read_stalled_nodes(self._context)
-        nodes.sort(key=peers.node_index.__ne__)
+        nodes.sort(key=lambda node: (node != peers.node_index, node in peers.cross_zone_nodes))
         recoveries = list(map(_Recovery, uploads))
 
         async def fetch_from_node(node: int, requested: list[tuple[_Recovery, bytes]]) -> None:

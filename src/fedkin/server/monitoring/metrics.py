@@ -62,6 +62,11 @@ _READY = Gauge("fedkin_node_ready", "1 if the node serves, votes and is repaired
 _DISK_FULL = Gauge("fedkin_disk_full", "1 if the node stores no new fragments.")
 _HAS_QUORUM = Gauge("fedkin_has_quorum", "1 if the node sees a quorum.")
 _TOLERABLE_FAILURES = Gauge("fedkin_tolerable_failures", "Further nodes that can be lost now.")
+_ZONES = Gauge("fedkin_zones", "Configured zones.")
+_CAN_LOSE_ANY_ZONE = Gauge("fedkin_can_lose_any_zone", "1 if there are zones, and any one can be lost now.")
+_ZONE_ROUND_TRIP = Gauge(
+    "fedkin_zone_round_trip_seconds", "Round trip from this node to a zone.", ["peer_zone"]
+)
 _NODES = Gauge("fedkin_nodes", "Configured nodes.")
 _READY_NODES = Gauge("fedkin_ready_nodes", "Nodes that this node sees as ready.")
 _APPLIED_POSITION = Gauge("fedkin_applied_position", "Last ledger position that the node has applied.")
@@ -152,6 +157,10 @@ async def update_node_metrics(node: Node) -> None:
     _ARCHIVE_CONFIGURED.set(archive is not None)
     _ARCHIVE_FAILING.set(bool(archive and archive.errors))
     _ARCHIVE_PENDING.set(len(archive.pending_federations) if archive else 0)
+    _ZONES.set(len(cluster.zones))
+    _CAN_LOSE_ANY_ZONE.set(cluster.can_lose_any_zone)
+    for zone in cluster.zones:
+        _ZONE_ROUND_TRIP.labels(zone.name).set(zone.round_trip_s)
     _NODES.set(len(cluster.nodes))
     _READY_NODES.set(sum(item.state == "ready" for item in cluster.nodes))
 

@@ -1,5 +1,6 @@
 """The parts of a node that its services share."""
 
+import functools
 import math
 import time
 from dataclasses import dataclass, field
@@ -8,7 +9,7 @@ from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.network.peers import Peers
 from fedkin.ledger.ledger import Ledger
 from fedkin.ledger.placement.durability import get_quorum_size
-from fedkin.ledger.placement.grid import Grid, get_grid
+from fedkin.ledger.placement.grid import Grid
 from fedkin.ledger.replica import Replica
 from fedkin.ledger.state import LedgerState, Upload
 from fedkin.protocol.errors import OverloadedError, UploadRefusedError
@@ -38,9 +39,9 @@ class NodeContext:
     ledger: Ledger = field(init=False)
     """Set when the node has joined."""
 
-    @property
+    @functools.cached_property
     def grid(self) -> Grid:
-        return get_grid(self.config.node_count)
+        return self.config.configuration.grid
 
     @property
     def state(self) -> LedgerState:

@@ -8,7 +8,7 @@ import numpy as np
 
 from fedkin.attention import Attention, Sketcher
 from fedkin.compiled.memory import Integers
-from fedkin.ledger.placement.grid import get_grid
+from fedkin.ledger.placement.grid import Grid
 from fedkin.ledger.records import (
     ATTEMPT_ID_DTYPE,
     CredentialRecord,
@@ -35,7 +35,7 @@ _ADMIN_RECORD_TYPES = (CredentialRecord, ErasureRecord, SettingsRecord, PhaseRec
 
 
 class FederationRuntime:
-    def __init__(self, federation: Federation, node_count: int) -> None:
+    def __init__(self, federation: Federation, grid: Grid) -> None:
         self.federation = federation
         self.changed_at = time.monotonic()
         """The monotonic time at which this node last loaded it, or applied an administrator's change."""
@@ -44,7 +44,7 @@ class FederationRuntime:
         declared = Schema(federation.definition.tensors)
         self.schema = create_schema(federation.settings.encoding, declared, self.initial_payload)
         sketcher = Sketcher(self.schema, self.initial_payload, federation.settings.running_statistics or ())
-        self.codec = FragmentCodec(get_grid(node_count), self.schema.size_bytes)
+        self.codec = FragmentCodec(grid, self.schema.size_bytes)
         identity = f"{federation.name}/{federation.lifecycle.import_position}"
         self.federation_id = int(compute_digest(identity.encode())[:15], 16)
         """Names the federation in frames. One that is later imported under the same name has another."""
@@ -164,4 +164,4 @@ class FederationRegistry:
 
     def _create_runtime(self, name: str) -> FederationRuntime:
         state = self._replica.state
-        return FederationRuntime(state.federations[name], len(state.cluster.nodes))
+        return FederationRuntime(state.federations[name], state.cluster.grid)

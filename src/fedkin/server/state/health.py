@@ -3,11 +3,12 @@
 Each node judges itself and sends the result in its heartbeats, so every node that sees it agrees.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S, PeerStatus
+from fedkin.ledger.placement.configuration import Configuration
 from fedkin.ledger.placement.durability import get_quorum_size
-from fedkin.protocol.messages import NodeState
+from fedkin.protocol.messages import NodeState, NodeStatus, ZoneStatus
 
 LINK_GRACE_TICK_COUNT = round(3.0 / HEARTBEAT_INTERVAL_S)
 """The nodes notice a peer's failure or return at different times, and an election interrupts etcd."""
@@ -38,6 +39,17 @@ def classify_status(status: PeerStatus) -> NodeState:
 def is_usable_endpoint(status: PeerStatus) -> bool:
     """Whether a client can connect to the node and complete a sync."""
     return status.has_quorum and not (status.is_stopping or status.has_expired_certificate)
+
+
+def list_zone_statuses(
+    configuration: Configuration, nodes: Sequence[NodeStatus], round_trips_s: Sequence[float]
+) -> list[ZoneStatus]:
+    ready_nodes, statuses = [node.index for node in nodes if node.state == "ready"], []
+    for zone in configuration.list_zones():
+        indexes = configuration.list_zone_nodes(zone)
+        can_be_lost = configuration.can_lose_zone(zone, ready_nodes)
+        statuses.append(ZoneStatus(zone, indexes, can_be_lost, round_trips_s[indexes[0]]))
+    return statuses
 
 
 class LinkCheck:

@@ -200,6 +200,8 @@ class Assembly:
         delay_s = self._links.estimate_blend_delay_s(node)
         is_local = node == self._context.config.node_index
         delay_s = delay_s - MIN_HEDGE_DELAY_S if is_local else delay_s * random.uniform(1, 2)
+        if node in self._context.peers.cross_zone_nodes:
+            delay_s = 2 * delay_s + MIN_HEDGE_DELAY_S  # It ranks after every equal holder in this zone.
         return status.is_read_stalled, not status.is_in_sync, delay_s
 
     def _send_request(self, each: _Slice, node: int, status: PeerStatus, now: float) -> None:
@@ -211,6 +213,7 @@ class Assembly:
         each.pending_nodes.add(node)
         each.replied_at.pop(node, None)
         typical_latency_s = self._links.get_typical_blend_latency_s(self._runtime.federation_id)
+        typical_latency_s = max(typical_latency_s, self._context.peers.round_trips_s[node])
         # A node whose reads hang answers at once if it has the inputs in memory, and otherwise never.
         each.late_at = now + get_hedge_delay_s(0.0 if status.is_read_stalled else typical_latency_s)
         request = BlendRequest(

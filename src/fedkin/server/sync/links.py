@@ -21,6 +21,8 @@ from fedkin.server.timeouts import FAILURE_TIMEOUT_S
 
 STORE_CHANNEL_COUNT = 2
 """One frame travels while the previous one is written."""
+_CHANNEL_ROUND_TRIP_S = 0.02
+"""A channel has one call in flight, so each multiple of this in a round trip adds `thread_count` channels."""
 _SMOOTHING_COUNT = 8
 
 _logger = structlog.get_logger()
@@ -74,7 +76,8 @@ class Link:
             while call_queue.calls and call_queue.calls[0].is_obsolete():
                 call_queue.calls.popleft()
             call_queue.calls.append(call)
-            if call_queue.thread_count == self._max_thread_count:
+            factor = 1 + self._peers.round_trips_s[self._node] // _CHANNEL_ROUND_TRIP_S
+            if call_queue.thread_count >= factor * self._max_thread_count:
                 return
             call_queue.thread_count += 1
             has_idle_thread = self._idle_thread_count > 0
@@ -135,6 +138,7 @@ class Links:
     """Stores and blends have separate links, so that a blend that reads a slow disk delays no store."""
 
     def __init__(self, peers: Peers, holder: FrameHandler, local_thread_count: int) -> None:
+        self._peers = peers
         nodes = range(peers.node_count)
         self.stores = [Link(peers, holder, node, "store", STORE_CHANNEL_COUNT) for node in nodes]
         self.blends = [
@@ -154,7 +158,8 @@ class Links:
         return timely if len(timely) >= get_quorum_size(len(self.stores)) else nodes
 
     def get_typical_store_latency_s(self) -> float:
-        return statistics.median_low(link.latency_s for link in self.stores)
+        """Durability can need the farthest zone, of which the median says nothing."""
+        return max(statistics.median_low(link.latency_s for link in self.stores), *self._peers.round_trips_s)
 
     def get_typical_blend_latency_s(self, federation_id: int) -> float:
         """Return the smoothed time in which all slices of a round are blended, at first the lowest one."""

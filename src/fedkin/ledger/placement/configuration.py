@@ -1,0 +1,75 @@
+"""A cluster's members, their zones, and the slice that each one holds. See journal/zones.md."""
+
+from collections import Counter
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass
+
+from fedkin.ledger.placement.durability import get_fault_tolerance, get_quorum_size
+from fedkin.ledger.placement.grid import Grid, assign_slices_by_index, get_grid
+
+
+@dataclass(frozen=True)
+class Configuration:
+    """The members are the indexes of both tuples. `create_configuration` builds a valid one."""
+
+    zone_by_node: tuple[str | None, ...]
+    """All None in a cluster without zones."""
+    slice_by_node: tuple[int, ...]
+    """Stored fragments depend on this alone, so zones may change wherever it stays the same."""
+
+    @property
+    def grid(self) -> Grid:
+        return get_grid(len(self.slice_by_node), self.slice_by_node)
+
+    def list_zones(self) -> list[str]:
+        return sorted(set(filter(None, self.zone_by_node)))
+
+    def list_zone_nodes(self, zone: str | None) -> list[int]:
+        return [node for node, each in enumerate(self.zone_by_node) if each == zone]
+
+    def get_cross_zone_nodes(self, node: int) -> frozenset[int]:
+        """Return the nodes outside the zone of `node`."""
+        zones = self.zone_by_node
+        return frozenset(other for other, zone in enumerate(zones) if zone != zones[node])
+
+    def can_lose_zone(self, zone: str, ready_nodes: Collection[int]) -> bool:
+        """Whether the `ready_nodes` outside `zone` are a quorum and hold every slice."""
+        slices = [self.slice_by_node[node] for node in ready_nodes if self.zone_by_node[node] != zone]
+        has_quorum = len(slices) >= get_quorum_size(len(self.slice_by_node))
+        return has_quorum and set(slices) == set(self.slice_by_node)
+
+
+def create_configuration(zone_by_node: Sequence[str | None]) -> Configuration:
+    """Raises `ValueError` unless no node has a zone, or all have one and each zone is a minority."""
+    node_count, zone_sizes = len(zone_by_node), Counter(filter(None, zone_by_node))
+    if zone_sizes and None in zone_by_node:
+        raise ValueError(f"node {zone_by_node.index(None)} has no zone: give every node a zone, or none")
+    for zone, size in zone_sizes.items():
+        if size > (max_size := get_fault_tolerance(node_count)):
+            raise ValueError(
+                f"zone {zone!r} has {size} of {node_count} nodes, but only a minority of {max_size} may be "
+                "lost: spread the nodes over at least three zones, or name no zones"
+            )
+    return Configuration(tuple(zone_by_node), _assign_slices(zone_by_node))
+
+
+def describe_slice_change(stored: Sequence[int], configured: Sequence[int]) -> str:
+    return (
+        f"the nodes hold the slices {list(stored)}, but the zones in members would give them "
+        f"{list(configured)}. Keep the previous zones, or move the federations to a new cluster"
+    )
+
+
+def _assign_slices(zone_by_node: Sequence[str | None]) -> tuple[int, ...]:
+    """Spread each zone evenly over the slices. The result is part of the stored format.
+
+    The assignment by index is kept if it is even, so that such a cluster can name its zones later.
+    """
+    slices = assign_slices_by_index(len(zone_by_node))
+    holder_counts = Counter(zip(zone_by_node, slices, strict=True))
+    counts_by_zone = [[holder_counts[zone, index] for index in set(slices)] for zone in set(zone_by_node)]
+    if all(max(counts) - min(counts) <= 1 for counts in counts_by_zone):
+        return slices
+    nodes = range(len(zone_by_node))
+    grouped_nodes = sorted(nodes, key=lambda node: zone_by_node.index(zone_by_node[node]))
+    return tuple(slices[grouped_nodes.index(node)] for node in nodes)
