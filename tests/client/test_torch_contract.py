@@ -57,10 +57,14 @@ def test_extra_state_that_starts_at_random_is_restored(federation, is_trained):
     adapter = TorchAdapter(federation.create_client(), module, keep_module=False)
     module.extra.state[0] += is_trained
     adapter.sync()
+    with pytest.raises(ConfigurationError, match="keep_module=False"):
+        restart(federation, restarted)
     assert restart(federation, restarted, keep_module=False).extra.state == module.extra.state
 
 
 def test_partly_random_module_that_has_created_the_federation_is_restored(single_node, create_federation):
+    """Its twin is a checkpoint from `named_parameters()`, so a restart without the argument raises."""
+    torch.manual_seed(0)
     module, restarted = (nn.Linear(16, 16, bias=False) for _ in range(2))
     for each in (module, restarted):
         each.weight.data = torch.eye(16) + 0.01 * torch.randn(16, 16)
@@ -68,6 +72,8 @@ def test_partly_random_module_that_has_created_the_federation_is_restored(single
     adapter = TorchAdapter(federation.create_client(), module, keep_module=False)
     module.weight.data += 0.1 * torch.randn(16, 16)
     adapter.sync()
+    with pytest.raises(ConfigurationError, match="keep_module=False"):
+        restart(federation, restarted)
     assert_state(restart(federation, restarted, keep_module=False), copy_state(module))
 
 

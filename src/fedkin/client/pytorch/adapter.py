@@ -243,10 +243,10 @@ class TorchAdapter(Generic[Module]):
         kept_names = list_program_constants(structure, saved) if keep_module is None else []
         plan.keep_values(kept_names)
         constants = [name for name in plan.changed_constants if name not in kept_names]
-        if keep_module is None or saved.format_version < _FIRST_IN_PLACE_FORMAT:
-            plan.mismatches |= dict.fromkeys(
-                constants, f"was constant with other values ({_CONSTANT_ADVICE})"
-            )
+        is_old_file = saved.format_version < _FIRST_IN_PLACE_FORMAT
+        if keep_module is None or is_old_file:
+            advice = _CONSTANT_ADVICE + ("" if is_old_file else "; keep_module=False loads the saved values")
+            plan.mismatches |= dict.fromkeys(constants, f"was constant with other values ({advice})")
         elif constants:
             _logger.warning("keep_module=False loads the saved %s: %s", constants[:10], _CONSTANT_ADVICE)
         if keep_module is None:
@@ -255,7 +255,7 @@ class TorchAdapter(Generic[Module]):
             _report_changed_behavior(
                 f"keep_module=False replaces {names[:10]}, which come from a checkpoint that is newer than "
                 "the last sync. Pass keep_module=True after loading a checkpoint, or do not load it",
-                self._has_old_state or saved.format_version < _FIRST_IN_PLACE_FORMAT,
+                self._has_old_state or is_old_file,
             )
         if plan.mismatches and not keep_unsaved_tensors:
             causes = [f"{name!r} {cause}" for name, cause in plan.mismatches.items()]
