@@ -60,6 +60,24 @@ undecidable, since the directory equals that of a real move of a node. The clust
 | Refuse if no node address matches | Misses a copy that runs on two of three nodes |
 | Refuse unless a majority of `node_endpoints` matches | Chosen. A copy needs a majority at other addresses to run, and a real move changes one at a time |
 
+## The acceptance test
+
+`FEDKIN_SEED_COUNT=200 pytest tests/transfer/test_command_sequences.py` runs 30 random actions for each seed on three real clusters with one directory archive,
+and checks a model of tokens, erasures and versions after each. Its operator never passes `--trust-credentials`, which the one for the change log always did.
+A seed takes about 45 s of CPU, mostly for starts of nodes.
+
+The four seeds of CI passed at once, as did the directed tests of moves. More seeds did not: 11 of 41 failed, and the five that I traced had one cause. A move after a restore suspended its own
+destination. Repeated changes keep their old times but advance the federation's credential time, while an import derived that time from the clients. So the destination
+looked older than the chain.
+
+| Fix | Result |
+|---|---|
+| Archive the maximum of the clients' times | 35 of 35 seeds pass, but each record scans all clients in the state machine |
+| Carry the federation's time in the export | Chosen. 24 of 24 seeds pass, 4 of them with a three-node cluster |
+
+I expected the deletion of the inference to pay for the archive. The client and its commands shrank by only about 550 lines, since the reader of old logs
+takes 240 and the saved states 260, and the stores and the nodes' side add more than that.
+
 ## The stores
 
 obstore's local store does not sync, so the directory store is our own: write, sync, link, sync the directory. It syncs the directory even if the object
