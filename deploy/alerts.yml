@@ -123,6 +123,15 @@ groups:
         annotations:
           summary: A restored federation refuses all clients. "fedkin cluster status" names it.
 
+      - alert: FedkinArchiveFailing
+        expr: |
+          max by (job, cluster) (fedkin_archive_failing) > 0
+            or max by (job, cluster) (fedkin_archive_pending_federations) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: Revocations are not being archived, and a start of all nodes would wait.
+
       - alert: FedkinMoveUnfinished
         expr: max by (job, cluster) (fedkin_pending_moves) > 0
         for: 2m

@@ -1,18 +1,13 @@
 # Leads that are neither shown nor refuted
 
-Independent testers (models) and developers left these while they tested the commits from `434db60` to `af461f8`.
+Independent testers (models) and developers left these.
 
 | Part | Lead | Evidence |
 |---|---|---|
 | Core | An unretrieved `ConnectionResetError` in a node's log | Seen once; [12,000 connections](last-leads-operations.md) did not reproduce it |
-| Core | After a restore over existing files, a leftover `purged-count.2` may report a repeated erasure as purged too early | Read |
 | Core | A slow Raft snapshot or a one-way partition at an upgraded member's start may pass for a conflicting log | Not tried; freezes of 20 s did not |
-| Admin | A node whose clock is days behind may refuse a change log's registration when another log has just expired | Read |
-| Admin | In 8 of 182 random command sequences, credentials ended wrong, also with `1bf1886` | The harness failed over without `--replaces`; no control was run |
-| Admin | `resume` refused ambiguous entries of 0.2.0 in one random sequence | Seen once |
-| Client | A model with `spectral_norm` and local buffers predicted differently at the upgrade from 0.3.0 | Seen once |
-| Agent | One to two weeks after a product's long break, orders are 52 to 90% of the demand, below those of 0.3.0 | Measured, not traced |
-| Agent | A daily `Returns` figure that equals the row count is a needless question | Through the library only |
+| Core | With 4,096 federations, an idle node used 78% of a core | One run, not profiled |
+| Agent | A weekly store of eight products, trained alone while one is missing for months, forecasts all about 20% too high | Measured, not traced |
 
 ## Tests that failed on an overloaded machine
 
