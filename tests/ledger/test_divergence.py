@@ -46,7 +46,7 @@ from tests.server.test_slow_blends import create_patched_command, enroll_client
 # Digests cover the state only once the file `upgraded` exists, and the log is full until `writable` does.
 UPGRADE_WITH_A_FULL_LOG = """
 import pathlib
-from fedkin.ledger import digests
+from fedkin.ledger import records
 from fedkin.ledger.etcd.log import EtcdLog, LogUnavailableError
 
 directory = pathlib.Path({directory!r})
@@ -64,7 +64,7 @@ if (directory / "upgraded").exists():
     EtcdLog.append, EtcdLog.trim = append, trim
 else:
     from fedkin.cluster.replica_check import ReplicaCheck
-    digests._FIRST_STATE_FORMAT_VERSION, ReplicaCheck._is_digest_sufficient = 1000, lambda check: True
+    records.FORMAT_VERSION, ReplicaCheck._is_digest_sufficient = 5, lambda check: True
 """
 
 
@@ -225,7 +225,9 @@ def test_diverged_node_does_not_answer_while_the_log_is_full(tmp_path):
             ((data,),) = wait_until(
                 lambda: connection.execute("SELECT data FROM clients").fetchall(), "a row"
             )
-            for index in range(3):
+            cluster.stop_node(0)
+            cluster.admin.update_settings("f", {"neighbor_count": 7})  # Node 0 applies it after the upgrade.
+            for index in (1, 2):
                 cluster.stop_node(index)
             row = msgspec.structs.replace(decode_row("clients", data, Client), base_version=7)
             connection.execute("UPDATE clients SET data = ?", (encode_row(row),))
