@@ -61,6 +61,7 @@ class ReplicaCheck:
         self._peers = peers
         self._replica = replica
         self._database_path = database_path
+        self._start_position = replica.state.cluster.position
         self._ledger: Ledger | None = None
         self._is_confirmed = asyncio.Event()
         self._differing_indexes: set[int] = set()
@@ -108,6 +109,18 @@ class ReplicaCheck:
                 )
             is_settled = ledger.is_state_confirmed and not ledger.is_disputed
             await asyncio.sleep(_CHECK_INTERVAL_S if is_settled else _RETRY_INTERVAL_S)
+
+    async def read_undisputed_counters(self) -> tuple[int, int]:
+        """Return `position` and `last_upload_id`. Raises `UnavailableError` if the peers dispute them."""
+        if self._ledger and self._peers.node_count > 1:
+            # A loaded digest was computed before the start, so it does not cover the loaded counters.
+            await self._ledger.wait_for_position(self._start_position + 1)
+        cluster = self._replica.state.cluster
+        position, last_upload_id, digest = cluster.position, cluster.last_upload_id, cluster.digest
+        peer_digests = await self._collect_digests(position, digest)
+        if classify_digest(digest, peer_digests, self._peers.node_count) in ("disputed", "diverged"):
+            raise UnavailableError(f"this node's ledger differs from a peer's at position {position}")
+        return position, last_upload_id
 
     def _is_digest_sufficient(self) -> bool:
         """Whether an equal digest implies an equal state."""

@@ -122,7 +122,7 @@ class Node:
         self._purge = Purge(context, is_copy=self._membership.was_copied)
         self._trimmer = LogTrimmer(context)
         self.stale_reads = StaleReadTracker(context)
-        self.archive = ArchiveService(context)
+        self.archive = ArchiveService(context, self._replica_check)
         self.is_stopping = False
         self._link_check = LinkCheck(config.node_index, config.node_count)
         self._expiry_times = read_expiry_times(config).values()

@@ -11,6 +11,7 @@ from contextlib import suppress
 import structlog
 
 from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S
+from fedkin.cluster.replica_check import ReplicaCheck
 from fedkin.ledger.records import ArchiveRecord
 from fedkin.object_store import ObjectStoreError, check_conditional_writes, open_store
 from fedkin.protocol.archive import IDENTITY_KEY, ArchiveIdentity
@@ -44,10 +45,10 @@ _logger = structlog.get_logger()
 class Archiver:
     """The first serving node that can use the archive writes to it. The others only probe it."""
 
-    def __init__(self, context: NodeContext, url: str) -> None:
+    def __init__(self, context: NodeContext, url: str, replica_check: ReplicaCheck) -> None:
         self._context = context
         self.objects = ArchiveObjects(open_store(url))
-        self.writer = Writer(context, self.objects)
+        self.writer = Writer(context, self.objects, replica_check)
         self._chains = Chains(context, self.objects)
         self.archive_id = ""
         """Of the archive that this node saw last."""

@@ -8,6 +8,7 @@ from contextlib import suppress
 import structlog
 
 from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S
+from fedkin.cluster.replica_check import ReplicaCheck
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import (
     ArchiveRecord,
@@ -33,9 +34,9 @@ _logger = structlog.get_logger()
 
 
 class ArchiveService:
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, replica_check: ReplicaCheck) -> None:
         self._context = context
-        self.archiver = Archiver(context, context.config.archive) if context.config.archive else None
+        self.archiver = Archiver(context, url, replica_check) if (url := context.config.archive) else None
         self._is_check_skipped = False
 
     @property

@@ -5,6 +5,7 @@ from contextlib import suppress
 
 import structlog
 
+from fedkin.cluster.replica_check import ReplicaCheck
 from fedkin.ledger.records import ColdStartRecord, RollbackRecord
 from fedkin.protocol.archive import (
     IDENTITY_KEY,
@@ -29,8 +30,9 @@ async def read_progress(objects: ArchiveObjects, writer_id: str) -> WriterProgre
 
 
 class Writer:
-    def __init__(self, context: NodeContext, objects: ArchiveObjects) -> None:
+    def __init__(self, context: NodeContext, objects: ArchiveObjects, replica_check: ReplicaCheck) -> None:
         self._context = context
+        self._replica_check = replica_check
         self._objects = objects
         self._written_start_key = ""
 
@@ -66,9 +68,9 @@ class Writer:
         identity_time_ns = await self._objects.store.get_change_time_ns(IDENTITY_KEY)
         cluster, interval_s = self._context.state.cluster, self._context.config.archive_interval_s
         if cluster.archive.archive_id and not cluster.archive.unchecked_start:
-            progress = WriterProgress(
-                cluster.position, cluster.last_upload_id, get_time_ms(), interval_s, identity_time_ns
-            )
+            # An intact node would take the higher counters of a diverged one for a rollback.
+            position, last_upload_id = await self._replica_check.read_undisputed_counters()
+            progress = WriterProgress(position, last_upload_id, get_time_ms(), interval_s, identity_time_ns)
             key = get_progress_key(cluster.archive.writer_id)
             await self._objects.store.overwrite_object(key, encode_object(progress))
 
