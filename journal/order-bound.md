@@ -41,6 +41,20 @@ can raise. Two stores have the same rows with a probability of 1 in 220. With on
 Deleted: the plausibility scales of both seasons, the bounds on product seasons, on the launch course and on product effects. The tolerance around a store's own estimate
 of a kind of promotion stays, since the bound is wide under offers.
 
+## Result
+
+Release 0.4.0, then the final bound with the [guard](level-guard.md) and the client's changes for [young stores](young-stores.md), under the same weighting rule. Two seeds, in percent:
+
+| | Mature stores' `total_error` | Their bias | Weekly orders within the 50, 80 and 95% quantiles |
+|---|---|---|---|
+| Favorita | 7.04, 7.01 | +0.4, +0.4 | 58/83/95, 57/83/95 |
+| Rossmann | 4.62, 4.59 | +1.0, +1.0 | 46/76/95, 46/74/96 |
+| M5 | 30.64, 30.65 | -0.8, -0.8 | 52/82/96, 52/82/96 |
+| Orange juice | 39.52, 39.29 | -8.0, -8.2 | 50/82/97, 51/81/97 |
+
+New ski and beach stores went from 16.60 to 15.32. Favorita's new products went from 29.5 to 32.7, with a standard error of 2.8. The old forecast code gives 32.8 with the same models,
+so the bound is not the cause. M5's orders, which assume restocking, exceed its sales by 6.8% instead of 5.9%.
+
 ## Limits
 
 Votes stop a faulty store, and a client that changes other tensors. A client that also forges votes reaches the outer factors: 4 for a product, and 2.5 for a first-year store's total without offers.

@@ -59,7 +59,7 @@ _PRIVATE_STEP_COUNTS = {1: 256, 7: 32}
 _MIN_FIRST_STEP_COUNT = 256
 # A store with less history moves only part of the way. Its prior would otherwise undo what its neighbors
 # have learned, and the server would take the result for a store of its own kind. See journal/young-stores.md.
-_FULL_STEP_DAYS = 364
+_FULL_STEP_DAYS = 182
 _VARIANCE_EXAMPLE_COUNT = 1024
 # Prior standard deviations around the initial values.
 _HIDDEN_DEVIATION = 0.3
