@@ -11,6 +11,7 @@ from fedkin.attention import validate_settings
 from fedkin.protocol.errors import InvalidRequestError
 from fedkin.protocol.messages import FederationSettings
 from tests.attention.classification import Optimizer
+from tests.attention.fleet import AttentionDriver, compute_upload_profile
 from tests.attention.regression import ChangingTask, RegressionTask, draw_coefficients
 from tests.attention.test_consensus import create_alike_task
 from tests.attention.test_kinship import compute_error_ratios
@@ -50,3 +51,24 @@ def test_alike_pairs_that_share_most_of_their_rows_pool_without_grouping():
 def test_switch_is_0_or_1():
     with pytest.raises(InvalidRequestError, match="expected 0 or 1"):
         validate_settings(FederationSettings(rule_parameters={"isolation": 0.5}))
+
+
+def test_trained_models_survive_if_all_clients_upload_before_any_syncs():
+    """The first 8 uploads of 8 groups have the distribution of those of one group with noise 1, the twin."""
+    generator = np.random.default_rng(0)
+    center, offsets = generator.normal(size=1000), generator.normal(size=(24, 1000))
+    group_optima = center + offsets[np.arange(24) % 8]
+    for optima, noise in ((group_optima, generator.normal(0, 0.05, offsets.shape)), (center, offsets)):
+        driver, uploads = AttentionDriver(np.zeros(1000)), optima + noise
+        for client, upload in enumerate(uploads):
+            driver.commit(
+                client,
+                upload,
+                compute_upload_profile(driver.attention, client, driver.compute_sketch(upload)),
+            )
+        models = []
+        for client in range(24):
+            neighbors, weights, profile, _ = driver.attention.select_neighbors(client, None)
+            driver.attention.set_profile(client, profile, client + 1)
+            models.append(weights @ uploads[[client, *neighbors]])
+        assert (np.linalg.norm(models - optima, axis=1) < np.linalg.norm(noise, axis=1)).all()
