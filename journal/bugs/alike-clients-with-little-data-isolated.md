@@ -65,3 +65,5 @@ The measurements above precede their fixes.
 - The distinct clients under Cost.
 
 **Tests.** `tests/attention/test_consensus.py`. The open cases are in `tests/known_issues/test_weights.py`.
+
+**Since 0.5.0** these cases have ordinary tests; see [pooling when in doubt](../pooling-in-doubt.md#known-issues-of-040).

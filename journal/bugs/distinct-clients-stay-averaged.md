@@ -66,3 +66,5 @@ The steps of a converged model are only the rounding of its residual. A rate fro
 - The other side proved far larger than the cost above. [Its fix](alike-clients-with-little-data-isolated.md) restricts the isolation, and has the later figures.
 
 **Tests.** `tests/attention/test_kinship.py`. The first two open cases are in `tests/known_issues/test_weights.py`.
+
+**Since 0.5.0** these cases have ordinary tests; see [pooling when in doubt](../pooling-in-doubt.md#known-issues-of-040).

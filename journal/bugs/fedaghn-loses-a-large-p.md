@@ -12,3 +12,5 @@
 No fix was tried. The last row is the cost of keeping the states of all federations with default parameters.
 
 **Tests.** `tests/known_issues/test_fedaghn_state.py`, which are expected to fail.
+
+**Since 0.5.0** these cases have ordinary tests; see [pooling when in doubt](../pooling-in-doubt.md#known-issues-of-040).

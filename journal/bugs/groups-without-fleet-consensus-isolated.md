@@ -26,3 +26,5 @@ but 2.3 to 2.9 for features with one common factor. A test on it would recover a
 The consensus is a significance test, so in a large fleet any common part passes it. Alike clients with little data share no more than that.
 
 **Tests.** `test_groups_whose_mean_is_zero_pool` in `tests/attention/test_consensus.py`. The cost and the open case are in `tests/known_issues/test_weights.py`.
+
+**Since 0.5.0** these cases have ordinary tests; see [pooling when in doubt](../pooling-in-doubt.md#known-issues-of-040).

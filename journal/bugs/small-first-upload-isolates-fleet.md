@@ -18,3 +18,5 @@ A bound of 0.65 also frees clients that become alike and keep their label noise.
 **Still open.** Those clients that become alike have [their own fix](noisy-clients-that-become-alike-stay-isolated.md). Blended clients have no upload without a blend, so clients that were alike and all become distinct stay averaged, as in 0.3.0.
 
 **Tests.** `test_alike_clients_pool_although_their_first_data_was_small_or_distinct` in `tests/attention/test_consensus.py`. The open cases are in `tests/known_issues/test_weights.py`.
+
+**Since 0.5.0** these cases have ordinary tests; see [pooling when in doubt](../pooling-in-doubt.md#known-issues-of-040).

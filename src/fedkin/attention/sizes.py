@@ -67,7 +67,7 @@ def _estimate_size_factors(
         for word in range(2 * WORD_COUNT):
             masks[rank, word] = history["direction"][word]
     scores = _compute_agreement_scores(masks.view(np.uint64))
-    median_score = max(scores[find_smallest(scores, (count + 1) // 2)[-1]], 1.0)
+    median_score = max(scores[find_smallest(scores, (count + 1) // 2)[-1]], constants.min_median_agreement)
     for rank in range(count):
         scores[rank] = (
             max((scores[rank] - constants.agreement_margin) / median_score, 1.0)
