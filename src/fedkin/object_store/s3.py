@@ -18,8 +18,12 @@ class S3Store:
             self._client = obstore.store.S3Store(
                 bucket,
                 prefix=prefix or None,
-                # The scheme of the endpoint selects HTTP or HTTPS.
-                client_options={"allow_http": True, "timeout": timedelta(seconds=OPERATION_TIMEOUT_S)},
+                client_options={
+                    "allow_http": True,  # The scheme of the endpoint selects HTTP or HTTPS.
+                    "timeout": timedelta(seconds=OPERATION_TIMEOUT_S),
+                    # Without retries, a request fails if the server has just closed its pooled connection.
+                    "pool_max_idle_per_host": "0",
+                },
                 retry_config={"max_retries": 0},  # Callers retry, and report the outage meanwhile.
                 **options,
             )
