@@ -228,7 +228,9 @@ class LocalNodes:
         config = self._files.load_configs()[0] if self.admin_path.exists() else None
         has_chosen = config is not None and config.format_version >= 3
         if archive is UNSET:
-            return {} if has_chosen or (config and config.archive) else {"archive": _DEFAULT_ARCHIVE}
+            # A file of format 1 stays readable for the release that wrote it.
+            is_kept = has_chosen or (config and (config.archive or config.format_version == 1))
+            return {} if is_kept else {"archive": _DEFAULT_ARCHIVE}
         url = None if archive is None else normalize_store_url(os.fspath(archive))
         return {} if config and has_chosen and url == config.archive else {"archive": url}
 
