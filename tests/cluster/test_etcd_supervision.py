@@ -218,7 +218,7 @@ def test_frozen_etcd_is_restarted_but_not_an_idle_wrapper(install_etcd):
 @pytest.mark.parametrize("version", ["3.8", "4.0"])
 def test_untested_series_is_refused(install_etcd, version):
     install_etcd(version)
-    with pytest.raises(ConfigurationError, match=rf"up to 3\.6, .* is etcd {version}\.30, which is untested"):
+    with pytest.raises(ConfigurationError, match=rf"is etcd {version}\.30, which is untested.* is 3\.6"):
         find_etcd()
 
 

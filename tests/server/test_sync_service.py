@@ -152,7 +152,9 @@ def test_administrator_reads_the_pending_model_of_a_revoked_client_after_a_resta
 
 
 def test_concurrent_changes_of_different_settings_are_all_kept(cluster):
-    cluster.create_federation("settings", {"w": np.ones(3, np.float32)})
+    cluster.create_federation(
+        "settings", {"w": np.ones(3, np.float32)}, upload_retention_s=99, history_retention_s=99
+    )
     names = ["neighbor_count", "upload_retention_s", "history_retention_s"]
 
     def change_setting(node_index, value):

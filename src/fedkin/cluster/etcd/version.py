@@ -116,6 +116,6 @@ def check_version(
 
 def _create_program_error(cause: str) -> ConfigurationError:
     return ConfigurationError(
-        f"a cluster of several nodes needs etcd {MIN_VERSION} or later, up to {MAX_TESTED_SERIES}, "
-        f"but {cause}: install etcd {_INSTALL_HINT}"
+        f"a cluster of several nodes needs etcd {MIN_VERSION} or later, "
+        f"but {cause}: install etcd {_INSTALL_HINT}. The latest tested series is {MAX_TESTED_SERIES}"
     )
