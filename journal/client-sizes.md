@@ -40,3 +40,6 @@ I tested halves only as a size, and not as a bound on the blend of a distinct cl
 **A mistake.** A client agrees with the neighbors that were chosen for it. Among 80 equal, noisy clients that raised the self weight from 0.07 to 0.27, and the distance from their mean from 1.56 to 2.68.
 Generated fleets showed only 0.5%; a twin test of `fit` found it. The median agreement now counts as at least three standard deviations, which gives 1.60.
 Never lowering a neighbor's weight gave 1.56, but 0.14 on the 2 + 18 fleet, and 1.3% more error on `many-small-types`.
+
+**Another mistake.** A stated size was first stored in the client's profile, so a changed setting reached a neighbor only with its next upload. After all sizes were multiplied by 20,000,
+a hub's weight was 0.06 instead of more than 0.3, and an offline client kept a size that had been corrected. Each node now derives all sizes from the current setting.

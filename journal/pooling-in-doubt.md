@@ -30,7 +30,7 @@ A significance of 1.5 fixes the last seed too, but an unrelated model passes it 
 **On generated fleets the changes are neutral on average.** A fleet's mean error hides its few small clients, and distinct clients lose what small ones gain.
 On the 140 development fleets, before the last two constants were set, the geometric mean over the best baseline was 1.203 with the new terms off and 1.193 with them.
 It was 1.196 without own noise, 1.198 without the mean, and 1.196 without sizes. Single fleets lose up to 46%. The 11 held-out fleets change by -0.4 to +0.4% (seeds 41 to 43).
-An upload takes 156 µs instead of 140 (`round_speed 12000`, rounds of 8, one run each), and a profile 3,808 bytes instead of 3,280.
+An upload takes 156 µs instead of 140 (`round_speed 12000`, rounds of 8, one run each), and a profile 3,800 bytes instead of 3,280.
 
 ## What failed
 

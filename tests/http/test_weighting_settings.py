@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from fedkin.protocol.errors import InvalidRequestError
+from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.schema import Schema
 from tests.http.raw_client import create_name
 from tests.http.test_admin_commands import run_command as run_command
@@ -62,3 +63,13 @@ def test_stated_size_raises_a_weight(cluster):
         lineage = cluster.create_client(name, client_id).sync(upload).lineage
     weights = {entry.client_id: entry.weight for entry in lineage}
     assert weights["hub-1"] > 5 * weights["c"] > 0
+
+
+@pytest.mark.parametrize("encoding", ["float32", "int8"])
+def test_stated_sizes_can_be_removed(cluster, run_command, encoding):
+    name, defaults = create_name("sizes"), FederationSettings(encoding=encoding)
+    cluster.create_federation(name, INITIAL, encoding=encoding, client_sizes={"hub": 9})
+    assert cluster.admin.update_settings(name, defaults).settings == defaults
+    cluster.admin.update_settings(name, {"client_sizes": {"hub": 9}})
+    run_command(f"federation configure {name} --client-size none")
+    assert cluster.admin.get_federation(name).settings == defaults

@@ -72,3 +72,11 @@ def test_node_compiles_nothing_after_the_command_on_a_python_for_an_old_glibc(tm
         log = cluster.get_log_path(0).read_text()
     assert "data loaded" in log
     assert "data saved" not in log
+
+
+def test_kernel_that_upgrades_profiles_is_compiled_with_the_others():
+    script = (
+        "from fedkin.attention import compile_attention_kernels, profiles; compile_attention_kernels(); "
+        "assert profiles._initialize_mean_update.signatures"
+    )
+    subprocess.run([sys.executable, "-c", script], check=True)

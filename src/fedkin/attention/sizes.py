@@ -24,15 +24,19 @@ def weight_by_size(
     rows: Profiles,
     clients: ClientIndexes,
     weights: Float64Array,
+    own_index: int,
+    stated_sizes: Float64Array,
     constants: AdaptiveConstants,
     profile: Profile,
 ) -> None:
-    """Multiply `weights`, those of `clients`, by their sizes relative to the own one, and normalize them."""
-    if profile["size"] > 0:
-        factors = np.ones(len(clients))
+    """Multiply `weights`, those of `clients`, by their sizes relative to the own one, and normalize them.
+
+    `stated_sizes` is by client index. If it is empty, the sizes are estimated.
+    """
+    if len(stated_sizes):
+        factors = np.empty(len(clients))
         for index, client_index in enumerate(clients):
-            if rows[client_index]["size"] > 0:
-                factors[index] = (rows[client_index]["size"] / profile["size"]) ** constants.size_exponent
+            factors[index] = (stated_sizes[client_index] / stated_sizes[own_index]) ** constants.size_exponent
     else:
         factors = _estimate_size_factors(rows, clients, weights, constants, profile)
     total = largest = weighted_total = 0.0

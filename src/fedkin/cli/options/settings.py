@@ -41,6 +41,12 @@ def _parse_named_numbers(
     return parameters or None
 
 
+def _parse_client_sizes(
+    context: click.Context, option: click.Parameter, texts: tuple[str, ...]
+) -> dict[str, float] | None:
+    return {} if texts == ("none",) else _parse_named_numbers(context, option, texts)
+
+
 def pass_settings(callback: Callable[..., None]) -> Callable[..., None]:
     """Add one option per setting, and pass those that were given as the dictionary `settings`."""
 
@@ -63,9 +69,9 @@ def pass_settings(callback: Callable[..., None]) -> Callable[..., None]:
         "client_sizes",
         multiple=True,
         metavar="ID=NUMBER",
-        callback=_parse_named_numbers,
+        callback=_parse_client_sizes,
         help="Relative amount of data of a client, or of all with a prefix, such as 'hub-*=200'. "
-        "Repeatable; clients that are not given have 1.",
+        "Repeatable; clients that are not given have 1. 'none' removes all sizes.",
     )
     @click.option(
         "--upload-retention",

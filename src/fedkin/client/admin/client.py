@@ -79,11 +79,12 @@ class AdminClient(AdminApi):
 
     def update_settings(self, name: str, settings: FederationSettings | Mapping[str, Any]) -> FederationInfo:
         """Replace all settings but the encoding, or with a mapping only those that it names."""
-        if isinstance(settings, FederationSettings) and settings.encoding == FederationSettings().encoding:
-            settings = {
-                key: value for key, value in msgspec.to_builtins(settings).items() if key != "encoding"
-            }
-        message = settings if isinstance(settings, FederationSettings) else dict(settings)
+        if isinstance(settings, FederationSettings):
+            message = {"client_sizes": {}} | msgspec.to_builtins(settings)
+            if settings.encoding == FederationSettings().encoding:
+                del message["encoding"]
+        else:
+            message = dict(settings)
         status = self.get_phase(name)
         path = add_query(
             f"{get_path(name)}/settings", history_id=status.history_id, generation=status.settings_generation

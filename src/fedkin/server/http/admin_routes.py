@@ -112,7 +112,10 @@ class AdminRoutes:
             current = msgspec.to_builtins(settings)
             if changes.get("weighting_rule", current["weighting_rule"]) != current["weighting_rule"]:
                 current["rule_parameters"] = {}
-            return decode_json("body", msgspec.json.encode(current | changes), FederationSettings)
+            current |= changes
+            if current.get("client_sizes") == {}:
+                del current["client_sizes"]
+            return decode_json("body", msgspec.json.encode(current), FederationSettings)
 
         federation = await self._node.admin.update_settings(
             name, apply_changes, _get_change_precondition(request)
