@@ -26,6 +26,8 @@ A significance of 1.5 fixes the last seed too, but an unrelated model passes it 
   My first version followed a majority of huge outliers. It now follows only models that fit its rows about as its own update does.
 - **Limits of the own noise factor.** Without the test that the nearest model is related, a rare type blended with unrelated ones, filled its links and lost the wide search.
   A fixed cosine of -0.1 for conflicts fired by chance in 50 dimensions. Inside a conflicting group the factor raised the error rate from 0.113 to 0.133; without it there, 0.114.
+- **Fuller blends leave more behind.** Isolated clients that never train some rows kept the others' blends there, took that for a learned common part, and rejoined.
+  With `min_common_ratio` 1 instead of 0.5, that happens at 0 of 30 seeds instead of 4. The other figures here have 0.5.
 
 **On generated fleets the changes are neutral on average.** A fleet's mean error hides its few small clients, and distinct clients lose what small ones gain.
 On the 140 development fleets, before the last two constants were set, the geometric mean over the best baseline was 1.203 with the new terms off and 1.193 with them.
@@ -42,7 +44,8 @@ An upload takes 156 µs instead of 140 (`round_speed 12000`, rounds of 8, one ru
 ## Ablations of older heuristics
 
 Against 1.193: no isolation 1.219, no `small_fleet_margin` 1.205, no `uncertainty_gain` 1.201. An earlier variant lost 0.9% without the peer filter. So isolation stays the default, and is a switch.
-`min_change_ratio`, `min_common_change_ratio` and `large_fleet_size` change the mean by at most 0.001. They are candidates for deletion; I did not run `test_consensus.py` without them, and deleted none.
+`large_fleet_size` does not change the mean, and is a candidate for deletion; I did not run `test_consensus.py` without it.
+Without the test for a learned common part, `test_noisy_clients_that_become_alike_pool` fails. No heuristic was deleted.
 
 ## Known issues of 0.4.0
 
