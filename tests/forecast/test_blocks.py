@@ -28,6 +28,8 @@ TWINS = {
     "overlap of a partial day": (f"{SALES}|{HEADER}|20,A,7|21,A,4", "", 21, 26),
     "newest export first": (f"{HEADER}|20,A,7|21,A,4|{SALES}", "", 21, 26),
     "overlap without a header": (f"{SALES}|Exported 2024-03-22|20,A,5|21,A,4", "", 19, 24),
+    "overlap in another date format": (f"{SALES}|{HEADER}|3/20/2024,A,5|3/21/2024,A,4", "", 19, 24),
+    "overlap with times of midnight": (f"{SALES}|{HEADER}|2024-03-20 00:00:00,A,5|21,A,4", "", 19, 24),
     "stock": (f"{SALES}|Stock on hand|{HEADER}|20,A,140", "", 15, 155),
     "title among products": (f"{SALES}|,Store: South,|18,A,30|19,A,30", "", 15, 75),
     "dated title": (f"{SALES}|20,Stock,|20,A,140", "", 15, 155),
@@ -80,6 +82,41 @@ def test_selected_store_leaves_out_new_stores(write_export):
 def test_free_notes_have_one_answer(write_export, option):
     path = write_export("Date,SKU,Note,Qty|18,A,,1|,,no salt,|18,A,,2|,,no ice,|18,A,,4")
     assert read_total(path, option) == 7
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_totals"),
+    [
+        (f"{SALES}|{HEADER}|20,A,1|21,A,4", {20, 15}),
+        (f"{SALES}|20,B,3|{HEADER}|20,A,6|21,A,4", {28, 23}),
+        (f"{RECEIPTS}|3,2024-03-19,B,1|Receipt,{HEADER}|3,2024-03-19,B,1", {12, 11}),
+    ],
+    ids=["fewer units", "other products", "within a receipt"],
+)
+def test_replacing_overlaps_asks_again_at_a_page_break_within_a_day(write_export, text, expected_totals):
+    assert set(check_answers(write_export(text), "--overlap replace")) == expected_totals
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_total"),
+    [
+        (f"{HEADER}|20,A,9|{SALES}", 19),
+        (f"{HEADER}|20,A,9|{HEADER}|21,A,1|{SALES}", 20),
+        (f"{SALES}|{HEADER}|19,A,7", 17),
+        (f"{HEADER},Price|19,A,5,2|20,A,5,2|25,A,,1|{HEADER},Price|20,A,7,2|21,A,4,2", 16),
+    ],
+    ids=["prepended last day", "prepended pages", "appended correction", "plan row in the older export"],
+)
+def test_replacing_overlaps_keeps_the_newer_export(write_export, text, expected_total):
+    assert read_total(write_export(text), "--overlap replace") == expected_total
+
+
+def test_day_that_repeats_without_a_header_is_a_question(write_export):
+    day = "21,A,1|21,B,2|21,C,3|21,D,4"
+    check_refusal(path := write_export(f"{SALES}|{day}|{day}|22,A,1"), "every row of 2024-03-21 occurs twice")
+    assert check_answers(path) == [36]
+    assert read_total(write_export(f"{SALES}|{day}|{HEADER}|{day}|22,A,1"), "--overlap replace") == 26
+    assert read_total(write_export(f"{SALES}|{day}|{day}|21,A,1")) == 36
 
 
 def test_replacing_overlaps_asks_again_about_a_new_section(write_export):

@@ -6,8 +6,13 @@ from fedkin.forecast.sales.options import Overlap, SalesOptions
 from fedkin.forecast.sales.questions import Question
 from fedkin.forecast.sales.result import RowIssue, remove_rows
 from fedkin.forecast.sales.subtotals import TOTAL_PATTERN
-from fedkin.forecast.sales.text_columns import encode_texts, match_pattern, unify_time_precision
+from fedkin.forecast.sales.text_columns import edit_texts, encode_texts, match_pattern, unify_time_precision
 from fedkin.forecast.sales.titles import Title
+
+# A newer export has at least the units of this share of a repeated day's rows. Returns lower the others.
+_MIN_CONFIRMED_SHARE = 0.8
+# With fewer different units, every line of a day's receipts can occur twice by chance.
+_MIN_DISTINCT_UNITS_COUNT = 4
 
 
 def remove_overlaps(
@@ -23,17 +28,17 @@ def remove_overlaps(
             "label": encode_texts(pl.Series(labels, dtype=pl.String).forward_fill().backward_fill()),
         }
     ).with_row_index("block")
-    times = (unify_time_precision(rows[name]) for name in ("date_text", "time"))
+    times = [unify_time_precision(rows[name]) for name in ("date_text", "time")]
+    times[0] = edit_texts(times[0], _extract_times)
     is_sale = rows["is_sale"] & rows["units"].is_not_null() & ~match_pattern(rows["product"], TOTAL_PATTERN)
-    keys = rows.select("store", "product", "receipt", "is_subtracted", *times).hash_rows()
+    keys = rows.select("store", "product", "receipt", "is_subtracted", "date", *times).hash_rows()
     sorted_keys = keys.filter(is_sale).sort()
-    is_sale &= keys.is_in(sorted_keys.filter(sorted_keys == sorted_keys.shift()).implode())
+    is_duplicate = keys.is_in(sorted_keys.filter(sorted_keys == sorted_keys.shift()).implode())
+    is_newest_first = _is_newest_first(rows.select("row", "date").filter(is_sale), list(blocks)[1])
+    is_sale &= rows["date"].is_in(rows["date"].filter(is_duplicate).unique().implode())
     sales = rows.select("row", "date", "product", "units", key=keys).with_row_index().filter(is_sale)
     indexes = pl.Series(list(blocks), dtype=pl.UInt32).search_sorted(sales["row"], "right") - 1
     sales = sales.hstack(starts[indexes]).drop_nulls("date")
-    # The export with the latest day is the newest, whichever end of the file it was added to.
-    latest_row = rows.select(pl.col("row").filter(pl.col("date") == pl.max("date")).max()).item()
-    is_newest_first = latest_row is not None and latest_row < list(blocks)[1]
 
     def find_replaced(part: str, *group: str) -> pl.Series:
         newest = pl.col(part).min() if is_newest_first else pl.col(part).max()
@@ -49,7 +54,8 @@ def remove_overlaps(
     offered = [mode for mode, mask in masks.items() if mask.any()]
     # 'replace' holds only while both readings agree, so a new section never replaces another unasked.
     if (masks["replace-reports"] == masks["replace-sections"]).all():
-        masks["replace"], offered = is_repeated, ["replace"]
+        offered = ["replace" if _is_exported_again(sales, is_repeated) else "replace-sections"]
+        masks[offered[0]] = is_repeated
     if overlap is None or overlap not in masks:
         is_copy = sales.select(pl.struct("key", "units").is_duplicated()).to_series().filter(is_repeated)
         offered.insert(len(offered) if 2 * is_copy.sum() > len(is_copy) else 0, "sum")
@@ -63,3 +69,45 @@ def remove_overlaps(
         sales["index"].filter(masks[overlap]).implode()
     )
     return remove_rows(rows, [("a newer row that replaces it", "product", is_replaced)])
+
+
+def check_repeated_days(rows: pl.DataFrame, overlap: Overlap | None) -> None:
+    """Ask about a day whose rows all occur twice, as after appending an export without its header."""
+    if overlap == "sum":
+        return
+    hashes = rows.select("store", "product", "receipt", "date_text", "time", "units").hash_rows()
+    days = rows.select("date", "units", hash=hashes).drop_nulls()
+    dates = days.group_by("date").agg(pl.col("hash").bitwise_xor()).filter(hash=0)["date"]
+    days = days.filter(pl.col("date").is_in(dates.implode()))
+    dates = days.filter(pl.col("units").n_unique().over("date") >= _MIN_DISTINCT_UNITS_COUNT)["date"]
+    if len(dates):
+        raise Question(
+            f"every row of {dates[0]} occurs twice. If an appended export repeats that day, remove the "
+            "copies, or append each export with its header. Otherwise both are sales.",
+            [SalesOptions(overlap="sum")],
+        )
+
+
+def _extract_times(dates: pl.Series) -> pl.Series:
+    """Omit the date, leading zeros and zero seconds, which change when a spreadsheet saves the file."""
+    return dates.str.replace(r"^\d+[-./]\d+[-./]\d+[ T]?0*", "@").str.replace(r"(:00)+$", "")
+
+
+def _is_newest_first(sales: pl.DataFrame, second_block_row: int) -> bool:
+    """Return whether exports were added at the top of the file, judging by its earliest and latest days."""
+    earliest, latest = (sales.filter(pl.col("date") == end("date"))["row"].sort() for end in (pl.min, pl.max))
+    if earliest.is_empty():
+        return False
+    return bool(
+        latest[-1] < second_block_row <= earliest[-1] or max(latest[0], second_block_row) <= earliest[0]
+    )
+
+
+def _is_exported_again(sales: pl.DataFrame, is_replaced: pl.Series) -> bool:
+    """A newer export repeats a block's whole day. After a page break, other sales of that day follow."""
+    sales = sales.with_columns(pl.col("units").sum().over("key", "block").abs(), is_replaced=is_replaced)
+    newest_units = pl.when(~pl.col("is_replaced")).then("units").max().over("key")
+    sales = sales.with_columns(is_confirmed=pl.col("is_replaced") & (pl.col("units") <= newest_units))
+    sales = sales.filter(pl.col("is_replaced").any().over("block", "date"))
+    shares = sales.group_by("block").agg(pl.mean("is_confirmed"))["is_confirmed"]
+    return bool((shares >= _MIN_CONFIRMED_SHARE).all())

@@ -23,7 +23,7 @@ from fedkin.forecast.sales.options import (
     DateOrder,
     SalesOptions,
 )
-from fedkin.forecast.sales.overlaps import remove_overlaps
+from fedkin.forecast.sales.overlaps import check_repeated_days, remove_overlaps
 from fedkin.forecast.sales.quantities import (
     check_units_of_measure,
     subtract_returned_units,
@@ -121,6 +121,7 @@ class _SalesFile:
         table = dataclasses.replace(table, cells=table.cells[[-1]])
         rows = parse_cells(rows, table, columns, headers, options, warnings)
         rows, replaced = remove_overlaps(rows, blocks, options.overlap)
+        check_repeated_days(rows, options.overlap)
         rows, excluded = rows.drop("time", "is_sale"), excluded + replaced
         check_last_number(rows, table, columns, options)
         rows = complete_units(rows, table, columns, headers, options, warnings)
