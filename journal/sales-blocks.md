@@ -49,6 +49,14 @@ The parts are independent: labels end the misreads of titles, the question about
 
 Category headings, summary lines, notes, a title above only the first page, and a page break within a product's day now get a question.
 
+## Overlaps, after 55 further exports
+
+- A saved `replace` dropped the upper half of a product's day at a page break (24 for 29). A real re-export repeats the older block's whole day with at least its units, so `replace` now needs that for 80% of those rows.
+  With 100%, one late return would stop a nightly run. The share was not tuned on real files. A lone product whose second row is larger remains a twin.
+- The key held the date's text, so `03/20/2024` and `3/20/2024` did not overlap (21 for 16). It now holds the parsed date and the time.
+- The older export won if it had a plan row, if the prepended one had pages or the same last day, or if a correction of earlier days was appended. The direction now comes from the earliest and the latest sale.
+- An export appended without its header was summed. A day whose row hashes cancel under XOR is now a question, if it has four different units. It offers no `replace`, since partly repeated days would stay unseen.
+
 ## What no rule here sees
 
-Repeated rows without a header or a title between them; a few unmarked sales of a known day below a skipped section; and a dated title in the product column of a file that leaves units empty.
+A partly repeated day without a header or a title in between; an overlap whose codes lost their leading zeros; a title of only a number or `Totals`; a dated title with a word among the units; a few unmarked sales of a known day below a skipped section; and a dated title in the product column of a file that leaves units empty.
