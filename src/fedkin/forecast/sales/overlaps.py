@@ -34,10 +34,14 @@ def remove_overlaps(
     keys = rows.select("store", "product", "receipt", "is_subtracted", "date", *times).hash_rows()
     sorted_keys = keys.filter(is_sale).sort()
     is_duplicate = keys.is_in(sorted_keys.filter(sorted_keys == sorted_keys.shift()).implode())
-    is_newest_first = _is_newest_first(rows.select("row", "date").filter(is_sale), list(blocks)[1])
-    is_sale &= rows["date"].is_in(rows["date"].filter(is_duplicate).unique().implode())
+    first_rows = pl.Series(list(blocks), dtype=pl.UInt32)
+    days = rows.select("row", "date", block=first_rows.search_sorted(rows["row"], "right") - 1).filter(
+        is_sale
+    )
+    is_newest_first = _is_newest_first(days, first_rows[1])
+    is_sale &= is_duplicate
     sales = rows.select("row", "date", "product", "units", key=keys).with_row_index().filter(is_sale)
-    indexes = pl.Series(list(blocks), dtype=pl.UInt32).search_sorted(sales["row"], "right") - 1
+    indexes = first_rows.search_sorted(sales["row"], "right") - 1
     sales = sales.hstack(starts[indexes]).drop_nulls("date")
 
     def find_replaced(part: str, *group: str) -> pl.Series:
@@ -54,7 +58,7 @@ def remove_overlaps(
     offered = [mode for mode, mask in masks.items() if mask.any()]
     # 'replace' holds only while both readings agree, so a new section never replaces another unasked.
     if (masks["replace-reports"] == masks["replace-sections"]).all():
-        offered = ["replace" if _is_exported_again(sales, is_repeated) else "replace-sections"]
+        offered = ["replace" if _is_exported_again(sales, is_repeated, days) else "replace-sections"]
         masks[offered[0]] = is_repeated
     if overlap is None or overlap not in masks:
         is_copy = sales.select(pl.struct("key", "units").is_duplicated()).to_series().filter(is_repeated)
@@ -103,11 +107,18 @@ def _is_newest_first(sales: pl.DataFrame, second_block_row: int) -> bool:
     )
 
 
-def _is_exported_again(sales: pl.DataFrame, is_replaced: pl.Series) -> bool:
-    """A newer export repeats a block's whole day. After a page break, other sales of that day follow."""
-    sales = sales.with_columns(pl.col("units").sum().over("key", "block").abs(), is_replaced=is_replaced)
+def _is_exported_again(sales: pl.DataFrame, is_replaced: pl.Series, days: pl.DataFrame) -> bool:
+    """A newer export repeats a block's whole day. After a page break, other sales of that day follow.
+
+    `sales` has only the rows with a duplicate key, and `days` the block and date of every sale.
+    """
+    sales = sales.with_columns(is_replaced=is_replaced)
+    sales = sales.filter(pl.col("key").is_in(sales["key"].filter(is_replaced).implode()))
+    sales = sales.with_columns(pl.col("units").sum().over("key", "block").abs())
     newest_units = pl.when(~pl.col("is_replaced")).then("units").max().over("key")
-    sales = sales.with_columns(is_confirmed=pl.col("is_replaced") & (pl.col("units") <= newest_units))
-    sales = sales.filter(pl.col("is_replaced").any().over("block", "date"))
-    shares = sales.group_by("block").agg(pl.mean("is_confirmed"))["is_confirmed"]
+    sales = sales.with_columns(confirmed=pl.col("units") <= newest_units).filter("is_replaced")
+    counts = sales.group_by("block", "date").agg(pl.sum("confirmed"))
+    days = days.filter(pl.col("date").is_in(counts["date"].unique().implode()))
+    counts = counts.join(days.group_by("block", "date").len(), on=["block", "date"])
+    shares = counts.group_by("block").agg(pl.sum("confirmed") / pl.sum("len"))["confirmed"]
     return bool((shares >= _MIN_CONFIRMED_SHARE).all())
