@@ -53,8 +53,8 @@ def test_distinct_clients_stay_apart_while_alike_ones_pool(distinct_count, group
     assert ratios[-distinct_count:].mean() < 1.1 and ratios[:-distinct_count].max() < 0.97
 
 
-def compute_error_after_upgrade(client_count, rate):
-    """Run 40 passes without isolation, cut the profiles to version 2, and run 60 more."""
+def run_upgraded_fleet(client_count, rate):
+    """Run 40 passes without isolation, cut the profiles to version 2, and yield the models of 60 more."""
     generator, driver = np.random.default_rng(0), AttentionDriver(np.full(300, 1e-3))
     optima, constants = generator.standard_normal((client_count, 300)), driver.attention.constants
     driver.attention.constants = constants._replace(min_kinship=-9.0)
@@ -70,6 +70,12 @@ def compute_error_after_upgrade(client_count, rate):
                 optima[client] - models[client] + 0.1 * generator.standard_normal(300)
             )
             models[client] = driver.sync_model(client, upload)
+        if pass_index >= 40:
+            yield models.copy(), optima
+
+
+def compute_error_after_upgrade(client_count, rate):
+    *_, (models, optima) = run_upgraded_fleet(client_count, rate)
     return np.square(models - optima).mean()
 
 
