@@ -94,13 +94,36 @@ And after `skip-check` the ledger overtakes the lost position, so the comparison
 
 Entries of version 6 were compared with release 0.4.0 once: 1,000 mutated histories with 62,998 entries gave the same digests.
 
+## What a review found
+
+Random faults under load (58 of them on one and three nodes: kills during a start, staggered starts, pauses, a wiped or rolled-back minority, outages, `skip-check`) suspended nothing, and none of 153 complete revocations was undone.
+Reading found five faults, and each was then reproduced on real nodes:
+
+| Fault | Change |
+|---|---|
+| A node did not exit while a call on the archive's mount hung, since Python joins an executor's threads | Daemon threads |
+| A damaged object of the last start blocked every start, even after a reset | A reset forgets that start's nonce |
+| A deletion after a move in an outage got 204 without a record, and a restore served the federation without `--undelete` | It is refused until the chain has its first record. Queueing it would need a claim for a federation that no longer exists |
+| Two moves in one outage suspended the last destination | A head with the import's counter floor and an earlier round id is a predecessor |
+| A clone at other addresses that started first archived its erasures and suspended the original, which 0.4.0 did not | The progress object lists the addresses; see below |
+
+A clone at other addresses and a real move of a majority have the same bytes, and both use `cluster move`.
+
+| Option | A real move | A clone |
+|---|---|---|
+| Treat it as real | Works | Revokes real tokens, and suspends the original |
+| A flag for clones | Works | The same, if the flag is forgotten |
+| Suspend, as for copied directories | No sync until each federation is resumed, and versions jump | Harmless |
+| **Check the archive, serve, and write nothing until `confirm-move`** | Syncs work. Revocations take effect, and their error names the command | Harmless |
+
+The last one reuses the state after `skip-check`, so the ledger needed no new record.
+
 ## Limits
 
-- **A clone of stopped machines that starts before its original** equals a restart, and the original then equals a rollback. The original is suspended, which `resume` undoes. Until `resume --rehearsal` the clone's changes are archived, so `resume` lists erasures first.
+- **A clone of stopped machines that starts before its original, at the same addresses,** equals a restart, and the original then equals a rollback. The original is suspended, which `resume` undoes. Until `resume --rehearsal` the clone's changes are archived, so `resume` lists erasures first.
   Starting the original first avoids it. Copies of data directories are recognized, and write nothing.
 - A snapshot of running nodes from their last interval passes the check, and can reuse versions. One with memory serves until the next check. Neither completes a change on an outdated chain.
 - The archive fences records, not syncs. An old owner that cannot reach it serves until it can.
-- A federation that moves twice during one outage of a shared archive can be suspended in its last cluster, until `resume`.
 - An archive that is rolled back together with the machines proves nothing.
 - Chains are never compacted, since a fenced writer could create a deleted index again. A take-over reads back only to the last owner's first record, unless a credential was changed during the suspension.
 - Only local directories and MinIO were tested, not NFS or Amazon S3.

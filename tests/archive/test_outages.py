@@ -1,5 +1,6 @@
 """A cluster whose archive is unreachable, lost, outdated or not shared."""
 
+import os
 import shutil
 import sys
 from contextlib import suppress
@@ -211,3 +212,64 @@ def test_running_cluster_uses_an_archive_only_once_all_nodes_see_the_same(tmp_pa
     with restore_backup(tmp_path / "backup", tmp_path) as restored:
         assert resume_federation(restored).status == 200
         assert [get_read_status(restored, each) for each in clients] == [401, 401, 200]
+
+
+def test_reset_continues_after_damage_to_the_object_of_the_last_start():
+    with LocalCluster(1) as cluster:
+        create_federation(cluster)
+        kill_nodes(cluster)
+        start_nodes(cluster)
+        kill_nodes(cluster)
+        max(Path(cluster.archive).glob("writers/*/starts/0*")).write_bytes(b"")
+        start_nodes(cluster, wait=False)
+        wait_for_archive_error(cluster, "is damaged")
+        assert send_admin_request(cluster, "POST", "/v1/cluster/archive/reset").status == 204
+        cluster.wait_until_ready(timeout_s=30)
+        wait_until_archived(cluster)
+
+
+def test_node_syncs_and_stops_while_the_archive_hangs():
+    """Opening a FIFO without a writer blocks, as each call on a hanging mount does."""
+    with LocalCluster(1) as cluster:
+        client, _ = create_federation(cluster)
+        os.mkfifo(fifo_path := Path(cluster.archive, "fifo"))
+        fifo_path.replace(fifo_path.with_name("identity"))
+        assert revoke_client(cluster, "b").status == 202
+        assert sync_client(client, 2).status == 200
+        cluster.stop_node(0)
+
+
+def test_two_moves_during_one_outage_suspend_nothing(tmp_path):
+    with (
+        LocalCluster(1, archive=tmp_path / "archive") as first,
+        LocalCluster(1, archive=tmp_path / "archive") as second,
+        LocalCluster(1, archive=tmp_path / "archive") as third,
+    ):
+        create_federation(first)
+        with unmount_archive(first):
+            for source, destination in ((first, second), (second, third)):
+                transfer.move_federation(
+                    source.admin, destination.admin, "chain", destination.endpoints, None
+                )
+                kill_nodes(source)
+        wait_until(lambda: get_phase(third)["archive_state"] != "pending", "the claim is decided")
+        assert get_phase(third)["phase"] == "active"
+        assert revoke_client(third, "a").status == 204
+
+
+def test_deletion_waits_for_the_first_record_of_a_chain(tmp_path):
+    with (
+        LocalCluster(1, archive=tmp_path / "archive") as source,
+        LocalCluster(1, archive=source.archive) as destination,
+    ):
+        create_federation(source)
+        transfer.back_up_federation(source.admin, "chain", tmp_path / "backup")
+        with unmount_archive(source):
+            transfer.move_federation(source.admin, destination.admin, "chain", destination.endpoints, None)
+            kill_nodes(source)
+            response = send_admin_request(destination, "DELETE", "?confirm=chain")
+            response.assert_error(503, "unavailable", "was not deleted")
+        wait_until_archived(destination)
+        assert send_admin_request(destination, "DELETE", "?confirm=chain").status == 204
+        transfer.restore_federation(destination.admin, tmp_path / "backup")
+        resume_federation(destination).assert_error(409, "conflict", "was deleted")

@@ -45,6 +45,17 @@ def skip_archive_check(admin: AdminClient) -> None:
     click.echo("The nodes serve now, and check the archive as soon as they reach it.")
 
 
+@command.command("confirm-move")
+@pass_admin_client
+def confirm_cluster_move(admin: AdminClient) -> None:
+    """Let the cluster write to the archive again after a majority of its nodes has moved at once.
+
+    Never run it on clones: their changes would become real, and the originals would be suspended.
+    """
+    admin.confirm_cluster_move()
+    click.echo("The nodes at these addresses are the real cluster, and write to the archive.")
+
+
 @command.command("reset")
 @pass_admin_client
 def reset_archive(admin: AdminClient) -> None:

@@ -163,7 +163,8 @@ def move_node(node_index: int, address: str, directory: Path) -> None:
     ClusterDirectory(directory).move_node(node_index, _parse_address(address))
     click.echo(
         f"Moved node {node_index}. Stop it, copy each node's directory to its host, start it at the new "
-        "address without bootstrapping it, and restart the other nodes one at a time."
+        "address without bootstrapping it, and restart the other nodes one at a time. If a majority moves at "
+        "once and the cluster has an archive, run 'fedkin cluster archive confirm-move', except on clones."
     )
 
 

@@ -38,6 +38,7 @@ class ClusterArchive(msgspec.Struct, array_like=True):
     writer_id: str = ""
     start_count: int = 0
     start_nonce: str = ""
+    """Empty after a reset, which gives up the last start's object."""
     unchecked_start: tuple[int, int] | None = None
     """The position and `last_upload_id` at a start of all nodes that did not wait for the archive."""
     final_records: list[ControlRecord] = []

@@ -2,11 +2,13 @@
 
 import asyncio
 import os
+import queue
 import secrets
+import threading
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from fedkin.object_store.store import OPERATION_TIMEOUT_S, ObjectStoreError
 from fedkin.protocol.files import sync_directory, sync_path, write_atomically
@@ -22,8 +24,10 @@ class DirectoryStore:
     def __init__(self, root: Path) -> None:
         self.url = str(root)
         self._root = root
-        # A mount that hangs must not occupy the threads of the event loop's default executor.
-        self._executor = ThreadPoolExecutor(_THREAD_COUNT, thread_name_prefix="object-store")
+        self._operations = queue.SimpleQueue[tuple[Callable[[], Any], Future[Any]]]()
+        # The process would wait at its exit for a thread of a `ThreadPoolExecutor` on a mount that hangs.
+        for _ in range(_THREAD_COUNT):
+            threading.Thread(target=self._run_operations, name="object-store", daemon=True).start()
 
     async def create_object(self, key: str, content: bytes) -> bool:
         return await self._run_in_thread(lambda: _link_new_file(self._create_parents(key), content))
@@ -59,10 +63,20 @@ class DirectoryStore:
 
         return await self._run_in_thread(read_or_check_root)
 
+    def _run_operations(self) -> None:
+        while True:
+            operation, future = self._operations.get()
+            if future.set_running_or_notify_cancel():
+                try:
+                    future.set_result(operation())
+                except Exception as error:
+                    future.set_exception(error)
+
     async def _run_in_thread(self, operation: Callable[[], Result]) -> Result:
+        self._operations.put((operation, future := Future[Result]()))
         try:
             async with asyncio.timeout(OPERATION_TIMEOUT_S):
-                return await asyncio.get_running_loop().run_in_executor(self._executor, operation)
+                return await asyncio.wrap_future(future)
         except OSError as error:
             reason = str(error) or f"no response in {OPERATION_TIMEOUT_S:g} s"
             raise ObjectStoreError(f"cannot access the directory {self.url}: {reason}") from error

@@ -49,6 +49,8 @@ class WriterProgress(ArchiveObject, frozen=True):
     """The time until the writer overwrites this object."""
     identity_time_ns: int
     """The store's change time of the object `identity`. A copy of the archive has another."""
+    node_addresses: tuple[str, ...] = ()
+    """By node index. Clones of the machines that run beside them have others."""
 
 
 class ArchivedCredential(Struct, frozen=True, array_like=True, gc=False):

@@ -226,6 +226,10 @@ class AdminApi:
         """Let a cluster whose start waits for its archive serve without it."""
         self._fetch_response(Request("POST", "/v1/cluster/archive/skip-check"))
 
+    def confirm_cluster_move(self) -> None:
+        """Let the cluster write to the archive again after a majority of its nodes has got new addresses."""
+        self._fetch_response(Request("POST", "/v1/cluster/archive/confirm-move"))
+
     def reset_archive(self) -> None:
         """Let the cluster start new chains in an archive that has lost its records."""
         self._fetch_response(Request("POST", "/v1/cluster/archive/reset"))

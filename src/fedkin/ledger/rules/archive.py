@@ -22,6 +22,8 @@ def apply_archive(state: LedgerState, changes: Changes, record: ArchiveRecord) -
     chains.drop_chains(state, changes)
     archive.archive_id, archive.cluster_id = record.archive_id, record.cluster_id
     archive.writer_id = archive.writer_id or record.writer_id
+    if not record.archive_id:
+        archive.start_nonce = ""
     archive.generation += 1
     return Verdict.APPLIED
 

@@ -24,7 +24,7 @@ from fedkin.server.archive.objects import (
     ArchiveContentError,
     ArchiveObjects,
 )
-from fedkin.server.archive.writer import Writer
+from fedkin.server.archive.writer import UnconfirmedMoveError, Writer
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.phases import list_unarchived_names
 from fedkin.server.timeouts import FAILURE_TIMEOUT_S
@@ -123,7 +123,11 @@ class Archiver:
     async def verify_start(self, previous_start: tuple[str, int]) -> None:
         """Suspend what was rolled back or taken over while all nodes were stopped."""
         await self.probe_archive()
-        await self.writer.record_start(previous_start)
+        try:
+            await self.writer.record_start(previous_start)
+        except UnconfirmedMoveError:
+            await self._process_chains(list(self._context.state.federations), self._chains.detect_new_owner)
+            raise
         federations = self._context.state.federations
         names = [name for name, each in federations.items() if each.lifecycle.needs_chain]
         for start in range(0, len(names), _MAX_CHAINS_PER_CYCLE):

@@ -4,7 +4,7 @@ import structlog
 
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import ChainClaimRecord, ChainConfirmationRecord, ChainConflictRecord, HistoryKey
-from fedkin.ledger.state import Federation, LedgerState
+from fedkin.ledger.state import Federation, ImportProgress, LedgerState
 from fedkin.protocol.archive import ControlRecord, get_record_key
 from fedkin.server.archive.objects import ArchiveObjects
 from fedkin.server.state.context import NodeContext
@@ -19,9 +19,20 @@ def may_continue_chain(state: LedgerState, federation: Federation, head: Control
     That is so after a move, and after a reset. Any other record shows a rollback or a second owner.
     """
     lifecycle = federation.lifecycle
-    is_source = lifecycle.imported is not None and lifecycle.imported.source_id == head.history_id
+    is_source = lifecycle.imported is not None and _precedes_import(head, lifecycle.imported)
     is_predecessor = is_source or head.phase == "moved" or head.writer_id == state.cluster.archive.writer_id
     return is_predecessor and head.credential_time_ms <= lifecycle.credential_time_ms
+
+
+def _precedes_import(head: ControlRecord, imported: ImportProgress) -> bool:
+    """Whether the source wrote `head`, or the source of an earlier move.
+
+    Round ids continue across moves, and only a restore, which begins another history, changes the floor.
+    """
+    summary = imported.summary
+    return imported.source_id == head.history_id or bool(
+        summary and head.counter_floor == summary.counter_floor and head.round_id <= summary.round_id
+    )
 
 
 class Chains:
@@ -56,6 +67,18 @@ class Chains:
             await self.advance_chain(name)
             if self._get_chain_position(name) == chain_position:
                 return
+
+    async def detect_new_owner(self, name: str) -> None:
+        """Like `verify_chain`, but without a write to the archive."""
+        if (federation := self._context.state.federations.get(name)) and (
+            chain := federation.lifecycle.chain
+        ):
+            index, nonce = chain.next_index, chain.intent.nonce if chain.intent else chain.head_nonce
+            content = await self._objects.read_chain(name, federation.lifecycle.origin_id, is_head_only=True)
+            if content.head and content.head.index >= index and content.head.nonce != nonce:
+                await self._report_conflict(name, nonce)
+        if federation and federation.lifecycle.needs_chain and not federation.lifecycle.chain:
+            await self._claim_chain(federation)
 
     def _get_chain_position(self, name: str) -> tuple[int, bool] | None:
         federation = self._context.state.federations.get(name)

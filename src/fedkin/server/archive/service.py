@@ -23,9 +23,10 @@ from fedkin.protocol.errors import ConfigurationError, OutcomeUnknownError, Unav
 from fedkin.protocol.messages import ArchiveState, ArchiveStatus
 from fedkin.server.archive.archiver import ARCHIVE_ERRORS, Archiver
 from fedkin.server.archive.objects import RESET_ADVICE
+from fedkin.server.archive.writer import UnconfirmedMoveError
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.phases import get_archive_state, has_archive, list_unarchived_names
-from fedkin.server.timeouts import FAILURE_TIMEOUT_S
+from fedkin.server.timeouts import COMPLETION_TIMEOUT_S, FAILURE_TIMEOUT_S
 
 _MISSING_SETTING_ERROR = f"node.toml lacks the setting archive, but the cluster has used one. {RESET_ADVICE}"
 _LOG_INTERVAL_S = 10.0
@@ -74,6 +75,22 @@ class ArchiveService:
     def skip_start_check(self) -> None:
         self._check_ledger_available()
         self._is_check_skipped = True
+
+    async def confirm_move(self) -> None:
+        """State that the nodes at their new addresses are the real cluster, and no clones."""
+        self._check_ledger_available()
+        if self.archiver:
+            await self.archiver.writer.confirm_addresses()
+
+    async def check_deletion(self, name: str) -> None:
+        """A deletion is the last record of a chain, so it is lost unless this cluster has won the chain."""
+        if await self.wait_until_archived(name, 0) == "pending" and self._lacks_first_record(name):
+            await self.wait_until_archived(name, COMPLETION_TIMEOUT_S)
+            if self._lacks_first_record(name):
+                raise UnavailableError(
+                    f"federation {name!r} was not deleted, because this cluster has not archived it yet: "
+                    f"{self.describe_errors() or 'the archive is slow'}"
+                )
 
     async def reset_archive(self) -> None:
         """Forget the archive. The nodes then write every federation anew to the one that they see."""
@@ -135,6 +152,12 @@ class ArchiveService:
     def describe_errors(self) -> str:
         return next((f"node {index}: {error}" for index, error in self.get_errors().items()), "")
 
+    def _lacks_first_record(self, name: str) -> bool:
+        if not (federation := self._context.state.federations.get(name)):
+            return False
+        chain = federation.lifecycle.chain
+        return federation.lifecycle.needs_chain and not (chain and chain.head_nonce)
+
     def _check_ledger_available(self) -> None:
         if not self._context.is_start_waiting:
             self._context.check_serving()
@@ -149,7 +172,7 @@ class ArchiveService:
         return False
 
     async def _verify_start(self) -> bool:
-        """Return whether the check has passed. After a failure it is skipped if no client would be served."""
+        """Return whether the check has passed. It is postponed after a move, or if no client is served."""
         archive, logged_at = self._context.state.cluster.archive, -_LOG_INTERVAL_S
         previous_start = archive.writer_id, archive.start_count
         while True:
@@ -162,7 +185,9 @@ class ArchiveService:
             except ARCHIVE_ERRORS as error:
                 if self.archiver:
                     self.archiver.report_error(error)
-                if not any(each.lifecycle.needs_chain for each in self._context.state.federations.values()):
+                if isinstance(error, UnconfirmedMoveError) or not any(
+                    each.lifecycle.needs_chain for each in self._context.state.federations.values()
+                ):
                     self._is_check_skipped = True
                     return not self._context.state.cluster.archive.writer_id
                 if self.error and time.monotonic() >= logged_at + _LOG_INTERVAL_S:

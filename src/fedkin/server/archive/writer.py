@@ -4,8 +4,10 @@ import secrets
 from contextlib import suppress
 
 import structlog
+from msgspec.structs import replace
 
 from fedkin.cluster.replica_check import ReplicaCheck
+from fedkin.ledger.placement.durability import get_quorum_size
 from fedkin.ledger.records import ColdStartRecord, RollbackRecord
 from fedkin.protocol.archive import (
     IDENTITY_KEY,
@@ -20,6 +22,10 @@ from fedkin.server.state.context import NodeContext
 from fedkin.server.state.phases import get_time_ms
 
 _logger = structlog.get_logger()
+
+
+class UnconfirmedMoveError(ArchiveContentError):
+    """A majority of the nodes has new addresses, so they may be clones of the stopped machines."""
 
 
 async def read_progress(objects: ArchiveObjects, writer_id: str) -> WriterProgress | None:
@@ -53,6 +59,7 @@ class Writer:
         """Detect a rollback, or write a start after `previous_start`, a `writer_id` and a `start_count`.
 
         A start follows only one that is in the archive, so no node can skip the conflict of another.
+        Raises `UnconfirmedMoveError` instead of a write that would suspend the originals of clones.
         """
         while True:
             await self.detect_rollback()
@@ -62,7 +69,15 @@ class Writer:
                 continue
             if not archive.unchecked_start and (start != previous_start or not archive.writer_id):
                 return
-            await self._context.ledger.commit(ColdStartRecord(archive.generation, secrets.token_hex(16)))
+            record = ColdStartRecord(archive.generation, secrets.token_hex(16))
+            await self._check_addresses(*start)
+            await self._context.ledger.commit(record)
+
+    async def confirm_addresses(self) -> None:
+        writer_id = self._context.state.cluster.archive.writer_id
+        if progress := await self._read_progress_before_move(writer_id):
+            content = encode_object(replace(progress, node_addresses=self._get_addresses()))
+            await self._objects.store.overwrite_object(get_progress_key(writer_id), content)
 
     async def write_progress(self) -> None:
         identity_time_ns = await self._objects.store.get_change_time_ns(IDENTITY_KEY)
@@ -70,9 +85,31 @@ class Writer:
         if cluster.archive.archive_id and not cluster.archive.unchecked_start:
             # An intact node would take the higher counters of a diverged one for a rollback.
             position, last_upload_id = await self._replica_check.read_undisputed_counters()
-            progress = WriterProgress(position, last_upload_id, get_time_ms(), interval_s, identity_time_ns)
+            progress = WriterProgress(
+                position, last_upload_id, get_time_ms(), interval_s, identity_time_ns, self._get_addresses()
+            )
             key = get_progress_key(cluster.archive.writer_id)
             await self._objects.store.overwrite_object(key, encode_object(progress))
+
+    def _get_addresses(self) -> tuple[str, ...]:
+        return tuple(member.get_address(member.http_port) for member in self._context.config.members)
+
+    async def _read_progress_before_move(self, writer_id: str) -> WriterProgress | None:
+        """Return the last progress if a majority of the nodes had other addresses then."""
+        if not (writer_id and (progress := await read_progress(self._objects, writer_id))):
+            return None
+        moved_count = len(set(progress.node_addresses).difference(self._get_addresses()))
+        return progress if moved_count >= get_quorum_size(self._context.config.node_count) else None
+
+    async def _check_addresses(self, writer_id: str, start_count: int) -> None:
+        """If the next start exists, the attempt to write it changes nothing, and reveals the rollback."""
+        if await self._read_progress_before_move(writer_id) and not await self._objects.read_object(
+            get_start_key(writer_id, start_count + 1), WriterStart
+        ):
+            raise UnconfirmedMoveError(
+                "most nodes have new addresses and may be clones, so they do not write to the archive. "
+                "If this is the real cluster, run 'fedkin cluster archive confirm-move'"
+            )
 
     def _is_ahead(self, progress: WriterProgress) -> bool:
         """A start commits a few entries before this check, but no upload."""
@@ -85,7 +122,7 @@ class Writer:
         archive = self._context.state.cluster.archive
         key, start = get_start_key(archive.writer_id, archive.start_count), WriterStart(archive.start_nonce)
         if archive.start_count and key != self._written_start_key:
-            if await self._objects.create_object(key, start) != start:
+            if start.nonce and await self._objects.create_object(key, start) != start:
                 return False
             self._written_start_key = key
         return True

@@ -85,6 +85,8 @@ class AdminRoutes:
         name = request.get_name("federation")
         if request.parameters.get("confirm") != name:
             raise InvalidRequestError(f"confirm must be the federation's name, {name!r}")
+        await self._node.admin.wait_until_current()
+        await self._node.archive.check_deletion(name)
         await self._node.admin.delete_federation(
             name, _get_change_precondition(request), _get_credential_time(request)
         )

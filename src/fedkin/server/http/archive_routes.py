@@ -41,6 +41,12 @@ class ArchiveRoutes:
         self._archive.skip_start_check()
         return Response(b"", status=204)
 
+    @route("POST", "/v1/cluster/archive/confirm-move", "admin", None)
+    async def confirm_cluster_move(self, request: Request) -> Response:
+        """Let a cluster write to the archive again after a majority of its nodes has got new addresses."""
+        await self._archive.confirm_move()
+        return Response(b"", status=204)
+
     @route("POST", "/v1/cluster/archive/reset", "admin", None)
     async def reset_archive(self, request: Request) -> Response:
         """Give up a lost or outdated archive, and write every federation to the configured one, if any."""
