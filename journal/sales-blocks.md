@@ -57,6 +57,14 @@ Category headings, summary lines, notes, a title above only the first page, and 
 - The older export won if it had a plan row, if the prepended one had pages or the same last day, or if a correction of earlier days was appended. The direction now comes from the earliest and the latest sale.
 - An export appended without its header was summed. A day whose row hashes cancel under XOR is now a question, if it has four different units. It offers no `replace`, since partly repeated days would stay unseen.
 
+## Titles without a new word, and leading zeros
+
+- `0018` and `#18` above another store's rows were no titles (48 for 24). They are now. A plain `18` is the twin of a page number, so it stays none.
+- `Totals` above dated sums doubled the units. It is a title only without a number and directly above a known day, so page footers and empty daily totals get no question.
+- `2024-03-20,,Open orders` passed as a sale without a product (164 for 24). Without a product, units that start with a word are a title, if that date has sales. `Closed` on a day without sales thus gets no question.
+- `007` and `7` did not overlap (21 for 16). Always removing the zeros would let `replace` drop a distinct product, so a block with both spellings turns it off.
+- A partly repeated day without a header is the twin of a second till. With receipts it is not: see `tests/known_issues/test_misreads.py`.
+
 ## What no rule here sees
 
-A partly repeated day without a header or a title in between; an overlap whose codes lost their leading zeros; a title of only a number or `Totals`; a dated title with a word among the units; a few unmarked sales of a known day below a skipped section; and a dated title in the product column of a file that leaves units empty.
+A partly repeated day without a header or a title in between; an overlap whose receipts lost their leading zeros; a title of only a plain number; `Totals` above a new day; a title in the units column whose date cell no sale has; a few unmarked sales of a known day below a skipped section; and a dated title in the product column of a file that leaves units empty.

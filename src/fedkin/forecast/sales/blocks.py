@@ -14,7 +14,7 @@ from fedkin.forecast.sales.kind_words import may_name_other_rows
 from fedkin.forecast.sales.options import SECTION_HEADER, RowFilter, SalesOptions
 from fedkin.forecast.sales.questions import Question
 from fedkin.forecast.sales.text_columns import edit_texts, encode_texts
-from fedkin.forecast.sales.titles import Title
+from fedkin.forecast.sales.titles import Title, remove_times
 
 _Action = Literal["count", "skip", "subtract"]
 _Blocks = dict[int, list[Title | None]]
@@ -84,9 +84,7 @@ def apply_sections(rows: pl.DataFrame, blocks: _Blocks, answers: SectionAnswers)
         _check_titles(blocks, [title for title, action in actions.items() if action is None])
     if {"skip", "subtract"}.isdisjoint(actions.values()):
         return rows
-    sales = (
-        rows.select("row", day=edit_texts(rows["date"], _remove_times)).filter(rows["is_sale"]).sort("row")
-    )
+    sales = rows.select("row", day=edit_texts(rows["date"], remove_times)).filter(rows["is_sale"]).sort("row")
     sections = _find_sections(blocks, actions, answers)
     new_days = sales.join_asof(sections, on="row").filter((pl.col("action") != "count").all().over("day"))
     if first_rows := new_days.unique("day", keep="first")["row"].to_list():
@@ -208,7 +206,3 @@ def _get_key(text: str) -> str:
 
 def _format_pair(section: Title, line: Title) -> str:
     return "=".join("".join(title.label.partition(":")[:2]) for title in (section, line))
-
-
-def _remove_times(dates: pl.Series) -> pl.Series:
-    return dates.str.replace(r"[ T]\d{1,2}:\d\d.*", "")

@@ -31,13 +31,13 @@ def remove_overlaps(
     times = [unify_time_precision(rows[name]) for name in ("date_text", "time")]
     times[0] = edit_texts(times[0], _extract_times)
     is_sale = rows["is_sale"] & rows["units"].is_not_null() & ~match_pattern(rows["product"], TOTAL_PATTERN)
-    keys = rows.select("store", "product", "receipt", "is_subtracted", "date", *times).hash_rows()
+    first_rows = pl.Series(list(blocks), dtype=pl.UInt32)
+    block_indexes = first_rows.search_sorted(rows["row"], "right") - 1
+    codes = [_remove_leading_zeros(rows[name], block_indexes) for name in ("store", "product")]
+    keys = rows.select(*codes, "receipt", "is_subtracted", "date", *times).hash_rows()
     sorted_keys = keys.filter(is_sale).sort()
     is_duplicate = keys.is_in(sorted_keys.filter(sorted_keys == sorted_keys.shift()).implode())
-    first_rows = pl.Series(list(blocks), dtype=pl.UInt32)
-    days = rows.select("row", "date", block=first_rows.search_sorted(rows["row"], "right") - 1).filter(
-        is_sale
-    )
+    days = rows.select("row", "date", block=block_indexes).filter(is_sale)
     is_newest_first = _is_newest_first(days, first_rows[1])
     is_sale &= is_duplicate
     sales = rows.select("row", "date", "product", "units", key=keys).with_row_index().filter(is_sale)
@@ -90,6 +90,15 @@ def check_repeated_days(rows: pl.DataFrame, overlap: Overlap | None) -> None:
             "copies, or append each export with its header. Otherwise both are sales.",
             [SalesOptions(overlap="sum")],
         )
+
+
+def _remove_leading_zeros(codes: pl.Series, block_indexes: pl.Series) -> pl.Series:
+    """Return `codes` as a spreadsheet saves them, unless that merges two codes of one block."""
+    stripped = edit_texts(codes, lambda texts: texts.str.replace(r"^0+(\d+)$", "${1}"))
+    if stripped.n_unique() == codes.n_unique():
+        return codes
+    distinct = pl.DataFrame({"block": block_indexes, "code": codes, "stripped": stripped}).unique()
+    return codes if distinct.drop("code").is_duplicated().any() else stripped
 
 
 def _extract_times(dates: pl.Series) -> pl.Series:

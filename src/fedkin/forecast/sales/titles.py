@@ -12,10 +12,12 @@ from fedkin.forecast.sales.dates import DATE_PATTERN, is_date
 from fedkin.forecast.sales.kind_words import may_name_other_rows
 from fedkin.forecast.sales.subtotals import NAMED_TOTAL_PATTERN, TOTAL_PATTERN
 from fedkin.forecast.sales.tables import Table
-from fedkin.forecast.sales.text_columns import list_distinct, match_pattern, match_values
+from fedkin.forecast.sales.text_columns import edit_texts, list_distinct, match_pattern, match_values
 
 _WORD_PATTERN = re.compile(r"[^\W\d_]")
 _NUMBER_PATTERN = re.compile(r"-?\d+([.,]\d+)*")
+_CODE_PATTERN = r"^(# ?|0)\d+$"
+"""A number that is neither a page number nor a sum."""
 _PAGE_PATTERN = re.compile(
     r"(?i)\W*\b(page|seite|p[aá]gina|sida|side|sivu|strona)\W*\d+(\W*\w{0,3}\W*\d+)?\W*$"
     r"|[\s,(-]+(continued|cont'?d?\.?)\)?$|^sep=.?$"
@@ -58,9 +60,13 @@ def find_blocks(table: Table, rows: pl.DataFrame, columns: Columns) -> dict[int,
     titles = {cells: _create_title(cells, values) for cells in distinct_cells}
     starts = sale_rows.gather(sale_rows.search_sorted(pl.Series([row for row, _ in lines], dtype=pl.UInt32)))
     blocks: dict[int, list[Title | None]] = {sale_rows[0]: []}
-    for start, (_, line) in zip(starts, lines, strict=True):
+    total_titles = {cells: title for cells in distinct_cells if (title := _create_total_title(cells))}
+    day_starts = _find_day_starts(rows) if total_titles else set()
+    for start, (row, line) in zip(starts, lines, strict=True):
         if line is None or titles.get(line):
             blocks.setdefault(start, []).append(None if line is None else titles[line])
+        elif line in total_titles and start == row + 1 and start not in day_starts:
+            blocks.setdefault(start, []).append(total_titles[line])
     return blocks
 
 
@@ -77,6 +83,16 @@ def find_sale_rows(rows: pl.DataFrame) -> pl.Series:
     return is_sale
 
 
+def remove_times(dates: pl.Series) -> pl.Series:
+    return dates.str.replace(r"[ T]\d{1,2}:\d\d.*", "")
+
+
+def _find_day_starts(rows: pl.DataFrame) -> set[int]:
+    """Return the row of each day's first sale."""
+    sales = rows.select("row", day=edit_texts(rows["date"], remove_times)).filter(rows["is_sale"])
+    return set(sales.group_by("day").agg(pl.min("row"))["row"])
+
+
 def _is_only_date(text: str) -> bool:
     """`is_date` also accepts 'Voids 2026-03-14', whose word could be a weekday in another language."""
     return not re.search(r"[^\W\d_]{2}", DATE_PATTERN.sub("#", text)) and is_date(text, allows_time=True)
@@ -86,7 +102,7 @@ def _find_dates(cells: pl.Series, is_valid: Callable[[str], bool]) -> pl.Series:
     """A cell of numbers is a date, if a damaged one. 'Store 2' and '2. Voids' are none."""
     is_dated = match_pattern(cells, r"\d")
     texts = list_distinct(cells.filter(is_dated & match_pattern(cells, r"^\W*\p{L}|^\d{1,3}\W+\p{L}\D*$")))
-    days = texts.str.replace(r"[ T]\d\d?:\d\d.*", "")
+    days = remove_times(texts)
     others = texts.filter(days.is_in([day for day in days.unique() if not is_valid(day)]))
     return is_dated & ~cells.is_in(others.to_list()).fill_null(False) if len(others) else is_dated
 
@@ -102,6 +118,7 @@ def _find_title_cells(
     is_entry = has_new_word = is_dated = pl.repeat(False, others.height, eager=True)
     values: set[str] = set()
     is_known, indexes = {}, sale_rows - table.cells["row"][0]
+    has_one_cell = others.drop("row").select(pl.sum_horizontal(pl.all().is_not_null()) == 1).to_series()
     for cells in others.drop("row"):
         key = names.get(cells.name, "")
         is_filled = key in ("product", "store", "receipt", "date")
@@ -114,8 +131,15 @@ def _find_title_cells(
             known = known.filter(known.is_in(cells.drop_nulls().implode()))
         is_known[key] = cells.is_in(known.implode()).fill_null(False)
         if int(cells.name) not in map(table.find_index, table.layout.ignored_headers):
-            has_new_word = has_new_word | (match_pattern(others[cells.name], r"\p{L}") & ~is_known[key])
+            is_word = match_pattern(others[cells.name], r"\p{L}")
+            if key not in ("product", "store", "receipt"):
+                is_word |= has_one_cell & match_pattern(others[cells.name], _CODE_PATTERN)
+            has_new_word = has_new_word | (is_word & ~is_known[key])
     has_units = keys["units"].is_not_null() if "units" in keys else is_entry
+    if "units" in keys and "product" in keys:
+        # On a date without sales, a word in the units column is a note such as 'Closed'.
+        is_title = keys["product"].is_null() & match_pattern(keys["units"], r"^\p{L}{2}")
+        has_units &= ~(is_title & is_known.get("date", False))
     if "date" in keys:
         is_dated = _find_dates(keys["date"], _is_only_date)
     # The other checks report a sale with a damaged date or without a product, and a receipt's other rows.
@@ -133,8 +157,14 @@ def _find_title_cells(
     return others.filter(has_new_word & ~is_entry), values
 
 
+def _create_total_title(row: tuple[str | None, ...]) -> Title | None:
+    """Return a title if `row` is only the label of a total. Its sums may be in the rows below it."""
+    text = " ".join(filter(None, row))
+    return Title(text, text, text) if re.search(TOTAL_PATTERN, text) and _WORD_PATTERN.search(text) else None
+
+
 def _create_title(row: tuple[str | None, ...], values: set[str]) -> Title | None:
-    """Return None if `row` has only numbers, dates, a page number, or the total of one of `values`."""
+    """Return None if `row` has only amounts, dates, a page number, or the total of one of `values`."""
     cells = [text for cell in row if (text := " ".join(_PAGE_PATTERN.sub("", (cell or "")[:200]).split()))]
     words = []
     for cell in filter(_WORD_PATTERN.search, cells):
@@ -142,6 +172,8 @@ def _create_title(row: tuple[str | None, ...], values: set[str]) -> Title | None
         is_total = re.search(TOTAL_PATTERN, cell) or (subject != cell and subject in values)
         if not (is_total or _is_only_date(subject)):
             words.append(cell)
+    if len(cells) == 1 and re.search(_CODE_PATTERN, cells[0]) and not is_date(cells[0]):
+        words = cells
     if not words:
         return None
     name = " ".join(words)
