@@ -14,4 +14,25 @@ An independent tester (a model) of the promises also [saw](../promise-check.md) 
 
 **Cause.** The first three rows suggest a recorder without CPU time, which is not proved. The fourth is not traced. In the fifth the node was ready before it knew its position.
 
-**Fix and test.** None. No fix was tried, since the runs ended after the last check of fixes. The next step is `python -m faults run --nodes=3 --seed=103` with the suite's load on an idle machine.
+## Repeats
+
+| Source | Run | Machine | Result |
+|---|---|---|---|
+| `7befe4f` | 3 nodes, float32, seed 103 | 32 cores at a load of 11 to 22, with the highest priority | 130 faults, 101,216 syncs, no violation. The longest refusal took 3.5 s. All 83 late syncs fell under `fail_reads`, which also hits all nodes at once |
+| `7befe4f` | A majority's pause, then full disks, 18 times | 4 shared cores | 14 late refusals, up to 5.6 s |
+| `7befe4f` | The same, 10 times | 2 shared cores | 18 late refusals, up to 5.6 s |
+| After the archive | 9 nodes, int8, seed 109 | 17 cores for four runs, 3% idle | **Failed.** 110 faults, 40,433 syncs, no loss or wrong model. 270 late refusals (7.5 s), 756 calls beyond the default timeout, 111 syncs that failed or took over 60 s, and 518 errors from healthy nodes |
+| After the archive | 3 nodes in both encodings, 5 in int8 | The same | Stopped after 27 minutes, without a verdict |
+
+In the third run the recorder also noted when it had sent each request's head. Under full disks, 10 uploads waited over 5 s from their start, and none
+over 4.4 s from that moment. Hundreds of TLS handshakes wait for a paused node, and on starved cores they take seconds to finish. The promise counts from
+the end of the body, and the checker from before the connection. That fits the 452 late refusals, which followed the same pair of faults. The checker is unchanged.
+
+The ready node that refused is [fixed](paused-node-is-ready.md).
+
+**A wrong guess:** that four runs would fit on 17 cores. So the nine-node run is no idle repeat, and it is far worse than the release's. Its recorder had
+no gap above 3 s, so the delay was in the nodes. Whether it is only a lack of CPU time or a regression is **not known**. Readiness after a pause and
+stand-ins for hanging reads are new, and both react to delays.
+
+**Next step.** `python -m faults run DIRECTORY --nodes=9 --encoding=int8 --seed=109 --credential-change-interval-s=3 --syncs=40000 --syncs-per-s=58`,
+alone on a machine, and then the other seeds.
