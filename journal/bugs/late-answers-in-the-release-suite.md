@@ -22,7 +22,7 @@ An independent tester (a model) of the promises also [saw](../promise-check.md) 
 | `7befe4f` | A majority's pause, then full disks, 18 times | 4 shared cores | 14 late refusals, up to 5.6 s |
 | `7befe4f` | The same, 10 times | 2 shared cores | 18 late refusals, up to 5.6 s |
 | After the archive | 9 nodes, int8, seed 109 | 17 cores for four runs, 3% idle | **Failed.** 110 faults, 40,433 syncs, no loss or wrong model. 270 late refusals (7.5 s), 756 calls beyond the default timeout, 111 syncs that failed or took over 60 s, and 518 errors from healthy nodes |
-| After the archive | 3 nodes in both encodings, 5 in int8 | The same | Stopped after 27 minutes, without a verdict |
+| After the archive | 3 nodes in both encodings, 5 in int8 | The same | **Failed.** Stopped after 27 minutes, before their read-back. Checked offline: 480 faults, 252,446 syncs, no wrong answer. 585 late refusals (7.1 s), and 102 syncs that failed or took over 60 s |
 
 In the third run the recorder also noted when it had sent each request's head. Under full disks, 10 uploads waited over 5 s from their start, and none
 over 4.4 s from that moment. Hundreds of TLS handshakes wait for a paused node, and on starved cores they take seconds to finish. The promise counts from
@@ -33,6 +33,9 @@ The ready node that refused is [fixed](paused-node-is-ready.md).
 **A wrong guess:** that four runs would fit on 17 cores. So the nine-node run is no idle repeat, and it is far worse than the release's. Its recorder had
 no gap above 3 s, so the delay was in the nodes. Whether it is only a lack of CPU time or a regression is **not known**. Readiness after a pause and
 stand-ins for hanging reads are new, and both react to delays.
+
+Soon after those runs, the machine's host took 42% of its CPU time. Every late refusal that was looked at fell under full disks, where the ledger still commits.
+`Coordinator.commit_upload` extends its deadline at such progress, which may be a second cause.
 
 **Next step.** `python -m faults run DIRECTORY --nodes=9 --encoding=int8 --seed=109 --credential-change-interval-s=3 --syncs=40000 --syncs-per-s=58`,
 alone on a machine, and then the other seeds.
