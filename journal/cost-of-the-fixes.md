@@ -25,3 +25,13 @@ The same method, for `503fe67`. No later commit changes the sync path.
 | | Server CPU per sync, ms | 6.91 (6.66 to 7.26) | 8.19 (7.94 to 8.24) |
 
 At saturation the throughput is 22% lower and a sync takes 19% more CPU time, both beyond the ranges. The cost is not attributed to single fixes.
+
+## The archive, zones and the new rule
+
+`fedkin bench burst --nodes 9 --encoding int8 --clients 1000 --syncs 8000 --concurrency 240 --keep-alive`, alternately on 32 idle cores. No run had a wrong answer.
+The ranges overlap, so these bursts of 8 s show no difference.
+
+| Commit | Syncs/s | Server CPU per sync, ms | p99, ms |
+|---|---|---|---|
+| `7befe4f` | 949, 1,090, 1,074 | 10.9, 9.0, 9.3 | 432, 367, 392 |
+| `25fe387` | 967, 1,008, 1,108 | 10.3, 9.8, 9.1 | 425, 417, 349 |
