@@ -35,7 +35,17 @@ no gap above 3 s, so the delay was in the nodes. Whether it is only a lack of CP
 stand-ins for hanging reads are new, and both react to delays.
 
 Soon after those runs, the machine's host took 42% of its CPU time. Every late refusal that was looked at fell under full disks, where the ledger still commits.
-`Coordinator.commit_upload` extends its deadline at such progress, which may be a second cause.
+
+## A second cause, fixed
+
+The suspicion was that any ledger entry extends an upload's deadline. That is refuted for a waiting upload: entries counted only once it was sent to the ledger. But the code had two related faults.
+
+- The **commit** of an earlier round restarted the 4 s of every waiting upload. A round that was durable before the disks filled, and committed over 1 s later, thus moved the deadline beyond 5 s.
+  Progress is now the earlier of the last durable round and the last entry, so it proves both quorums.
+- A queued upload learned of full disks only in its own round, and a refused round that also had reads kept its slot for up to 1 s. Three slots of 24 uploads drain a queue of 256 in 3.5 s.
+  One periodic check now refuses all waiting uploads once the heartbeats show too few nodes with space.
+
+Both were found by reading, and `tests/server/test_deadlines.py` holds them. That they explain the long runs' late refusals is not shown.
 
 **Next step.** `python -m faults run DIRECTORY --nodes=9 --encoding=int8 --seed=109 --credential-change-interval-s=3 --syncs=40000 --syncs-per-s=58`,
 alone on a machine, and then the other seeds.

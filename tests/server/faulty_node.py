@@ -84,6 +84,8 @@ def get_reader(database, original=Database._get_reader):
 
 
 def inspect_uploads(*arguments, original=round_module._inspect_uploads):
+    while has_fault("delay_rounds"):
+        time.sleep(0.01)
     time.sleep(0.2 * has_fault("throttle_rounds"))
     return original(*arguments)
 

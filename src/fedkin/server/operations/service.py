@@ -35,7 +35,7 @@ from fedkin.server.state.context import NodeContext
 from fedkin.server.state.phases import check_not_moved
 from fedkin.server.sync.assembly import ModelBytes
 from fedkin.server.sync.coordinator import Coordinator
-from fedkin.server.sync.round import PendingUpload
+from fedkin.server.sync.pending import PendingUpload
 from fedkin.server.timeouts import MIN_HEDGE_DELAY_S, UPLOAD_TIMEOUT_S
 
 _logger = structlog.get_logger()
@@ -127,8 +127,8 @@ class SyncService:
             await self._check_min_version(caller, min_version, arrived_at)
             runtime, client = get_client(self._context, caller)
         if not contains_sequence(client.used_sequences, sequence):
-            pending = PendingUpload(caller, sequence, payload, should_blend)
-            outcome = await self._coordinator.commit_upload(runtime, pending, arrived_at)
+            pending = PendingUpload(runtime, caller, sequence, payload, should_blend, arrived_at)
+            outcome = await self._coordinator.commit_upload(pending)
             if (upload := outcome.upload) and outcome.model and pending.draft:
                 assert isinstance(pending.model, ModelBytes)
                 info = describe_model(outcome.model, [upload, *pending.draft.plan.neighbors])

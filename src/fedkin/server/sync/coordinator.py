@@ -11,26 +11,25 @@ from typing import Any
 import numpy as np
 from prometheus_client import Counter, Histogram
 
-from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S
 from fedkin.ledger.outcomes import Outcome
 from fedkin.ledger.records import create_attempt_id
-from fedkin.protocol.errors import FedkinError, OutcomeUnknownError, UnavailableError, UploadRefusedError
+from fedkin.protocol.errors import FedkinError, UnavailableError, UploadRefusedError
 from fedkin.protocol.schema import Bytes
 from fedkin.server.holder.frames import MAX_ROUND_ROWS, UPLOAD_DTYPE
-from fedkin.server.runtime.tracebacks import drop_traceback
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRuntime
 from fedkin.server.sync.assembly import Assembly, ModelBytes
-from fedkin.server.sync.distribution import Distribution, Durability, has_storing_quorum, list_storing_nodes
+from fedkin.server.sync.deadlines import UploadDeadlines
+from fedkin.server.sync.distribution import Distribution, Placement
 from fedkin.server.sync.links import Links
+from fedkin.server.sync.pending import PendingUpload
 from fedkin.server.sync.plan import BlendPlan, ModelDraft
-from fedkin.server.sync.round import PendingUpload, record_phase, run_round
+from fedkin.server.sync.round import RoundResult, record_phase, run_round
+from fedkin.server.sync.round_record import commit_round
 from fedkin.server.sync.shared_blends import PendingBlend, SharedBlends
 from fedkin.server.timeouts import (
     BLEND_TIMEOUT_S,
-    FAILURE_TIMEOUT_S,
     MAX_ROUND_INTERVAL_S,
-    UPLOAD_TIMEOUT_S,
     extend_timeout_s,
     get_round_interval_s,
 )
@@ -72,12 +71,13 @@ class Coordinator:
         self._round_count = 0
         self._blend_counts = defaultdict[int, int](int)
         self._executor = ThreadPoolExecutor(_MAX_THREAD_COUNT, "round")
-        self._committed_at = 0.0
+        self._deadlines = UploadDeadlines(context, self._enqueue_upload)
         self.blends = SharedBlends()
 
     async def run(self) -> None:
         """Start rounds while rows wait. The federations take turns."""
         async with self._tasks:
+            self._tasks.create_task(self._deadlines.run())
             while await self._has_change.wait():
                 if not (task := self._start_round()):
                     self._has_change.clear()
@@ -135,36 +135,17 @@ class Coordinator:
                 return_when=asyncio.FIRST_COMPLETED,
             )
 
-    async def commit_upload(
-        self, runtime: FederationRuntime, upload: PendingUpload, arrived_at: float
-    ) -> Outcome:
-        """Put `upload` into the next round and return its result.
+    def submit_upload(self, upload: PendingUpload) -> None:
+        """Put `upload` into the next round. `upload.result` gets its outcome or error by its deadline."""
+        self._deadlines.add_upload(upload)
 
-        `UPLOAD_TIMEOUT_S` covers every wait. It counts from `arrived_at`, or from the last progress if that
-        is later, because an upload that waits in a moving queue should not be sent again. A large upload
-        gets the time of its transfer too, but only while the node has a quorum whose disks make progress.
-        """
-        await self._wait_for_quorum()
-        self._get_queue(runtime).uploads.append(upload)
-        while not upload.result.done():
-            # The ledger has a timeout of its own, which a slow entry before this upload's does not use up.
-            applied_at = self._context.ledger.applied_at if upload.is_sent_to_ledger else 0.0
-            remaining_s = (
-                max(arrived_at, self._committed_at, applied_at) + UPLOAD_TIMEOUT_S - time.monotonic()
-            )
-            if remaining_s <= 0 and (
-                extend_timeout_s(remaining_s, len(upload.payload)) <= 0
-                or not self._context.peers.local_status.has_quorum
-                or not has_storing_quorum(self._context)
-            ):
-                upload.result.cancel()
-                if upload.is_sent_to_ledger:
-                    raise OutcomeUnknownError(
-                        f"the ledger did not confirm the upload within {UPLOAD_TIMEOUT_S:g} s"
-                    )
-                raise self._context.create_refusal(f"no round was completed for {UPLOAD_TIMEOUT_S:g} s")
-            await asyncio.wait([upload.result], timeout=max(remaining_s, HEARTBEAT_INTERVAL_S))
-        return upload.result.result()
+    async def commit_upload(self, upload: PendingUpload) -> Outcome:
+        """The upload continues if the caller is cancelled."""
+        self.submit_upload(upload)
+        return await asyncio.shield(upload.result)
+
+    def _enqueue_upload(self, upload: PendingUpload) -> None:
+        self._get_queue(upload.runtime).uploads.append(upload)
 
     async def blend_model(
         self, runtime: FederationRuntime, plan: BlendPlan, draft: ModelDraft | None = None
@@ -185,23 +166,26 @@ class Coordinator:
         Raises `UploadRefusedError`.
         """
 
-        def distribute_payloads(attempt_ids: list[bytes], group: list[Bytes]) -> Durability:
+        def distribute_payloads(attempt_ids: list[bytes], group: list[Bytes]) -> Placement:
             uploads = np.array([(attempt_id, 0, -1) for attempt_id in attempt_ids], UPLOAD_DTYPE)
             return Distribution(self._context, self._links, runtime, uploads, group).wait_until_durable()
 
         fields, count = [], _get_round_capacity(runtime)
         for group in (payloads[start : start + count] for start in range(0, len(payloads), count)):
             attempt_ids = [create_attempt_id(self._context.state.cluster.position) for _ in group]
-            durability = await asyncio.to_thread(distribute_payloads, attempt_ids, group)
-            fields += [{"attempt_id": attempt_id, **durability._asdict()} for attempt_id in attempt_ids]
+            _, holders, parity_count = await asyncio.to_thread(distribute_payloads, attempt_ids, group)
+            fields += [
+                {"attempt_id": attempt_id, "holder_incarnations": holders, "parity_count": parity_count}
+                for attempt_id in attempt_ids
+            ]
         return fields
 
     def _get_queue(self, runtime: FederationRuntime) -> _Queue:
         self._has_change.set()
         if runtime not in self._queues:
             self._queues[runtime] = _Queue()
-        if len(self._queues[runtime]) + 1 >= _get_round_capacity(runtime):
-            _set_result(self._has_full_round, True)
+        if len(self._queues[runtime]) + 1 >= _get_round_capacity(runtime) and not self._has_full_round.done():
+            self._has_full_round.set_result(True)
         return self._queues[runtime]
 
     async def _finish_round(
@@ -213,9 +197,9 @@ class Coordinator:
         has_blend: bool,
     ) -> None:
         _ROUND_SIZE.observe(len(uploads))
-        assembly = None
+        assembly = placements = None
         try:
-            assembly = await self._run_on_thread(runtime, uploads, blends)
+            assembly, placements, _ = await self._run_on_thread(runtime, uploads, blends)
         except Exception as error:
             _fail_uploads(uploads, error)
             self._finish_blends(blends, [UnavailableError(str(error))] * len(blends))
@@ -229,14 +213,17 @@ class Coordinator:
                 self._finish_blends(blends, assembly.models[-len(blends) :])
             assembly = None  # It has the replies of the holders.
         for upload in uploads:
-            _set_result(upload.result, upload.rejection)
+            if upload.rejection:
+                upload.set_result(upload.rejection)
         try:
-            outcomes = await self._commit_records([upload for upload in uploads if not upload.result.done()])
+            waiting = [upload for upload in uploads if not upload.result.done()]
+            outcomes = await self._commit_uploads(waiting, placements) if waiting and placements else []
             if assembly:
                 committed = (outcome.upload for outcome in outcomes if outcome.upload)
                 assembly.set_upload_ids({upload.attempt_id: upload.upload_id for upload in committed})
         except Exception as error:
             _fail_uploads(uploads, error)
+        self._deadlines.remove_uploads(uploads)
 
     async def _finish_late_blends(
         self, runtime: FederationRuntime, assembly: Assembly, blends: list[PendingBlend]
@@ -260,50 +247,39 @@ class Coordinator:
 
     async def _run_on_thread(
         self, runtime: FederationRuntime, uploads: list[PendingUpload], blends: list[PendingBlend]
-    ) -> Assembly | None:
+    ) -> RoundResult:
         loop = asyncio.get_running_loop()
 
         def refuse_uploads(error: UploadRefusedError) -> None:
             for upload in uploads:
                 upload.rejection = upload.rejection or error
-                loop.call_soon_threadsafe(_set_result, upload.result, upload.rejection)
+                loop.call_soon_threadsafe(upload.set_result, upload.rejection)
 
         plans = [blend.plan for blend in blends]
         try:
-            return await loop.run_in_executor(
+            result = await loop.run_in_executor(
                 self._executor, run_round, self._context, self._links, runtime, uploads, plans, refuse_uploads
             )
         finally:
             self._round_count -= bool(uploads)
             self._has_change.set()
-            if any(upload.record for upload in uploads):
-                # With a durable round, any ledger entry shows that there is a quorum.
-                self._committed_at = max(self._committed_at, self._context.ledger.applied_at)
+        self._deadlines.durable_at = max(self._deadlines.durable_at, result.durable_at)
+        return result
 
-    async def _commit_records(self, uploads: list[PendingUpload]) -> list[Outcome]:
-        if not uploads:
-            return []
+    async def _commit_uploads(
+        self, uploads: list[PendingUpload], placements: list[Placement]
+    ) -> list[Outcome]:
         for upload in uploads:
             upload.is_sent_to_ledger = True
         started_at = time.monotonic()
         try:
-            outcomes = await self._context.ledger.commit_all([each.record for each in uploads if each.record])
+            outcomes = await commit_round(self._context.ledger, uploads, placements)
         except UnavailableError as error:
             raise UploadRefusedError(str(error)) from error
-        self._committed_at = record_phase("commit", started_at)
+        record_phase("commit", started_at)
         for upload, outcome in zip(uploads, outcomes, strict=True):
-            _set_result(upload.result, outcome)
+            upload.set_result(outcome)
         return outcomes
-
-    async def _wait_for_quorum(self) -> None:
-        """Raise `UploadRefusedError` soon if an upload cannot succeed. A node may have only just joined."""
-        context, deadline = self._context, time.monotonic() + FAILURE_TIMEOUT_S
-        appender = context.ledger.appender
-        while appender.get_stall_duration_s() > appender.timeout_s or not context.has_peer_quorum:
-            if time.monotonic() + HEARTBEAT_INTERVAL_S > deadline:
-                list_storing_nodes(context)
-                raise UploadRefusedError("the ledger has no quorum")
-            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
 
 def _get_round_capacity(runtime: FederationRuntime) -> int:
@@ -321,11 +297,4 @@ def _take_uploads(queue: deque[PendingUpload], count: int) -> list[PendingUpload
 
 def _fail_uploads(uploads: list[PendingUpload], error: Exception) -> None:
     for upload in uploads:
-        _set_result(upload.result, upload.rejection or error)
-
-
-def _set_result(future: asyncio.Future[Any], result: object) -> None:
-    if isinstance(result, FedkinError):
-        drop_traceback(result)
-    if result is not None and not future.done():
-        future.set_exception(result) if isinstance(result, Exception) else future.set_result(result)
+        upload.set_result(upload.rejection or error)

@@ -24,11 +24,12 @@ from fedkin.server.timeouts import FAILURE_TIMEOUT_S, TRANSFER_TIMEOUT_S, extend
 _SECOND_TRIPS = Counter("fedkin_second_trips", "Rounds that were sent again with more parity.")
 
 
-class Durability(NamedTuple):
-    """The fields of an `UploadRecord` that prove the durability rule."""
+class Placement(NamedTuple):
+    """The nodes that have synced a round's fragments in one layout, which proves the durability rule."""
 
-    parity_count: int
+    layout_tag: int
     holder_incarnations: dict[int, int]
+    parity_count: int
 
 
 class Distribution:
@@ -53,7 +54,7 @@ class Distribution:
         self._is_finished = False
         self._has_reply = threading.Event()
         self._lock = threading.Lock()
-        self._result: Durability | None = None
+        self._result: Placement | None = None
         self._failed_nodes: set[int] = set()
         self._sent_counts: dict[int, int] = {}
         # By the parity count of each trip, the incarnations that have synced at least that much.
@@ -62,7 +63,7 @@ class Distribution:
         self._blending_nodes = set(timely_nodes) - get_read_stalled_nodes(context)
         self._send_fragments(self.targets, timely_nodes)
 
-    def wait_until_durable(self) -> Durability:
+    def wait_until_durable(self) -> Placement:
         """Raises `UploadRefusedError`."""
         try:
             while True:
@@ -139,7 +140,7 @@ class Distribution:
                 if count <= parity_count:
                     holders[node] = incarnation
                     if self._context.grid.is_durable(create_node_mask(holders), count):
-                        self._result = Durability(count, holders)
+                        self._result = Placement(0, holders, count)
                         self._has_reply.set()
                         return
 

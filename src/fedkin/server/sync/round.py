@@ -1,51 +1,39 @@
 """One round up to its commit. `run_round` is the sync path, and runs on a thread. See journal/grid.md."""
 
-import asyncio
+import math
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import numpy as np
 from prometheus_client import Summary
 
 from fedkin.attention import Sketch
 from fedkin.ledger.outcomes import Outcome, Verdict
-from fedkin.ledger.records import UploadRecord, create_attempt_id
+from fedkin.ledger.records import create_attempt_id
 from fedkin.ledger.sequences import contains_sequence
 from fedkin.protocol.errors import FedkinError, UploadRefusedError
-from fedkin.protocol.schema import Bytes, compute_digest
+from fedkin.protocol.schema import compute_digest
 from fedkin.server.holder.frames import UPLOAD_DTYPE
-from fedkin.server.state.authentication import Caller, get_client
+from fedkin.server.state.authentication import get_client
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRuntime
-from fedkin.server.sync.assembly import Assembly, ModelBytes
-from fedkin.server.sync.distribution import Distribution, Durability
+from fedkin.server.sync.assembly import Assembly
+from fedkin.server.sync.distribution import Distribution, Placement
 from fedkin.server.sync.links import Links
+from fedkin.server.sync.pending import PendingUpload
 from fedkin.server.sync.plan import BlendPlan, ModelDraft, plan_blend
 from fedkin.server.timeouts import IN_FLIGHT_TIMEOUT_S, LATE_BLEND_DELAY_S
 
 PHASE_DURATION = Summary("fedkin_round_phase_seconds", "Time of this node's rounds in each phase.", ["phase"])
 
 
-@dataclass(slots=True, eq=False)
-class PendingUpload:
-    """An upload on its way through a round. The steps fill in the fields after `result`."""
-
-    caller: Caller
-    sequence: int
-    payload: Bytes
-    should_blend: bool
-    result: asyncio.Future[Outcome] = field(default_factory=asyncio.Future)
-    rejection: Outcome | FedkinError | None = None
-    """The answer to an upload that must not be stored."""
-    own_input: tuple[bytes, int, int] = (b"", 0, 0)
-    digest: str = ""
-    profile: bytes = b""
-    draft: ModelDraft | None = None
-    model: ModelBytes | FedkinError | None = None
-    record: UploadRecord | None = None
-    is_sent_to_ledger: bool = False
+class RoundResult(NamedTuple):
+    assembly: Assembly | None = None
+    placements: list[Placement] | None = None
+    """None unless the uploads without a `rejection` are durable."""
+    durable_at: float = -math.inf
 
 
 def run_round(
@@ -55,8 +43,8 @@ def run_round(
     uploads: list[PendingUpload],
     read_plans: list[BlendPlan],
     on_refused: Callable[[UploadRefusedError], None],
-) -> Assembly | None:
-    """Store and blend in one round trip, and create the records of the durable uploads.
+) -> RoundResult:
+    """Store and blend in one round trip.
 
     Return the blend of the uploads that have a `draft`, followed by `read_plans`. It may be unfinished: an
     upload whose blend is late or fails is committed nevertheless, and its model follows as its own record.
@@ -81,7 +69,7 @@ def run_round(
     started_at = record_phase("store", started_at)
     if assembly and not durability and not read_plans:
         assembly.is_finished = True
-        return None
+        return RoundResult()
     if assembly:
         assembly.wait_for_models(max(late_at, started_at + IN_FLIGHT_TIMEOUT_S))
         for upload, model in zip(
@@ -89,9 +77,7 @@ def run_round(
         ):
             upload.model = model
     record_phase("blend", started_at)
-    for upload in uploads:
-        upload.record = durability and _create_record(upload, durability)
-    return assembly
+    return RoundResult(assembly, [durability], started_at) if durability else RoundResult(assembly)
 
 
 def record_phase(phase: str, started_at: float) -> float:
@@ -145,22 +131,3 @@ def _choose_neighbors(
         upload.profile = selection.profile
         if upload.should_blend and (plan := plan_blend(runtime.federation, upload.own_input, selection)):
             upload.draft = ModelDraft(plan, selection.profile, settings_generation, start_position)
-
-
-def _create_record(upload: PendingUpload, durability: Durability) -> UploadRecord:
-    caller, draft, model = upload.caller, upload.draft, upload.model
-    return UploadRecord(
-        federation=caller.federation,
-        client_id=caller.client_id,
-        credential_generation=caller.credential_generation or 0,
-        sequence=upload.sequence,
-        digest=upload.digest,
-        attempt_id=upload.own_input[0],
-        data_fragment_count=0,
-        holder_incarnations=durability.holder_incarnations,
-        received_at_s=time.time(),
-        profile=upload.profile,
-        blend=draft.plan.create_blend(model.digest) if draft and isinstance(model, ModelBytes) else None,
-        parity_count=durability.parity_count,
-        basis=draft.plan.create_basis(draft.settings_generation) if draft else None,
-    )
