@@ -39,21 +39,22 @@ def convert_symbols(
     sources: Integers,
     target_symbols: tuple[int, ...],
     targets: Integers,
-    symbol_size: int,
+    symbol_size: int | Integers,
 ) -> None:
     """Compute symbols from as many distinct symbols as there are data symbols. This encodes and decodes.
 
     `sources` and `targets` have one row of addresses for each payload. `symbol_size` is a multiple of
-    `SYMBOL_ALIGNMENT_BYTES`.
+    `SYMBOL_ALIGNMENT_BYTES`, or has one for each payload.
     """
     expected_shapes = (len(sources), len(source_symbols)), (len(sources), len(target_symbols))
-    if (sources.shape, targets.shape) != expected_shapes or symbol_size % SYMBOL_ALIGNMENT_BYTES:
+    sizes = np.full(len(sources), symbol_size, np.int64)
+    if (sources.shape, targets.shape) != expected_shapes or (sizes % SYMBOL_ALIGNMENT_BYTES).any():
         raise ValueError(
             f"got sources of shape {sources.shape}, targets of shape {targets.shape} and symbol_size "
             f"{symbol_size}, expected the shapes {expected_shapes} and a multiple of {SYMBOL_ALIGNMENT_BYTES}"
         )
     if target_symbols:
-        _sum_symbols(_create_schedule(source_symbols, target_symbols), sources, targets, symbol_size)
+        _sum_symbols(_create_schedule(source_symbols, target_symbols), sources, targets, sizes)
 
 
 def _create_generator_rows(symbols: tuple[int, ...], data_count: int) -> Bytes:
@@ -87,17 +88,17 @@ def _double_vector(vector: Any) -> Any:
 
 
 @numba.njit(
-    (types.int64[:, :, ::1], types.int64[:, :], types.int64[:, :], types.int64),
+    (types.int64[:, :, ::1], types.int64[:, :], types.int64[:, :], types.int64[::1]),
     nogil=True,
     cache=IS_CACHE_WRITABLE,
 )
-def _sum_symbols(schedule: Integers, sources: Integers, targets: Integers, symbol_size: int) -> None:
+def _sum_symbols(schedule: Integers, sources: Integers, targets: Integers, symbol_sizes: Integers) -> None:
     """Horner's rule over the bits of the coefficients needs only additions, which every CPU vectorizes."""
     step, group_count = SYMBOL_ALIGNMENT_BYTES, schedule.shape[2]
     memory = np.zeros((group_count << _GROUP_SIZE) * step + LANE_COUNT, np.uint8)
     table = np.intp(memory.ctypes.data) + LANE_COUNT - 1 & -LANE_COUNT
     for row in range(len(sources)):
-        for offset in range(0, symbol_size, step):
+        for offset in range(0, symbol_sizes[row], step):
             for source in range(sources.shape[1]):
                 group = table + (source // _GROUP_SIZE << _GROUP_SIZE) * step
                 known_bytes = step << source % _GROUP_SIZE
