@@ -63,8 +63,21 @@ Category headings, summary lines, notes, a title above only the first page, and 
 - `Totals` above dated sums doubled the units. It is a title only without a number and directly above a known day, so page footers and empty daily totals get no question.
 - `2024-03-20,,Open orders` passed as a sale without a product (164 for 24). Without a product, units that start with a word are a title, if that date has sales. `Closed` on a day without sales thus gets no question.
 - `007` and `7` did not overlap (21 for 16). Always removing the zeros would let `replace` drop a distinct product, so a block with both spellings turns it off.
-- A partly repeated day without a header is the twin of a second till. With receipts it is not: see `tests/known_issues/test_misreads.py`.
+- A partly repeated day without a header is the twin of a second till. With receipts it is not: see below.
+
+## Boundaries that the blocks missed
+
+Four files still gave a wrong total without a question. Each fix ends one of them, and none adds a kind of question.
+
+| File | Cause | Fix | Rejected |
+|---|---|---|---|
+| Receipts repeat without a header (36 for 21) | Only text started a block | Three receipts that recur in order start one, so `--overlap replace` applies | Extending the check of whole days: it has no answer that gives 21. One or two receipts: an item scanned twice, or two tills' alternating lines, give the same rows |
+| `000101` and `101` (36 for 21) | Receipts are hashed while reading, before codes lose their zeros | Numbers are hashed without them | A second hash, to keep `007` beside `7`: 8 bytes a row |
+| `Totals` above a new day (30 for 15) | Any new day made it a footer | A footer must also follow the last sale, or separate all days | "It occurs twice": so does the title of two appended reports |
+| `21,,Open orders` (30 for 15) | Any word on a day without sales passed as a note | Only words that stand for 0 units do | Always asking: every store with `Closed` rows would get a question |
+
+The last file has the shape of `21,,Closed`, so only the word can separate them. A word missing from the list, such as `Christmas`, now costs a question instead of a wrong total.
 
 ## What no rule here sees
 
-A partly repeated day without a header or a title in between; an overlap whose receipts lost their leading zeros; a title of only a plain number; `Totals` above a new day; a title in the units column whose date cell no sale has; a few unmarked sales of a known day below a skipped section; and a dated title in the product column of a file that leaves units empty.
+A partly repeated day without a header, a title or three receipts; a title of only a plain number; `Totals` between a file's only two days; a few unmarked sales of a known day below a skipped section; and a dated title in the product column of a file that leaves units empty.

@@ -125,7 +125,7 @@ def pass_sales_reader(function: Command) -> Command:
     @click.option(
         "--overlap",
         type=click.Choice(["sum", "replace", "replace-reports", "replace-sections"]),
-        help="For sales that occur again beyond a header or a title.",
+        help="For sales that occur again in another part of the file.",
     )
     @click.option("--week-date", type=click.Choice(["first", "last"]), help="The day that dates a week.")
     @functools.wraps(function)

@@ -13,14 +13,20 @@ from fedkin.forecast.sales.titles import Title
 _MIN_CONFIRMED_SHARE = 0.8
 # With fewer different units, every line of a day's receipts can occur twice by chance.
 _MIN_DISTINCT_UNITS_COUNT = 4
+# The lines of two tills' receipts can alternate, so a sequence of two receipts can recur by chance.
+_MIN_REPEATED_RECEIPT_COUNT = 3
 
 
 def remove_overlaps(
     rows: pl.DataFrame, blocks: dict[int, list[Title | None]], overlap: Overlap | None
 ) -> tuple[pl.DataFrame, list[RowIssue]]:
     """Drop the rows whose store, product, date, time and receipt a newer block has. Follows `parse_cells`."""
-    if len(blocks) < 2 or overlap == "sum":
+    if overlap == "sum":
         return rows, []
+    blocks = blocks | {row: [None] for row in _find_headerless_exports(rows, list(blocks))}
+    if len(blocks) < 2:
+        return rows, []
+    blocks = dict(sorted(blocks.items()))
     labels = [next((title.label for title in lines[::-1] if title), None) for lines in blocks.values()]
     starts = pl.DataFrame(
         {
@@ -33,8 +39,8 @@ def remove_overlaps(
     is_sale = rows["is_sale"] & rows["units"].is_not_null() & ~match_pattern(rows["product"], TOTAL_PATTERN)
     first_rows = pl.Series(list(blocks), dtype=pl.UInt32)
     block_indexes = first_rows.search_sorted(rows["row"], "right") - 1
-    codes = [_remove_leading_zeros(rows[name], block_indexes) for name in ("store", "product")]
-    keys = rows.select(*codes, "receipt", "is_subtracted", "date", *times).hash_rows()
+    codes = [_remove_leading_zeros(rows[name], block_indexes) for name in ("store", "product", "receipt")]
+    keys = rows.select(*codes, "is_subtracted", "date", *times).hash_rows()
     sorted_keys = keys.filter(is_sale).sort()
     is_duplicate = keys.is_in(sorted_keys.filter(sorted_keys == sorted_keys.shift()).implode())
     days = rows.select("row", "date", block=block_indexes).filter(is_sale)
@@ -65,8 +71,8 @@ def remove_overlaps(
         offered.insert(len(offered) if 2 * is_copy.sum() > len(is_copy) else 0, "sum")
         row, date, product = sales.filter(is_repeated).select("row", "date", "product").row(0)
         raise Question(
-            f"{len(is_copy)} rows, such as row {row} ({product!r} on {date}), occur again beyond a header or "
-            "a title. Does an appended export repeat them, or are both sales?",
+            f"{len(is_copy)} rows, such as row {row} ({product!r} on {date}), occur again in another part of "
+            "the file. Does an appended export repeat them, or are both sales?",
             [SalesOptions(overlap=mode) for mode in offered],
         )
     is_replaced = pl.int_range(pl.len(), dtype=pl.UInt32).is_in(
@@ -92,8 +98,35 @@ def check_repeated_days(rows: pl.DataFrame, overlap: Overlap | None) -> None:
         )
 
 
+def _find_headerless_exports(rows: pl.DataFrame, block_rows: list[int]) -> list[int]:
+    """Return the rows at which a block starts to repeat its own receipts. `block_rows` start the blocks."""
+    if not rows["receipt"].count():
+        return []
+    receipt, key = pl.col("receipt"), pl.col("key")
+    lines = rows.select("row", "date", "receipt", "store", "product", "units")
+    is_sale = rows["is_sale"] & rows["receipt"].is_not_null()
+    previous_receipt = pl.when(is_sale).then(receipt).forward_fill().shift()
+    lines = lines.filter(is_sale, receipt.ne_missing(previous_receipt))
+    lines = lines.with_columns(
+        block=pl.Series(block_rows, dtype=pl.UInt32).search_sorted(lines["row"], "right")
+    )
+    lines = lines.select("row", "date", "receipt", key=lines.drop("row").hash_rows())
+    offsets = range(_MIN_REPEATED_RECEIPT_COUNT)
+    sequence = pl.struct(key.shift(offset).alias(str(offset)) for offset in offsets).hash()
+    dates = lines.filter(~sequence.is_first_distinct(), receipt != receipt.shift(offsets[-1]))["date"]
+    lines = lines.filter(pl.col("date").is_in(dates.unique().implode()))
+    repeats = lines.select("row", previous_row=pl.col("row").shift().over(key)).drop_nulls()
+    start_rows = [0]
+    for row, previous_row in repeats.iter_rows():
+        if previous_row >= start_rows[-1]:
+            start_rows.append(row)
+    return start_rows[1:]
+
+
 def _remove_leading_zeros(codes: pl.Series, block_indexes: pl.Series) -> pl.Series:
     """Return `codes` as a spreadsheet saves them, unless that merges two codes of one block."""
+    if codes.dtype == pl.UInt64:  # Receipts were hashed without their leading zeros.
+        return codes
     stripped = edit_texts(codes, lambda texts: texts.str.replace(r"^0+(\d+)$", "${1}"))
     if stripped.n_unique() == codes.n_unique():
         return codes

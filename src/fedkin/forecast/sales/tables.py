@@ -65,7 +65,7 @@ class Table:
     def decode_receipts(self, hashes: pl.Series) -> pl.Series:
         """Return the text of each of `hashes` that is one of `receipt_words`, and otherwise null."""
         words = self.receipt_words
-        return hashes.replace_strict(words.hash(), words, default=None, return_dtype=pl.String).cast(
+        return hashes.replace_strict(_hash_receipts(words), words, default=None, return_dtype=pl.String).cast(
             pl.String
         )
 
@@ -236,6 +236,11 @@ def _find_index(header: Header, name: str) -> int:
     return matches[0]
 
 
+def _hash_receipts(texts: pl.Series) -> pl.Series:
+    """Hash numbers without their leading zeros, which a spreadsheet removes."""
+    return texts.str.strip_chars_start("0").zip_with(texts.str.contains(r"^0\d*$"), texts).hash()
+
+
 def _list_used_indexes(header: Header, options: SalesOptions) -> tuple[set[int], int | None]:
     """Return the columns that are needed as text, and that of the receipts, whose hashes suffice."""
     candidates = header.candidates
@@ -273,7 +278,7 @@ class _TableEncoder:
 
     def append_batch(self, index: int, texts: pl.Series) -> None:
         if index == self._receipt_index:
-            self._receipts.append(texts.hash().set(texts.fill_null("") == "", None))
+            self._receipts.append(_hash_receipts(texts).set(texts.fill_null("") == "", None))
         else:
             self._encoders[index].append_batch(texts)
 

@@ -14,10 +14,17 @@ from fedkin.forecast.sales.subtotals import NAMED_TOTAL_PATTERN, TOTAL_PATTERN
 from fedkin.forecast.sales.tables import Table
 from fedkin.forecast.sales.text_columns import edit_texts, list_distinct, match_pattern, match_values
 
+_Cells = tuple[str | None, ...]
 _WORD_PATTERN = re.compile(r"[^\W\d_]")
 _NUMBER_PATTERN = re.compile(r"-?\d+([.,]\d+)*")
 _CODE_PATTERN = r"^(# ?|0)\d+$"
 """A number that is neither a page number nor a sum."""
+_NO_SALES_PATTERN = (
+    r"(?i)^((store |shop )?closed|(\w+ )?holiday|no (sales?|data)|none|null|nan?"
+    r"|geschlossen|ruhetag|feiertag|ferm[eé]|f[eé]ri[eé]|cerrado|festivo|chiuso|fechado|gesloten)"
+    r"(\W*$| (for|due to) | ?[-:(])"
+)
+"""A units cell that stands for 0 on a day without sales."""
 _PAGE_PATTERN = re.compile(
     r"(?i)\W*\b(page|seite|p[aá]gina|sida|side|sivu|strona)\W*\d+(\W*\w{0,3}\W*\d+)?\W*$"
     r"|[\s,(-]+(continued|cont'?d?\.?)\)?$|^sep=.?$"
@@ -47,7 +54,7 @@ def find_blocks(table: Table, rows: pl.DataFrame, columns: Columns) -> dict[int,
     is_other = pl.repeat(True, table.cells.height, eager=True)
     is_other = is_other.scatter(sale_rows - table.cells["row"][0], False)
     is_other &= table.cells["row"] < sale_rows[-1]  # A footer has no sale below it.
-    lines: list[tuple[int, tuple[str | None, ...] | None]] = [(0, (*row,)) for row in table.header.title_rows]
+    lines: list[tuple[int, _Cells | None]] = [(0, (*row,)) for row in table.header.title_rows]
     values: set[str] = set()
     if is_other.any():
         is_header = table.find_repeated_headers([*columns.indexes.values(), *table.header.pivot_indexes])
@@ -61,11 +68,23 @@ def find_blocks(table: Table, rows: pl.DataFrame, columns: Columns) -> dict[int,
     starts = sale_rows.gather(sale_rows.search_sorted(pl.Series([row for row, _ in lines], dtype=pl.UInt32)))
     blocks: dict[int, list[Title | None]] = {sale_rows[0]: []}
     total_titles = {cells: title for cells in distinct_cells if (title := _create_total_title(cells))}
-    day_starts = _find_day_starts(rows) if total_titles else set()
+    day_starts: set[int] = set()
+    footers: set[_Cells] = set()
+    if total_titles:
+        day_starts = _find_day_starts(rows) - {sale_rows[0]}
+        # A footer ends every group of days: it is also below the last sale, or between all days.
+        cells, _ = _find_title_cells(table, rows, columns, table.cells["row"] > sale_rows[-1], sale_rows)
+        footers.update(cells.drop("row").iter_rows())
+        for total, title in total_titles.items():
+            labeled = (
+                start for start, (_, line) in zip(starts, lines, strict=True) if title.text in (line or ())
+            )
+            if day_starts.issubset(labeled):
+                footers.add(total)
     for start, (row, line) in zip(starts, lines, strict=True):
         if line is None or titles.get(line):
             blocks.setdefault(start, []).append(None if line is None else titles[line])
-        elif line in total_titles and start == row + 1 and start not in day_starts:
+        elif line in total_titles and start == row + 1 and not (line in footers and start in day_starts):
             blocks.setdefault(start, []).append(total_titles[line])
     return blocks
 
@@ -137,9 +156,9 @@ def _find_title_cells(
             has_new_word = has_new_word | (is_word & ~is_known[key])
     has_units = keys["units"].is_not_null() if "units" in keys else is_entry
     if "units" in keys and "product" in keys:
-        # On a date without sales, a word in the units column is a note such as 'Closed'.
         is_title = keys["product"].is_null() & match_pattern(keys["units"], r"^\p{L}{2}")
-        has_units &= ~(is_title & is_known.get("date", False))
+        is_title &= ~match_pattern(keys["units"], _NO_SALES_PATTERN) | is_known.get("date", False)
+        has_units &= ~is_title
     if "date" in keys:
         is_dated = _find_dates(keys["date"], _is_only_date)
     # The other checks report a sale with a damaged date or without a product, and a receipt's other rows.
@@ -157,13 +176,13 @@ def _find_title_cells(
     return others.filter(has_new_word & ~is_entry), values
 
 
-def _create_total_title(row: tuple[str | None, ...]) -> Title | None:
+def _create_total_title(row: _Cells) -> Title | None:
     """Return a title if `row` is only the label of a total. Its sums may be in the rows below it."""
     text = " ".join(filter(None, row))
     return Title(text, text, text) if re.search(TOTAL_PATTERN, text) and _WORD_PATTERN.search(text) else None
 
 
-def _create_title(row: tuple[str | None, ...], values: set[str]) -> Title | None:
+def _create_title(row: _Cells, values: set[str]) -> Title | None:
     """Return None if `row` has only amounts, dates, a page number, or the total of one of `values`."""
     cells = [text for cell in row if (text := " ".join(_PAGE_PATTERN.sub("", (cell or "")[:200]).split()))]
     words = []
