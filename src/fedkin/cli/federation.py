@@ -216,5 +216,5 @@ def _print_federation(federation: FederationInfo) -> None:
         f"{len(federation.tensors)} tensors, {federation.client_count:,} clients"
     )
     for name, value in msgspec.structs.asdict(federation.settings).items():
-        if name != "catalog_fingerprints" and value is not msgspec.UNSET:
+        if name != "catalog_fingerprints" and value not in (msgspec.UNSET, None):
             click.echo(f"  {name} = {value}")

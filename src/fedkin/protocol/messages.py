@@ -55,6 +55,10 @@ class FederationSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     """Relative amounts of data for the `adaptive` rule, by client id or a prefix and `*`. Others have 1."""
     running_statistics: TensorPatterns | UnsetType = UNSET
     """Glob patterns of further tensors that are blended but count in no distance. Fixed at creation."""
+    share: Annotated[float, Meta(ge=1e-3, le=1e6)] = 1.0
+    """The federation's weight when federations compete for a node's time, memory or disk."""
+    max_storage_bytes: Annotated[int, Meta(ge=0, le=2**62)] | None = None
+    """Uploads are refused while the retained ones, each counted once, would exceed this size."""
 
 
 class FederationInfo(Struct, frozen=True):

@@ -5,6 +5,7 @@ import math
 import re
 import typing
 from collections.abc import Callable
+from decimal import Decimal
 from typing import Any
 
 import click
@@ -16,6 +17,8 @@ from fedkin.protocol.messages import (
 )
 
 _UNITS_S = {"d": 86_400, "h": 3600, "m": 60, "s": 1}
+_UNIT_PREFIXES = ["", "K", "M", "G", "T", "P"]
+_NO_LIMIT = math.inf
 
 
 def _parse_duration(context: click.Context, option: click.Parameter, text: str | None) -> float | None:
@@ -24,6 +27,16 @@ def _parse_duration(context: click.Context, option: click.Parameter, text: str |
     if not (match := re.fullmatch(r"(\d{1,10}(?:\.\d+)?) ?([dhms])", text)):
         raise click.BadParameter(f"{text!r} is not a number with the unit s, m, h or d, such as 36h")
     return float(match[1]) * _UNITS_S[match[2]]
+
+
+def _parse_size(context: click.Context, option: click.Parameter, text: str | None) -> float | None:
+    if text is None:
+        return None
+    if text == "none":
+        return _NO_LIMIT
+    if not (match := re.fullmatch(r"(\d{1,19}(?:\.\d{1,9})?) ?(?:([KMGTP])(I?))?B?", text.upper())):
+        raise click.BadParameter(f"{text!r} is neither 'none' nor a number of bytes, such as 500MB or 2GiB")
+    return int(Decimal(match[1]) * (1024 if match[3] else 1000) ** _UNIT_PREFIXES.index(match[2] or ""))
 
 
 def _parse_named_numbers(
@@ -87,9 +100,25 @@ def pass_settings(callback: Callable[..., None]) -> Callable[..., None]:
         callback=_parse_duration,
         help="How long receipts and lineages stay, such as 90d.",
     )
+    @click.option(
+        "--share",
+        type=click.FloatRange(1e-3, 1e6),
+        help="Weight against the other federations when a node is overloaded or its disk is nearly full.",
+    )
+    @click.option(
+        "--max-storage-bytes",
+        metavar="SIZE",
+        callback=_parse_size,
+        help="Limit on the size of the retained uploads, such as 50GB. 'none' removes it.",
+    )
     @functools.wraps(callback)
     def call_with_settings(admin: AdminClient, **arguments: Any) -> None:
         options = {name: arguments.pop(name, None) for name in FederationSettings.__struct_fields__}
-        callback(admin, {name: value for name, value in options.items() if value is not None}, **arguments)
+        settings = {
+            name: None if value is _NO_LIMIT else value
+            for name, value in options.items()
+            if value is not None
+        }
+        callback(admin, settings, **arguments)
 
     return call_with_settings
