@@ -10,7 +10,7 @@ from fedkin.ledger.placement.grid import Grid, assign_slices_by_index, get_grid
 from fedkin.ledger.records import Blend, HistoryKey, get_start_position
 from fedkin.protocol.admin import CredentialState
 from fedkin.protocol.messages import ClientStatus, FederationSettings, Location, Phase, Receipt
-from fedkin.protocol.schema import TensorSpec
+from fedkin.protocol.schema import TensorSpec, compute_digest
 from fedkin.protocol.transfer import (
     MAX_COUNTER,
     AgeMark,
@@ -281,6 +281,10 @@ class Lifecycle(msgspec.Struct, array_like=True):
         return f"{cluster_id}-{restore_count}-{self.import_position}{suffix}"
 
 
+def compute_federation_id(name: str, import_position: int) -> int:
+    return int(compute_digest(f"{name}/{import_position}".encode())[:15], 16)
+
+
 @dataclass
 class Federation:
     definition: FederationDefinition
@@ -290,6 +294,11 @@ class Federation:
     lifecycle: Lifecycle = field(default_factory=Lifecycle)
     clients: dict[str, Client] = field(default_factory=dict)
     clients_by_index: list[Client] = field(default_factory=list)
+    federation_id: int = field(init=False)
+    """Names this incarnation: a federation that is later imported under the same name has another."""
+
+    def __post_init__(self) -> None:
+        self.federation_id = compute_federation_id(self.name, self.lifecycle.import_position)
 
     @property
     def name(self) -> str:
@@ -385,6 +394,13 @@ class ClusterState(msgspec.Struct):
 class LedgerState:
     cluster: ClusterState
     federations: dict[str, Federation] = field(default_factory=dict)
+    federations_by_id: dict[int, Federation] = field(default_factory=dict, compare=False, repr=False)
+
+    def add_federation(self, federation: Federation) -> None:
+        self.federations[federation.name] = self.federations_by_id[federation.federation_id] = federation
+
+    def remove_federation(self, federation: Federation) -> None:
+        del self.federations[federation.name], self.federations_by_id[federation.federation_id]
 
     def list_suspended_names(self) -> list[str]:
         return sorted(name for name, each in self.federations.items() if each.lifecycle.phase == "suspended")

@@ -157,20 +157,21 @@ def read_state(
         )
     if (stored_slices := state.cluster.slice_by_node) != configured_slices:
         raise ConfigurationError(f"{path}: {describe_slice_change(stored_slices, configured_slices)}")
-    query = "SELECT name, d.data, f.data FROM definitions AS d JOIN federations AS f USING (name)"
-    for name, definition, data in reader.execute(query):
+    query = "SELECT d.data, f.data FROM definitions AS d JOIN federations AS f USING (name)"
+    for definition, data in reader.execute(query):
         row = decode_row("federations", data, FederationRow)
-        state.federations[name] = Federation(
+        federation = Federation(
             decode_row("definitions", definition, FederationDefinition),
             row.settings,
             row.settings_generation,
             row.retention,
             row.lifecycle or Lifecycle(),
         )
+        state.add_federation(federation)
     for name, data in reader.execute("SELECT federation, data FROM clients ORDER BY 1, client_index"):
-        client, federation = decode_row("clients", data, Client), state.federations.get(name)
-        if federation and client.index == len(federation.clients):
-            federation.add_client(client)
+        client, owner = decode_row("clients", data, Client), state.federations.get(name)
+        if owner and client.index == len(owner.clients):
+            owner.add_client(client)
     if _count_clients(state) != client_counts:
         raise InvalidRowError("a row of table cluster, federations or clients is missing")
     if _has_later_rows(reader, state):

@@ -57,13 +57,14 @@ def apply_creation(
     tensors = msgspec.msgpack.decode(tensor_list, type=list[TensorSpec]) if tensor_list else record.tensors
     check_definition(tensors, payload, record.settings)
     definition = FederationDefinition(record.name, tensors, record.initial_digest, payload)
-    federation = state.federations[record.name] = Federation(definition, record.settings)
+    federation = Federation(definition, record.settings)
     if record.source_id:
         is_name_reused = format_version >= 5 and record.name in state.cluster.deleted_federations
-        imports.start_import(state, changes, federation, record.source_id)
+        federation = imports.start_import(state, changes, federation, record.source_id)
         federation.lifecycle.is_name_reused = is_name_reused
     federation.lifecycle.origin_id, federation.lifecycle.history_start_ms = record.origin_id, record.time_ms
     federation.lifecycle.branches = record.branches
+    state.add_federation(federation)
     changes.federation_names.add(record.name)
     return Verdict.APPLIED
 
@@ -140,7 +141,7 @@ def apply_deletion(state: LedgerState, record: DeletionRecord) -> Verdict:
     if record.creation_attempt_id and record.creation_attempt_id not in state.cluster.initial_chunks:
         return Verdict.ATTEMPT_EXPIRED
     chains.end_chain(state, federation, "suspended" if record.creation_attempt_id else "deleted")
-    del state.federations[record.federation]
+    state.remove_federation(federation)
     cluster = state.cluster
     if location := federation.lifecycle.suspended_location:
         cluster.locations[record.federation] = location

@@ -29,18 +29,17 @@ _MAX_ID_GAP = 2**32
 """A gap between source ids is kept up to this size, so that no import can use up the cluster's ids."""
 
 
-def start_import(state: LedgerState, changes: Changes, federation: Federation, source_id: str) -> None:
+def start_import(state: LedgerState, changes: Changes, federation: Federation, source_id: str) -> Federation:
     """The name may be a deleted one: a move keeps the clients' counters, and a restore raises them."""
     cluster = state.cluster
     if federation.name in cluster.deleted_federations:
         cluster.deleted_federations.remove(federation.name)
         cluster.erasure_count += 1  # Nodes purge their files when the sum of both counts changes.
     cluster.newest_uploads.pop(federation.name, None)
-    federation.retention = Retention(cluster.last_upload_id)
-    federation.lifecycle = Lifecycle(
-        "importing", imported=ImportProgress(source_id), import_position=cluster.position
-    )
     changes.start_import(federation.name)
+    lifecycle = Lifecycle("importing", imported=ImportProgress(source_id), import_position=cluster.position)
+    retention = Retention(cluster.last_upload_id)
+    return Federation(federation.definition, federation.settings, retention=retention, lifecycle=lifecycle)
 
 
 def _find_progress(state: LedgerState, name: str) -> ImportProgress | None:

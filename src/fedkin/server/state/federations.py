@@ -27,7 +27,7 @@ from fedkin.ledger.rules.imports import CLIENT_DECODER
 from fedkin.ledger.state import Client, Federation, Upload
 from fedkin.protocol.errors import NotFoundError
 from fedkin.protocol.int8 import create_schema
-from fedkin.protocol.schema import Schema, compute_digest, view_bytes
+from fedkin.protocol.schema import Schema, view_bytes
 from fedkin.server.holder.codec import FragmentCodec
 from fedkin.server.holder.frames import UPLOAD_DTYPE, Uploads
 
@@ -45,9 +45,7 @@ class FederationRuntime:
         self.schema = create_schema(federation.settings.encoding, declared, self.initial_payload)
         sketcher = Sketcher(self.schema, self.initial_payload, federation.settings.running_statistics or ())
         self.codec = FragmentCodec(grid, self.schema.size_bytes)
-        identity = f"{federation.name}/{federation.lifecycle.import_position}"
-        self.federation_id = int(compute_digest(identity.encode())[:15], 16)
-        """Names the federation in frames. One that is later imported under the same name has another."""
+        self.federation_id = federation.federation_id
         self.attention = Attention(
             federation.settings, sketcher, lambda index: federation.clients_by_index[index].client_id
         )
@@ -123,9 +121,9 @@ class FederationRegistry:
 
     def find_runtime(self, federation_id: int) -> FederationRuntime | None:
         """Any thread may call this."""
-        return next(
-            (each for each in list(self.runtimes.values()) if each.federation_id == federation_id), None
-        )
+        federation = self._replica.state.federations_by_id.get(federation_id)
+        runtime = self.runtimes.get(federation.name) if federation else None
+        return runtime if runtime and runtime.federation_id == federation_id else None
 
     def rebuild_runtimes(self) -> None:
         self.runtimes = {name: self._create_runtime(name) for name in self._replica.state.federations}
