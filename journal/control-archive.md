@@ -118,6 +118,16 @@ A clone at other addresses and a real move of a majority have the same bytes, an
 
 The last one reuses the state after `skip-check`, so the ledger needed no new record.
 
+A second reading found five more. Each now has a test that failed on real nodes.
+
+| Fault | Change |
+|---|---|
+| A revocation on a former owner succeeded with a warning, while the new owner accepted the token | The command fails if another cluster serves the federation, or has taken it over from this one. Refusing the change itself would break its repetition before `resume` |
+| A damaged `identity` outlasted `reset` | The reset rewrites it, with the known id, so other clusters of the archive continue |
+| `resume --rehearsal` detached the real, suspended owner | Refused while the cluster owns the chain. A clone that passes for the owner rehearses with a restore |
+| Unrelated federations from before 0.3.0 shared the chain of their name | Such a federation joins the chain with which it shares a token. The digest of the initial parameters is equal for equal catalogs, and the cluster id changes with each restore |
+| After a stray object `999999999999`, later records had 13 digits, and no reader listed them | The next index follows the last readable record and the objects directly after it |
+
 ## Limits
 
 - **A clone of stopped machines that starts before its original, at the same addresses,** equals a restart, and the original then equals a rollback. The original is suspended, which `resume` undoes. Until `resume --rehearsal` the clone's changes are archived, so `resume` lists erasures first.

@@ -6,8 +6,6 @@ Independent testers (models) and developers left these.
 |---|---|---|
 | Core | An unretrieved `ConnectionResetError` in a node's log | Seen once; [12,000 connections](last-leads-operations.md) did not reproduce it |
 | Core | A slow Raft snapshot or a one-way partition at an upgraded member's start may pass for a conflicting log | Not tried; freezes of 20 s did not |
-| Archive | `client revoke` on a fenced former owner exits with 0 and a warning, while the token stays valid at the new owner | Read |
-| Archive | A damaged `identity` object outlasts `reset`; `resume --rehearsal` on the real, suspended owner detaches it for good; two unrelated federations from before 0.3.0 with one name share a chain; a stray object named 999999999999 overflows a chain's index | Read |
 | Client | After an erasure, `sync` with the key of an erased upload raises `ModelPendingError` until a new upload | Run |
 | Client | A `TorchAdapter.fit` that completes an interrupted call reverts a buffer that was set in between | Read |
 | Core | With 4,096 federations, an idle node used 78% of a core | One run, not profiled |

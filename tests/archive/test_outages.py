@@ -214,13 +214,14 @@ def test_running_cluster_uses_an_archive_only_once_all_nodes_see_the_same(tmp_pa
         assert [get_read_status(restored, each) for each in clients] == [401, 401, 200]
 
 
-def test_reset_continues_after_damage_to_the_object_of_the_last_start():
+@pytest.mark.parametrize("pattern", ["writers/*/starts/0*", "identity"])
+def test_reset_continues_after_damage_to_an_object_of_the_cluster(pattern):
     with LocalCluster(1) as cluster:
         create_federation(cluster)
         kill_nodes(cluster)
         start_nodes(cluster)
         kill_nodes(cluster)
-        max(Path(cluster.archive).glob("writers/*/starts/0*")).write_bytes(b"")
+        max(Path(cluster.archive).glob(pattern)).write_bytes(b"")
         start_nodes(cluster, wait=False)
         wait_for_archive_error(cluster, "is damaged")
         assert send_admin_request(cluster, "POST", "/v1/cluster/archive/reset").status == 204

@@ -6,6 +6,7 @@ import pytest
 
 from fedkin.client import transfer
 from fedkin.cluster.local.node_process import wait_until
+from fedkin.protocol.errors import ConflictError
 from fedkin.testing import LocalCluster
 from tests.archive.clusters import (
     FEDERATION_PATH,
@@ -204,7 +205,8 @@ def test_clone_of_stopped_machines_that_starts_first_suspends_the_original_but_e
         kill_nodes(cluster)
         snapshot_disks(cluster, tmp_path)
         start_nodes(cluster)
-        cluster.admin.suspend_federation("chain")
+        transfer.back_up_federation(cluster.admin, "chain", tmp_path / "backup")
+        transfer.restore_federation(cluster.admin, tmp_path / "backup", replaces=True)
         assert resume_federation(cluster, is_rehearsal=True).status == 200
         assert send_admin_request(cluster, "DELETE", "/clients/a/data?confirm=a").status == 200
         roll_back_disks(cluster, tmp_path)
@@ -258,3 +260,43 @@ def test_destination_of_a_move_becomes_the_owner(destination_archive, tmp_path):
     with restore_backup(tmp_path / "backup", destination.archive) as restored:
         assert resume_federation(restored).status == 200
         assert [get_read_status(restored, each) for each in clients] == [401, 401, 401, 200]
+
+
+def test_invalidation_of_a_token_fails_on_a_former_owner(tmp_path):
+    with LocalCluster(1) as former:
+        clients = create_federation(former, "abc")
+        transfer.back_up_federation(former.admin, "chain", tmp_path / "backup")
+        kill_nodes(former)
+        with restore_backup(tmp_path / "backup", former.archive) as owner:
+            assert resume_federation(owner).status == 200
+            start_nodes(former)
+            with pytest.raises(ConflictError, match="still valid there"):
+                former.admin.revoke_client("chain", "a")
+            with pytest.raises(ConflictError, match="still valid there"):
+                former.admin.rotate_client("chain", "b")
+            assert [get_read_status(owner, each) for each in clients] == [200, 200, 200]
+            kill_nodes(owner)
+            with pytest.raises(ConflictError, match="still valid there"):
+                former.admin.erase_client("chain", "c", confirm="c")
+
+
+def test_suspended_owner_does_not_become_a_rehearsal():
+    with LocalCluster(1) as cluster:
+        create_federation(cluster)
+        cluster.admin.suspend_federation("chain")
+        resume_federation(cluster, is_rehearsal=True).assert_error(409, "conflict", "owns federation")
+        assert resume_federation(cluster).status == 200
+        assert revoke_client(cluster, "a").status == 204
+
+
+def test_stray_object_hides_no_later_record(tmp_path):
+    with LocalCluster(1) as cluster:
+        clients = create_federation(cluster)
+        transfer.back_up_federation(cluster.admin, "chain", tmp_path / "backup")
+        (chain_directory,) = (cluster.directory / "archive").glob("federations/chain/*/control")
+        (chain_directory / "999999999999").write_bytes(b"stray")
+        for expected_statuses in [200, 200], [401, 200]:
+            transfer.restore_federation(cluster.admin, tmp_path / "backup", replaces=True)
+            assert resume_federation(cluster, trusts_credentials=True).status == 200
+            assert [get_read_status(cluster, each) for each in clients] == expected_statuses
+            assert revoke_client(cluster, "a").status == 204

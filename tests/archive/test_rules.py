@@ -55,7 +55,8 @@ class Cluster:
         self.state = self.machine.state
         self.federation = self.state.federations["f"]
         self.lifecycle = self.federation.lifecycle
-        self.chains = Chains(SimpleNamespace(state=self.state, ledger=self), history.objects)
+        context = SimpleNamespace(state=self.state, ledger=self, config=SimpleNamespace(cluster_id="cluster"))
+        self.chains = Chains(context, history.objects)
         self.ended_tokens = []
         """The tokens that a request has ended, and whose response is outstanding."""
 
@@ -96,6 +97,7 @@ class History:
         driver = LedgerDriver(1)
         for client in driver.federation.clients_by_index:
             client.token_hash = client.client_id
+        driver.federation.lifecycle.origin_id = "origin"
         self.snapshots = [(driver.machine.state, [])]
         self.clusters = [Cluster(self, *self.snapshots[0])]
 
@@ -114,7 +116,7 @@ class History:
             self.counts["completions"] += len(cluster.ended_tokens)
             self.ended_tokens.update(cluster.ended_tokens)
             cluster.ended_tokens.clear()
-            content = await self.objects.read_chain("f", "")
+            content = await self.objects.read_chain("f", "origin")
             if content.record_count == chain.next_index:
                 archived_tokens = {key: each.token_hash for key, each in content.credentials.items()}
                 assert (archived_tokens, content.defect) == (cluster.get_tokens(), "")
@@ -134,9 +136,9 @@ class History:
         if lifecycle.phase != "suspended" or (lifecycle.chain and lifecycle.chain.is_resuming):
             return
         await cluster.attach_archive()
-        content = await self.objects.read_chain("f", "")
+        content = await self.objects.read_chain("f", "origin")
         history_id = lifecycle.get_history_id("cluster", cluster.state.cluster.restore_count)
-        archived_ids = await self.objects.find_archived_overrides(cluster.federation, history_id)
+        archived_ids = await self.objects.find_archived_overrides(cluster.federation, "origin", history_id)
         for client_id, credential in content.credentials.items():
             current = cluster.federation.get_credential(client_id)
             is_overriding = client_id in lifecycle.overriding_client_ids and client_id not in archived_ids

@@ -27,6 +27,8 @@ class Chain(msgspec.Struct, array_like=True):
     """Sorted. The clients below `next_client_index` that have changed since their last record."""
     archived_round_id: int = 0
     """The archive has every change before this round."""
+    origin_id: str = ""
+    """In the keys of the records. Unlike that of the federation, it is set for release 0.2.0 too."""
 
 
 class ClusterArchive(msgspec.Struct, array_like=True):

@@ -298,6 +298,8 @@ class ChainClaimRecord(_Record, frozen=True):
     expected_generation: int
     index: Counter
     history: HistoryKey
+    origin_id: str = ""
+    """Of the chain, if the federation has none."""
 
 
 class ChainConfirmationRecord(_Record, frozen=True):

@@ -29,6 +29,7 @@ from fedkin.protocol.archive import PendingChanges, TakeOverPlan, TakeOverReques
 from fedkin.protocol.errors import (
     AuthenticationError,
     ConfigurationError,
+    ConflictError,
     ExpiredError,
     NotFoundError,
     OutcomeUnknownError,
@@ -45,7 +46,7 @@ from fedkin.protocol.messages import (
 )
 from fedkin.protocol.names import validate_name
 from fedkin.protocol.schema import Parameters, Schema, load_parameters
-from fedkin.protocol.transfer import MSGPACK_TYPE, BackupNotice, PhaseChange, PhaseStatus
+from fedkin.protocol.transfer import MSGPACK_TYPE, BackupNotice, PhaseChange, PhaseStatus, get_cluster_id
 
 T = TypeVar("T")
 
@@ -268,6 +269,8 @@ class AdminApi:
                 return
             time.sleep(_POLL_INTERVAL_S)
         if pending.archive_state == "unowned":
+            if invalidates_tokens:
+                self._check_no_other_owner(name)
             _logger.warning(
                 "only this copy of federation %r has the change, until 'resume' archives it", name
             )
@@ -348,6 +351,19 @@ class AdminApi:
 
     def __exit__(self, *exception_info: object) -> None:
         self.close()
+
+    def _check_no_other_owner(self, name: str) -> None:
+        """A restored copy replaces an owner that has stopped. A former owner's successor may only be down."""
+        status, plan = self.get_phase(name), self.get_take_over_plan(name, checks_owner=True)
+        owner_id = get_cluster_id(plan.head.history_id) if plan.head else status.cluster_id
+        may_have_successor = owner_id != status.cluster_id or (
+            plan.chain_state == "unreachable" and name in self.get_cluster_status().fenced_federations
+        )
+        if plan.is_owner_running or (status.has_served and may_have_successor):
+            raise ConflictError(
+                f"another cluster owns federation {name!r}, and the old token is still valid there: repeat "
+                "the command with that cluster's admin file. Only this suspended copy has the change"
+            )
 
     def _fetch_message(self, request: Request, message_type: type[T]) -> T:
         return self._send_request(request, lambda response: decode_json(response.body, message_type))

@@ -62,7 +62,9 @@ def apply_claim(state: LedgerState, changes: Changes, record: ChainClaimRecord) 
         or (chain and (chain.intent or record.index < chain.next_index or not is_resuming))
     ):
         return Verdict.PREDECESSOR_CHANGED
-    current.chain = Chain(record.index, record.index, is_resuming)
+    current.chain = Chain(
+        record.index, record.index, is_resuming, origin_id=current.origin_id or record.origin_id
+    )
     chains.track_change(state, federation)
     changes.federation_names.add(federation.name)
     return Verdict.APPLIED

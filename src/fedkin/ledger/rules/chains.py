@@ -95,7 +95,7 @@ def _create_record(
     identity = (cluster.digest, cluster.position, federation.name, chain.next_index)
     return ControlRecord(
         federation=federation.name,
-        origin_id=lifecycle.origin_id,
+        origin_id=chain.origin_id,
         index=chain.next_index,
         nonce=compute_digest(msgspec.msgpack.encode(identity))[:32],
         writer_id=cluster.archive.writer_id,

@@ -14,7 +14,7 @@ from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S
 from fedkin.cluster.replica_check import ReplicaCheck
 from fedkin.ledger.records import ArchiveRecord
 from fedkin.object_store import ObjectStoreError, check_conditional_writes, open_store
-from fedkin.protocol.archive import IDENTITY_KEY, ArchiveIdentity
+from fedkin.protocol.archive import IDENTITY_KEY, ArchiveIdentity, encode_object
 from fedkin.protocol.concurrency import start_calls
 from fedkin.protocol.errors import ConfigurationError, OutcomeUnknownError, UnavailableError
 from fedkin.server.archive.chains import Chains
@@ -109,6 +109,16 @@ class Archiver:
         if not identity:
             identity = await self.objects.create_object(IDENTITY_KEY, ArchiveIdentity(secrets.token_hex(16)))
         self.archive_id, self._probed_at = identity.archive_id, time.monotonic()
+
+    async def repair_identity(self) -> None:
+        """Overwrite a damaged object `identity`, with the known id so that other clusters can continue."""
+        try:
+            await self.objects.read_object(IDENTITY_KEY, ArchiveIdentity)
+        except ArchiveContentError:
+            identity = ArchiveIdentity(
+                self._context.state.cluster.archive.archive_id or secrets.token_hex(16)
+            )
+            await self.objects.store.overwrite_object(IDENTITY_KEY, encode_object(identity))
 
     async def attach_archive(self) -> None:
         """Make the store the cluster's archive, if it has none and all serving nodes see the same one."""

@@ -48,7 +48,7 @@ class Chains:
             await self._write_record(record)
             await self.advance_chain(name)
         elif (federation := state.federations.get(name)) and (chain := federation.lifecycle.chain):
-            origin_id, index = federation.lifecycle.origin_id, chain.next_index
+            origin_id, index = chain.origin_id, chain.next_index
             intent, head_nonce = chain.intent, chain.head_nonce
             head = await self._objects.read_record(name, origin_id, index - 1) if head_nonce else None
             if head and head.nonce != head_nonce:
@@ -74,7 +74,7 @@ class Chains:
             chain := federation.lifecycle.chain
         ):
             index, nonce = chain.next_index, chain.intent.nonce if chain.intent else chain.head_nonce
-            content = await self._objects.read_chain(name, federation.lifecycle.origin_id, is_head_only=True)
+            content = await self._objects.read_chain(name, chain.origin_id, is_head_only=True)
             if content.head and content.head.index >= index and content.head.nonce != nonce:
                 await self._report_conflict(name, nonce)
         if federation and federation.lifecycle.needs_chain and not federation.lifecycle.chain:
@@ -95,11 +95,12 @@ class Chains:
         name, lifecycle, state = federation.name, federation.lifecycle, self._context.state
         generation, history = lifecycle.generation, lifecycle.history_key
         archive_id = state.cluster.archive.archive_id
-        content = await self._objects.read_chain(name, lifecycle.origin_id, is_head_only=True)
+        origin_id = await self._objects.find_origin_id(federation, self._context.config.cluster_id)
+        content = await self._objects.read_chain(name, origin_id, is_head_only=True)
         if content.head and not may_continue_chain(state, federation, content.head):
             await self._report_conflict(name, "", history)
         elif archive_id:
-            record = ChainClaimRecord(name, archive_id, generation, content.record_count, history)
+            record = ChainClaimRecord(name, archive_id, generation, content.record_count, history, origin_id)
             await self._context.ledger.commit(record)
 
     async def _report_conflict(self, name: str, nonce: str, history: HistoryKey | None = None) -> None:

@@ -19,10 +19,13 @@ from fedkin.protocol.archive import (
 )
 from fedkin.protocol.concurrency import start_calls
 from fedkin.protocol.errors import UnavailableError
+from fedkin.protocol.schema import compute_digest
+from fedkin.protocol.transfer import get_cluster_id
 from fedkin.server.state.phases import get_time_ms
 
 RESET_ADVICE = "If the archive is lost or outdated for good, run 'fedkin cluster archive reset'"
 MAX_CONCURRENT_CALL_COUNT = 16
+_LEGACY_ORIGIN_PREFIX = "legacy"
 
 
 class ArchiveContentError(UnavailableError):
@@ -79,13 +82,38 @@ class ArchiveObjects:
             raise ArchiveContentError(f"object {key} of the archive {self.store.url} belongs to another key")
         return record
 
+    async def find_origin_id(self, federation: Federation, cluster_id: str) -> str:
+        """Return the `origin_id` of the federation's keys in the archive.
+
+        A federation from before release 0.3.0 has none. It belongs to the chain with which it shares a token,
+        and otherwise to one that is named after the cluster from which it came.
+        """
+        lifecycle = federation.lifecycle
+        if origin_id := lifecycle.chain.origin_id if lifecycle.chain else lifecycle.origin_id:
+            return origin_id
+        for origin_id in await self.store.list_names(f"federations/{federation.name}"):
+            if origin_id.startswith(_LEGACY_ORIGIN_PREFIX):
+                credentials = (await self.read_chain(federation.name, origin_id)).credentials
+                clients = (each for each in federation.clients_by_index if each.client_id in credentials)
+                if any(
+                    each.token_hash and credentials[each.client_id].has_had_token(each.token_hash)
+                    for each in clients
+                ):
+                    return origin_id
+        source_id = lifecycle.imported.source_id if lifecycle.imported else cluster_id
+        return _LEGACY_ORIGIN_PREFIX + compute_digest(get_cluster_id(source_id).encode())[:32]
+
     async def read_chain(self, name: str, origin_id: str, *, is_head_only: bool = False) -> ChainContent:
         """Read a federation's records from the last one back to its `base_index`."""
         indexes = await self._list_indexes(name, origin_id)
-        content = ChainContent(indexes[-1] + 1 if indexes else 0)
+        content, used_indexes = ChainContent(0), set(indexes)
         while indexes and not content.head:
             async for record in self._read_records(name, origin_id, [indexes.pop()], content):
                 content.head, content.credentials = record, dict(record.credentials)
+        # An unreadable object after a gap is a defect, but its name must not choose the next index.
+        content.record_count = content.head.index + 1 if content.head else 0
+        while content.record_count in used_indexes:
+            content.record_count += 1
         if is_head_only or not (head := content.head):
             return content
         indexes = [index for index in indexes if index >= (head.base_index or 0)]
@@ -98,13 +126,14 @@ class ArchiveObjects:
                 content.credentials.setdefault(client_id, credential)
         return content
 
-    async def find_archived_overrides(self, federation: Federation, history_id: str) -> set[str]:
+    async def find_archived_overrides(
+        self, federation: Federation, origin_id: str, history_id: str
+    ) -> set[str]:
         """Return the clients whose change during the suspension `history_id` is known to the archive.
 
         Every later owner has known such a change, so it must not outrank theirs.
         """
-        name, origin_id = federation.name, federation.lifecycle.origin_id
-        overriding_ids = set(federation.lifecycle.overriding_client_ids)
+        name, overriding_ids = federation.name, set(federation.lifecycle.overriding_client_ids)
         superseded_ids, known_token_ids, reused_token_ids = set[str](), set[str](), set[str]()
         indexes = await self._list_indexes(name, origin_id) if overriding_ids else []
         async for record in self._read_records(name, origin_id, indexes[::-1], ChainContent(0)):

@@ -18,6 +18,7 @@ from fedkin.ledger.records import (
     Record,
     UploadRecord,
 )
+from fedkin.object_store import ObjectStoreError
 from fedkin.protocol.concurrency import start_calls
 from fedkin.protocol.errors import ConfigurationError, OutcomeUnknownError, UnavailableError
 from fedkin.protocol.messages import ArchiveState, ArchiveStatus
@@ -97,6 +98,9 @@ class ArchiveService:
         self._check_ledger_available()
         context = self._context
         await context.ledger.wait_until_current()
+        if self.archiver:
+            with suppress(ObjectStoreError):  # A reset also gives up an archive that is unreachable.
+                await self.archiver.repair_identity()
         generation, cluster_id = context.state.cluster.archive.generation, context.config.cluster_id
         outcome = await context.ledger.commit(
             ArchiveRecord(generation, "", cluster_id, secrets.token_hex(16))

@@ -37,6 +37,7 @@ class _Findings(NamedTuple):
     plan: TakeOverPlan
     states: Mapping[str, CredentialState] = {}
     archived_override_ids: Set[str] = frozenset()
+    origin_id: str = ""
 
 
 class TakeOverService:
@@ -47,7 +48,7 @@ class TakeOverService:
 
     async def get_plan(self, name: str, *, is_rehearsal: bool) -> TakeOverPlan:
         federation = await self._node.admin.read_federation(name)
-        plan, states, archived_override_ids = await self._read_archive(federation, is_rehearsal)
+        plan, states, archived_override_ids, _ = await self._read_archive(federation, is_rehearsal)
         changes, erased_ids = {}, []
         overriding_ids = set(federation.lifecycle.overriding_client_ids) - archived_override_ids
         for client_id, state in states.items():
@@ -77,10 +78,15 @@ class TakeOverService:
 
     async def _run_steps(self, name: str, request: TakeOverRequest, precondition: Precondition) -> None:
         federation = self._get_suspended_federation(name, precondition)
-        plan, states, archived_override_ids = await self._read_archive(federation, request.is_rehearsal)
+        plan, states, archived_override_ids, origin_id = await self._read_archive(
+            federation, request.is_rehearsal
+        )
         is_real = not (request.is_rehearsal or federation.lifecycle.is_rehearsal)
+        writer_id = self._context.state.cluster.archive.writer_id
         if is_real:
-            check_plan(name, plan, request, self._context.state.cluster.archive.writer_id)
+            check_plan(name, plan, request, writer_id)
+        else:
+            _check_not_owner(federation, plan, writer_id)
         skipped_ids = set(request.skipped_erasure_ids)
         items = (
             (client_id, replace(state, erased_time_ms=0) if client_id in skipped_ids else state)
@@ -89,7 +95,7 @@ class TakeOverService:
         while batch := dict(itertools.islice(items, MAX_CREDENTIAL_COUNT)):
             await self._node.credentials.repeat_changes(name, batch, precondition, archived_override_ids)
         if is_real and (archiver := self._node.archive.archiver):
-            await self._claim_chain(archiver, name, plan.record_count, precondition)
+            await self._claim_chain(archiver, name, origin_id, plan.record_count, precondition)
         lifecycle = self._get_suspended_federation(name, precondition).lifecycle
         floor = max(_compute_floor(plan), request.min_counter_floor, lifecycle.history_start_ms + 1)
         await self._node.admin.commit_record(
@@ -134,12 +140,14 @@ class TakeOverService:
         if not is_rehearsal:
             await archiver.probe_archive()
             await archiver.writer.detect_rollback()  # A clone must not pass for the owner.
-        content = await objects.read_chain(federation.name, federation.lifecycle.origin_id)
+        origin_id = await objects.find_origin_id(federation, self._context.config.cluster_id)
+        content = await objects.read_chain(federation.name, origin_id)
         if content.record_count < written_count:
             raise ArchiveContentError(f"the archive lacks this cluster's last records. {RESET_ADVICE}")
         if not (head := content.head):
             count = content.record_count
-            return _Findings(TakeOverPlan("incomplete" if count else "no_chain", content.defect, count))
+            plan = TakeOverPlan("incomplete" if count else "no_chain", content.defect, count)
+            return _Findings(plan, origin_id=origin_id)
         progress = await read_progress(objects, head.writer_id)
         if not progress or progress.identity_time_ns != await objects.store.get_change_time_ns(IDENTITY_KEY):
             content.defect = "the archive is a copy, and the original may have later records"
@@ -160,10 +168,11 @@ class TakeOverService:
             for client_id, credential in content.credentials.items()
         }
         history_id = get_history_id(self._context.config.cluster_id, self._context.state, federation)
-        return _Findings(plan, states, await objects.find_archived_overrides(federation, history_id))
+        override_ids = await objects.find_archived_overrides(federation, origin_id, history_id)
+        return _Findings(plan, states, override_ids, origin_id)
 
     async def _claim_chain(
-        self, archiver: Archiver, name: str, record_count: int, precondition: Precondition
+        self, archiver: Archiver, name: str, origin_id: str, record_count: int, precondition: Precondition
     ) -> None:
         """Return once the archive has all credentials, in records that directly follow those read."""
         context, archive = self._context, self._node.archive
@@ -178,7 +187,9 @@ class TakeOverService:
         if archive_id and not (chain and chain.is_resuming and record_count <= chain.next_index):
             index = max(record_count, chain.next_index if chain else 0)
             await context.ledger.commit(
-                ChainClaimRecord(name, archive_id, lifecycle.generation, index, lifecycle.history_key)
+                ChainClaimRecord(
+                    name, archive_id, lifecycle.generation, index, lifecycle.history_key, origin_id
+                )
             )
         if await archive.wait_until_archived(name, _ARCHIVE_TIMEOUT_S) != "archived":
             cause = archive.describe_errors() or "the write is not finished, or another cluster came first"
@@ -220,6 +231,16 @@ def check_plan(name: str, plan: TakeOverPlan, request: TakeOverRequest, writer_i
         and request.expected_record_count not in (None, plan.record_count)
     ):
         raise ConflictError(f"federation {name!r} has changed in the archive meanwhile: repeat the command")
+
+
+def _check_not_owner(federation: Federation, plan: TakeOverPlan, writer_id: str) -> None:
+    """A rehearsal would detach the only real copy for good."""
+    chain = federation.lifecycle.chain
+    if chain and not chain.is_resuming and (not plan.head or plan.head.writer_id == writer_id):
+        raise ConflictError(
+            f"this cluster owns federation {federation.name!r}, so it cannot become a rehearsal: check the "
+            "admin file, or resume it without --rehearsal"
+        )
 
 
 def _compute_floor(plan: TakeOverPlan) -> int:

@@ -1,0 +1,41 @@
+"""Federations from before release 0.3.0, which have no `origin_id`."""
+
+from msgspec.structs import replace
+
+from fedkin.client import transfer
+from fedkin.client.transfer.backup_file import read_backup, write_backup
+from fedkin.testing import LocalCluster
+from tests.archive.clusters import (
+    create_federation,
+    get_read_status,
+    resume_federation,
+    revoke_client,
+)
+
+
+def create_legacy_federation(cluster, path):
+    clients = create_federation(cluster)
+    transfer.back_up_federation(cluster.admin, "chain", path)
+    definition, *frames = read_backup(path)
+    write_backup(path, [replace(definition, origin_id=""), *frames])
+    transfer.restore_federation(cluster.admin, path, replaces=True)
+    assert resume_federation(cluster).status == 200
+    return clients
+
+
+def test_unrelated_federations_of_one_name_have_separate_chains(tmp_path):
+    with LocalCluster(1) as first, LocalCluster(1, archive=first.archive) as second:
+        first_clients = create_legacy_federation(first, tmp_path / "first")
+        second_clients = create_legacy_federation(second, tmp_path / "second")
+        assert revoke_client(first, "a").status == revoke_client(second, "b").status == 204
+        assert [get_read_status(second, each) for each in second_clients] == [200, 401]
+        # The second backup names another cluster than the chain, so only its tokens lead there.
+        for owner, successor in (first, second), (second, first):
+            owner.admin.suspend_federation("chain")
+            transfer.restore_federation(successor.admin, tmp_path / "first", replaces=True)
+            assert successor.admin.get_take_over_plan("chain", checks_owner=False).head.history_id == (
+                owner.admin.get_phase("chain").history_id
+            )
+            assert resume_federation(successor).status == 200
+            assert [get_read_status(successor, each) for each in first_clients] == [401, 200]
+            transfer.back_up_federation(successor.admin, "chain", tmp_path / "first")
