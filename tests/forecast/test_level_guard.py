@@ -108,3 +108,21 @@ def test_trained_model_orders_as_much_after_a_long_break_as_without_one(period_d
     model = train_model(create_initial_parameters(8), table.truncate(273 // period_days), seed=0)
     orders = forecast_demand(model, table, 7 // period_days).sum(axis=0)
     assert orders[0] == pytest.approx(orders[1:].mean(), rel=0.1)
+
+
+@pytest.mark.parametrize(("earlier_mean", "latest_mean"), [(2, 6), (1, 6), (0.5, 4)])
+def test_order_follows_the_rise_of_a_slow_seller(earlier_mean, latest_mean):
+    means = np.full((DAY_COUNT, 1), float(earlier_mean))
+    means[-21:] = latest_mean
+    assert compute_median_forecast(means) == pytest.approx(latest_mean, rel=0.2)
+
+
+@pytest.mark.parametrize("day_count", [42, 56])
+@pytest.mark.parametrize("shape", ["geometric", "linear", "settling"])
+def test_order_follows_the_decay_after_a_launch(load_store, shape, day_count):
+    units = {
+        "geometric": np.geomspace(100, 15, day_count),
+        "linear": np.linspace(100, 15, day_count),
+        "settling": 15 + np.geomspace(85, 1, day_count),
+    }[shape].round()
+    assert compute_order(load_store, units) == pytest.approx(units[-14:].sum() / 2, rel=0.3)
