@@ -8,7 +8,10 @@ A generator core makes about 400 attempts a second, and an overloaded sync takes
 cannot keep up, the offered load is below the factor: add cores, or lower the capacity with --nodes.
 
     python benchmarks/overload.py --factor 2
-    python benchmarks/overload.py --factor 5 --nodes 5
+    python benchmarks/overload.py --factor 4 --duration 15 --nodes 5
+    python benchmarks/overload.py --factor 2 --small-federations 20
+
+With --small-federations, those offer a tenth of the capacity together, from a process of their own.
 """
 
 import asyncio
@@ -32,6 +35,7 @@ from fedkin.protocol.schema import Schema
 from fedkin.testing import LocalCluster
 
 CLIENT_COUNT = 2000
+SMALL_CLIENT_COUNT = 10
 SETTLING_TIME_S = 3.0
 PEAK_CONCURRENCIES = (36, 120, 300)
 PEAK_DURATION_S = 10.0
@@ -56,10 +60,18 @@ class Generator:
 
     async def sync_once(self) -> None:
         client, start_time = next(self._clients), time.time()
-        transport = Transport(client.endpoints, client.token, client.ca_certificate, keep_alive=False)
+        transport = Transport(
+            client.endpoints,
+            client.token,
+            client.ca_certificate,
+            keep_alive=False,
+            federation=client.federation,
+        )
         payload = self._values[random.randrange(len(self._values) // 2) :].view(np.uint8)
         sequence = time.time_ns() // 1000
-        path = f"/v1/federations/load/clients/{client.client_id}/uploads/{sequence}?return=model"
+        path = (
+            f"/v1/federations/{client.federation}/clients/{client.client_id}/uploads/{sequence}?return=model"
+        )
         request = Request("PUT", path, (self._schema.header, payload[: self._schema.size_bytes]))
         try:
             is_complete = await transport.send(request, lambda response: True)
@@ -101,24 +113,39 @@ def get_cpu_s(cluster: LocalCluster) -> float:
     return sum(sum(process.cpu_times()[:2]) for node in nodes for process in [node, *node.children()])
 
 
+def print_latencies(name: str, samples: list[Sample]) -> None:
+    latencies_s = np.percentile([sample.end_time - sample.start_time for sample in samples], [50, 99, 100])
+    print(
+        f"{name}: {sum(sample.is_complete for sample in samples)} of {len(samples)} complete, "
+        f"{np.mean([sample.attempt_count for sample in samples]):.2f} attempts each; "
+        f"p50, p99 and maximum {', '.join(f'{each:.2f}' for each in latencies_s)} s"
+    )
+
+
 @click.command()
 @click.option("--factor", default=2.0)
 @click.option("--nodes", "node_count", default=3)
 @click.option("--parameters", "parameter_count", default=52_500)
 @click.option("--duration", "duration_s", default=60.0)
-def main(factor: float, node_count: int, parameter_count: int, duration_s: float) -> None:
+@click.option("--small-federations", "small_count", default=0)
+def main(factor: float, node_count: int, parameter_count: int, duration_s: float, small_count: int) -> None:
     server_core, *generator_cores = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, generator_cores)
     command = ["taskset", "--cpu-list", str(server_core), sys.executable, "-m", "fedkin"]
     count = len(generator_cores)
     with (
         multiprocessing.Pool(
-            count, os.setsid
+            count + 1, os.setsid
         ) as pool,  # The scheduler shares cores equally between sessions.
         LocalCluster(node_count, tls=True, node_command=command) as cluster,
     ):
-        cluster.create_federation("load", {"weights": np.zeros(parameter_count, np.float32)})
-        clients = cluster.create_credentials("load", [f"store-{index}" for index in range(CLIENT_COUNT)])
+
+        def enroll_clients(name: str, client_count: int) -> list[Credentials]:
+            cluster.create_federation(name, {"weights": np.zeros(parameter_count, np.float32)})
+            return cluster.create_credentials(name, [f"store-{index}" for index in range(client_count)])
+
+        clients = enroll_clients("load", CLIENT_COUNT)
+        small_fleets = [enroll_clients(f"small-{index}", SMALL_CLIENT_COUNT) for index in range(small_count)]
 
         def run_phase(name: str, phase_s: float, *arguments) -> tuple[list[Sample], float, float, float]:
             """Return the samples, the phase's end, and its goodput per second and per CPU second."""
@@ -142,10 +169,22 @@ def main(factor: float, node_count: int, parameter_count: int, duration_s: float
         measure_peak("warm-up", PEAK_CONCURRENCIES[1])
         peak, peak_per_cpu_s, concurrency = max(measure_peak("before", each) for each in PEAK_CONCURRENCIES)
         rates = factor * peak / count, LIGHT_LOAD_FACTOR * peak / count
+        if small_fleets:
+            small_clients, small_rate = (
+                list(itertools.chain(*zip(*small_fleets, strict=True))),
+                count * rates[1],
+            )
+            arguments = "run_open_loop", small_rate, small_rate, time.time() + duration_s
+            small_job = pool.apply_async(run_generator, (small_clients, parameter_count, *arguments))
         samples, end_time, goodput, per_cpu_s = run_phase("overload", duration_s, "run_open_loop", *rates)
+        if small_fleets:
+            print_latencies("small federations", small_job.get())
         measure_peak("after", concurrency)
     backlog = [sample for sample in samples if sample.start_time < end_time]
     backlog_end = max(sample.end_time for sample in backlog)
+    drain_rate = sum(each.is_complete and end_time < each.end_time <= backlog_end for each in samples) / (
+        backlog_end - end_time
+    )
     slow_starts = [
         sample.start_time for sample in samples if sample.end_time - sample.start_time > RECOVERED_LATENCY_S
     ]
@@ -154,7 +193,8 @@ def main(factor: float, node_count: int, parameter_count: int, duration_s: float
         f"{per_cpu_s / peak_per_cpu_s:.0%} per CPU second; "
         f"{sum(sample.is_complete for sample in backlog)} of {len(backlog)} complete; "
         f"{np.mean([sample.attempt_count for sample in backlog]):.1f} attempts each\n"
-        f"the backlog ended {backlog_end - end_time:.0f} s after the overload, and the last sync over "
+        f"the backlog ended {backlog_end - end_time:.0f} s after the overload, at {drain_rate / peak:.0%} of "
+        "the peak, and the last sync over "
         f"{RECOVERED_LATENCY_S:g} s started {max(slow_starts) - backlog_end:+.0f} s from that"
     )
 

@@ -9,7 +9,9 @@ from hypothesis import strategies as st
 
 from fedkin.protocol.errors import OverloadedError, RateLimitedError
 from fedkin.server.http import admission as admission_module
-from fedkin.server.http.admission import MAX_PROCESSING_COUNTS, Admission, RateLimiter, UploadQuota
+from fedkin.server.http import rate_limits
+from fedkin.server.http.admission import MAX_PROCESSING_COUNTS, Admission
+from fedkin.server.http.rate_limits import RateLimiter, UploadQuota
 
 MIB = 2**20
 MAX_REQUEST_COUNT = 4096
@@ -39,7 +41,8 @@ def test_client_at_its_rate_is_never_limited_by_another():
 @pytest.fixture
 def clock(monkeypatch):
     clock = SimpleNamespace(now=0.0)
-    monkeypatch.setattr(admission_module, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    for module in (admission_module, rate_limits):
+        monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=lambda: clock.now))
     return clock
 
 
@@ -124,20 +127,21 @@ def test_queue_holds_what_the_node_completes_in_time(clock, kind, rate_per_s, ex
     assert len(reservations) + 1 == pytest.approx(expected_count, abs=1)
 
 
-def test_handshakes_are_declined_only_with_a_long_queue_and_many_refusals(clock):
+def test_handshakes_are_declined_only_with_a_long_queue_and_scheduled_retries(clock):
     admission, states = Admission(1024 * MIB, 1000.0, MAX_REQUEST_COUNT), []
-    admission.set_shedding = states.append
+    admission.publish_federation = lambda federation: states.append(federation.is_shed)
     reservations = [admission.admit(None, "upload", 0) for _ in range(MAX_PROCESSING_COUNT)]
     assert not any(states)
     for _ in range(300):
         with pytest.raises(OverloadedError):
             admission.admit(None, "upload", 0)
-        admission.reserve_retry_delay_s("upload")
+        admission.reserve_retry_delay_s("upload", admission.administrator)
     admission.release(reservations.pop())
     assert states[-1]
     for reservation in reservations:
         admission.release(reservation)
     assert not states[-1]
+    clock.now += 60
     for _ in range(MAX_PROCESSING_COUNT):
         admission.admit(None, "upload", 0)
     assert not states[-1]

@@ -11,6 +11,7 @@ import pytest
 from fedkin import OverloadedError
 from fedkin.client.admin import AdminClient
 from fedkin.cluster.local import nodes
+from fedkin.server.http.admission import Admission
 from fedkin.server.http.exchange import Request
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
@@ -28,7 +29,7 @@ def test_if_none_match_uses_the_weak_comparison_on_a_list(client, template):
 
 
 def test_preference_has_any_letter_case_and_parameters():
-    request = Request(None, None, 30)
+    request = Request(None, Admission(1, 1, 1), 30)
     request.parse_head(b"GET / HTTP/1.1\r\nPrefer: wait=1,Failover;x=redirect\r\n\r\n")
     assert (request.has_preference("failover"), request.has_preference("redirect")) == (True, False)
 
@@ -59,8 +60,10 @@ def test_cluster_up_runs_a_cluster_whose_disk_is_full(tmp_path):
 def test_refusals_of_a_paused_federation_do_not_lengthen_the_retry_after_of_others():
     application = create_application({0: 2.0})
     for _ in range(2000):
-        application._choose_retry_after_s(Request(None, None, 30), OverloadedError("it is being moved"))
-    assert application.admission.reserve_retry_delay_s("upload") == 1
+        application._choose_retry_after_s(
+            Request(None, application.admission, 30), OverloadedError("it is being moved")
+        )
+    assert application.admission.reserve_retry_delay_s("upload", application.admission.administrator) <= 1
 
 
 def test_node_that_ignores_sigterm_by_default_stops_during_its_compilation(tmp_path):

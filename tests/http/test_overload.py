@@ -1,5 +1,6 @@
 """What an overloaded node still does."""
 
+import asyncio
 import select
 import socket
 import ssl
@@ -10,8 +11,10 @@ import pytest
 
 from fedkin import OverloadedError
 from fedkin.client.admin import AdminClient
+from fedkin.client.http.call import MAX_TIMEOUT_FACTOR
 from fedkin.client.http.connections import ConnectionPool
 from fedkin.client.http.endpoints import create_endpoint
+from fedkin.client.http.transport import Request, Transport
 from fedkin.cluster.network.libssl import HttpsContext
 from fedkin.server.http.io_kernel import EXEMPT_HANDSHAKES_PER_S
 from fedkin.testing import LocalCluster
@@ -25,7 +28,10 @@ from tests.server.test_slow_blends import create_patched_command, enroll_client
 SHEDDING_STATEMENTS = """
 import os, sys
 from fedkin.server.http.admission import Admission
-Admission._update_shedding = lambda self: self.set_shedding(os.path.exists(sys.argv[-1] + ".shed"))
+def should_shed(self, federation, now):
+    federation.retry_schedules["upload"].last_retry_time = now + 500
+    return federation.name == "f" and os.path.exists(sys.argv[-1] + ".shed")
+Admission._should_shed = should_shed
 """
 FULL_QUEUE_STATEMENTS = """
 import os, sys
@@ -126,3 +132,17 @@ def test_bodies_that_a_full_queue_will_refuse_do_not_block_reads():
             10,
         )
         assert reader.send("GET", "/model").status == 200
+
+
+async def test_sync_outlasts_a_long_overload():
+    with LocalCluster(1, node_command=create_patched_command(FULL_QUEUE_STATEMENTS)) as cluster:
+        enroll_client(cluster)
+        credentials, timeout_s = cluster.create_credentials("f", ["late"])[0], 0.5
+        (marker := cluster.directory / "node-0" / "node.toml.full").touch()
+        transport = Transport(cluster.endpoints, credentials.token, timeout_s=timeout_s, keep_alive=False)
+        request = Request("PUT", "/v1/federations/f/clients/late/uploads/1", (create_body(1, 10),))
+        timer = asyncio.get_running_loop().call_later(4 * MAX_TIMEOUT_FACTOR * timeout_s, marker.unlink)
+        try:
+            assert await transport.send(request, lambda response: response.status) == 200
+        finally:
+            timer.cancel()

@@ -1,5 +1,6 @@
 """Where and for how long a node sends a client away, given what its peers report."""
 
+import time
 from unittest.mock import AsyncMock, MagicMock
 
 import pytest
@@ -45,6 +46,6 @@ async def test_backlog_lengthens_retry_after_only_if_no_node_is_idle(other_delay
     application = create_application({0: 2.0, 1: 2.0, 2: other_delay_s})
     for _ in range(MAX_PROCESSING_COUNTS["upload"]):
         application.admission.admit(None, "upload", 0)
-    application.admission.reserve_retry_delay_s("upload", 990)
+    application.admission.administrator.retry_schedules["upload"].reserve_delay_s(time.monotonic(), 9850)
     status, headers = await send_upload(application, "failover")
     assert (status, int(headers["retry-after"])) == (503, expected_s)

@@ -5,8 +5,9 @@ import random
 
 import pytest
 
-from fedkin.server.http.admission import MAX_PROCESSING_COUNTS, MIN_QUEUED_COUNT
-from fedkin.server.http.retry_schedule import MAX_RETRY_AFTER_S, RetrySchedule
+from fedkin.protocol.pacing import MAX_RETRY_DELAY_S, MIN_RETRY_DELAY_S
+from fedkin.server.http.admission import MAX_PROCESSING_COUNTS
+from fedkin.server.http.retry_schedule import RetrySchedule
 
 
 @pytest.fixture(autouse=True)
@@ -14,7 +15,7 @@ def seed_jitter(monkeypatch):
     monkeypatch.setattr("fedkin.server.http.retry_schedule.random", random.Random(0))
 
 
-@pytest.mark.parametrize(("rate_per_s", "backlog_s"), [(10, 100), (25, 60), (100, 20), (100, 5)])
+@pytest.mark.parametrize(("rate_per_s", "backlog_s"), [(10, 100), (25, 60), (100, 20), (100, 5), (1000, 60)])
 def test_front_drains_at_the_service_rate_with_few_attempts(rate_per_s, backlog_s):
     request_count = rate_per_s * backlog_s
     arrival_times = [2 * index / request_count for index in range(request_count)]
@@ -28,20 +29,21 @@ def test_front_drains_at_the_service_rate_with_few_attempts(rate_per_s, backlog_
                 queued_count += 1
             else:
                 delay_s = schedule.reserve_delay_s(now)
-                assert 1 <= delay_s <= MAX_RETRY_AFTER_S
+                assert MIN_RETRY_DELAY_S <= delay_s <= MAX_RETRY_DELAY_S
                 heapq.heappush(arrival_times, now + delay_s)
         if queued_count:
             queued_count -= 1
-            schedule.record_completion(now, queued_count >= MIN_QUEUED_COUNT)
+            schedule.record_completion(now)
     assert now < 1.02 * backlog_s
-    assert attempt_count / request_count < 2 + backlog_s / MAX_RETRY_AFTER_S
+    assert attempt_count / request_count < min(2 + backlog_s / 30, 3)
 
 
 def test_idle_time_a_stall_and_an_earlier_backlog_do_not_delay_a_retry():
     schedule = RetrySchedule()
-    assert max(schedule.reserve_delay_s(0) for _ in range(10_000)) == MAX_RETRY_AFTER_S
-    for now in range(1000):
-        schedule.record_completion(now, has_queue=False)
-    for now in (1000, 1100):
-        schedule.record_completion(now, has_queue=True)
-    assert max(schedule.reserve_delay_s(1100) for _ in range(50)) == 1
+    assert MAX_RETRY_DELAY_S / 2 < max(schedule.reserve_delay_s(0) for _ in range(10**6)) <= MAX_RETRY_DELAY_S
+    for now in range(2, 1000):
+        schedule.record_completion(now)
+    schedule.reserve_delay_s(1000)
+    for now in (*(1000 + index / 100 for index in range(100)), 1100):
+        schedule.record_completion(now)
+    assert max(schedule.reserve_delay_s(1100) for _ in range(50)) <= 1

@@ -1,20 +1,15 @@
 """A slow part or an overload still holds up requests that do not depend on it."""
 
-import asyncio
 import functools
 
 import pytest
 
-from fedkin import UploadRefusedError
-from fedkin.client.http.call import MAX_TIMEOUT_FACTOR
-from fedkin.client.http.transport import Request, Transport
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
-from tests.http.raw_client import RawClient, create_body, read_metrics
-from tests.http.test_overload import FULL_QUEUE_STATEMENTS
+from tests.http.raw_client import RawClient, read_metrics
 from tests.server.test_separate_failures import FAULTY_NODE_COMMAND, inject_fault
 from tests.server.test_side_failures import sync_model
-from tests.server.test_slow_blends import create_patched_command, enroll_client
+from tests.server.test_slow_blends import enroll_client
 
 
 def expect_failure(reason, error_type=AssertionError):
@@ -41,18 +36,3 @@ def test_models_do_not_wait_for_the_catch_up_of_a_stand_in():
             wait_until(lambda: client.send("GET").status == 200, "the other nodes have a quorum")
             for client in clients:
                 assert client.send("GET", "/model").status == 200
-
-
-@expect_failure("a client ends its retries after ten times timeout_s", UploadRefusedError)
-async def test_sync_outlasts_a_long_overload():
-    with LocalCluster(1, node_command=create_patched_command(FULL_QUEUE_STATEMENTS)) as cluster:
-        enroll_client(cluster)
-        credentials, timeout_s = cluster.create_credentials("f", ["late"])[0], 0.5
-        (marker := cluster.directory / "node-0" / "node.toml.full").touch()
-        transport = Transport(cluster.endpoints, credentials.token, timeout_s=timeout_s, keep_alive=False)
-        request = Request("PUT", "/v1/federations/f/clients/late/uploads/1", (create_body(1, 10),))
-        timer = asyncio.get_running_loop().call_later(4 * MAX_TIMEOUT_FACTOR * timeout_s, marker.unlink)
-        try:
-            assert await transport.send(request, lambda response: response.status) == 200
-        finally:
-            timer.cancel()

@@ -125,6 +125,8 @@ class OverloadedError(UploadRefusedError):
     """A queue of the node is full. The request was not processed."""
 
     code = "overloaded"
+    retry_delay_s: float | None = None
+    """The time until the retry, if the node has reserved one for this request."""
 
 
 class RateLimitedError(UploadRefusedError):

@@ -26,6 +26,7 @@ from fedkin.protocol.errors import (
     UnavailableError,
     UploadRefusedError,
 )
+from fedkin.protocol.pacing import MAX_RETRY_DELAY_S, MIN_RETRY_DELAY_S
 
 T = TypeVar("T")
 
@@ -38,6 +39,8 @@ DECLINED_BACKOFF_S = (2.0, 10.0)
 MAX_OVERLOAD_BACKOFF_S = 30.0
 BACKOFF_FACTOR = 1.5
 MAX_TIMEOUT_FACTOR = 10
+MAX_PACED_TIMEOUT_FACTOR = 60
+"""Replaces `MAX_TIMEOUT_FACTOR` once a node has assigned a retry time: 15 minutes by default."""
 MAX_CONCURRENT_ATTEMPTS = 2
 MAX_RECONNECT_COUNT = 2
 MIN_QUEUE_WAIT_S = 1.5
@@ -57,7 +60,8 @@ class Call(Generic[T]):
     """Repeats a request until it succeeds, fails permanently or the deadline passes.
 
     The deadline is `timeout_s` after the last evidence that the cluster works (an overload reply, or a
-    ready probe during a silent attempt), and at most `MAX_TIMEOUT_FACTOR * timeout_s` after the start.
+    ready probe during a silent attempt), and at most `MAX_TIMEOUT_FACTOR * timeout_s` after the start,
+    or `MAX_PACED_TIMEOUT_FACTOR * timeout_s` if the request is in a node's retry schedule.
     """
 
     def __init__(
@@ -204,6 +208,8 @@ class Call(Generic[T]):
             self._is_redirected = True
             # The token goes to configured endpoints only.
             return next((other for other in self._endpoints if other.url == attempt.redirect_url), endpoint)
+        if isinstance(error, OverloadedError) and error.retry_delay_s is not None:
+            return endpoint if await self._wait_for_retry_time(error.retry_delay_s) else None
         delay_s = 0.0
         is_overloaded = isinstance(error, OverloadedError | RateLimitedError)
         if is_overloaded and not self._was_overloaded:
@@ -234,6 +240,17 @@ class Call(Generic[T]):
             delay_s = max(delay_s, _jitter.random() * min(2 * queue_wait_s, remaining_s / 2))
         await asyncio.sleep(min(delay_s, remaining_s))
         return endpoint if delay_s < remaining_s else None
+
+    async def _wait_for_retry_time(self, delay_s: float) -> bool:
+        """Return False, at once, if the time that the node has assigned is after the final deadline."""
+        delay_s = min(max(delay_s, MIN_RETRY_DELAY_S), MAX_RETRY_DELAY_S)
+        self._final_deadline = self._started_at + MAX_PACED_TIMEOUT_FACTOR * self._timeout_s
+        self._extend_deadline(delay_s)
+        self._backoff_end_time, self._is_redirected = time.monotonic() + delay_s, False
+        if self._backoff_end_time >= self._deadline:
+            return False
+        await asyncio.sleep(delay_s)
+        return True
 
     async def _monitor_attempt(self, attempt: Attempt) -> Endpoint | None:
         # Socket buffers and proxies hide the progress of a body, so allow for all of it on a slow link.

@@ -14,6 +14,7 @@ from fedkin.client.http.endpoints import Address, Endpoint, create_tls_context, 
 from fedkin.client.http.http_connection import Connection
 from fedkin.client.http.threads import submit_work
 from fedkin.protocol.errors import OverloadedError, UnavailableError
+from fedkin.protocol.pacing import RETRY_DELAY_TRAILER
 
 IDLE_TIMEOUT_S = 15.0
 """Below a node's default `client_timeout_s`, so that the client closes first."""
@@ -40,8 +41,6 @@ class ConnectionPool:
         try:
             connection = await _connect_to_endpoint(endpoint)
         except OSError as error:
-            if _is_overload_alert(error):
-                raise OverloadedError("node is overloaded and declined the TLS handshake") from None
             reason = os.strerror(error.errno) if isinstance(error, ConnectionError) and error.errno else error
             if isinstance(error, ssl.SSLCertVerificationError):
                 reason = f"{error}; the endpoint may lead to another cluster"
@@ -115,10 +114,6 @@ def _get_key(endpoint: Endpoint) -> Hashable:
     return endpoint.url, endpoint.tls, endpoint.proxy, endpoint.proxy_authorization
 
 
-def _is_overload_alert(error: OSError) -> bool:
-    return isinstance(error, ssl.SSLError) and error.reason == _OVERLOAD_ALERT
-
-
 async def _connect_to_endpoint(endpoint: Endpoint) -> Connection:
     address, tls, fallback_tls = parse_url(endpoint.url), endpoint.tls, endpoint.fallback_tls
     connection = await _open_route(endpoint)
@@ -126,7 +121,7 @@ async def _connect_to_endpoint(endpoint: Endpoint) -> Connection:
         return await _start_tls(connection, tls, address) if tls else connection
     except OSError as error:
         # A load balancer that lacks P-256 sends one of several alerts, or closes the connection without one.
-        if not fallback_tls or _is_overload_alert(error) or isinstance(error, ssl.SSLCertVerificationError):
+        if not fallback_tls or isinstance(error, ssl.SSLCertVerificationError):
             raise
     connection = await _start_tls(await _open_route(endpoint), fallback_tls, address)
     endpoint.tls, endpoint.fallback_tls = fallback_tls, None
@@ -136,10 +131,19 @@ async def _connect_to_endpoint(endpoint: Endpoint) -> Connection:
 async def _start_tls(connection: Connection, context: ssl.SSLContext, address: Address) -> Connection:
     try:
         await connection.start_tls(context, address.host)
-    except BaseException:
+    except BaseException as error:
         connection.close()
+        if isinstance(error, ssl.SSLError) and error.reason == _OVERLOAD_ALERT:
+            raise _create_overload_error(connection.read_alert_trailer()) from None
         raise
     return connection
+
+
+def _create_overload_error(trailer: bytes) -> OverloadedError:
+    error = OverloadedError("node is overloaded and declined the TLS handshake")
+    if len(trailer) == RETRY_DELAY_TRAILER.size:
+        error.retry_delay_s = RETRY_DELAY_TRAILER.unpack(trailer)[0] / 1000
+    return error
 
 
 async def _open_route(endpoint: Endpoint) -> Connection:

@@ -15,6 +15,7 @@ from urllib.parse import quote, unquote_to_bytes, urlsplit
 
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.names import DECLINABLE_PROTOCOL
+from fedkin.protocol.pacing import format_federation_protocol
 
 AVOID_DURATION_S = 30.0
 # The credentials end at the last '@', since users do not escape the '/', '#' or '@' in their passwords.
@@ -86,18 +87,20 @@ def uses_tls(url: str) -> bool:
     return parse_url(normalize_url(url)).scheme == "https"
 
 
-def create_endpoint(url: str, ca_certificate: str | None, *, is_declinable: bool = True) -> Endpoint:
+def create_endpoint(
+    url: str, ca_certificate: str | None, *, is_declinable: bool = True, federation: str | None = None
+) -> Endpoint:
     url = normalize_url(url)
     address = parse_url(url)
     if address.scheme == "http":
         return Endpoint(url)
     proxy = urllib.request.getproxies().get("https")
-    endpoint = Endpoint(url, create_tls_context(ca_certificate, None, is_declinable))
+    endpoint = Endpoint(url, create_tls_context(ca_certificate, None, is_declinable, federation))
     if ca_certificate:
         # A node takes the client's first group, and P-384 would triple its cost of a handshake. P-256 is as
         # strong as the cluster's certificates. `ssl` cannot order the groups, only select one.
         endpoint.fallback_tls = endpoint.tls
-        endpoint.tls = create_tls_context(ca_certificate, "prime256v1", is_declinable)
+        endpoint.tls = create_tls_context(ca_certificate, "prime256v1", is_declinable, federation)
     if proxy is not None and not _is_exempt_from_proxy(address):
         endpoint.proxy, endpoint.proxy_authorization = _split_proxy_url(proxy)
     return endpoint
@@ -112,9 +115,12 @@ def parse_url(url: str) -> Address:
     return Address(parts.scheme, parts.hostname.encode("idna").decode(), port, parts.path)
 
 
-@functools.lru_cache(maxsize=16)
+@functools.lru_cache(maxsize=2**14)
 def create_tls_context(
-    ca_certificate: str | None, group: str | None = None, is_declinable: bool = False
+    ca_certificate: str | None,
+    group: str | None = None,
+    is_declinable: bool = False,
+    federation: str | None = None,
 ) -> ssl.SSLContext:
     try:
         context = ssl.create_default_context(cadata=ca_certificate)
@@ -123,7 +129,8 @@ def create_tls_context(
     if group:
         context.set_ecdh_curve(group)
     if is_declinable:
-        context.set_alpn_protocols(["http/1.1", DECLINABLE_PROTOCOL])
+        tags = [format_federation_protocol(federation)] if federation else []
+        context.set_alpn_protocols(["http/1.1", DECLINABLE_PROTOCOL, *tags])
     return context
 
 

@@ -18,10 +18,12 @@ from fedkin.protocol.errors import (
     FedkinError,
     ModelPendingError,
     OutcomeUnknownError,
+    OverloadedError,
     UnavailableError,
     create_error,
 )
 from fedkin.protocol.messages import ErrorBody
+from fedkin.protocol.pacing import RETRY_DELAY_HEADER
 from fedkin.protocol.schema import view_bytes
 
 CHUNK_BYTES = 256 * 2**10
@@ -137,6 +139,9 @@ def _parse_error(attempt: Attempt, response: IncomingResponse) -> FedkinError:
         return UnavailableError(f"{endpoint.url} answered HTTP {response.status} {body.code!r}: {error}")
     if isinstance(error, FederationMovedError):
         error.location = body.location
+    if isinstance(error, OverloadedError):
+        with suppress(KeyError, ValueError, OverflowError):
+            error.retry_delay_s = int(response.headers[RETRY_DELAY_HEADER]) / 1000
     if response.status == 307:
         attempt.redirect_url = response.headers.get("location", "").removesuffix(attempt.request.path)
     if isinstance(error, UnavailableError) or response.status < 500:

@@ -61,6 +61,10 @@ class Connection(asyncio.BufferedProtocol):
         while not session.is_established:
             await self._wait_for_event()
 
+    def read_alert_trailer(self) -> bytes:
+        """Return the bytes that followed the alert which ended the handshake."""
+        return self._sessions[-1].incoming.read()
+
     def write(self, data: bytes | memoryview) -> None:
         if not self.is_open:
             raise ConnectionError(str(self._error or "the server closed the connection"))

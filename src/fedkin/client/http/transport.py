@@ -41,6 +41,7 @@ class Transport:
     opens its own connections, as separate machines that call once in 15 minutes do.
 
     With `is_declinable`, an overloaded node declines the transport's TLS handshakes before those of others.
+    With `federation` it does so only while that federation exceeds its share, and assigns a retry time.
     """
 
     def __init__(
@@ -53,6 +54,7 @@ class Transport:
         timeout_s: float = DEFAULT_TIMEOUT_S,
         keep_alive: bool = True,
         is_declinable: bool = True,
+        federation: str | None = None,
         on_outage: Callable[[str], None] | None = None,
     ) -> None:
         if not endpoints:
@@ -62,7 +64,9 @@ class Transport:
         if not 0 < timeout_s <= math.inf:
             raise ConfigurationError(f"timeout_s is {timeout_s}, expected a positive number")
         self._seed = seed
-        self._create_endpoint = functools.partial(create_endpoint, is_declinable=is_declinable)
+        self._create_endpoint = functools.partial(
+            create_endpoint, is_declinable=is_declinable, federation=federation
+        )
         self.set_endpoints(endpoints, ca_certificate)
         self._token = token
         self._keep_alive = keep_alive

@@ -88,6 +88,7 @@ class FollowingTransport(Transport):
             seed=credentials.client_id,
             timeout_s=timeout_s,
             keep_alive=keep_alive,
+            federation=credentials.federation,
         )
         if self._learned is not self._configured:
             self._apply_endpoints(self._learned)

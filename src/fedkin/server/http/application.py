@@ -23,15 +23,18 @@ from fedkin.protocol.errors import (
 )
 from fedkin.protocol.messages import ErrorBody
 from fedkin.protocol.names import hash_token
+from fedkin.protocol.pacing import RETRY_DELAY_HEADER
 from fedkin.server.http.admin_routes import AdminRoutes
-from fedkin.server.http.admission import Admission, QueueFullError, UploadQuota
+from fedkin.server.http.admission import Admission, QueueFullError
 from fedkin.server.http.archive_routes import ArchiveRoutes
 from fedkin.server.http.client_routes import ClientRoutes
 from fedkin.server.http.dashboard_routes import DashboardRoutes
 from fedkin.server.http.exchange import Request, Response, create_json_response
+from fedkin.server.http.handshakes import HandshakeControl
 from fedkin.server.http.io_thread import Connection, IoThread
 from fedkin.server.http.monitoring_routes import MonitoringRoutes
 from fedkin.server.http.quota_file import QuotaFile
+from fedkin.server.http.rate_limits import UploadQuota
 from fedkin.server.http.retry_schedule import RetrySchedule
 from fedkin.server.http.routing import Access, MethodNotAllowedError, Router
 from fedkin.server.http.steering import MIN_EXCESS_DELAY_S, RedirectedError, choose_redirect_target
@@ -43,6 +46,8 @@ from fedkin.server.runtime.tracebacks import drop_traceback
 from fedkin.server.state.authentication import authenticate, is_admin_token
 from fedkin.server.timeouts import DRAIN_BODY_TIMEOUT_S, FAILURE_TIMEOUT_S, REFUSAL_TIMEOUT_S
 
+MAX_RETRY_AFTER_S = 30
+"""A client that ignores `RETRY_DELAY_HEADER` may end its retries after 150 s."""
 QUEUE_DELAY_SMOOTHING_COUNT = 3
 MONITORING_CONNECTION_COUNT = 64
 
@@ -64,8 +69,8 @@ class Application:
             lambda: TokenlessRequests(max(1, connection_count // thread_count // 8))
         )
         self.admission = Admission(config.max_admitted_bytes, config.client_rate_per_s, connection_count // 2)
-        if config.tls:
-            self.admission.set_shedding = self._set_shedding
+        self._handshakes = HandshakeControl(self.threads, self.admission)
+        self.admission.publish_federation = self._handshakes.update_federation
         quota = UploadQuota(config.client_upload_bytes_per_day)
         self.quota_file = QuotaFile(quota, config.data_path)
         self._dashboard = DashboardRoutes(node)
@@ -157,6 +162,9 @@ class Application:
             request.caller = await authenticate(
                 self._node.context, federation, client_id, token, allow_admin=access == "client_or_admin"
             )
+            if request.caller.credential_generation is not None:
+                share = self._node.context.state.federations[federation].settings.share
+                request.federation = self.admission.register_request(federation, share)
         request.is_authorized = True
 
     def _is_known_retry(self, request: Request) -> bool:
@@ -180,24 +188,20 @@ class Application:
             query = f"?{request.query_string}" if request.query_string else ""
             raise RedirectedError(f"{config.get_endpoint(target)}{request.path}{query}")
 
-    def _set_shedding(self, is_shedding: bool) -> None:
-        for thread in self.threads:
-            thread.status["is_declining"] = is_shedding
-
     async def _measure_load(self) -> None:
         """A node that is short of CPU time also delays requests before their admission."""
-        recorded_count = 0
         while True:
             wake_time = time.monotonic() + HEARTBEAT_INTERVAL_S
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
             metrics.LOOP_DELAY.observe(loop_delay_s := max(0.0, time.monotonic() - wake_time))
             delay_s = self.admission.get_queue_delay_s("upload") + loop_delay_s
             self._node.queue_delay_s += (delay_s - self._node.queue_delay_s) / QUEUE_DELAY_SMOOTHING_COUNT
-            declined_count = sum(thread.status["declined_count"].item() for thread in self.threads)
-            if count := declined_count - recorded_count:
-                metrics.REQUEST_ERRORS.labels("handshake", OverloadedError.code).inc(count)
-                self.admission.reserve_retry_delay_s("upload", count)
-            recorded_count = declined_count
+            self._handshakes.exchange_counts(self._has_idle_peer())
+
+    def _has_idle_peer(self) -> bool:
+        """If so, this node's backlog is not a refused client's wait."""
+        delays_s = self._node.get_queue_delays_s() | {self._config.node_index: math.inf}
+        return min(delays_s.values()) < MIN_EXCESS_DELAY_S
 
     def _report_error(self, request: Request, operation: str, error: FedkinError) -> Response:
         metrics.REQUEST_ERRORS.labels(operation, error.code).inc()
@@ -217,7 +221,8 @@ class Application:
             response.headers.append(("fedkin-node", self._config.get_endpoint(self._config.node_index)))
         return response
 
-    def _choose_retry_after_s(self, request: Request, error: FedkinError) -> int:
+    def _choose_retry_after_s(self, request: Request, error: FedkinError) -> float:
+        """Also sets `retry_delay_s` of a refusal by a queue that is moving."""
         if isinstance(error, RateLimitedError):
             return random.randint(1, 3)
         if not isinstance(error, OverloadedError):
@@ -232,20 +237,21 @@ class Application:
             if request.method == "GET"
             else "upload"
         )
-        if kind == "upload" and isinstance(error, QueueFullError):
-            delays_s = self._node.get_queue_delays_s() | {self._config.node_index: math.inf}
-            if min(delays_s.values()) < MIN_EXCESS_DELAY_S:
-                return 1  # Another node is idle, so this one's backlog is not the client's wait.
+        if kind == "upload" and isinstance(error, QueueFullError) and self._has_idle_peer():
+            return 1
         if kind != "upload" and self._is_read_stalled():
             return 1  # The queue waits for a quorum, so it says nothing about this node's capacity.
-        return self.admission.reserve_retry_delay_s(kind)
+        delay_s = self.admission.reserve_retry_delay_s(kind, request.federation)
+        if isinstance(error, QueueFullError):
+            error.retry_delay_s = delay_s
+        return delay_s
 
     def _is_read_stalled(self) -> bool:
         context = self._node.context
         return bool(context.incarnation) and context.ledger.get_read_stall_duration_s() > FAILURE_TIMEOUT_S
 
 
-def _create_error_response(error: FedkinError, retry_after_s: int) -> Response:
+def _create_error_response(error: FedkinError, retry_after_s: float) -> Response:
     receipt = error.receipt if isinstance(error, ModelPendingError) else None
     location = error.location if isinstance(error, FederationMovedError) else None
     response = create_json_response(ErrorBody(error.code, str(error), receipt, location), error.http_status)
@@ -254,7 +260,9 @@ def _create_error_response(error: FedkinError, retry_after_s: int) -> Response:
     if isinstance(error, RedirectedError):
         response.headers.append(("location", error.location))
     elif error.is_retryable:
-        response.headers.append(("retry-after", str(retry_after_s)))
+        response.headers.append(("retry-after", str(min(math.ceil(retry_after_s), MAX_RETRY_AFTER_S))))
+        if isinstance(error, OverloadedError) and error.retry_delay_s is not None:
+            response.headers.append((RETRY_DELAY_HEADER, str(round(1000 * error.retry_delay_s))))
     elif isinstance(error, AuthenticationError):
         response.headers.append(("www-authenticate", "Bearer"))
     elif isinstance(error, MethodNotAllowedError):

@@ -16,8 +16,9 @@ from fedkin.protocol.errors import (
 )
 from fedkin.protocol.messages import ClientStatus, ModelEnvelope, ModelInfo, Receipt, format_etag
 from fedkin.protocol.schema import Buffer, view_bytes
-from fedkin.server.http.admission import Admission, UploadQuota
+from fedkin.server.http.admission import Admission
 from fedkin.server.http.exchange import SAFETENSORS_TYPE, Request, Response, create_json_response
+from fedkin.server.http.rate_limits import UploadQuota
 from fedkin.server.http.routing import route
 from fedkin.server.monitoring import metrics
 from fedkin.server.node import Node

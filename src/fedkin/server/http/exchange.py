@@ -75,6 +75,8 @@ class Request:
         self.parameters: dict[str, str] = {}
         """The path and query parameters, once the request is routed."""
         self.is_authorized = False
+        self.federation = admission.administrator
+        """The federation whose share the request uses."""
         self._connection, self._admission, self._client_timeout_s = connection, admission, client_timeout_s
         self._reservation: Reservation | None = None
         self._is_reusable = False
@@ -160,7 +162,11 @@ class Request:
         is_repeated = self._reservation is not None
         self.release()
         self._reservation = self._admission.admit(
-            client_key, "read" if response_bytes else "query", response_bytes, is_repeated=is_repeated
+            client_key,
+            "read" if response_bytes else "query",
+            response_bytes,
+            federation=self.federation,
+            is_repeated=is_repeated,
         )
 
     def admit_response(self, response: Response) -> Response:
@@ -185,7 +191,7 @@ class Request:
         connection, is_chunked = self._connection, "transfer-encoding" in self.headers
         size_bytes = max_body_bytes if is_chunked else self._unread_bytes
         expects_continue = "100-continue" in self.headers.get("expect", "").lower()
-        is_queue_full = size_bytes > 0 and self._admission.is_queue_full("upload")
+        is_queue_full = size_bytes > 0 and self._admission.is_queue_full("upload", self.federation)
         is_abandoned = is_queue_full and self.is_abandoned()
         is_provisional = is_queue_full and not expects_continue and not is_abandoned
         self._reservation = self._admission.admit(
@@ -193,6 +199,7 @@ class Request:
             "upload",
             size_bytes,
             connection.abort_receiving,
+            federation=self.federation,
             exceeds_queue=is_abandoned or is_provisional,
             is_provisional=is_provisional,
         )
@@ -207,7 +214,7 @@ class Request:
         if is_provisional and body is not None and not self._unread_bytes and not self.is_abandoned():
             await asyncio.sleep(FAILURE_TIMEOUT_S)
             if not self.is_abandoned():
-                self._admission.check_queue("upload")
+                self._admission.check_queue("upload", self.federation)
         if body is None or self._unread_bytes or not self._admission.start_processing(self._reservation):
             raise UploadRefusedError(
                 f"body of up to {size_bytes} bytes was incomplete after {time.monotonic() - start_time:.1f} s"

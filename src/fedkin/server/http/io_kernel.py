@@ -26,6 +26,13 @@ from fedkin.cluster.network.libssl import (
 from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S
 from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
 from fedkin.protocol.names import DECLINABLE_PROTOCOL
+from fedkin.protocol.pacing import (
+    FEDERATION_PROTOCOL_PREFIX,
+    MAX_RETRY_DELAY_S,
+    MIN_RETRY_DELAY_S,
+    RETRY_DELAY_TRAILER,
+    TAG_DIGIT_COUNT,
+)
 from fedkin.protocol.schema import MAX_PAYLOAD_BYTES
 from fedkin.server.timeouts import FAILURE_TIMEOUT_S, MAX_QUEUE_DELAY_S
 
@@ -61,6 +68,19 @@ THREAD_DTYPE = np.dtype(
     [(name, "i8") for name in ("epoll", "listener", "channel", "context", "is_declining", "declined_count")]
     + [(name, "f8") for name in ("timeout_s", "resumed_at", "overloaded_until", "exempted_until")]
 )
+FEDERATION_DTYPE = np.dtype(
+    [
+        ("tag", "i8"),  # 0 in the unused rows, which are the last.
+        ("is_declining", "i8"),
+        ("fair_fraction", "f8"),  # See `compute_fair_fractions`.
+        ("retry_time", "f8"),  # The last one assigned. The event loop replaces it with that of all threads.
+        ("retry_interval_s", "f8"),
+        ("offered_count", "i8"),  # Only the thread writes the counts.
+        ("declined_count", "i8"),
+    ]
+)
+FEDERATION_ROW_COUNT = 2**14
+UNTAGGED_ROW, UNKNOWN_TAG_ROW = range(2)
 
 # Linux's and OpenSSL's constants, as plain integers.
 _EPOLL_CTL_ADD, _EPOLL_CTL_DEL, _LISTENER_KEY, _CHANNEL_KEY = 1, 2, -1, -2
@@ -69,6 +89,10 @@ _ACCEPT_FLAGS = int(socket.SOCK_NONBLOCK | socket.SOCK_CLOEXEC)
 _MSG_TRUNC, _MSG_WAITALL, _SHUT_WR = int(socket.MSG_TRUNC), int(socket.MSG_WAITALL), int(socket.SHUT_WR)
 _USER_CANCELED_ALERT = np.array([21, 3, 3, 0, 2, 2, 90], np.uint8)  # RFC 8446: a record with a fatal alert.
 _DECLINABLE_MARKER = np.frombuffer(bytes([len(DECLINABLE_PROTOCOL)]) + DECLINABLE_PROTOCOL.encode(), np.uint8)
+_TAG_MARKER = np.frombuffer(
+    bytes([len(FEDERATION_PROTOCOL_PREFIX) + TAG_DIGIT_COUNT]) + FEDERATION_PROTOCOL_PREFIX.encode(), np.uint8
+)
+_TRAILER_BYTES = RETRY_DELAY_TRAILER.size
 _MSG_PEEK, _SHUT_RDWR = int(socket.MSG_PEEK), int(socket.SHUT_RDWR)
 _PAGE_BYTES, _MADV_DONTNEED = mmap.PAGESIZE, mmap.MADV_DONTNEED
 _TLS_HANDSHAKE_TYPE, _CR, _LF, _TCP_ESTABLISHED, _MSG_MORE = 22, 13, 10, 1, int(socket.MSG_MORE)
@@ -168,56 +192,105 @@ def _select_index(commands: Any) -> int:
 
 
 @numba.njit()
-def _should_decline(thread: Any, waited_s: float) -> bool:
+def _has_waited_too_long(thread: Any, waited_s: float, burst_wait_s: float, fair_fraction: float) -> bool:
     """A burst may wait in the accept queue, but once that wait is too long it is kept short.
 
     Clients that wait there try other nodes too, which multiplies the handshakes. A pause does not count.
+    The federation with the most handshakes for its share has the shortest limit, and so is declined first.
     """
     now = _get_time()
-    max_wait_s = HEARTBEAT_INTERVAL_S if now < thread.overloaded_until else MAX_QUEUE_DELAY_S
-    if min(waited_s, now - thread.resumed_at) > max_wait_s:
+    waited_s = min(waited_s, now - thread.resumed_at)
+    max_wait_s = HEARTBEAT_INTERVAL_S if now < thread.overloaded_until else burst_wait_s
+    is_too_long = waited_s * fair_fraction > max_wait_s or waited_s > MAX_QUEUE_DELAY_S
+    if is_too_long:
         thread.overloaded_until = now + MAX_QUEUE_DELAY_S
-        return True
-    return bool(thread.is_declining)
+    return is_too_long
 
 
 @numba.njit()
-def _try_exempt(thread: Any, descriptor: int) -> bool:
-    """Whether a handshake may belong to a health check, a scrape or an administrator, and is within the rate.
+def _find_marker_end(hello: Any, marker: Any) -> int:
+    """Return the offset after `marker`, or 0."""
+    address = _memmem(hello.ctypes.data, len(hello), marker.ctypes.data, len(marker))
+    return int(address - np.intp(hello.ctypes.data) + len(marker)) if address else 0
 
-    The path is still unknown, but the ALPN list in the ClientHello identifies the client library.
-    """
+
+@numba.njit()
+def _find_federation_row(federations: Any, hello: Any) -> int:
+    """The path is still unknown, but the client library names its federation in the ALPN list."""
+    offset, tag = _find_marker_end(hello, _TAG_MARKER), 0
+    if not offset:
+        return UNTAGGED_ROW
+    for digit in hello[offset : offset + TAG_DIGIT_COUNT]:
+        tag = 16 * tag + (int(digit) & 15) + (9 if digit >= ord("a") else 0)
+    for index in range(UNKNOWN_TAG_ROW + 1, len(federations)):
+        if not federations[index].tag:
+            break
+        if federations[index].tag == tag:
+            return index
+    return UNKNOWN_TAG_ROW
+
+
+@numba.njit()
+def _try_exempt(thread: Any, hello: Any) -> bool:
+    """Whether a handshake may be that of a health check, a scrape or an administrator, within the rate."""
     now = _get_time()
     if thread.exempted_until >= now + 1:
         return False
-    hello = np.empty(_PAGE_BYTES, np.uint8)
-    size = max(0, _recv(descriptor, hello.ctypes.data, len(hello), _MSG_PEEK))
-    marker_address = _memmem(hello.ctypes.data, size, _DECLINABLE_MARKER.ctypes.data, len(_DECLINABLE_MARKER))
-    if not size or hello[0] != _TLS_HANDSHAKE_TYPE or marker_address:
+    if not len(hello) or hello[0] != _TLS_HANDSHAKE_TYPE or _find_marker_end(hello, _DECLINABLE_MARKER):
         return False
     thread.exempted_until = max(thread.exempted_until, now) + 1 / EXEMPT_HANDSHAKES_PER_S
     return True
 
 
 @numba.njit()
-def _accept_connection(thread: Any, connections: Any, commands: Any, descriptor: int) -> bool:
+def _classify_handshake(thread: Any, federations: Any, descriptor: int, waited_s: float) -> tuple[int, bool]:
+    """Return the index of its federation's row, and whether to decline it."""
+    buffer = np.empty(_PAGE_BYTES, np.uint8)
+    hello = buffer[: max(0, _recv(descriptor, buffer.ctypes.data, len(buffer), _MSG_PEEK))]
+    row_index = _find_federation_row(federations, hello)
+    federation = federations[row_index]
+    federation.offered_count += 1
+    if row_index == UNTAGGED_ROW:
+        is_late = _has_waited_too_long(thread, waited_s, MAX_QUEUE_DELAY_S, 1.0)
+        return row_index, (is_late or thread.is_declining != 0) and not _try_exempt(thread, hello)
+    is_late = _has_waited_too_long(thread, waited_s, FAILURE_TIMEOUT_S, federation.fair_fraction)
+    return row_index, is_late or federation.is_declining != 0
+
+
+@numba.njit()
+def _decline_connection(thread: Any, federations: Any, row_index: int, descriptor: int) -> None:
+    """Under TLS, send an alert, and to a tagged client its retry delay."""
+    federation, now, alert_bytes = federations[row_index], _get_time(), len(_USER_CANCELED_ALERT)
+    delay_s = max(federation.retry_time - now, MIN_RETRY_DELAY_S) + federation.retry_interval_s
+    federation.retry_time = now + delay_s
+    message = np.empty(alert_bytes + (0 if row_index == UNTAGGED_ROW else _TRAILER_BYTES), np.uint8)
+    for index in range(alert_bytes):
+        message[index] = _USER_CANCELED_ALERT[index]
+    for index in range(len(message) - alert_bytes):
+        message[alert_bytes + index] = int(1000 * min(delay_s, MAX_RETRY_DELAY_S)) >> 8 * index & 255
+    thread.declined_count += 1
+    federation.declined_count += 1
+    _recv(descriptor, 0, BUFFER_BYTES, _MSG_TRUNC)  # Closing with unread data would reset the connection.
+    _send(descriptor, message.ctypes.data, len(message) * (thread.context != 0), _MSG_MORE)
+    message[0] = 0  # As in `_watch_descriptor`.
+    _close(descriptor)
+
+
+@numba.njit()
+def _accept_connection(
+    thread: Any, federations: Any, connections: Any, commands: Any, descriptor: int
+) -> bool:
     """Return False if it is closed at once."""
-    info = _get_tcp_info(descriptor)
-    if thread.context and info.view(np.uint8)[0] != _TCP_ESTABLISHED:  # The client has left.
-        _close(descriptor)
-        return False
-    is_overloaded = thread.context != 0 and _should_decline(thread, info[-1] / 1000)
-    index = -1 if is_overloaded and not _try_exempt(thread, descriptor) else _select_index(commands)
+    row_index, is_declined = UNTAGGED_ROW, False
+    if thread.context:
+        info = _get_tcp_info(descriptor)
+        if info.view(np.uint8)[0] != _TCP_ESTABLISHED:  # The client has left.
+            _close(descriptor)
+            return False
+        row_index, is_declined = _classify_handshake(thread, federations, descriptor, info[-1] / 1000)
+    index = -1 if is_declined else _select_index(commands)
     if index < 0:
-        _recv(descriptor, 0, BUFFER_BYTES, _MSG_TRUNC)  # Closing with unread data would reset the connection.
-        _send(
-            descriptor,
-            _USER_CANCELED_ALERT.ctypes.data,
-            len(_USER_CANCELED_ALERT) * (thread.context != 0),
-            _MSG_MORE,
-        )
-        _close(descriptor)
-        thread.declined_count += 1
+        _decline_connection(thread, federations, row_index, descriptor)
         return False
     connection, command = connections[index], commands[index]
     if command.state != CLOSED:
@@ -353,12 +426,15 @@ def _receive_commands(thread: Any, incoming: Any) -> int:
 
 
 @numba.njit(
-    (numba.from_dtype(THREAD_DTYPE)[::1], numba.from_dtype(CONNECTION_DTYPE)[::1], types.uint8[:, ::1]),
+    (
+        *(numba.from_dtype(dtype)[::1] for dtype in (THREAD_DTYPE, FEDERATION_DTYPE, CONNECTION_DTYPE)),
+        types.uint8[:, ::1],
+    ),
     nogil=True,
     cache=IS_CACHE_WRITABLE,
 )
-def serve_connections(threads: Any, connections: Any, heads: Any) -> None:
-    """Run until the channel is shut down. `threads` has one row, and the others one for each connection."""
+def serve_connections(threads: Any, federations: Any, connections: Any, heads: Any) -> None:
+    """Run until the channel is shut down. `threads` has one row, the last two one for each connection."""
     commands: Any = np.zeros(len(heads), COMMAND_DTYPE)
     thread, event, incoming, scan_time = threads[0], np.zeros(4, np.int32), commands.copy(), 0.0
     _watch_descriptor(thread, thread.channel, select.EPOLLIN, _CHANNEL_KEY)
@@ -382,7 +458,9 @@ def serve_connections(threads: Any, connections: Any, heads: Any) -> None:
             _epoll_ctl(thread.epoll, _EPOLL_CTL_DEL, thread.listener, 0)
             for _ in range(64):  # Declining is so cheap that an event for each would double its cost.
                 descriptor = _accept(thread.listener, 0, 0, _ACCEPT_FLAGS)
-                if descriptor < 0 or _accept_connection(thread, connections, commands, descriptor):
+                if descriptor < 0 or _accept_connection(
+                    thread, federations, connections, commands, descriptor
+                ):
                     break
             if descriptor < 0 and _get_errno_address()[0] not in (errno.EAGAIN, errno.ECONNABORTED):
                 continue  # An error such as EMFILE would repeat at once, so the next scan registers it.

@@ -32,6 +32,7 @@ class IoThread(asyncio.Protocol):
 
     def __init__(self, connection_count: int, on_request: Callable[["Connection", bytes], None]) -> None:
         self.status = np.zeros(1, kernel.THREAD_DTYPE)
+        self.federations = np.zeros(kernel.FEDERATION_ROW_COUNT, kernel.FEDERATION_DTYPE)
         self.connections = np.zeros(connection_count, kernel.CONNECTION_DTYPE)
         memory = mmap.mmap(-1, connection_count * kernel.BUFFER_BYTES, mmap.MAP_PRIVATE)
         with contextlib.suppress(OSError):  # In a huge page, a head of one byte would occupy its whole row.
@@ -55,7 +56,12 @@ class IoThread(asyncio.Protocol):
             self.status[0] = (*descriptors, context.pointer if context else 0, False, 0, timeout_s, 0, 0, 0)
             try:
                 await loop.run_in_executor(
-                    executor, kernel.serve_connections, self.status, self.connections, self._heads
+                    executor,
+                    kernel.serve_connections,
+                    self.status,
+                    self.federations,
+                    self.connections,
+                    self._heads,
                 )
             finally:
                 channel.shutdown(socket.SHUT_RDWR)

@@ -8,7 +8,7 @@ import msgspec
 import structlog
 
 from fedkin.protocol.files import remove_temporary_files, write_atomically
-from fedkin.server.http.admission import UploadQuota
+from fedkin.server.http.rate_limits import UploadQuota
 
 _FILE_NAME = "upload-quota.json"
 _SAVE_INTERVAL_S = 5.0

@@ -3,38 +3,60 @@
 import math
 import random
 
+from fedkin.protocol.pacing import MAX_RETRY_DELAY_S, MIN_RETRY_DELAY_S
 from fedkin.server.timeouts import FAILURE_TIMEOUT_S
 
-MAX_RETRY_AFTER_S = 30
 # Retries arrive this much faster than the service rate, so that an error in it cannot leave the node idle.
 RETRY_RATE_FACTOR = 1.25
 INITIAL_INTERVAL_S = 0.01
-SMOOTHING_COUNT = 128
+SMOOTHING_TIME_S = 2.0
+_MIN_WEIGHT = 16
+INITIAL_RETRY_INTERVAL_S = 0.001
+"""Until a backlog's rate is measured. Too short an interval costs attempts, and too long a one idle time."""
+BACKLOG_RESET_DELAY_S = 10.0
 
 
-class RetrySchedule:
-    """A virtual queue: each refused request gets the next free time. See journal/admission.md."""
+class ServiceRate:
+    """Measures the mean interval between completions. Rounds complete many requests at the same time."""
 
-    def __init__(self) -> None:
-        self.service_interval_s = INITIAL_INTERVAL_S
+    def __init__(self, interval_s: float = INITIAL_INTERVAL_S, weight: float = _MIN_WEIGHT) -> None:
+        self.interval_s = interval_s
+        self._weight = weight
         self._busy_since: float | None = None
-        self._last_retry_time = -math.inf
 
-    def record_completion(self, now: float, has_queue: bool) -> None:
-        """Only a time in which requests were queued measures the service rate and not the arrival rate."""
+    def record_completion(self, now: float, is_saturated: bool) -> None:
+        """Only a time of saturation measures the service rate and not the arrival rate."""
         if self._busy_since is not None:
             # A longer interval is a stall, such as an election, and says nothing about the rate.
             interval_s = min(now - self._busy_since, FAILURE_TIMEOUT_S)
-            self.service_interval_s += (interval_s - self.service_interval_s) / SMOOTHING_COUNT
-        self._busy_since = now if has_queue else None
+            decayed_weight = self._weight * math.exp(-interval_s / SMOOTHING_TIME_S)
+            self._weight = max(decayed_weight, min(self._weight, _MIN_WEIGHT)) + 1
+            self.interval_s += (interval_s - self.interval_s) / self._weight
+        self._busy_since = now if is_saturated else None
 
-    def reserve_delay_s(self, now: float, request_count: int = 1) -> int:
-        """Return the `Retry-After` of the last of `request_count` refused requests."""
-        backlog_s = (
-            max(self._last_retry_time - now, 0.0)
-            + request_count * self.service_interval_s / RETRY_RATE_FACTOR
-        )
-        if backlog_s > MAX_RETRY_AFTER_S:
-            return random.randint(MAX_RETRY_AFTER_S // 2, MAX_RETRY_AFTER_S)
-        self._last_retry_time = now + backlog_s
-        return math.ceil(backlog_s)
+
+class RetrySchedule:
+    """A virtual queue: each refused request gets the next free time. See journal/fair-shares.md."""
+
+    def __init__(self) -> None:
+        self.last_retry_time = -math.inf
+        self._rate = ServiceRate(INITIAL_RETRY_INTERVAL_S, 0)
+        self._refused_at = -math.inf
+
+    @property
+    def retry_interval_s(self) -> float:
+        return self._rate.interval_s / RETRY_RATE_FACTOR
+
+    def record_completion(self, now: float) -> None:
+        self._rate.record_completion(now, now - self._refused_at < 2 * FAILURE_TIMEOUT_S)
+
+    def reserve_delay_s(self, now: float, request_count: int = 1) -> float:
+        """Return the delay of the last of `request_count` refused requests."""
+        if now - max(self._refused_at, self.last_retry_time) > BACKLOG_RESET_DELAY_S:
+            self._rate = ServiceRate(INITIAL_RETRY_INTERVAL_S, 0)
+        self._refused_at = now
+        delay_s = max(self.last_retry_time - now, MIN_RETRY_DELAY_S) + request_count * self.retry_interval_s
+        self.last_retry_time = now + min(delay_s, MAX_RETRY_DELAY_S)
+        if delay_s > MAX_RETRY_DELAY_S:
+            return random.uniform(MAX_RETRY_DELAY_S / 2, MAX_RETRY_DELAY_S)
+        return delay_s

@@ -134,6 +134,7 @@ class LoadGenerator:
             seed=f"{client_id}/{operation.time_s}" if operation.kind == "retry" else client_id,
             timeout_s=self._workload.timeout_s,
             keep_alive=self._workload.keep_alive and not operation.has_slow_link,
+            federation=self._workload.federation,
         )
         if operation.has_slow_link:
             transport.set_proxies(self._proxies)
