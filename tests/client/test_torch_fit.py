@@ -199,3 +199,52 @@ def test_pruning_between_calls_is_kept(single_node, create_federation, new_row_c
         assert module.weight_mask.sum() == model.cloud_parameters["weight_mask"].sum() == 3 - index
     TorchAdapter(client, restarted := create_module(), keep_module=False).load_private_model()
     assert_state(restarted, copy_state(module))
+
+
+@pytest.mark.parametrize("interruption", ["lost_response", "validation", "restart", "after_return"])
+def test_values_set_before_the_repetition_of_a_call_are_kept(single_node, create_federation, interruption):
+    def create_module():
+        module = Network()
+        module.register_buffer("weight_mask", torch.ones(4, dtype=torch.bool))
+        module.register_buffer("temperature", torch.ones(2))
+        module.register_buffer("pass_total", torch.zeros(2))
+        module.extra = StateLayer({"threshold": 1})
+        return module
+
+    def train_pass(module, rows):
+        module.pass_total += 1
+        module.head.bias.data += 1
+
+    def raise_interrupt(module, rows):
+        raise KeyboardInterrupt
+
+    def fit_module(compute_loss=lambda module, rows: -module.head.bias.item(), key=1):
+        return adapter.fit(train_pass, compute_loss, 40, key=key)
+
+    parameters = export_parameters(module := create_module(), exclude=["temperature", "pass_total"])
+    federation = create_federation(
+        single_node, parameters | {"weight_mask": module.weight_mask.numpy().copy()}
+    )
+    proxy = federation.create_proxy()
+    client = federation.create_client(proxies=[proxy], timeout_s=3 if interruption == "lost_response" else 60)
+    adapter = TorchAdapter(client, module, keep_module=False)
+    if interruption == "lost_response":
+        proxy.upload_faults, proxy.refuses_after_fault = ["lose_response"], True
+        with pytest.raises(OutcomeUnknownError):
+            fit_module()
+        proxy.is_refusing = False
+    elif interruption == "after_return":
+        fit_module()
+    else:
+        with pytest.raises(KeyboardInterrupt):
+            fit_module(raise_interrupt)
+    if interruption == "restart":
+        adapter = TorchAdapter(federation.create_client(), module := create_module(), keep_module=False)
+    module.temperature[0], module.weight_mask[0], module.extra.state["threshold"] = 5, False, 7
+    for key in (1, 1, 2):
+        assert fit_module(key=key).receipt.sequence == module.pass_total[0] == key
+        assert (module.temperature[0], module.weight_mask[0], module.extra.state["threshold"]) == (
+            5,
+            False,
+            7,
+        )

@@ -110,3 +110,28 @@ def test_async_client_takes_keys(federation):
             assert await client.upload(create_parameters(1), key="a") == model.receipt
 
     asyncio.run(upload_twice())
+
+
+def test_key_of_an_erased_upload_raises_expired_error_and_uploads_nothing(federation):
+    receipt = federation.create_client().sync(create_parameters(1), key=1).receipt
+    federation.cluster.admin.erase_client(federation.name, "a", confirm="a")
+    client = readmit_client(federation)
+    with client:
+        for _ in range(2):
+            with pytest.raises(ExpiredError, match="upload 1 was applied, but"):
+                client.sync(create_parameters(1), key=1)
+        assert client.upload(create_parameters(1), key=1) == receipt
+        assert (client.get_model().lineage, client.get_status().highest_sequence) == ([], 1)
+        latest = client.sync(create_parameters(1), key=2)
+        model = client.sync(create_parameters(1), key=1)
+        assert (latest.receipt.sequence, model.receipt, model.version) == (2, receipt, latest.version)
+
+
+def test_undelivered_erased_upload_without_a_key_raises_expired_error_once(federation):
+    client = federation.create_client()
+    client.directory.set_delivered(client.upload(create_parameters(1)), is_delivered=False)
+    federation.cluster.admin.erase_client(federation.name, "a", confirm="a")
+    with readmit_client(federation) as client:
+        with pytest.raises(ExpiredError, match="upload 1 was applied, but"):
+            client.sync(create_parameters(1))
+        assert client.sync(create_parameters(1)).receipt.sequence == 2

@@ -24,6 +24,8 @@ from fedkin.client.pytorch.local_tensors import (
     FILE_NAME,
     LocalTensors,
     SavedTensors,
+    compute_buffer_digests,
+    merge_states,
     read_saved_tensors,
     select_local_tensors,
 )
@@ -99,6 +101,8 @@ class TorchAdapter(Generic[Module]):
         )
         self._local = LocalTensors(path, values, trained_names)
         self._recorder.install_hooks(structure, trained_names)
+        self._buffer_digests = compute_buffer_digests(structure)
+        """As of the end of the last call that uploaded. The program has set a buffer that differs."""
 
     def compute_proximal_loss(self) -> torch.Tensor:
         """Return FedAMP's term: `proximal_weight` / 2 times the squared distance from the cloud model.
@@ -149,6 +153,15 @@ class TorchAdapter(Generic[Module]):
         is_trained = not all(np.array_equal(shared[name], self.model.parameters[name]) for name in shared)
         local = convert_to_parameters(self._select_trainable_local_tensors(structure))
         state, unblended, reset_optimizers = previous_state, _select_unblended(shared), None
+        changed_names = {
+            name for name, _ in compute_buffer_digests(structure).items() - self._buffer_digests.items()
+        }
+        changed_unblended = {
+            name: array
+            for name, array in unblended.items()
+            if structure.names[self._keys[name]] in changed_names
+        }
+        previous_sequences = self._list_upload_sequences()
 
         def load_parameters(model: Model, parameters: Parameters, has_local_tensors: bool = True) -> None:
             tensors = convert_to_state_dict({name: parameters[name] for name in local if has_local_tensors})
@@ -183,15 +196,17 @@ class TorchAdapter(Generic[Module]):
                 model, saved = self._client.get_model_and_files(
                     lambda model: read_saved_tensors(self._client.directory.path, model.get_upload_sequence())
                 )
-                synced_state = dataclasses.replace(saved, tensors=state.tensors | saved.tensors)
+                synced_state = merge_states(saved, state, changed_names)
                 if saved.is_from_fit and model.get_upload_sequence() > previous_model.get_upload_sequence():
-                    state, unblended = synced_state, _select_unblended(model.parameters)
+                    state, unblended = synced_state, _select_unblended(model.parameters) | changed_unblended
                 elif self._has_private_model:  # Only these are private. The program may have set the others.
                     synced = {name: synced_state.tensors[name] for name in local}
                     state = dataclasses.replace(state, tensors=state.tensors | synced)
                 blend = self._train_and_upload(call, model)
                 state = self._copy_local_state() if blend else synced_state
-                unblended = _select_unblended((blend or model).parameters)
+                unblended = _select_unblended(
+                    blend.parameters if blend else model.parameters | changed_unblended
+                )
                 with record_optimizers(module) as reset_optimizers:
                     try:
                         result = call.select_model(blend or model)
@@ -202,8 +217,13 @@ class TorchAdapter(Generic[Module]):
             load_parameters(previous_model, shared, has_local_tensors=False)
             self._set_model(previous_model, ModuleStructure(module))
             raise
-        self._has_private_model = True
-        load_parameters(result, result.parameters)
+        else:
+            self._has_private_model = True
+            load_parameters(result, result.parameters)
+        finally:
+            digests = compute_buffer_digests(ModuleStructure(module))
+            unsaved_names = set() if self._list_upload_sequences() - previous_sequences else changed_names
+            self._buffer_digests = {name: digests[name] for name in digests.keys() - unsaved_names}
         return self.model
 
     def load_private_model(self) -> None:
@@ -317,6 +337,7 @@ class TorchAdapter(Generic[Module]):
             self._set_model(model, structure)
             self._load_cloud_tensors(structure, self._list_loaded_keys(structure))
             self._recorder.log.clear()
+            self._buffer_digests = compute_buffer_digests(structure)
             return model
 
         with self._recorder.track_sync():
@@ -332,6 +353,10 @@ class TorchAdapter(Generic[Module]):
             for name, key in self._keys.items()
         }
         return convert_to_parameters(tensors)
+
+    def _list_upload_sequences(self) -> set[int]:
+        """Return the sequences of the recent uploads that are or may be applied."""
+        return {entry.sequence for entry in self._client.directory.state.uploads}
 
     def _copy_local_state(self) -> SavedTensors:
         structure = ModuleStructure(self._module)

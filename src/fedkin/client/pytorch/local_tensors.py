@@ -2,14 +2,14 @@
 
 from collections.abc import Collection, Mapping
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
 import torch
 
 from fedkin.client.pytorch.digests import compute_tensor_digest, copy_tensor, is_readable
-from fedkin.client.pytorch.extra_states import SavedState, serialize_states
+from fedkin.client.pytorch.extra_states import SavedState, compute_state_digests, serialize_states
 from fedkin.client.pytorch.structure import ModuleStructure
 from fedkin.client.sync.staged_file import StagedFile
 from fedkin.client.sync.uploader import StageCallback
@@ -107,6 +107,22 @@ def read_saved_tensors(directory: Path, model_sequence: int) -> SavedTensors:
     _commit_file(file, model_sequence)
     content = _read_file(file.path) if file.path.exists() else {}
     return SavedTensors(**{name: content[name] for name in vars(SavedTensors()) if name in content})
+
+
+def compute_buffer_digests(structure: ModuleStructure) -> dict[str, str]:
+    """Return the digest of each buffer and extra state by name."""
+    values = {
+        structure.names[key]: item for key, item in structure.tensors.items() if structure.is_buffer(key)
+    }
+    values |= compute_state_digests(structure.list_extra_state_layers())
+    return {name: compute_tensor_digest([value]) for name, value in values.items()}
+
+
+def merge_states(saved: SavedTensors, current: SavedTensors, changed_names: Collection[str]) -> SavedTensors:
+    """Return `saved`, with the values of `current` for `changed_names` and for the names that it lacks."""
+    tensors = {name: item for name, item in saved.tensors.items() if name not in changed_names}
+    states = {name: item for name, item in saved.extra_states.items() if name not in changed_names}
+    return replace(saved, tensors=current.tensors | tensors, extra_states=current.extra_states | states)
 
 
 def select_local_tensors(
