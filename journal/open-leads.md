@@ -6,8 +6,6 @@ Independent testers (models) and developers left these.
 |---|---|---|
 | Core | An unretrieved `ConnectionResetError` in a node's log | Seen once; [12,000 connections](last-leads-operations.md) did not reproduce it |
 | Core | A slow Raft snapshot or a one-way partition at an upgraded member's start may pass for a conflicting log | Not tried; freezes of 20 s did not |
-| Client | After an erasure, `sync` with the key of an erased upload raises `ModelPendingError` until a new upload | Run |
-| Client | A `TorchAdapter.fit` that completes an interrupted call reverts a buffer that was set in between | Read |
 | Core | With 4,096 federations, an idle node used 78% of a core | One run, not profiled |
 | Agent | A weekly store of eight products, trained alone while one is missing for months, forecasts all about 20% too high | Measured, not traced |
 

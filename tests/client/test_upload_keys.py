@@ -7,7 +7,15 @@ import sys
 import numpy as np
 import pytest
 
-from fedkin import AsyncClient, FedkinError, KeyConflictError, OutcomeUnknownError, UploadRefusedError
+from fedkin import (
+    AsyncClient,
+    Client,
+    ExpiredError,
+    FedkinError,
+    KeyConflictError,
+    OutcomeUnknownError,
+    UploadRefusedError,
+)
 from fedkin.client.credentials import save_credentials
 from fedkin.client.sync.state import MAX_KEYED_UPLOAD_COUNT
 from tests.client.fixtures import create_parameters
@@ -112,11 +120,14 @@ def test_async_client_takes_keys(federation):
     asyncio.run(upload_twice())
 
 
+def readmit_client(federation):
+    return Client(federation.cluster.admin.rotate_client(federation.name, "a"), federation.directory / "a")
+
+
 def test_key_of_an_erased_upload_raises_expired_error_and_uploads_nothing(federation):
     receipt = federation.create_client().sync(create_parameters(1), key=1).receipt
     federation.cluster.admin.erase_client(federation.name, "a", confirm="a")
-    client = readmit_client(federation)
-    with client:
+    with readmit_client(federation) as client:
         for _ in range(2):
             with pytest.raises(ExpiredError, match="upload 1 was applied, but"):
                 client.sync(create_parameters(1), key=1)

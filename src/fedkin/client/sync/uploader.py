@@ -260,6 +260,13 @@ class Uploader:
                 )
             except (UnavailableError, ExpiredError) as error:
                 raise _create_model_pending_error(receipt, error) from error
+        if _is_reset_model(received.model):
+            await self._directory.update(**self._list_changes(entry, receipt, entry.sequence))
+            self._directory.set_delivered(receipt)  # Without a key, the next call is a new upload.
+            raise ExpiredError(
+                f"upload {entry.sequence} was applied, but the cluster no longer has any upload of client "
+                f"{receipt.client_id!r}, as after an erasure. Call again with a new key, or without one"
+            )
         # Another copy of this client may have uploaded a higher sequence.
         changes = self._list_changes(entry, receipt, received.model.get_upload_sequence())
         model = await self._reader.save_model(received, **changes)
@@ -314,9 +321,14 @@ class Uploader:
 
     def _parse_model(self, entry: UploadEntry, response: Response) -> ReceivedModel:
         model, schema = parse_current_model(self._directory, response.body)
-        if model.get_upload_sequence() < entry.sequence:
+        if model.get_upload_sequence() < entry.sequence and not _is_reset_model(model):
             raise UnavailableError(f"model version {model.version} is older than upload {entry.sequence}")
         return ReceivedModel(model, schema, response.body)
+
+
+def _is_reset_model(model: Model) -> bool:
+    """Only an erasure or a restore gives the initial model a version above 0."""
+    return model.version > 0 and not (model.lineage or model.is_stale)
 
 
 def _encode_again(schema: Schema, parameters: Parameters, client_id: str, entry: UploadEntry) -> Bytes | None:
