@@ -12,8 +12,13 @@ from fedkin.ledger.placement.configuration import create_configuration
 from fedkin.ledger.placement.grid import create_node_mask
 from fedkin.ledger.rules.uploads import check_fragments
 from fedkin.ledger.state import create_state
+from fedkin.protocol.members import Member
 
 NODE_COUNTS = range(3, 32, 2)
+
+
+def configure_zones(zones):
+    return create_configuration([Member("localhost", 1, 2, 3, 4, zone) for zone in zones])
 
 
 def generate_zone_lists(node_count):
@@ -29,7 +34,7 @@ def generate_zone_lists(node_count):
 def test_every_zone_is_spread_evenly_and_can_be_lost(node_count):
     slice_count = max(1, node_count // 3)
     for zones in generate_zone_lists(node_count):
-        configuration = create_configuration(zones)
+        configuration = configure_zones(zones)
         slices = list(map(configuration.grid.get_slice_index, range(node_count)))
         assert Counter(slices) == Counter(node % slice_count for node in range(node_count))
         for zone in set(zones):
@@ -37,7 +42,7 @@ def test_every_zone_is_spread_evenly_and_can_be_lost(node_count):
             assert max(inside.values()) == -(-zones.count(zone) // slice_count)
             assert len(Counter(slices) - inside) == slice_count
             assert configuration.can_lose_zone(zone, range(node_count))
-        renamed = create_configuration([str(200 - ord(zone)) for zone in zones])
+        renamed = configure_zones([str(200 - ord(zone)) for zone in zones])
         assert renamed.slice_by_node == configuration.slice_by_node
 
 
@@ -45,7 +50,7 @@ def test_every_zone_is_spread_evenly_and_can_be_lost(node_count):
 def test_durable_holders_have_enough_symbols_after_the_loss_of_a_minority(node_count):
     generator = random.Random(node_count)
     for zones in generate_zone_lists(node_count):
-        grid = create_configuration(zones).grid
+        grid = configure_zones(zones).grid
         holders = generator.sample(range(node_count), generator.randint(node_count // 2 + 1, node_count))
         parity_count = next(n for n in grid.parity_counts if grid.is_durable(create_node_mask(holders), n))
         for _ in range(10):
@@ -60,17 +65,17 @@ def test_durable_holders_have_enough_symbols_after_the_loss_of_a_minority(node_c
 def test_cluster_without_zones_or_listed_by_zone_keeps_the_slices_by_index(node_count):
     expected = tuple(node % max(1, node_count // 3) for node in range(node_count))
     for zones in [[None] * node_count, *map(sorted, generate_zone_lists(node_count))]:
-        assert create_configuration(zones).slice_by_node == expected
+        assert configure_zones(zones).slice_by_node == expected
 
 
 def test_assignment_is_a_stored_format():
-    assert create_configuration(list("abc" * 3)).slice_by_node == (0, 0, 0, 1, 1, 1, 2, 2, 2)
-    assert create_configuration(list("abcabcabcab")).slice_by_node == (0, 1, 2, 1, 2, 0, 2, 0, 1, 0, 1)
-    assert create_configuration(list("abc" * 5)).slice_by_node == (0, 1, 2, 3, 4) * 3
+    assert configure_zones(list("abc" * 3)).slice_by_node == (0, 0, 0, 1, 1, 1, 2, 2, 2)
+    assert configure_zones(list("abcabcabcab")).slice_by_node == (0, 1, 2, 1, 2, 0, 2, 0, 1, 0, 1)
+    assert configure_zones(list("abc" * 5)).slice_by_node == (0, 1, 2, 3, 4) * 3
 
 
 def test_zone_cannot_be_lost_if_the_other_ready_nodes_lack_a_quorum_or_a_slice():
-    configuration, nodes = create_configuration(sorted("abc" * 5)), set(range(15))
+    configuration, nodes = configure_zones(sorted("abc" * 5)), set(range(15))
     assert configuration.can_lose_zone("a", nodes - {0, 1, 5, 11})
     assert not configuration.can_lose_zone("a", nodes - {5, 10})
     assert not configuration.can_lose_zone("a", nodes - {5, 6, 7})
@@ -78,7 +83,7 @@ def test_zone_cannot_be_lost_if_the_other_ready_nodes_lack_a_quorum_or_a_slice()
 
 def test_state_machine_checks_durability_with_the_slices_of_its_ledger():
     zones = list("abcde" * 3)
-    states = [create_state(15), create_state(15, create_configuration(zones).slice_by_node)]
+    states = [create_state(15), create_state(15, configure_zones(zones).slice_by_node)]
     record = SimpleNamespace(attempt_id=bytes(16), data_fragment_count=0, parity_count=3)
     verdicts = {
         tuple(check_fragments(state, record, create_node_mask(holders)) for state in states)

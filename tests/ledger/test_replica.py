@@ -1,9 +1,11 @@
 import sqlite3
 import tracemalloc
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
+from fedkin.cluster.generations import apply_configured_members
 from fedkin.ledger.database import Database
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import InitialChunkRecord, create_attempt_id
@@ -113,7 +115,9 @@ async def test_database_of_another_cluster_size_or_format_is_refused(tmp_path):
     LedgerDriver(3, replica.machine)
     await replica.write_checkpoint()
     with pytest.raises(ConfigurationError, match="cluster of 3 nodes"):
-        open_replica(tmp_path / "ledger", node_count=5)
+        config = SimpleNamespace(generation=0, node_count=5, data_path=tmp_path)
+        cluster = open_replica(tmp_path / "ledger", node_count=5).state.cluster
+        apply_configured_members(config, cluster.configuration)
     sqlite3.connect(tmp_path / "ledger").execute("PRAGMA user_version = 9")
     with pytest.raises(ConfigurationError, match="format version 9"):
         open_replica(tmp_path / "ledger")

@@ -6,6 +6,7 @@ import sys
 import msgspec
 import pytest
 
+from fedkin.cluster.generations import apply_configured_members
 from fedkin.cluster.provision import ClusterDirectory
 from fedkin.ledger.replica import open_replica
 from fedkin.protocol.errors import ConfigurationError
@@ -89,8 +90,9 @@ def test_node_with_other_slices_is_refused_by_its_disk_its_ledger_and_its_peers(
     with pytest.raises(NodeStartError, match=r"data: the nodes hold the slices \[0, 0, 0, 1"):
         cluster.start_node(node)
     config = ClusterDirectory(cluster.directory).load_configs()[node]
-    with pytest.raises(ConfigurationError, match=r"ledger\.sqlite: the nodes hold the slices"):
-        open_replica(config.data_path / "ledger.sqlite", 9, config.configuration.slice_by_node)
+    replica = open_replica(config.data_path / "ledger.sqlite", 9, config.configuration.slice_by_node)
+    with pytest.raises(ConfigurationError, match="the nodes hold the slices"):
+        apply_configured_members(config, replica.state.cluster.configuration)
     cluster.wipe_node(node)
     cluster.start_node(node, wait=False)
     wait_until(lambda: "including its zones" in cluster.get_log_tail(node), "the peers refuse the node")

@@ -11,36 +11,17 @@ import msgspec
 from fedkin.ledger.placement.configuration import Configuration, create_configuration
 from fedkin.object_store import normalize_store_url
 from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.members import Host, Port
+from fedkin.protocol.members import Member as Member
 from fedkin.protocol.messages import MAX_NODE_COUNT
 
 _MAX_BYTES = 2**62
 
-Host = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9:][A-Za-z0-9.:_-]*\Z", max_length=253)]
-Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
-Zone = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]*\Z", max_length=63)]
 Text = Annotated[str, msgspec.Meta(min_length=1)]
 PositiveBytes = Annotated[int, msgspec.Meta(ge=1, le=_MAX_BYTES)]
 
 ETCD_TLS_FILE_NAME = "etcd-tls.toml"
 """Holds `etcd_tls` beside a file of format 1, which so stays readable for the release that wrote it."""
-
-
-class Member(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    """The addresses and the zone of one node."""
-
-    host: Host
-    http_port: Port
-    peer_port: Port
-    etcd_client_port: Port
-    etcd_peer_port: Port
-    zone: Zone | None = None
-
-    @property
-    def ports(self) -> tuple[int, ...]:
-        return self.http_port, self.peer_port, self.etcd_client_port, self.etcd_peer_port
-
-    def get_address(self, port: int) -> str:
-        return format_address(self.host, port)
 
 
 class TlsFiles(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -54,6 +35,8 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     cluster_id: Text
     node_index: int
     members: list[Member]
+    generation: Annotated[int, msgspec.Meta(ge=0)] = 0
+    """The generation that `members` describes. In any other, they only serve to reach the first peers."""
     data_directory: Text
     """In a file, this path and those in `tls` and `etcd_tls` are relative to the file's directory."""
     admin_token_hash: Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")]
@@ -106,7 +89,7 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
             )
         if not 0 <= self.node_index < self.node_count:
             raise ValueError(f"node_index {self.node_index} is outside 0 to {self.node_count - 1}")
-        create_configuration([member.zone for member in self.members])
+        create_configuration(self.members)
         addresses = [member.get_address(port) for member in self.members for port in member.ports]
         if duplicates := [address for address in addresses if addresses.count(address) > 1]:
             raise ValueError(f"members uses the address {duplicates[0]} more than once")
@@ -125,7 +108,7 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
 
     @property
     def configuration(self) -> Configuration:
-        return create_configuration([member.zone for member in self.members])
+        return create_configuration(self.members)
 
     @property
     def member(self) -> Member:
@@ -159,10 +142,6 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     def get_etcd_peer_url(self, node_index: int) -> str:
         member = self.members[node_index]
         return f"{self.etcd_url_scheme}://{member.get_address(member.etcd_peer_port)}"
-
-
-def format_address(host: str, port: int) -> str:
-    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
 def is_loopback(host: str) -> bool:

@@ -10,7 +10,6 @@ import msgspec
 
 from fedkin.cluster.config import (
     ETCD_TLS_FILE_NAME,
-    Host,
     Member,
     NodeConfig,
     is_loopback,
@@ -28,6 +27,7 @@ from fedkin.cluster.network.tls import (
 from fedkin.ledger.placement.configuration import describe_slice_change
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.files import create_directory, write_atomically
+from fedkin.protocol.members import Host
 from fedkin.protocol.names import generate_token, hash_token
 
 _TLS_FILES = {"ca_file": "ca.pem", "certificate_file": "certificate.pem", "key_file": "key.pem"}

@@ -6,7 +6,8 @@ from dataclasses import dataclass, field
 import msgspec
 
 from fedkin.ledger.archive_state import Chain, ClusterArchive
-from fedkin.ledger.placement.grid import Grid, assign_slices_by_index, get_grid
+from fedkin.ledger.placement.configuration import Configuration, Resize
+from fedkin.ledger.placement.grid import Grid, assign_slices_by_index
 from fedkin.ledger.records import Blend, HistoryKey, get_start_position
 from fedkin.protocol.admin import CredentialState
 from fedkin.protocol.messages import ClientStatus, FederationSettings, Location, Phase, Receipt
@@ -379,15 +380,33 @@ class ClusterState(msgspec.Struct):
     newest_uploads: dict[str, tuple[int, int]] = {}
     """By federation, the id and the position of its last upload. They reveal missing rows."""
     archive: ClusterArchive = msgspec.field(default_factory=ClusterArchive)
-    slice_by_node: tuple[int, ...] = ()
-    """See `Configuration`. The default is that of a cluster without zones."""
+    configuration: Configuration = Configuration(())
+    """The default is that of a cluster of `len(nodes)` nodes without zones."""
+    resize: Resize | None = None
+    last_generation: int = 0
+    last_layout_tag: int = 0
+    """Both are those of the last resize's target, even if it was cancelled."""
+    level: int = 1
+    """Selects every format that the nodes write."""
 
     def __post_init__(self) -> None:
-        self.slice_by_node = self.slice_by_node or assign_slices_by_index(len(self.nodes))
+        if not self.configuration.node_count:
+            self.configuration = Configuration(assign_slices_by_index(len(self.nodes)))
+
+    @property
+    def node_count(self) -> int:
+        """`nodes` can be longer: it also has the nodes that a resize adds or has removed."""
+        return self.configuration.node_count
 
     @property
     def grid(self) -> Grid:
-        return get_grid(len(self.nodes), self.slice_by_node)
+        return self.configuration.grid
+
+    def list_configurations(self) -> list[Configuration]:
+        """Return those in which a new upload must be durable, the current one first."""
+        if (resize := self.resize) and resize.step == "converting":
+            return [resize.source, resize.target]
+        return [self.configuration]
 
 
 @dataclass
@@ -417,4 +436,5 @@ class LedgerState:
 
 
 def create_state(node_count: int, slice_by_node: tuple[int, ...] = ()) -> LedgerState:
-    return LedgerState(ClusterState([NodeState() for _ in range(node_count)], slice_by_node=slice_by_node))
+    nodes = [NodeState() for _ in range(node_count)]
+    return LedgerState(ClusterState(nodes, configuration=Configuration(slice_by_node)))

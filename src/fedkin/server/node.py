@@ -10,6 +10,7 @@ from datetime import UTC, datetime
 import structlog
 
 from fedkin.cluster.config import NodeConfig
+from fedkin.cluster.generations import apply_configured_members
 from fedkin.cluster.membership.membership import Membership
 from fedkin.cluster.network.peers import DEAD_TICK_COUNT, HEARTBEAT_INTERVAL_S, Peers, PeerStatus
 from fedkin.cluster.network.slow_nodes import list_slow_nodes
@@ -213,6 +214,8 @@ class Node:
         self.context.registry.index_changed_clients()
 
     def handle_reset(self) -> None:
+        cluster = self.context.state.cluster
+        cluster.configuration = apply_configured_members(self.config, cluster.configuration)
         self._check_incarnation()
         self.context.registry.rebuild_runtimes()
         self.caches.needs_warming = True

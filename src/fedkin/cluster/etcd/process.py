@@ -13,12 +13,13 @@ from pathlib import Path
 
 import structlog
 
-from fedkin.cluster.config import NodeConfig, format_address
+from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.etcd.member_state import get_etcd_directory
 from fedkin.cluster.etcd.version import EtcdProgram
 from fedkin.cluster.network.tls import create_client_context, get_cluster_host_name, get_host_names
 from fedkin.ledger.etcd.connection import EtcdConnection
 from fedkin.ledger.etcd.timeouts import EtcdTimeouts
+from fedkin.protocol.members import format_address
 
 # Go's monitor thread polls every 20 microseconds after each wake-up. Timer slack merges those polls.
 _SET_TIMER_SLACK = 'echo 4000000 > /proc/self/timerslack_ns; exec "$@"'

@@ -201,8 +201,9 @@ class Peers:
         link = self._links.get(node_index)
         return link.status if link and link.is_open else None
 
-    def get_serving_nodes(self) -> dict[int, PeerStatus]:
-        statuses = ((index, self.get_status(index)) for index in range(self.node_count))
+    def get_serving_nodes(self, node_count: int | None = None) -> dict[int, PeerStatus]:
+        """Return those among the first `node_count` nodes, by default those of the current configuration."""
+        statuses = ((index, self.get_status(index)) for index in range(node_count or self.node_count))
         return {index: status for index, status in statuses if status and status.is_serving}
 
     def start_call(

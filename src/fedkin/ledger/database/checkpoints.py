@@ -27,7 +27,6 @@ from fedkin.ledger.database.tables import (
     select_ids,
 )
 from fedkin.ledger.outcomes import Changes
-from fedkin.ledger.placement.configuration import describe_slice_change
 from fedkin.ledger.state import (
     Client,
     Federation,
@@ -38,7 +37,6 @@ from fedkin.ledger.state import (
     Upload,
     create_state,
 )
-from fedkin.protocol.errors import ConfigurationError
 
 # An upsert without a conflict target needs SQLite 3.35, and RHEL 9 has 3.34.
 _UPDATED_TABLE_KEYS = {"cluster": "id", "federations": "name", "clients": "federation, client_index"}
@@ -145,18 +143,10 @@ def read_state(
 ) -> LedgerState:
     """Return the last checkpoint's state. `path` names the file in errors."""
     state = create_state(node_count, slice_by_node)
-    configured_slices = state.cluster.slice_by_node
     client_counts: dict[str, int] = {}
     change_sum = None
     for (data,) in reader.execute("SELECT data FROM cluster"):
         state.cluster, client_counts, change_sum, _ = decode_row("cluster", data, ClusterRow)
-    if len(state.cluster.nodes) != node_count:
-        raise ConfigurationError(
-            f"{path} belongs to a cluster of {len(state.cluster.nodes)} nodes, "
-            f"but members has {node_count} entries"
-        )
-    if (stored_slices := state.cluster.slice_by_node) != configured_slices:
-        raise ConfigurationError(f"{path}: {describe_slice_change(stored_slices, configured_slices)}")
     query = "SELECT d.data, f.data FROM definitions AS d JOIN federations AS f USING (name)"
     for definition, data in reader.execute(query):
         row = decode_row("federations", data, FederationRow)

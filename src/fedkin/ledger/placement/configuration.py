@@ -2,20 +2,37 @@
 
 from collections import Counter
 from collections.abc import Collection, Sequence
-from dataclasses import dataclass
+from typing import Literal
+
+import msgspec
 
 from fedkin.ledger.placement.durability import get_fault_tolerance, get_quorum_size
 from fedkin.ledger.placement.grid import Grid, assign_slices_by_index, get_grid
+from fedkin.protocol.members import Member
 
 
-@dataclass(frozen=True)
-class Configuration:
-    """The members are the indexes of both tuples. `create_configuration` builds a valid one."""
+class Configuration(msgspec.Struct, frozen=True):
+    """The nodes of one generation. `create_configuration` builds a valid one."""
 
-    zone_by_node: tuple[str | None, ...]
-    """All None in a cluster without zones."""
     slice_by_node: tuple[int, ...]
     """Stored fragments depend on this alone, so zones may change wherever it stays the same."""
+    members: tuple[Member, ...] = ()
+    """A node.toml of the same generation overrides them on its node, so no rule may depend on them."""
+    generation: int = 0
+    """Each generation has its own log. A cancelled resize leaves a gap in the numbers."""
+    layout_tag: int = 0
+    """Byte 0 of its fragments' keys. A resize keeps it if each node's fragments stay the same."""
+    base_position: int = 0
+    """The position of the previous log's seal, after which this generation's log continues."""
+
+    @property
+    def node_count(self) -> int:
+        return len(self.slice_by_node)
+
+    @property
+    def zone_by_node(self) -> tuple[str | None, ...]:
+        """All None in a cluster without zones."""
+        return tuple(member.zone for member in self.members) or (None,) * self.node_count
 
     @property
     def grid(self) -> Grid:
@@ -39,8 +56,25 @@ class Configuration:
         return has_quorum and set(slices) == set(self.slice_by_node)
 
 
-def create_configuration(zone_by_node: Sequence[str | None]) -> Configuration:
+class Resize(msgspec.Struct):
+    """A change of the configuration in progress. See `fedkin.ledger.rules.resize`."""
+
+    source: Configuration
+    target: Configuration
+    step: Literal["joining", "converting", "sealed"] = "joining"
+    """`joining`: new nodes copy the ledger. `converting`: uploads must be durable in both configurations.
+    `sealed`: `target` is the current configuration, and the log of `source` still exists."""
+    step_position: int = 0
+    """The position at which `step` began."""
+    founder_ids: dict[int, str] = {}
+    """By node, the id of the only log directory with which it may bootstrap the target's log."""
+    converted_incarnations: dict[int, int] = {}
+    """By node, the incarnation that has the history and its target fragments up to `step_position`."""
+
+
+def create_configuration(members: Sequence[Member]) -> Configuration:
     """Raises `ValueError` unless no node has a zone, or all have one and each zone is a minority."""
+    zone_by_node = [member.zone for member in members]
     node_count, zone_sizes = len(zone_by_node), Counter(filter(None, zone_by_node))
     if zone_sizes and None in zone_by_node:
         raise ValueError(f"node {zone_by_node.index(None)} has no zone: give every node a zone, or none")
@@ -50,7 +84,7 @@ def create_configuration(zone_by_node: Sequence[str | None]) -> Configuration:
                 f"zone {zone!r} has {size} of {node_count} nodes, but only a minority of {max_size} may be "
                 "lost: spread the nodes over at least three zones, or name no zones"
             )
-    return Configuration(tuple(zone_by_node), _assign_slices(zone_by_node))
+    return Configuration(_assign_slices(zone_by_node), tuple(members))
 
 
 def describe_slice_change(stored: Sequence[int], configured: Sequence[int]) -> str:

@@ -1,6 +1,5 @@
 """The parts of a node that its services share."""
 
-import functools
 import math
 import time
 from dataclasses import dataclass, field
@@ -39,9 +38,9 @@ class NodeContext:
     ledger: Ledger = field(init=False)
     """Set when the node has joined."""
 
-    @functools.cached_property
+    @property
     def grid(self) -> Grid:
-        return self.config.configuration.grid
+        return self.state.cluster.grid
 
     @property
     def state(self) -> LedgerState:
@@ -62,7 +61,7 @@ class NodeContext:
 
     @property
     def has_peer_quorum(self) -> bool:
-        return len(self.peers.get_serving_nodes()) >= get_quorum_size(self.config.node_count)
+        return len(self.peers.get_serving_nodes()) >= get_quorum_size(self.peers.node_count)
 
     @property
     def can_read_stale(self) -> bool:
