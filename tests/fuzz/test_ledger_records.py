@@ -17,7 +17,7 @@ from fedkin.ledger.state import Client, Lifecycle, Model, Upload
 from fedkin.protocol.errors import InvalidRequestError
 from fedkin.protocol.messages import FederationSettings, Location
 from fedkin.protocol.schema import TensorSpec, compute_digest
-from fedkin.protocol.transfer import ChangeLogInfo, ExportCursor, ExportSummary
+from fedkin.protocol.transfer import ChangeLogInfo, ExportBase, ExportCursor, ExportSummary
 from fedkin.server.state.federations import FederationRegistry
 from tests.ledger.records import PROFILE, LedgerDriver, create_blend
 
@@ -110,7 +110,10 @@ def generate_records(driver):
         records.ImportedUpload(index, 1, index, driver.create_upload(client_id, 1, federation="g"))
         for index, client_id in enumerate("ab", 1)
     ]
-    yield records.ImportUploadsRecord("g", 0, uploads)
+    yield records.ImportRowsRecord("g", [], [])
+    yield records.BackfillStartRecord("g", ExportBase(0, 1, 1, 1, [(1, 5)]), get_lifecycle("g").history_key)
+    yield records.BackfillUploadsRecord("g", uploads[:1], None, get_lifecycle("g").history_key)
+    yield records.ImportUploadsRecord("g", 1, uploads[1:])
     for changed_round_id in (1, 2):
         models, clients = [], []
         for index, client_id in enumerate("ab"):
@@ -128,6 +131,9 @@ def generate_records(driver):
     )
     yield change_phase("g", "suspended")
     yield change_phase("g", "active")
+    old_model = msgspec.msgpack.encode(replace(models[0], round_id=get_lifecycle("g").import_position + 1))
+    yield records.BackfillUploadsRecord("g", uploads[:1], (0, 1), get_lifecycle("g").history_key)
+    yield records.BackfillModelsRecord("g", [old_model], 1, True, get_lifecycle("g").history_key)
     yield driver.create_upload("a", 2, [4], federation="g")
     yield driver.create_upload("a", 3, [4], federation="g", basis=records.BlendBasis(1, [1], [1]))
     yield records.ErasureRecord("g", "b", 1, [4], 7)

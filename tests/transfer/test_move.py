@@ -9,7 +9,7 @@ from faults.checker import check_history
 from faults.fleet import RecordingFleet
 from faults.workload import Workload
 from fedkin.client.admin.audit import audit_model, audit_uploads
-from fedkin.client.transfer import page_streams
+from fedkin.protocol import upload_batches
 from fedkin.protocol.errors import ConflictError, ExpiredError, FederationMovedError, UploadRefusedError
 from fedkin.protocol.messages import Location
 from fedkin.protocol.transfer import PhaseChange
@@ -44,7 +44,7 @@ def destination():
 async def test_move_under_load_survives_a_kill_of_the_command_and_the_cluster_at_each_step(
     destination, tmp_path, monkeypatch
 ):
-    monkeypatch.setattr(page_streams, "MAX_BATCH_PAYLOAD_COUNT", 3)
+    monkeypatch.setattr(upload_batches, "MAX_BATCH_PAYLOAD_COUNT", 3)
     # The other federation's uploads take upload ids between those of the import.
     destination.create_federation("other", WORKLOAD.initial_parameters)
     other_fleet = RecordingFleet(destination.create_credentials("other", ["a"]), tmp_path, WORKLOAD)

@@ -35,7 +35,8 @@ def show_status(admin: AdminClient, as_json: bool) -> None:
         raise SystemExit(3)
     if any(node.lost_upload_count for node in status.nodes):
         raise SystemExit(4)
-    if is_rolled_back or status.importing_federations or status.paused_federations or status.pending_moves:
+    unfinished_names = status.importing_federations + status.paused_federations + status.pending_moves
+    if is_rolled_back or unfinished_names or status.backfilling_federations:
         raise SystemExit(5)
     if any(node.purge_state == "failing" for node in status.nodes):
         raise SystemExit(6)
@@ -96,6 +97,11 @@ def _print_status(status: ClusterStatus) -> None:
         click.echo(f"REHEARSAL: {name} is a detached copy, whose changes are not archived.")
     for name in status.suspended_federations:
         click.echo(f"SUSPENDED: {name} serves no client until 'fedkin federation resume'.")
+    for name in status.backfilling_federations:
+        click.echo(
+            f"Federation {name} awaits the BACKFILL of its old uploads and history. If its move or restore "
+            "from a file has stopped, repeat that command"
+        )
     for name in status.importing_federations:
         click.echo(f"IMPORTING: {name} serves no client here. If its move or restore has stopped, repeat it.")
     for name in status.paused_federations:

@@ -18,6 +18,7 @@ from fedkin.client.admin import AdminClient
 from fedkin.client.admin.legacy_logs import ChangeLog, read_change_log
 from fedkin.client.admin.missing_changes import MissingChanges
 from fedkin.client.transfer import (
+    abandon_backfill,
     back_up_federation,
     cancel_move,
     move_federation,
@@ -67,6 +68,18 @@ def restore_backup(admin: AdminClient, file: Path, replaces: bool, accept_missin
     if admin.get_federation(name).phase == "suspended":
         _print_missing_changes(name, admin.find_missing_changes(name))
         click.echo(f"It refuses all clients until you run: fedkin federation resume {name}")
+
+
+@click.command("abandon-backfill")
+@click.argument("name")
+@_confirm_option
+@pass_admin_client
+def end_backfill(admin: AdminClient, name: str, confirm: str | None) -> None:
+    """Give up the old uploads and history of a move or restore whose source is lost."""
+    if (confirm or click.prompt("Type the federation's name to treat its missing rows as expired")) != name:
+        raise InvalidRequestError(f"confirm must be the federation's name, {name!r}")
+    abandon_backfill(admin, name)
+    click.echo(f"Federation {name} expects no further uploads or history")
 
 
 @click.command("suspend")
@@ -246,6 +259,7 @@ COMMANDS = (
     write_backup,
     verify_backup,
     restore_backup,
+    end_backfill,
     suspend_federation,
     resume_federation,
     show_restore_report,

@@ -14,7 +14,16 @@ from fedkin.protocol.archive import RandomId
 from fedkin.protocol.errors import InvalidRequestError
 from fedkin.protocol.messages import FederationSettings, Location, Phase
 from fedkin.protocol.schema import TensorSpec
-from fedkin.protocol.transfer import Age, AgeMark, Branch, ChangeLogInfo, Counter, ExportCursor, ExportSummary
+from fedkin.protocol.transfer import (
+    Age,
+    AgeMark,
+    Branch,
+    ChangeLogInfo,
+    Counter,
+    ExportBase,
+    ExportCursor,
+    ExportSummary,
+)
 
 FORMAT_VERSION = 7
 """Each version adds record types and trailing fields, so an older entry decodes unchanged. A rule that
@@ -256,6 +265,32 @@ class ImportPageRecord(_Record, frozen=True):
     """By the source's upload ids. None in entries up to version 6."""
 
 
+class BackfillStartRecord(_Record, frozen=True):
+    """Reserves the upload ids of `base`, and the positions since the start of the import."""
+
+    federation: str
+    base: ExportBase
+    history: HistoryKey
+
+
+class BackfillUploadsRecord(_Record, frozen=True):
+    federation: str
+    uploads: list[ImportedUpload]
+    source_range: tuple[Counter, Counter] | None
+    """The source ids that the record completes, without the first. None for required uploads."""
+    history: HistoryKey
+
+
+class BackfillModelsRecord(_Record, frozen=True):
+    """Encoded `Model` rows, with the upload ids and the positions of this cluster."""
+
+    federation: str
+    models: list[bytes]
+    last_source_position: Counter
+    is_last: bool
+    history: HistoryKey
+
+
 class CopiedDiskRecord(_Record, frozen=True):
     """A quorum has started on copies of its data directories. Without `history_id`, only one node has."""
 
@@ -364,6 +399,9 @@ Record: TypeAlias = (
     | ChainClaimRecord
     | ChainConfirmationRecord
     | ChainConflictRecord
+    | BackfillStartRecord
+    | BackfillUploadsRecord
+    | BackfillModelsRecord
 )
 
 

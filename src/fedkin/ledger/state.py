@@ -15,8 +15,10 @@ from fedkin.protocol.schema import TensorSpec, compute_digest
 from fedkin.protocol.transfer import (
     MAX_COUNTER,
     AgeMark,
+    BackfillCursor,
     Branch,
     ChangeLogInfo,
+    ExportBase,
     ExportCursor,
     ExportSummary,
     HandOver,
@@ -222,6 +224,31 @@ class ImportProgress(msgspec.Struct, array_like=True):
         return source_upload_id + self.id_offsets[index - 1][1]
 
 
+class Backfill(msgspec.Struct, array_like=True):
+    """See `fedkin.ledger.rules.backfill`."""
+
+    base: ExportBase
+    id_offset: int
+    required_source_ids: bytes = b""
+    """The uploads that were imported before the federation could serve, as sorted little-endian int64."""
+    last_source_upload_id: int = 0
+    last_source_position: int = 0
+    changed_position: int = 0
+    """The last position that has added rows with old ids or positions."""
+    is_finished: bool = False
+
+    def has_upload(self, source_upload_id: int) -> bool:
+        required_ids = memoryview(self.required_source_ids).cast("q")
+        index = bisect.bisect_left(required_ids, source_upload_id)
+        is_required = index < len(required_ids) and required_ids[index] == source_upload_id
+        return is_required or source_upload_id <= self.last_source_upload_id
+
+    def get_cursor(self) -> BackfillCursor:
+        return BackfillCursor(
+            self.base.upload_id, self.base.position, self.last_source_upload_id, self.last_source_position
+        )
+
+
 class Lifecycle(msgspec.Struct, array_like=True):
     phase: Phase = "active"
     generation: int = 0
@@ -261,6 +288,11 @@ class Lifecycle(msgspec.Struct, array_like=True):
     is_rehearsal: bool = False
     is_fenced: bool = False
     """Whether the archive has caused the present suspension."""
+    backfill: Backfill | None = None
+
+    @property
+    def pending_backfill(self) -> Backfill | None:
+        return self.backfill if self.backfill and not self.backfill.is_finished else None
 
     @property
     def needs_chain(self) -> bool:

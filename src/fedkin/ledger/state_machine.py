@@ -6,6 +6,9 @@ from fedkin.ledger.outcomes import Changes, Outcome, Verdict
 from fedkin.ledger.records import (
     FORMAT_VERSION,
     ArchiveRecord,
+    BackfillModelsRecord,
+    BackfillStartRecord,
+    BackfillUploadsRecord,
     BackupRecord,
     ChainClaimRecord,
     ChainConfirmationRecord,
@@ -33,6 +36,7 @@ from fedkin.ledger.records import (
 )
 from fedkin.ledger.rules import (
     archive,
+    backfill,
     chains,
     erasure,
     federations,
@@ -111,6 +115,12 @@ class StateMachine:
                 return Outcome(imports.apply_rows(state, changes, record))
             case ImportPageRecord():
                 return Outcome(imports.apply_page(state, changes, record))
+            case BackfillStartRecord():
+                return Outcome(backfill.apply_start(state, changes, record))
+            case BackfillUploadsRecord():
+                return Outcome(backfill.apply_uploads(state, changes, record))
+            case BackfillModelsRecord():
+                return backfill.apply_models(state, changes, record)
             case ChangeLogRecord():
                 return Outcome(legacy_change_logs.apply_change_log(state, changes, record, format_version))
             case BackupRecord():

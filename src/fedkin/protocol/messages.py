@@ -172,6 +172,10 @@ class ArchiveStatus(Struct, frozen=True):
     """Whether the answering node waits for the archive before it serves."""
     is_start_unchecked: bool = False
     """Whether that wait was skipped, and the archive has not been reachable since."""
+    backup_lags_s: dict[str, float] = {}
+    """By federation, the age of the oldest change that its continuous backup lacks."""
+    incomplete_backups: list[str] = []
+    """Federations whose continuous backup does not have all old uploads and lineages yet."""
 
 
 class ClusterStatus(Struct, frozen=True):
@@ -196,6 +200,8 @@ class ClusterStatus(Struct, frozen=True):
     """Federations that were resumed as a rehearsal."""
     fenced_federations: list[str] = []
     """Those of `suspended_federations` of which the archive has shown a rollback or another owner."""
+    backfilling_federations: list[str] = []
+    """Federations that lack old uploads and lineages of their move or restore."""
 
 
 class FragmentReport(Struct, frozen=True):

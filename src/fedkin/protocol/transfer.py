@@ -2,6 +2,9 @@
 
 An export is a series of pages. Each has what changed after its cursor, so the federation can serve while it
 is read, and any node can answer for any page. The pages up to a complete one are a consistent copy.
+
+A long history gets a base. The pages then begin after it, and have only those earlier uploads that clients
+require. The other rows up to the base are the backfill, which follows while the copy already serves.
 """
 
 from typing import Annotated, Literal, TypeAlias
@@ -19,6 +22,9 @@ MAX_BATCH_PAYLOAD_BYTES = 8 * 2**20
 PAUSE_TIMEOUT_S = 45.0
 """Ledger time after which a paused federation resumes, so that an interrupted move cannot block it."""
 
+MIN_BACKFILL_UPLOAD_COUNT = 4096
+"""A federation with fewer uploads is exported without a base."""
+
 MAX_COUNTER = 2**62
 COUNTER_MARGIN = 10**6
 """The versions that a client is assumed to have received since a restore that no clock has reached yet."""
@@ -31,6 +37,8 @@ AgeMark: TypeAlias = tuple[Counter, Age]
 """A key and an age: all rows up to that key are at least that old. In a list, keys rise and ages fall."""
 AgeMarks: TypeAlias = Annotated[list[AgeMark], Meta(max_length=16_384)]
 TargetPhase: TypeAlias = Literal["active", "paused", "moved", "suspended"]
+BatchKind: TypeAlias = Literal["new", "required", "backfill"]
+"""Uploads after the base, those up to it that clients require, or the others."""
 
 
 class ChangeLogInfo(Struct, frozen=True, omit_defaults=True):
@@ -68,6 +76,35 @@ class HandOver(Struct, frozen=True, array_like=True):
     """The destination's rounds exceed it."""
 
 
+class ExportBase(Struct, frozen=True):
+    """The end of the backfill."""
+
+    after_upload_id: Counter
+    """The federation has no upload up to this id."""
+    upload_id: Counter
+    position: Counter
+    upload_count: Counter
+    model_ages: AgeMarks
+
+    def create_cursor(self) -> "ExportCursor":
+        return ExportCursor(self.upload_id, self.position, base_upload_id=self.upload_id)
+
+
+class BackfillCursor(Struct, frozen=True):
+    """The uploads come first, so that no lineage lacks the receipt of an input."""
+
+    base_upload_id: Counter
+    base_position: Counter
+    upload_id: Counter = 0
+    model_position: Counter = 0
+    model_key: tuple[Annotated[str, Meta(max_length=64)], Counter] = ("", 0)
+
+    def describe_progress(self) -> str:
+        upload_share = self.upload_id / max(1, self.base_upload_id)
+        model_share = self.model_position / max(1, self.base_position)
+        return f"about {upload_share:.0%} of the uploads and {model_share:.0%} of the lineages"
+
+
 class ExportDefinition(Struct, frozen=True):
     format_version: Literal[1]
     source_id: str
@@ -78,6 +115,7 @@ class ExportDefinition(Struct, frozen=True):
     settings: FederationSettings
     origin_id: Annotated[str, Meta(max_length=64)] = ""
     branches: list[Branch] = []
+    base: ExportBase | None = None
 
 
 class ExportCursor(Struct, frozen=True):
@@ -91,6 +129,7 @@ class ExportCursor(Struct, frozen=True):
     model_key: tuple[Annotated[str, Meta(max_length=64)], Counter] | None = None
     """The client_id and version of the last model that was read at the position after `model_position`.
     None asks for whole rounds, although a restore writes the models of all clients in one."""
+    base_upload_id: Counter = 0
 
 
 FIRST_MODEL_KEY = ("", 0)
@@ -149,6 +188,24 @@ class ExportPage(Struct, frozen=True):
     uploads: list[ExportedUpload]
     rows: PageRows
     payload_size_bytes: int
+    required_uploads: list[ExportedUpload] = []
+    """The latest uploads and the current inputs of the page's clients, up to the base."""
+
+
+class BackfillRows(Struct, frozen=True):
+    models: list[bytes]
+    last_position: Counter
+    """No later rows have a lineage up to this position."""
+    is_last: bool
+    file_position: tuple[int, int] | None = None
+    """See `PageRows`."""
+
+
+class BackfillPage(Struct, frozen=True):
+    uploads: list[ExportedUpload]
+    rows: BackfillRows
+    payload_size_bytes: int
+    next_cursor: BackfillCursor
 
 
 class UploadBatch(Struct, frozen=True):
@@ -157,6 +214,7 @@ class UploadBatch(Struct, frozen=True):
     uploads: Annotated[list[ExportedUpload], Meta(min_length=1, max_length=MAX_BATCH_UPLOAD_COUNT)]
     payloads: Annotated[dict[int, bytes | None], Meta(max_length=MAX_BATCH_UPLOAD_COUNT)]
     """By upload id. An upload whose bytes have expired has no entry, and one that is lost has None."""
+    kind: BatchKind = "new"
 
     def is_lost(self, upload: ExportedUpload) -> bool:
         return self.payloads.get(upload.upload_id, b"") is None
@@ -200,6 +258,8 @@ class PhaseStatus(Struct, frozen=True):
     """Of the last restore."""
     archive_state: ArchiveState | None = None
     """None from a node before release 0.5.0."""
+    backfill: BackfillCursor | None = None
+    """Set while the old uploads and lineages of its import are incomplete."""
 
     @property
     def has_served(self) -> bool:

@@ -254,6 +254,9 @@ class Node:
             max(spare_count, 0),
             state.list_suspended_names(),
             importing_federations=[name for name, phase in phases.items() if phase == "importing"],
+            backfilling_federations=[
+                name for name in phases if state.federations[name].lifecycle.pending_backfill
+            ],
             pending_moves=state.cluster.pending_moves,
             paused_federations=[name for name, phase in phases.items() if phase == "paused"],
             zones=zones,

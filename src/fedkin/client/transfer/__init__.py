@@ -1,6 +1,18 @@
 """Backs up, restores and moves a federation."""
 
-from fedkin.client.transfer.backup import back_up_federation, restore_federation, verify_backup
+from fedkin.client.transfer.backup import (
+    abandon_backfill,
+    back_up_federation,
+    restore_federation,
+    verify_backup,
+)
 from fedkin.client.transfer.move import cancel_move, move_federation
 
-__all__ = ["back_up_federation", "cancel_move", "move_federation", "restore_federation", "verify_backup"]
+__all__ = [
+    "abandon_backfill",
+    "back_up_federation",
+    "cancel_move",
+    "move_federation",
+    "restore_federation",
+    "verify_backup",
+]

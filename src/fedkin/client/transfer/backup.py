@@ -13,9 +13,11 @@ from fedkin.client.transfer.backup_file import (
     check_replaceable,
     keep_if_needed,
     read_backup,
+    read_pages,
     write_backup,
 )
 from fedkin.client.transfer.page_streams import (
+    BackfillStream,
     ExportStream,
     ImportStream,
     ProgressCallback,
@@ -24,6 +26,8 @@ from fedkin.client.transfer.page_streams import (
 from fedkin.protocol.errors import ConflictError, FederationMovedError
 from fedkin.protocol.files import follow_link
 from fedkin.protocol.transfer import (
+    BackfillCursor,
+    BackfillRows,
     ExportDefinition,
     ExportSummary,
     PageRows,
@@ -56,6 +60,12 @@ def back_up_federation(
                     frame = replace(frame, file_position=checker.file_position)
                 checker.add_frame(frame)
                 yield frame
+        if base := export.definition.base:
+            for frame in export.read_backfill(BackfillCursor(base.upload_id, base.position)):
+                if isinstance(frame, BackfillRows):
+                    frame = replace(frame, file_position=checker.file_position)
+                checker.add_frame(frame)
+                yield frame
         checker.check_complete()
         if _check_not_moved(admin, name).history_id != export.definition.source_id:
             raise ConflictError(f"federation {name!r} was restored during its backup: repeat the command")
@@ -83,16 +93,18 @@ def restore_federation(
 ) -> str:
     """Import a backup, and return the federation's name. It is suspended until `resume_federation`.
 
+    It can be resumed as soon as `on_progress` says so, while this call goes on with the backfill.
     `replaces` deletes a federation of that name. `accept_missing` treats uploads without bytes as lost.
     """
-    checker = check_backup(path, accept_missing)
+    checker = check_backup(path, accept_missing, checks_backfill=replaces)
     definition, name = checker.definition, checker.definition.name
     for receipt in checker.lost_receipts:
         on_progress(describe_lost_upload(receipt))
     status, replaced_id = admin.find_phase(name), ""
     # An import has generation 0, and the suspension that ends it 1. From then on the federation can serve.
-    if status and status.source_id == definition.source_id and status.generation <= 1:
-        if status.phase == "suspended":
+    if status and status.source_id == definition.source_id and (status.generation <= 1 or status.backfill):
+        if status.phase == "suspended" or (status.backfill and status.phase != "importing"):
+            _restore_backfill(admin, path, definition, on_progress)
             return name
     elif status and replaces:
         if status.history_id and status.archive_state is None:
@@ -105,17 +117,44 @@ def restore_federation(
     importer = ImportStream(admin, definition, replaced_id)
 
     def mark_missing_as_lost(frame: Frame) -> Frame:
-        if isinstance(frame, ExportDefinition) and frame.source_id != definition.source_id:
-            raise ConflictError(f"{path} was replaced during its restore: repeat the command with --replace")
         if isinstance(frame, UploadBatch):
             for upload in (each for each in frame.uploads if each.upload_id in checker.missing_ids):
                 on_progress(describe_lost_upload(upload.receipt))
                 frame.payloads[upload.upload_id] = None
         return frame
 
-    importer.write_frames(map(mark_missing_as_lost, read_backup(path)))
+    importer.write_frames(map(mark_missing_as_lost, _check_source(read_pages(path), path, definition)))
     importer.end_import("suspended")
+    _restore_backfill(admin, path, definition, on_progress)
     return name
+
+
+def abandon_backfill(admin: AdminClient, name: str) -> None:
+    """Treat the old uploads and lineages that an import still lacks as expired."""
+    if (status := admin.get_phase(name)).backfill and status.source_id:
+        if status.phase == "importing":
+            raise ConflictError(f"the import of federation {name!r} is not finished: repeat or delete it")
+        BackfillStream(admin, name, status.source_id).send_frame(BackfillRows([], 0, is_last=True))
+
+
+def _restore_backfill(
+    admin: AdminClient, path: Path, definition: ExportDefinition, on_progress: ProgressCallback
+) -> None:
+    name = definition.name
+    if definition.base and (cursor := admin.get_phase(name).backfill):
+        on_progress(
+            f"Federation {name} can serve: run 'fedkin federation resume {name}' now, in another terminal. "
+            "This command goes on with the older uploads and history"
+        )
+        frames = _check_source(read_backup(path), path, definition)
+        BackfillStream(admin, name, definition.source_id).write_frames(frames, cursor)
+
+
+def _check_source(frames: Iterator[Frame], path: Path, definition: ExportDefinition) -> Iterator[Frame]:
+    for frame in frames:
+        if isinstance(frame, ExportDefinition) and frame.source_id != definition.source_id:
+            raise ConflictError(f"{path} was replaced during its restore: repeat the command with --replace")
+        yield frame
 
 
 def _check_not_moved(admin: AdminClient, name: str) -> PhaseStatus:

@@ -11,10 +11,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedkin.client.admin.legacy_logs import StateEntry
-from fedkin.client.transfer.backup_file import Frame, read_backup
+from fedkin.client.transfer.backup_file import Frame, read_backup, read_pages
 from fedkin.ledger.rules.export_checks import (
     check_batch,
     check_export_definition,
+    decode_models,
     decode_rows,
     describe_missing_uploads,
     list_required_ids,
@@ -24,7 +25,15 @@ from fedkin.ledger.sequences import contains_sequence
 from fedkin.ledger.state import Client
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.messages import Receipt
-from fedkin.protocol.transfer import ExportDefinition, ExportedUpload, ExportSummary, PageRows, UploadBatch
+from fedkin.protocol.transfer import (
+    BackfillRows,
+    ExportBase,
+    ExportDefinition,
+    ExportedUpload,
+    ExportSummary,
+    PageRows,
+    UploadBatch,
+)
 
 
 class BackupChecker:
@@ -43,6 +52,10 @@ class BackupChecker:
         self._clients: dict[str, Client] = {}
         self._page_count = 0
         self._is_complete = self._page_lacks_payloads = False
+        self._required: dict[int, tuple[ExportedUpload, bool]] = {}
+        """By id, each required upload up to the base and whether it has a payload."""
+        self._last_backfill_id = 0
+        self._is_backfill_complete = False
         self._client_numbers: dict[str, int] = {}
         # One element for each upload.
         self._upload_ids, self._owners, self._sequences = array("q"), array("q"), array("q")
@@ -54,8 +67,13 @@ class BackupChecker:
 
     def add_frame(self, frame: Frame) -> None:
         with self._reject_invalid():
-            if self._is_complete:
+            is_backfill = isinstance(frame, BackfillRows) or (
+                isinstance(frame, UploadBatch) and frame.kind == "backfill"
+            )
+            if self._is_backfill_complete or (self._is_complete and not is_backfill):
                 raise ValueError("a frame follows its last page")
+            if is_backfill and not self._is_complete:
+                raise ValueError("its backfill precedes its last page")
             match frame:
                 case ExportDefinition():
                     self.definition, self._schema = frame, check_export_definition(frame)
@@ -63,9 +81,11 @@ class BackupChecker:
                     self._add_batch(frame)
                 case PageRows():
                     self._add_rows(frame)
+                case BackfillRows():
+                    self._add_backfill_rows(frame)
 
     def check_complete(self, accept_missing: bool = False) -> None:
-        """Call it after the last frame."""
+        """Call it after the last page, or after the backfill."""
         clients = list(self._clients.values())
         with self._reject_invalid():
             if len(clients) != self.summary.client_count:
@@ -138,19 +158,52 @@ class BackupChecker:
         )
 
     def _add_batch(self, batch: UploadBatch) -> None:
-        if batch.after_upload_id != (self._upload_ids[-1] if self._upload_ids else 0):
-            raise ValueError(f"a frame before upload {batch.uploads[0].upload_id} is missing or repeated")
+        first_id, last_id = batch.uploads[0].upload_id, batch.uploads[-1].upload_id
+        expected_ids = {
+            "new": self._upload_ids[-1] if self._upload_ids else self._get_base().upload_id,
+            "required": batch.after_upload_id,
+            "backfill": self._last_backfill_id,
+        }
+        if batch.after_upload_id != expected_ids[batch.kind]:
+            raise ValueError(f"a frame before upload {first_id} is missing or repeated")
+        if batch.kind != "new" and not (
+            self._get_base().after_upload_id < first_id and last_id <= self._get_base().upload_id
+        ):
+            raise ValueError(f"the uploads {first_id} to {last_id} are outside its base")
         check_batch(self._schema, batch)
         for upload in batch.uploads:
-            receipt, has_payload = upload.receipt, upload.upload_id in batch.payloads
-            self._upload_ids.append(upload.upload_id)
-            self._owners.append(self._client_numbers.setdefault(receipt.client_id, len(self._client_numbers)))
-            self._sequences.append(receipt.sequence)
-            self._receipt_hashes.append(hash(receipt))
-            self._has_payload.append(has_payload)
+            if upload.upload_id in self._required:
+                raise ValueError(f"upload {upload.upload_id} is repeated")
+            has_payload = upload.upload_id in batch.payloads
+            if batch.kind == "required":
+                self._required[upload.upload_id] = upload, has_payload
+            else:
+                self._add_upload(upload, has_payload)
             self._page_lacks_payloads |= upload.is_retained and not has_payload
+        if batch.kind == "backfill":
+            self._last_backfill_id = last_id
         self.lost_receipts += batch.list_lost_receipts()
         self._lost_ids.update(upload.upload_id for upload in batch.uploads if batch.is_lost(upload))
+
+    def _add_upload(self, upload: ExportedUpload, has_payload: bool) -> None:
+        receipt = upload.receipt
+        self._upload_ids.append(upload.upload_id)
+        self._owners.append(self._client_numbers.setdefault(receipt.client_id, len(self._client_numbers)))
+        self._sequences.append(receipt.sequence)
+        self._receipt_hashes.append(hash(receipt))
+        self._has_payload.append(has_payload)
+
+    def _get_base(self) -> ExportBase:
+        return self.definition.base or ExportBase(0, 0, 0, 0, [])
+
+    def _add_backfill_rows(self, rows: BackfillRows) -> None:
+        if rows.file_position != self.file_position:
+            raise ValueError(f"a frame before page {self._page_count + 1} is missing or repeated")
+        models = decode_models(self.definition.name, rows.models)
+        if not all(0 < model.round_id <= self._get_base().position for model in models):
+            raise ValueError(f"a lineage of page {self._page_count + 1} is outside its base")
+        self._is_backfill_complete = rows.is_last
+        self._page_count += 1
 
     def _add_rows(self, rows: PageRows) -> None:
         if rows.file_position not in (None, self.file_position):
@@ -169,12 +222,18 @@ class BackupChecker:
                 self._clients[client.client_id] = client
         self.summary, self._is_complete, self._page_lacks_payloads = rows.summary, rows.is_complete, False
         self._page_count += 1
+        if rows.is_complete:  # Until now, `_upload_ids` had to be sorted.
+            for upload, has_payload in self._required.values():
+                self._add_upload(upload, has_payload)
 
     def _check_latest_upload(self, client: Client) -> None:
         if upload := client.upload:
             index = bisect.bisect_left(self._upload_ids, upload.upload_id)
             is_present = index < len(self._upload_ids) and self._upload_ids[index] == upload.upload_id
-            if is_present and self._receipt_hashes[index] != hash(upload.get_receipt()):
+            required, receipt = self._required.get(upload.upload_id), upload.get_receipt()
+            if (is_present and self._receipt_hashes[index] != hash(receipt)) or (
+                required and required[0].receipt != receipt
+            ):
                 raise ValueError(f"the latest upload of client {client.client_id!r} differs from its receipt")
 
     @contextmanager
@@ -185,10 +244,10 @@ class BackupChecker:
             raise ConfigurationError(f"the backup {self._path} is invalid: {error}") from error
 
 
-def check_backup(path: Path, accept_missing: bool = False) -> BackupChecker:
-    """Read the whole file. Raises `ConfigurationError` unless a restore of it would work."""
+def check_backup(path: Path, accept_missing: bool = False, *, checks_backfill: bool = True) -> BackupChecker:
+    """Raises `ConfigurationError` unless a restore of the file would work."""
     checker = BackupChecker(path)
-    for frame in read_backup(path):
+    for frame in read_backup(path) if checks_backfill else read_pages(path):
         checker.add_frame(frame)
     checker.check_complete(accept_missing)
     return checker

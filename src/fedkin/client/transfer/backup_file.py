@@ -1,7 +1,8 @@
 """The backup file: a first line with the format version, and the messages of an export in frames.
 
 A frame is its type, its size, the BLAKE3 hash of its content, and the content as MessagePack. The first
-frame is the definition, and the last one holds the rows of a complete page.
+frame is the definition, and the last one holds the rows of a complete page. In version 2 the definition has
+a base, and the backfill follows that page.
 """
 
 import itertools
@@ -19,12 +20,12 @@ import msgspec
 from fedkin.protocol.errors import ConfigurationError, ConflictError
 from fedkin.protocol.file_lock import FileLock
 from fedkin.protocol.files import open_atomically, remove_temporary_files
-from fedkin.protocol.transfer import ExportDefinition, ExportedUpload, PageRows, UploadBatch
+from fedkin.protocol.transfer import BackfillRows, ExportDefinition, ExportedUpload, PageRows, UploadBatch
 
-Frame: TypeAlias = ExportDefinition | UploadBatch | PageRows
+Frame: TypeAlias = ExportDefinition | UploadBatch | PageRows | BackfillRows
 
-_FIRST_LINE = b"fedkin backup 1\n"
-_FRAME_TYPES: tuple[type[Frame], ...] = (ExportDefinition, UploadBatch, PageRows)
+_FIRST_LINES = b"fedkin backup 1\n", b"fedkin backup 2\n"
+_FRAME_TYPES: tuple[type[Frame], ...] = (ExportDefinition, UploadBatch, PageRows, BackfillRows)
 _HEADER = struct.Struct("<BQ32s")
 
 
@@ -32,8 +33,9 @@ def write_backup(path: Path, frames: Iterable[Frame]) -> None:
     """Create or replace `path`, only once all frames are on disk."""
     try:
         with _open_exclusively(path) as file:
-            file.write(_FIRST_LINE)
             for frame in frames:
+                if not file.tell():
+                    file.write(_FIRST_LINES[_has_base(frame)])
                 content = msgspec.msgpack.encode(frame)
                 type_index = _FRAME_TYPES.index(type(frame))
                 file.write(_HEADER.pack(type_index, len(content), blake3.blake3(content).digest()))
@@ -63,7 +65,7 @@ def _open_exclusively(path: Path) -> Iterator[BinaryIO]:
 
 def is_backup(path: Path) -> bool:
     with path.open("rb") as file:
-        return file.read(len(_FIRST_LINE)) == _FIRST_LINE
+        return file.read(len(_FIRST_LINES[0])) in _FIRST_LINES
 
 
 def check_replaceable(path: Path, definition: ExportDefinition) -> None:
@@ -105,11 +107,12 @@ def keep_if_needed(path: Path, is_superseded: Callable[[ExportedUpload], bool]) 
 def read_backup(path: Path) -> Iterator[Frame]:
     """Yield the frames. Raises `ConfigurationError` at damage, and at the end of a truncated file."""
     frame: Frame | None = None
+    has_base = False
     try:
         with path.open("rb") as file:
             file_size = os.fstat(file.fileno()).st_size
-            if (line := file.read(len(_FIRST_LINE))) != _FIRST_LINE:
-                raise ValueError(f"it starts with {line!r}, expected {_FIRST_LINE!r}")
+            if (line := file.read(len(_FIRST_LINES[0]))) not in _FIRST_LINES:
+                raise ValueError(f"it starts with {line!r}, expected {_FIRST_LINES[0]!r} or version 2")
             while (offset := file.tell()) + _HEADER.size <= file_size:
                 type_index, size, digest = _HEADER.unpack(file.read(_HEADER.size))
                 content = file.read(min(size, file_size - offset))
@@ -118,8 +121,28 @@ def read_backup(path: Path) -> Iterator[Frame]:
                 if (frame is None) != (type_index == 0):
                     raise ValueError(f"the frame at byte {offset} has the wrong type")
                 frame = msgspec.msgpack.decode(content, type=_FRAME_TYPES[type_index])
+                has_base |= _has_base(frame)
                 yield frame
-            if offset != file_size or not (isinstance(frame, PageRows) and frame.is_complete):
+            if offset != file_size or not _is_last_frame(frame, has_base):
                 raise ValueError(f"it is truncated after byte {offset}")
     except (OSError, ValueError, msgspec.DecodeError) as error:
         raise ConfigurationError(f"cannot read the backup {path}: {error}") from error
+
+
+def _has_base(frame: Frame) -> bool:
+    return isinstance(frame, ExportDefinition) and frame.base is not None
+
+
+def _is_last_frame(frame: Frame | None, has_base: bool) -> bool:
+    if has_base:
+        return isinstance(frame, BackfillRows) and frame.is_last
+    return isinstance(frame, PageRows) and frame.is_complete
+
+
+def read_pages(path: Path) -> Iterator[Frame]:
+    """Like `read_backup`, but stop before the backfill."""
+    has_base = False
+    for frame in read_backup(path):
+        yield frame
+        if (has_base := has_base or _has_base(frame)) and _is_last_frame(frame, has_base=False):
+            return

@@ -13,6 +13,7 @@ from fedkin.client.sync.following import check_tls_kept
 from fedkin.client.transfer.backlog import BacklogError
 from fedkin.client.transfer.move_checks import check_location
 from fedkin.client.transfer.page_streams import (
+    BackfillStream,
     ExportStream,
     ImportStream,
     ProgressCallback,
@@ -74,6 +75,7 @@ def move_federation(
         on_progress("Activating the destination")
         destination.change_phase(name, PhaseChange(0, "active", history_id=import_id))
     pause_s = time.monotonic() - paused_at
+    _copy_backfill(source, destination, name, on_progress)
     on_progress("Confirming the move to the source")
     status = _get_source_phase(source, name, location.cluster_id)
     if status.phase != "moved":
@@ -143,8 +145,21 @@ def _start_copy(
 ) -> tuple[ExportStream, ImportStream]:
     export = ExportStream(source, name, on_progress)
     importer = ImportStream(destination, export.definition)
-    export.cursor, export.last_upload_id = importer.status.cursor, importer.status.last_upload_id
+    export.cursor, export.splitter.last_upload_id = importer.status.cursor, importer.status.last_upload_id
     return export, importer
+
+
+def _copy_backfill(
+    source: AdminClient, destination: AdminClient, name: str, on_progress: ProgressCallback
+) -> None:
+    """The source exports its copy, and refuses its deletion, until the move is confirmed."""
+    if not ((target := destination.find_phase(name)) and target.backfill):
+        return
+    on_progress("The destination serves. Copying the older uploads and history")
+    destination.local_files.save_federation(name, overwrites=True)
+    export = ExportStream(source, name, on_progress)
+    backfill = BackfillStream(destination, name, export.definition.source_id)
+    backfill.write_frames(export.read_backfill(target.backfill), target.backfill)
 
 
 def _recover_import(

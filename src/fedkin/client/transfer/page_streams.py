@@ -17,12 +17,11 @@ from fedkin.client.transfer.backup_file import Frame
 from fedkin.protocol.messages import Receipt
 from fedkin.protocol.transfer import (
     FIRST_MODEL_KEY,
-    MAX_BATCH_PAYLOAD_BYTES,
-    MAX_BATCH_PAYLOAD_COUNT,
-    MAX_BATCH_UPLOAD_COUNT,
+    BackfillCursor,
+    BackfillPage,
+    BackfillRows,
     ExportCursor,
     ExportDefinition,
-    ExportedUpload,
     ExportPage,
     ExportSummary,
     ImportStatus,
@@ -31,6 +30,7 @@ from fedkin.protocol.transfer import (
     TargetPhase,
     UploadBatch,
 )
+from fedkin.protocol.upload_batches import PageSplitter
 
 T = TypeVar("T")
 U = TypeVar("U")
@@ -43,8 +43,8 @@ _PROGRESS_INTERVAL_S = 5.0
 class ExportStream:
     def __init__(self, admin: AdminClient, name: str, on_progress: ProgressCallback) -> None:
         self.definition = admin.send_transfer_message("GET", name, "export", None, ExportDefinition)
-        self.cursor = ExportCursor()
-        self.last_upload_id = 0
+        self.cursor = base.create_cursor() if (base := self.definition.base) else ExportCursor()
+        self.splitter = PageSplitter(self.cursor.upload_id)
         self.backlog = Backlog()
         self._admin = admin
         self._on_progress = on_progress
@@ -57,32 +57,46 @@ class ExportStream:
             "POST", self.definition.name, "export/pages", cursor, ExportPage
         )
         is_complete = page.rows.is_complete
-        for batch in _map_concurrently(self._read_payloads, enumerate(self._split_page(page))):
+        for batch in self._read_batches(self.splitter.split_page(page)):
             # Bytes that have expired since the page was read may be an input of one of its models.
             is_complete &= len(batch.payloads) == sum(upload.is_retained for upload in batch.uploads)
-            for receipt in batch.list_lost_receipts():
-                self._on_progress(describe_lost_upload(receipt))
             yield batch
-        if page.uploads and time.monotonic() >= self._next_report_time:
-            self._next_report_time = time.monotonic() + _PROGRESS_INTERVAL_S
-            self._on_progress(
+        if page.uploads:
+            self._report_progress(
                 f"Read {page.uploads[-1].ordinal:,} of {page.rows.summary.upload_count:,} uploads"
+            )
+        elif page.required_uploads:
+            self._report_progress(
+                f"Read {len(self.splitter.required_ids):,} uploads that current models require"
             )
         self.backlog.add_page(cursor, page)
         self.cursor = page.rows.next_cursor
         yield replace(page.rows, is_complete=is_complete)
 
-    def _split_page(self, page: ExportPage) -> Iterator[UploadBatch]:
-        limit = min(MAX_BATCH_PAYLOAD_COUNT, max(1, MAX_BATCH_PAYLOAD_BYTES // page.payload_size_bytes))
-        remaining = deque(upload for upload in page.uploads if upload.upload_id > self.last_upload_id)
-        while remaining:
-            uploads: list[ExportedUpload] = []
-            payload_count = 0
-            while remaining and payload_count < limit and len(uploads) < MAX_BATCH_UPLOAD_COUNT:
-                uploads.append(remaining.popleft())
-                payload_count += uploads[-1].is_retained
-            after_upload_id, self.last_upload_id = self.last_upload_id, uploads[-1].upload_id
-            yield UploadBatch(after_upload_id, uploads, {})
+    def read_backfill(self, cursor: BackfillCursor) -> Iterator[UploadBatch | BackfillRows]:
+        self.splitter.last_backfill_id = cursor.upload_id
+        while True:
+            page = self._admin.send_transfer_message(
+                "POST", self.definition.name, "export/backfill", cursor, BackfillPage
+            )
+            yield from self._read_batches(self.splitter.split_backfill(page.uploads, page.payload_size_bytes))
+            if page.rows.models or page.rows.is_last:
+                yield page.rows
+            if page.rows.is_last:
+                return
+            cursor = page.next_cursor
+            self._report_progress(f"Backfill: {cursor.describe_progress()}")
+
+    def _report_progress(self, text: str) -> None:
+        if time.monotonic() >= self._next_report_time:
+            self._next_report_time = time.monotonic() + _PROGRESS_INTERVAL_S
+            self._on_progress(text)
+
+    def _read_batches(self, batches: list[UploadBatch]) -> Iterator[UploadBatch]:
+        for batch in _map_concurrently(self._read_payloads, enumerate(batches)):
+            for receipt in batch.list_lost_receipts():
+                self._on_progress(describe_lost_upload(receipt))
+            yield batch
 
     def _read_payloads(self, item: tuple[int, UploadBatch]) -> UploadBatch:
         index, batch = item
@@ -99,6 +113,7 @@ class ImportStream:
     ) -> None:
         self._admin = admin
         self._name = definition.name
+        self._backfill = BackfillStream(admin, definition.name, definition.source_id)
         route = add_query("import", replaces=replaced_history_id or None)
         self.status = admin.send_transfer_message("PUT", self._name, route, definition, ImportStatus)
 
@@ -125,12 +140,43 @@ class ImportStream:
 
     def _write_batch(self, item: tuple[int, Frame]) -> Frame:
         index, frame = item
-        if isinstance(frame, UploadBatch) and frame.uploads[-1].upload_id > self.status.last_upload_id:
+        if isinstance(frame, UploadBatch) and frame.kind == "required":
+            self._backfill.send_frame(frame, index)
+        elif isinstance(frame, UploadBatch) and frame.uploads[-1].upload_id > self.status.last_upload_id:
             self._send_message("import/uploads", frame, index)
         return frame
 
     def _send_message(self, route: str, frame: Frame, endpoint_offset: int = 0) -> None:
         route = add_query(route, history_id=self.status.history_id or None)
+        self._admin.send_transfer_message("POST", self._name, route, frame, type(None), endpoint_offset)
+
+
+class BackfillStream:
+    def __init__(self, admin: AdminClient, name: str, source_id: str) -> None:
+        self._admin = admin
+        self._name = name
+        self._source_id = source_id
+
+    def write_frames(self, frames: Iterable[Frame], cursor: BackfillCursor) -> None:
+        """Import those of `frames` that belong to the backfill after `cursor`."""
+
+        def write_batch(item: tuple[int, Frame]) -> Frame:
+            index, frame = item
+            if (
+                isinstance(frame, UploadBatch)
+                and frame.kind == "backfill"
+                and frame.uploads[-1].upload_id > cursor.upload_id
+            ):
+                self.send_frame(frame, index)
+            return frame
+
+        for frame in _map_concurrently(write_batch, enumerate(frames)):
+            if isinstance(frame, BackfillRows) and frame.last_position >= cursor.model_position:
+                self.send_frame(frame)
+
+    def send_frame(self, frame: UploadBatch | BackfillRows, endpoint_offset: int = 0) -> None:
+        route = "backfill/uploads" if isinstance(frame, UploadBatch) else "backfill/rows"
+        route = add_query(route, source_id=self._source_id)
         self._admin.send_transfer_message("POST", self._name, route, frame, type(None), endpoint_offset)
 
 

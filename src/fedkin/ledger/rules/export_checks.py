@@ -73,12 +73,8 @@ def decode_rows(name: str, settings: FederationSettings, rows: PageRows) -> tupl
     """Return the rows of a page of the federation `name`, with the source's upload ids."""
     check_settings_change(settings, rows.summary.settings)
     msgspec.convert(rows.summary.time_s, UnixTime)
-    if (size_bytes := max(map(len, [*rows.models, *rows.clients]), default=0)) > _MAX_ROW_BYTES:
-        raise ValueError(f"a row has {size_bytes} bytes; the limit is {_MAX_ROW_BYTES}")
-    models = list(map(MODEL_DECODER.decode, rows.models))
-    clients = list(map(CLIENT_DECODER.decode, rows.clients))
-    for model in models:
-        check_model(name, model)
+    _check_row_sizes(rows.clients)
+    models, clients = decode_models(name, rows.models), list(map(CLIENT_DECODER.decode, rows.clients))
     for client in clients:
         check_client(name, client)
         if not client.upload and (client.model or client.profile):
@@ -87,10 +83,28 @@ def decode_rows(name: str, settings: FederationSettings, rows: PageRows) -> tupl
             validate_profile(client.index, client.profile)
         if client.token_hash is not None and not _HASH_PATTERN.fullmatch(client.token_hash):
             raise ValueError(f"the token hash of client {client.client_id!r} is not a hexadecimal SHA-256")
-    all_models = [*models, *(client.model for client in clients if client.model)]
-    if not np.isfinite(np.frombuffer(b"".join(model.blend.weights for model in all_models))).all():
+    _check_blends([client.model for client in clients if client.model])
+    return models, clients
+
+
+def decode_models(name: str, rows: list[bytes]) -> list[Model]:
+    _check_row_sizes(rows)
+    models = list(map(MODEL_DECODER.decode, rows))
+    for model in models:
+        check_model(name, model)
+    _check_blends(models)
+    return models
+
+
+def _check_row_sizes(rows: list[bytes]) -> None:
+    if (size_bytes := max(map(len, rows), default=0)) > _MAX_ROW_BYTES:
+        raise ValueError(f"a row has {size_bytes} bytes; the limit is {_MAX_ROW_BYTES}")
+
+
+def _check_blends(models: list[Model]) -> None:
+    if not np.isfinite(np.frombuffer(b"".join(model.blend.weights for model in models))).all():
         raise ValueError("a model has a weight that is not finite")
-    for model in all_models:
+    for model in models:
         if not _HASH_PATTERN.fullmatch(model.blend.digest):
             raise ValueError(
                 f"the digest of a model of client {model.client_id!r} is not 64 hexadecimal digits"
@@ -99,7 +113,6 @@ def decode_rows(name: str, settings: FederationSettings, rows: PageRows) -> tupl
             raise ValueError(
                 f"the weights of a model of client {model.client_id!r} are negative or do not sum to 1"
             )
-    return models, clients
 
 
 def list_input_ids(models: Iterable[Model]) -> NDArray[np.int64]:

@@ -7,10 +7,10 @@ import msgspec
 from msgspec.structs import replace
 
 from fedkin.ledger.outcomes import Changes, Verdict
-from fedkin.ledger.records import ImportPageRecord, ImportRowsRecord, ImportUploadsRecord
+from fedkin.ledger.records import ImportedUpload, ImportPageRecord, ImportRowsRecord, ImportUploadsRecord
 from fedkin.ledger.rules.ages import round_age
 from fedkin.ledger.rules.erasure import record_erasure
-from fedkin.ledger.rules.uploads import add_upload, check_fragments, get_holder_mask
+from fedkin.ledger.rules.uploads import check_fragments, get_holder_mask
 from fedkin.ledger.rules.validation import check_client, check_client_indexes, check_model
 from fedkin.ledger.state import (
     Client,
@@ -21,6 +21,7 @@ from fedkin.ledger.state import (
     Lifecycle,
     Model,
     Retention,
+    Upload,
 )
 
 CLIENT_DECODER = msgspec.msgpack.Decoder(Client)
@@ -42,7 +43,7 @@ def start_import(state: LedgerState, changes: Changes, federation: Federation, s
     return Federation(federation.definition, federation.settings, retention=retention, lifecycle=lifecycle)
 
 
-def _find_progress(state: LedgerState, name: str) -> ImportProgress | None:
+def find_progress(state: LedgerState, name: str) -> ImportProgress | None:
     """Return None unless the federation is being imported."""
     federation = state.federations.get(name)
     return federation.lifecycle.imported if federation and federation.lifecycle.phase == "importing" else None
@@ -64,7 +65,7 @@ def _convert_upload_horizon(progress: ImportProgress, source_upload_id: int) -> 
     return min([progress.get_upload_id(min(source_upload_id, progress.last_source_upload_id)), *limits])
 
 
-def _add_model_age(progress: ImportProgress, position: int, age_s: int) -> None:
+def add_model_age(progress: ImportProgress, position: int, age_s: int) -> None:
     """Models arrive oldest first. Those of a repeated page get the lower age of their predecessors."""
     marks, age_s = progress.model_ages, round_age(age_s)
     while marks and (marks[-1][1] <= age_s or marks[-1][0] == position):
@@ -72,33 +73,73 @@ def _add_model_age(progress: ImportProgress, position: int, age_s: int) -> None:
     marks.append((position, age_s))
 
 
+def check_stored_uploads(state: LedgerState, uploads: list[ImportedUpload]) -> Verdict | None:
+    """Return the verdict that rejects the fragments of one of `uploads`, if there is one."""
+    records = (upload.record for upload in uploads if upload.record.attempt_id)
+    verdicts = (check_fragments(state, record, get_holder_mask(state, record)) for record in records)
+    return next(filter(None, verdicts), None)
+
+
+def remove_fragments(upload: ImportedUpload) -> ImportedUpload:
+    return replace(upload, record=replace(upload.record, attempt_id=b""))
+
+
+def add_imported_upload(
+    state: LedgerState,
+    changes: Changes,
+    progress: ImportProgress,
+    upload_id: int,
+    upload: ImportedUpload,
+    expiry_age_s: int,
+) -> None:
+    record = upload.record
+    changes.uploads[upload_id] = Upload(
+        upload_id,
+        record.federation,
+        record.client_id,
+        record.sequence,
+        upload.round_id,
+        record.digest,
+        record.attempt_id,
+        record.data_fragment_count,
+        upload.ordinal,
+        record.received_at_s,
+        record.target_mask,
+        record.parity_count,
+        0 if record.data_fragment_count else get_holder_mask(state, record),
+        upload.gap_start,
+    )
+    if age_s := round_age(expiry_age_s):
+        changes.expiry_ages_s[upload_id] = age_s
+        progress.receipt_round_ids[age_s] = max(upload.round_id, progress.receipt_round_ids.get(age_s, 0))
+
+
+def remove_erased_models(federation: Federation, models: list[Model]) -> list[Model]:
+    return [
+        model
+        for model in models
+        if not ((owner := federation.clients.get(model.client_id)) and owner.is_version_erased(model.version))
+    ]
+
+
+def add_imported_models(changes: Changes, federation: Federation, models: list[Model]) -> None:
+    changes.models += models
+
+
 def apply_uploads(state: LedgerState, changes: Changes, record: ImportUploadsRecord) -> Verdict:
-    if not (progress := _find_progress(state, record.federation)):
+    if not (progress := find_progress(state, record.federation)):
         return Verdict.UNKNOWN_TARGET
     if record.after_source_upload_id > progress.last_source_upload_id:
         return Verdict.PREDECESSOR_CHANGED
     uploads = [each for each in record.uploads if each.source_upload_id > progress.last_source_upload_id]
-    for upload in uploads:
-        if upload.record.attempt_id and (
-            verdict := check_fragments(state, upload.record, get_holder_mask(state, upload.record))
-        ):
-            return verdict
+    if verdict := check_stored_uploads(state, uploads):
+        return verdict
     # Later lineages get at most this age, and a receipt must not be older than a lineage that lists it.
     max_ages_s = [age_s for _, age_s in progress.model_ages[-1:]]
     for upload in uploads:
         _assign_upload_id(state.cluster, progress, upload.source_upload_id)
-        add_upload(
-            state,
-            changes,
-            upload.record,
-            upload.round_id,
-            upload.ordinal,
-            get_holder_mask(state, upload.record),
-            upload.gap_start,
-        )
-        if age_s := min([round_age(upload.expiry_age_s), *max_ages_s]):
-            changes.expiry_ages_s[state.cluster.last_upload_id] = age_s
-            progress.receipt_round_ids[age_s] = max(upload.round_id, progress.receipt_round_ids.get(age_s, 0))
+        age_s = min([upload.expiry_age_s, *max_ages_s])
+        add_imported_upload(state, changes, progress, state.cluster.last_upload_id, upload, age_s)
         if upload.is_lost:
             progress.lost_upload_ids.append(state.cluster.last_upload_id)
     changes.federation_names.add(record.federation)
@@ -115,20 +156,16 @@ def check_rows(federation: Federation, models: list[Model], clients: list[Client
 
 
 def apply_rows(state: LedgerState, changes: Changes, record: ImportRowsRecord) -> Verdict:
-    if not (progress := _find_progress(state, record.federation)):
+    if not (progress := find_progress(state, record.federation)):
         return Verdict.UNKNOWN_TARGET
     federation, position = state.federations[record.federation], state.cluster.position
     clients = [CLIENT_DECODER.decode(row) for row in record.clients]
     models = [replace(MODEL_DECODER.decode(row), round_id=position) for row in record.models]
     check_rows(federation, models, clients)
     if record.model_age_s is not None:
-        _add_model_age(progress, position, record.model_age_s)
+        add_model_age(progress, position, record.model_age_s)
     # A repeated page can have lineages of a client whose erasure a later page has imported.
-    changes.models += [
-        model
-        for model in models
-        if not ((owner := federation.clients.get(model.client_id)) and owner.is_version_erased(model.version))
-    ]
+    add_imported_models(changes, federation, remove_erased_models(federation, models))
     changes.federation_names.add(federation.name)
     lifecycle = federation.lifecycle
     for client in clients:
@@ -150,7 +187,7 @@ def apply_rows(state: LedgerState, changes: Changes, record: ImportRowsRecord) -
 
 
 def apply_page(state: LedgerState, changes: Changes, record: ImportPageRecord) -> Verdict:
-    if not (progress := _find_progress(state, record.federation)):
+    if not (progress := find_progress(state, record.federation)):
         return Verdict.UNKNOWN_TARGET
     federation, summary = state.federations[record.federation], record.summary
     if progress.summary and summary.round_id < progress.summary.round_id:

@@ -124,6 +124,8 @@ def _create_scan(cluster: ClusterState, federation: Federation) -> ExpiryScan:
 def _get_receipt_horizon(cluster: ClusterState, federation: Federation, scan: ExpiryScan) -> int:
     """An import commits its receipts before its lineages, so a position within it dates only the latter."""
     progress, previous = federation.lifecycle.imported, federation.retention.receipt_horizon
+    if federation.lifecycle.pending_backfill:
+        return previous
     if not progress or scan.history_horizon >= progress.last_page_position:
         return scan.history_horizon
     if not _find_aging_import(federation):

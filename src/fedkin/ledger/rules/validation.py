@@ -80,7 +80,7 @@ def check_record(state: LedgerState, record: Record) -> None:
         case ImportPageRecord():
             _check_new_settings(state, record.federation, record.summary.settings)
         case ImportUploadsRecord():
-            _check_imported_uploads(record.federation, record.uploads)
+            check_imported_uploads(record.federation, record.uploads)
 
 
 def check_counters(**counters: int) -> None:
@@ -170,7 +170,7 @@ def _check_new_settings(state: LedgerState, name: str, settings: FederationSetti
         check_settings_change(federation.settings, settings)
 
 
-def _check_imported_uploads(federation: str, uploads: list[ImportedUpload]) -> None:
+def check_imported_uploads(federation: str, uploads: list[ImportedUpload]) -> None:
     previous_id = 0
     for upload in uploads:
         check_counters(source_upload_id=upload.source_upload_id, ordinal=upload.ordinal)

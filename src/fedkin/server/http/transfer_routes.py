@@ -12,6 +12,8 @@ from fedkin.protocol.transfer import (
     MAX_BATCH_PAYLOAD_BYTES,
     MAX_BATCH_PAYLOAD_COUNT,
     MSGPACK_TYPE,
+    BackfillCursor,
+    BackfillRows,
     BackupNotice,
     Counter,
     ExportCursor,
@@ -26,6 +28,7 @@ from fedkin.server.http.exchange import Request, Response, create_json_response,
 from fedkin.server.http.routing import route
 from fedkin.server.node import Node
 from fedkin.server.operations.preconditions import Precondition
+from fedkin.server.transfer.backfill_importer import BackfillImporter
 from fedkin.server.transfer.exporter import Exporter
 from fedkin.server.transfer.importer import Importer
 from fedkin.server.transfer.lifecycle import LifecycleService
@@ -47,6 +50,7 @@ class TransferRoutes:
         self._lifecycle = LifecycleService(node)
         self._exporter = Exporter(node)
         self._importer = Importer(node)
+        self._backfill = BackfillImporter(node)
 
     @route("GET", FEDERATION_PATH + "/phase", "admin", PhaseStatus)
     async def get_phase(self, request: Request) -> Response:
@@ -133,6 +137,29 @@ class TransferRoutes:
         await self._importer.import_rows(
             name, await _receive_message(request, MAX_IMPORT_BODY_BYTES, PageRows), get_precondition(request)
         )
+        return Response(b"", status=204)
+
+    @route("POST", FEDERATION_PATH + "/export/backfill", "admin", MSGPACK_TYPE, MSGPACK_TYPE)
+    async def read_backfill_page(self, request: Request) -> Response:
+        """Get the next receipts or lineages up to an export's base."""
+        name = request.get_name("federation")
+        cursor = await _receive_message(request, MAX_MESSAGE_BYTES, BackfillCursor)
+        return request.admit_response(_create_response(await self._exporter.read_backfill_page(name, cursor)))
+
+    @route("POST", FEDERATION_PATH + "/backfill/uploads", "admin", None, MSGPACK_TYPE, query=("source_id",))
+    async def import_backfill_uploads(self, request: Request) -> Response:
+        """Import a batch of uploads up to the base, with their bytes."""
+        name, source_id = request.get_name("federation"), request.parameters.get("source_id", "")
+        batch = await _receive_message(request, MAX_PAYLOAD_BYTES + MAX_BATCH_PAYLOAD_BYTES, UploadBatch)
+        await self._backfill.import_uploads(name, source_id, batch)
+        return Response(b"", status=204)
+
+    @route("POST", FEDERATION_PATH + "/backfill/rows", "admin", None, MSGPACK_TYPE, query=("source_id",))
+    async def import_backfill_rows(self, request: Request) -> Response:
+        """Import lineages up to the base, or end the backfill."""
+        name, source_id = request.get_name("federation"), request.parameters.get("source_id", "")
+        rows = await _receive_message(request, MAX_IMPORT_BODY_BYTES, BackfillRows)
+        await self._backfill.import_rows(name, source_id, rows)
         return Response(b"", status=204)
 
 

@@ -35,7 +35,7 @@ from fedkin.protocol.schema import (
     load_parameters,
 )
 from fedkin.protocol.statistics import match_statistic_patterns
-from fedkin.protocol.transfer import Branch
+from fedkin.protocol.transfer import MIN_BACKFILL_UPLOAD_COUNT, Branch
 from fedkin.server.operations.preconditions import Precondition, check_generation, create_repetition_error
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.phases import check_not_moved, get_time_ms
@@ -132,6 +132,15 @@ class AdminService:
                 raise ConflictError(
                     f"federation {name!r} was not deleted, because its credentials have changed meanwhile: "
                     "repeat the command"
+                )
+            cluster = self._context.state.cluster
+            if (
+                name in cluster.pending_moves
+                and cluster.upload_counts.get(name, 0) >= MIN_BACKFILL_UPLOAD_COUNT
+            ):
+                raise ConflictError(
+                    f"the destination of federation {name!r} may still lack old uploads: repeat the move. If "
+                    "the destination is lost, run 'fedkin federation suspend' here first"
                 )
             record = create_deletion_record(federation)
             await self.commit_record(

@@ -11,6 +11,7 @@ from fedkin.cluster.network.peers import PeerError
 from fedkin.ledger import lookups
 from fedkin.ledger.placement.durability import get_quorum_size
 from fedkin.ledger.records import HistoryKey
+from fedkin.ledger.replica import HistoryIncompleteError
 from fedkin.ledger.state import Model, Upload
 from fedkin.protocol.concurrency import start_calls
 from fedkin.protocol.errors import UnavailableError
@@ -84,7 +85,12 @@ class HistoryFinder:
         request = FindHistoryRow(
             federation.name, federation.lifecycle.history_key, client_id, key_column, key
         )
+        is_incomplete = federation.lifecycle.pending_backfill is not None  # It can end during the lookup.
         if (reply := await self._find_local_row(request)) == HistoryRow():
+            if is_incomplete:
+                raise HistoryIncompleteError(
+                    "old receipts and lineages of a move or restore are still being copied"
+                )
             reply = await self._find_peer_row(request)
             if row := reply.upload or reply.model:  # The peer may also delete its expired rows later.
                 await lookups.verify_row_is_indexed(self._context.replica, row)

@@ -11,7 +11,12 @@ from fedkin.ledger.state import Client, ImportProgress, Model, Upload
 
 
 def convert_rows(
-    database: Database, name: str, progress: ImportProgress, models: list[Model], clients: list[Client]
+    database: Database,
+    name: str,
+    progress: ImportProgress,
+    base_upload_id: int,
+    models: list[Model],
+    clients: list[Client],
 ) -> tuple[list[Model], list[Client]]:
     """An input whose receipt has expired gets the id 0, so that its lineage is expired here too.
 
@@ -22,7 +27,7 @@ def convert_rows(
     candidate_ids = list(map(progress.get_upload_id, source_ids))
     imported_ids = database.filter_upload_ids(name, candidate_ids, is_retained=False)
     upload_ids = {
-        source_id: upload_id if upload_id in imported_ids else 0
+        source_id: upload_id if upload_id in imported_ids or source_id <= base_upload_id else 0
         for source_id, upload_id in zip(source_ids, candidate_ids, strict=True)
     }
     latest_ids = [upload_ids[client.upload.upload_id] for client in clients if client.upload]

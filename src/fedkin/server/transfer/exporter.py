@@ -8,13 +8,20 @@ import msgspec
 
 from fedkin.ledger.database import Database
 from fedkin.ledger.rules import ages
+from fedkin.ledger.rules.export_checks import list_required_ids
+from fedkin.ledger.rules.imports import CLIENT_DECODER
 from fedkin.ledger.rules.retention import get_receipt_round_id
 from fedkin.ledger.state import Federation, Upload
-from fedkin.protocol.errors import ConflictError, InvalidRequestError, UnavailableError
+from fedkin.protocol.errors import ConflictError, FedkinError, InvalidRequestError, UnavailableError
 from fedkin.protocol.transfer import (
     FIRST_MODEL_KEY,
     MAX_BATCH_PAYLOAD_BYTES,
     MAX_COUNTER,
+    MIN_BACKFILL_UPLOAD_COUNT,
+    BackfillCursor,
+    BackfillPage,
+    BackfillRows,
+    ExportBase,
     ExportCursor,
     ExportDefinition,
     ExportedUpload,
@@ -37,8 +44,11 @@ class Exporter:
         self._node = node
         self._context = node.context
 
-    async def get_definition(self, name: str) -> ExportDefinition:
+    async def get_definition(self, name: str, *, needs_all_rows: bool = True) -> ExportDefinition:
         federation = await self._read_federation(name)
+        if needs_all_rows:
+            _check_no_backfill(federation)
+        base = await self._create_base(federation)
         source_id = get_history_id(self._context.config.cluster_id, self._context.state, federation)
         definition, origin_id = federation.definition, federation.lifecycle.origin_id
         return ExportDefinition(
@@ -50,6 +60,7 @@ class Exporter:
             federation.settings,
             origin_id,
             federation.lifecycle.branches,
+            base,
         )
 
     async def read_page(self, name: str, cursor: ExportCursor) -> ExportPage:
@@ -97,7 +108,11 @@ class Exporter:
             )
             has_all_clients = cursor.client_index == client_cursor.client_index == 0
             next_cursor = msgspec.structs.replace(
-                client_cursor, upload_id=last_id, model_position=model_position, model_key=model_key
+                client_cursor,
+                upload_id=last_id,
+                model_position=model_position,
+                model_key=model_key,
+                base_upload_id=cursor.base_upload_id,
             )
             rows = PageRows(
                 models,
@@ -108,6 +123,8 @@ class Exporter:
                 upload_ages=ages.list_upload_ages(cluster, federation) if model_position == position else [],
                 model_ages=ages.list_model_ages(cluster, federation) if models else [],
             )
+        required = await asyncio.to_thread(self._find_required_uploads, rows.clients, cursor.base_upload_id)
+        uploads = required + uploads
         expiry_ages_s = await self._read_expiry_ages(federation, uploads)
         self._context.registry.get_runtime(name)  # A deletion may have removed rows meanwhile.
         if replica.state.cluster is not cluster:
@@ -122,7 +139,36 @@ class Exporter:
         # This is read last, so that it covers the receipts that were deleted during the page.
         summary = msgspec.structs.replace(summary, receipt_round_id=get_receipt_round_id(federation))
         descriptions = [self._describe_upload(each, expiry_ages_s.get(each.upload_id, 0)) for each in uploads]
-        return ExportPage(descriptions, msgspec.structs.replace(rows, summary=summary), payload_size_bytes)
+        rows = msgspec.structs.replace(rows, summary=summary)
+        return ExportPage(
+            descriptions[len(required) :], rows, payload_size_bytes, descriptions[: len(required)]
+        )
+
+    async def read_backfill_page(self, name: str, cursor: BackfillCursor) -> BackfillPage:
+        federation, replica = await self._read_federation(name), self._context.replica
+        _check_no_backfill(federation)
+        if replica.synced_position < cursor.base_position:
+            await replica.sync_history()
+        replica.check_history_complete()
+        cluster, uploads, models = self._context.state.cluster, list[Upload](), list[bytes]()
+        if cursor.upload_id < cursor.base_upload_id:
+            uploads = await asyncio.to_thread(
+                replica.database.list_uploads, name, cursor.upload_id, cursor.base_upload_id, ROWS_PER_PAGE
+            )
+            last_id = uploads[-1].upload_id if len(uploads) == ROWS_PER_PAGE else cursor.base_upload_id
+            cursor = msgspec.structs.replace(cursor, upload_id=last_id)
+        else:
+            models, position, key = await asyncio.to_thread(
+                _read_models, replica.database, name, cursor, cursor.base_position
+            )
+            cursor = msgspec.structs.replace(cursor, model_position=position, model_key=key)
+        expiry_ages_s = await self._read_expiry_ages(federation, uploads)
+        runtime = self._context.registry.get_runtime(name)
+        if replica.state.cluster is not cluster or runtime.federation is not federation:
+            raise UnavailableError("this node's state was replaced while it read the page")
+        descriptions = [self._describe_upload(each, expiry_ages_s.get(each.upload_id, 0)) for each in uploads]
+        rows = BackfillRows(models, cursor.model_position, cursor.model_position >= cursor.base_position)
+        return BackfillPage(descriptions, rows, runtime.schema.size_bytes, cursor)
 
     async def read_payloads(self, name: str, upload_ids: list[int]) -> dict[int, memoryview | None]:
         """Return the bytes of those uploads that are still retained, and None for one that is lost."""
@@ -131,8 +177,11 @@ class Exporter:
         if len(upload_ids) > max(1, MAX_BATCH_PAYLOAD_BYTES // size_bytes):
             raise InvalidRequestError(f"{len(upload_ids)} payloads exceed {MAX_BATCH_PAYLOAD_BYTES} bytes")
         found = await asyncio.to_thread(self._context.replica.find_uploads, upload_ids)
-        uploads = [each for each in found if each.federation == name]
-        payloads: dict[int, memoryview | None] = {}
+        uploads = [each for each in found if each.federation == name and self._context.is_retained(each)]
+        results = zip(uploads, await self._node.reader.read_payloads(uploads), strict=True)
+        payloads: dict[int, memoryview | None] = {
+            upload.upload_id: result.data for upload, result in results if not isinstance(result, FedkinError)
+        }
 
         async def add_payload(upload: Upload) -> None:
             try:
@@ -145,8 +194,35 @@ class Exporter:
                     f"upload {upload.sequence} of client {upload.client_id!r} cannot be read now: {error}"
                 ) from error
 
-        await asyncio.gather(*map(add_payload, uploads))
+        await asyncio.gather(*(add_payload(each) for each in uploads if each.upload_id not in payloads))
         return payloads
+
+    async def _create_base(self, federation: Federation) -> ExportBase | None:
+        replica, cluster = self._context.replica, self._context.state.cluster
+        upload_count, backfill = (
+            cluster.upload_counts.get(federation.name, 0),
+            federation.lifecycle.pending_backfill,
+        )
+        if upload_count < MIN_BACKFILL_UPLOAD_COUNT and not backfill:
+            return None
+        last_id, position, marks = (
+            cluster.last_upload_id,
+            cluster.position,
+            ages.list_model_ages(cluster, federation),
+        )
+        if backfill:
+            after_id = backfill.base.after_upload_id + backfill.id_offset
+        else:
+            await replica.sync_history()
+            first = await asyncio.to_thread(replica.database.list_uploads, federation.name, 0, last_id, 1)
+            after_id = first[0].upload_id - 1 if first else last_id
+        return ExportBase(after_id, last_id, position, upload_count, marks)
+
+    def _find_required_uploads(self, client_rows: list[bytes], base_upload_id: int) -> list[Upload]:
+        if not base_upload_id:
+            return []
+        upload_ids = list_required_ids(list(map(CLIENT_DECODER.decode, client_rows)))
+        return self._context.replica.find_uploads(upload_ids[upload_ids <= base_upload_id].tolist())
 
     async def _read_retained_payload(self, upload: Upload) -> memoryview | None:
         if not self._context.is_retained(upload):
@@ -194,8 +270,16 @@ class Exporter:
         )
 
 
+def _check_no_backfill(federation: Federation) -> None:
+    if federation.lifecycle.pending_backfill:
+        raise ConflictError(
+            f"federation {federation.name!r} still lacks old uploads and lineages of its move or restore: "
+            "let that command finish, or repeat it"
+        )
+
+
 def _read_models(
-    database: Database, name: str, cursor: ExportCursor, position: int
+    database: Database, name: str, cursor: ExportCursor | BackfillCursor, position: int
 ) -> tuple[list[bytes], int, tuple[str, int] | None]:
     """Return the next models up to `position`, and the next cursor's `model_position` and `model_key`."""
     after = (cursor.model_position + 1, *(cursor.model_key or FIRST_MODEL_KEY))

@@ -21,10 +21,11 @@ def update_transfer_metrics(state: LedgerState) -> None:
     _PENDING_MOVES.set(len(state.cluster.pending_moves))
     for name, federation in state.federations.items():
         lifecycle = federation.lifecycle
-        if lifecycle.phase == "importing" and (progress := lifecycle.imported):
-            cursor = progress.cursor
+        backfill, progress = lifecycle.pending_backfill, lifecycle.imported
+        if progress and (backfill or lifecycle.phase == "importing"):
+            cursor, position = progress.cursor, backfill.changed_position if backfill else 0
             _IMPORT_PROGRESS.labels(name).set(
-                progress.last_source_upload_id + cursor.model_position + cursor.client_index
+                progress.last_source_upload_id + cursor.model_position + cursor.client_index + position
             )
-        elif lifecycle.phase != "moved":
+        if lifecycle.phase not in ("importing", "moved"):
             _BACKUP_TIME.labels(name).set(lifecycle.backup_time_s)
