@@ -73,6 +73,23 @@ async def test_member_that_is_cut_off_from_a_working_leader_is_left_without_an_e
         assert all(election.cancelled() for election in elections)
 
 
+async def test_member_that_fails_after_its_probe_is_not_selected():
+    async with open_selector() as (selector, members, _):
+        for member in members:
+            member.is_answering.clear()
+
+        async def answer_once(timeout_s):
+            del members[1].get_committed_revision
+
+        members[1].get_committed_revision = answer_once
+        selector.report_failure(members[0])
+        with pytest.raises(EtcdError, match="no quorum") as failure:
+            await selector.send_request(lambda *_: asyncio.sleep(0), 1)
+        assert failure.value.is_rejected
+        members[2].is_answering.set()
+        assert await selector.get_connection(60) is members[2]
+
+
 async def test_readers_share_a_request_but_never_one_that_was_sent_before_they_came():
     requests = asyncio.Queue()
 

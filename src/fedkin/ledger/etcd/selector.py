@@ -141,10 +141,11 @@ class MemberSelector:
         """Return a member that commits, and the time at which the probe was sent that shows it.
 
         It probes the current member, then all members, and then at each step the current one and one more.
+        Another member is selected only by a probe that has just ended, as it may have failed since.
         """
         current, late_s = self._current, self._get_late_time_s()
-        probe_times: dict[EtcdConnection, float] = {}
-        has_current_committed: asyncio.Future[None] = asyncio.Future()
+        working_members: list[EtcdConnection] = []
+        choice: asyncio.Future[tuple[EtcdConnection, float]] = asyncio.Future()
         election: asyncio.Task[None] | None = None
         started_at, step_s, deadline = time.monotonic(), late_s / 2, math.inf
 
@@ -152,27 +153,26 @@ class MemberSelector:
             nonlocal deadline
             probed_at = time.monotonic()
             if await self._probe_member(connection, self._timeouts.commit_s):
-                probe_times[connection] = probed_at
+                working_members.append(connection)
                 # A change of member delays the watch, so the current one may be somewhat slower.
                 deadline = min(deadline, time.monotonic() + self._get_comparable_time_s(probed_at))
                 if election:
                     election.cancel()
-                if connection is current and not has_current_committed.done():
-                    has_current_committed.set_result(None)
+                if (connection is current or time.monotonic() > deadline) and not choice.done():
+                    choice.set_result((connection, probed_at))
 
         tasks = {asyncio.create_task(probe_member(current))}
         try:
-            while not (await asyncio.wait([has_current_committed], timeout=step_s))[0]:
-                if time.monotonic() > deadline:
-                    return next(iter(probe_times.items()))
+            while not (await asyncio.wait([choice], timeout=step_s))[0]:
                 # Probes keep a slow disk busy, so they become rarer.
                 step_s = max(step_s, (time.monotonic() - started_at) / 8)
                 tasks = {task for task in tasks if not task.done()}
-                targets = {current, next(self._rotation)} if election else self._connections
+                targets = {current, next(self._rotation)} if election else set(self._connections)
+                targets.update(working_members[:1])
                 tasks.update(asyncio.create_task(probe_member(target)) for target in targets)
-                if not election or (election.done() and not probe_times):
+                if not election or (election.done() and not working_members):
                     tasks.add(election := asyncio.ensure_future(self._replace_leader(late_s)))
-            return current, probe_times[current]
+            return choice.result()
         finally:
             for task in tasks:
                 task.cancel()
