@@ -42,25 +42,35 @@ Weekly orders of the untrained model:
 | Fall with a run of zeros | 7 or 11 | 43 | 43 | 12 |
 | Four days after an unflagged holiday peak | under 250 | 169 | 169 | 168 |
 
-## Two open regressions
+## Two regressions, and their fix
 
-**The rise of a slow seller** from 1 to 6 units a day gets an order of 26 for 42, where 0.4.0 gave 44: Poisson noise at the old level makes its margin wide.
-A prototype, not in the product, multiplies each earlier step by `min(1, sqrt((v + exp(-h)) / (v + exp(-m))))`. Here `v = (_MIN_CHANGE / _NOISE_MULTIPLE)²`,
+**The rise of a slow seller** from 1 to 6 units a day got an order of 26 for 42, where 0.4.0 gave 44: Poisson noise at the old level made its margin wide.
+The guard now multiplies each earlier step by `min(1, sqrt((v + exp(-h)) / (v + exp(-m))))`. Here `v = (_MIN_CHANGE / _NOISE_MULTIPLE)²`,
 `h = max(nearest, log_levels)`, and `m` is the mean of the step's two log weeks. Its Poisson minimum is `exp(-(nearest + log_levels) / 4)`.
 
 The table has the share of 20,000 Poisson products for which the guard applies after three weeks, and the mean absolute error of the level, in percent.
 
 | Margin | 2 to 6 | 1 to 6 | 0.5 to 4 | Steady 0.3 | Steady 1 | Steady 2 |
 |---|---|---|---|---|---|---|
-| The product's | 19, 28.4 | 26, 32.4 | 10, 39.5 | 0.11, 19.20 | 0.07, 10.52 | 0.03, 7.42 |
+| Before | 19, 28.4 | 26, 32.4 | 10, 39.5 | 0.11, 19.20 | 0.07, 10.52 | 0.03, 7.42 |
 | Scaled steps, without `v` | 68, 16.4 | 91, 11.4 | 85, 15.5 | 0.36, 19.36 | 0.12, 10.55 | 0.06, 7.43 |
 | With `v` | 57, 19.2 | 88, 12.3 | 81, 16.7 | 0.34, 19.34 | 0.11, 10.54 | 0.06, 7.43 |
-| The prototype: also the new minimum | 57, 19.2 | 88, 12.3 | 81, 16.7 | 0.03, 19.16 | 0.08, 10.53 | 0.04, 7.43 |
+| **Also the new minimum** | 57, 19.2 | 88, 12.3 | 81, 16.7 | 0.03, 19.16 | 0.08, 10.53 | 0.04, 7.43 |
 
-Without retraining, it takes M5 from 32.78 to 32.74, and leaves orange juice at 40.87. Favorita and Rossmann were not measured, and its test run is incomplete.
+**A launch that decays** from 100 to 15 units a day got up to 35% more than in 0.4.0. Its own steps were the margin. Subtracting the mean step had changed nothing, which wrongly
+cleared the trend. Now only steps against the change count as noise: their 85th percentile equals the 70th of the absolute steps if the noise is symmetric.
 
-**A launch that decays** from 100 to 15 units a day in six weeks gets 236 for 105, with `check`, where 0.4.0 gave 162. The guess was that the trend widens
-the margin, but subtracting the mean step changed nothing.
+| Decay | Last two weeks' mean | 0.4.0 | Absolute steps | Signed steps |
+|---|---|---|---|---|
+| Geometric, 42 and 56 days | 145, 133 | 196, 236 | 265, 167 | 178, 168 |
+| Linear | 200, 176 | 349, 316 | 349, 218 | 243, 218 |
+| Settling at 15 | 121, 117 | 185, 174 | 185, 174 | 128, 136 |
+
+Signed steps need three earlier steps, so six weeks. With one or two, chance gave new stores false changes: the share of their weight on mature stores of their
+own type fell to 56 and 69%, where the test demands 70. So a launch of five weeks still gets what 0.4.0 gave, 274 for 155.
+
+Both changes together, in two-week WAPE of the untrained model at 13 origins of 2 to 20 stores: M5 38.42 to 38.24, Favorita 8.88 to 8.86, Rossmann 3.86 unchanged,
+orange juice 44.48 to 44.52.
 
 ## Design
 

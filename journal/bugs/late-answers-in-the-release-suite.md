@@ -31,8 +31,8 @@ the end of the body, and the checker from before the connection. That fits the 4
 The ready node that refused is [fixed](paused-node-is-ready.md).
 
 **A wrong guess:** that four runs would fit on 17 cores. So the nine-node run is no idle repeat, and it is far worse than the release's. Its recorder had
-no gap above 3 s, so the delay was in the nodes. Whether it is only a lack of CPU time or a regression is **not known**. Readiness after a pause and
-stand-ins for hanging reads are new, and both react to delays.
+no gap above 3 s, so the delay was in the nodes. A regression was suspected, since readiness after a pause and
+stand-ins for hanging reads were new, and both react to delays.
 
 Soon after those runs, the machine's host took 42% of its CPU time. Every late refusal that was looked at fell under full disks, where the ledger still commits.
 
@@ -47,5 +47,5 @@ The suspicion was that any ledger entry extends an upload's deadline. That is re
 
 Both were found by reading, and `tests/server/test_deadlines.py` holds them. That they explain the long runs' late refusals is not shown.
 
-**Next step.** `python -m faults run DIRECTORY --nodes=9 --encoding=int8 --seed=109 --credential-change-interval-s=3 --syncs=40000 --syncs-per-s=58`,
-alone on a machine, and then the other seeds.
+**The repeat.** The same source and seed on nine nodes, alone on 32 cores at a raised priority, passed: 119 faults, 40,341 syncs, no violation, and a longest refusal
+of 3.8 s. So the 270 late refusals and the long syncs came from the lack of CPU time. The other seeds were not repeated on that source.
