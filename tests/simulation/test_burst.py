@@ -114,6 +114,10 @@ def test_checker_reports_each_kind_of_wrong_answer(encoding):
     assert "two digests" in list_violations(digest="b")
     assert "sum to 0.8" in list_violations(lineage=lineage[:2])
     assert "lacks a chosen neighbor" in list_violations(lineage=lineage[:2])
+    foreign_lineage = [lineage[0], lineage[1], LineageEntry("store-3", 5, 9, digest, weights[2])]
+    foreign_checker = AnswerChecker(fleet)
+    foreign_checker.check_model("store-0", dataclasses.replace(correct, lineage=foreign_lineage), 0)
+    assert foreign_checker.violations == ["store-0 version 2 has an input of another federation"]
     assert "own upload first" in list_violations(lineage=lineage[::-1])
     assert "two round ids" in list_violations(receipt=Receipt("store-0", 5, 10, digest))
     assert "got the receipt" in list_violations(receipt=Receipt("store-0", 5, 9, "other"))
@@ -139,6 +143,25 @@ def test_checker_requires_a_neighbor_only_after_a_version_that_had_one(sole_inpu
         parameters = fleet.schema.decode(blend_parameters(fleet.schema, payloads, weights))
         checker.check_model("store-1", Model(parameters, version, "a", False, lineage, 0.0, None), 1)
     assert ["lacks a chosen neighbor" in each for each in checker.violations] == [True] * violation_count
+
+
+def test_federations_divide_the_clients_unevenly_and_have_the_middle_size_on_average():
+    workload = Workload(client_count=200_000, federation_count=1000, min_parameter_count=10_000)
+    federations = workload.list_federations()
+    assert [index for each in federations for index in each.client_indexes] == list(range(200_000))
+    counts = [len(each.client_indexes) for each in federations]
+    assert counts[0] == pytest.approx(40_000, rel=0.01) and min(counts) > 0
+    sizes = [each.parameter_count for each in federations]
+    assert (min(sizes), max(sizes)) == (10_000, 200_000)
+    assert np.average(sizes, weights=counts) == pytest.approx(100_000, rel=0.05)
+
+
+def test_burst_completes_with_federations_of_several_sizes_and_a_node_killed(tmp_path):
+    options = ["--nodes=3", "--fault=kill", "--federations=5", "--min-parameters=10", "--encoding=int8"]
+    process = run_bench("burst", *SMALL_LOAD, *options, "--json", tmp_path / "report")
+    assert process.returncode == 0, process.stdout + process.stderr
+    report = json.loads((tmp_path / "report").read_text())
+    assert report["latencies"]["sync"]["completed_count"] == 60 and report["recomputed_count"] > 0
 
 
 def test_burst_completes_over_tls_and_slow_links_with_a_node_killed(tmp_path):

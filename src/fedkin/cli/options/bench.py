@@ -30,6 +30,18 @@ _OPTIONS = [
         type=click.IntRange(1, MAX_PAYLOAD_BYTES // 4),
     ),
     _create_workload_option(
+        "--federations",
+        "federation_count",
+        "Federations, which share the clients by Zipf's law.",
+        type=POSITIVE_INTEGER,
+    ),
+    _create_workload_option(
+        "--min-parameters",
+        "min_parameter_count",
+        "Spread several federations' model sizes from this to --parameters.",
+        type=POSITIVE_INTEGER,
+    ),
+    _create_workload_option(
         "--encoding", "encoding", "The federation's encoding.", type=click.Choice(get_args(Encoding))
     ),
     _create_workload_option(

@@ -21,7 +21,7 @@ class AnswerChecker:
 
     def __init__(self, fleet: SyntheticFleet) -> None:
         self.violations: list[str] = []
-        self._fleet = fleet
+        self.fleet = fleet
         self._versions: dict[str, int] = {}
         self._first_versions_with_alike_neighbor: dict[str, float] = {}
         self._round_ids: dict[tuple[str, int], int] = {}
@@ -47,13 +47,16 @@ class AnswerChecker:
                 f"{subject} lacks a chosen neighbor, or is from a release before 0.3.0: "
                 f"it has {len(model.lineage)} inputs"
             )
-        if self._has_alike_neighbor(model):
+        indexes = [get_client_index(entry.client_id) for entry in model.lineage]
+        if self._has_alike_neighbor(indexes):
             self._first_versions_with_alike_neighbor[client_id] = min(first_version, model.version)
         if not math.isclose(total := sum(entry.weight for entry in model.lineage), 1, abs_tol=1e-5):
             self.violations.append(f"{subject} has weights that sum to {total:.7g}")
         elif model.lineage[0].client_id != client_id:
             self.violations.append(f"{subject} does not list its own upload first")
-        elif not self._matches_sampled_blend(model):
+        elif not all(map(self.fleet.federation.client_indexes.__contains__, indexes)):
+            self.violations.append(f"{subject} has an input of another federation")
+        elif not self._matches_sampled_blend(model, indexes):
             self.violations.append(f"{subject} differs from its lineage at sampled positions")
 
     def check_receipt(self, client_id: str, sequence: int, digest: str, model: Model) -> None:
@@ -69,9 +72,9 @@ class AnswerChecker:
 
     def recompute_model(self, client_id: str, model: Model) -> None:
         """Regenerate every input of `model`, and require their reference blend to equal it bit for bit."""
-        subject, schema = f"{client_id} version {model.version}", self._fleet.schema
+        subject, schema = f"{client_id} version {model.version}", self.fleet.schema
         payloads = [
-            self._fleet.generate_payload(get_client_index(entry.client_id), entry.sequence)
+            self.fleet.generate_payload(get_client_index(entry.client_id), entry.sequence)
             for entry in model.lineage
         ]
         for entry, payload in zip(model.lineage, payloads, strict=True):
@@ -84,22 +87,18 @@ class AnswerChecker:
             if not np.array_equal(model.parameters["weights"], expected["weights"]):
                 self.violations.append(f"{subject} differs from the weighted sum of its lineage")
 
-    def _has_alike_neighbor(self, model: Model) -> bool:
+    def _has_alike_neighbor(self, indexes: list[int]) -> bool:
         """Only the heaviest neighbor is compared. A hub belongs to no group."""
-        indexes = [get_client_index(entry.client_id) for entry in model.lineage[:2]]
-        groups = [self._fleet.groups[index] for index in indexes if index != HUB_INDEX]
+        groups = [self.fleet.groups[index] for index in indexes[:2] if index != HUB_INDEX]
         return len(groups) == 2 and groups[0] == groups[1]
 
-    def _matches_sampled_blend(self, model: Model) -> bool:
+    def _matches_sampled_blend(self, model: Model, indexes: list[int]) -> bool:
         actual = model.parameters["weights"]
         stride = max(1, len(actual) // SAMPLED_POSITION_COUNT)
-        positions = slice(zlib.crc32(model.digest.encode()) % stride, None, stride)
-        inputs = [
-            self._fleet.generate_values(get_client_index(entry.client_id), entry.sequence, positions)
-            for entry in model.lineage
-        ]
-        weights = [entry.weight * self._fleet.value_unit for entry in model.lineage]
+        positions = np.arange(zlib.crc32(model.digest.encode()) % stride, len(actual), stride)
+        inputs = self.fleet.sample_values(indexes, [entry.sequence for entry in model.lineage], positions)
+        weights = [entry.weight * self.fleet.value_unit for entry in model.lineage]
         # einsum, unlike dot, starts no BLAS threads.
-        expected = np.einsum("i,ij", weights, np.array(inputs))
-        tolerance = 1e-6 * np.abs(expected).max() + self._fleet.max_encoding_error
+        expected = np.einsum("i,ij", weights, inputs)
+        tolerance = 1e-6 * np.abs(expected).max() + self.fleet.max_encoding_error
         return bool(np.abs(actual[positions] - expected).max() <= tolerance)

@@ -21,7 +21,7 @@ from fedkin.simulation.burst.fleet import SyntheticFleet
 from fedkin.simulation.burst.results import Measurements, Sample
 from fedkin.simulation.burst.slow_link import SlowLinkTransport, run_proxies
 from fedkin.simulation.burst.target import derive_token
-from fedkin.simulation.burst.workload import HUB_INDEX, Operation, Workload, get_client_id
+from fedkin.simulation.burst.workload import HUB_INDEX, Operation, Workload, get_client_id, get_client_index
 
 RECOMPUTED_MODEL_COUNT = 25
 """Models per process that are kept and recomputed after the run, so that this delays no sync."""
@@ -35,9 +35,12 @@ class LoadGenerator:
     ) -> None:
         self._target = target
         self._workload = workload
-        self._fleet = fleet
+        fleets = list(map(fleet.select_federation, workload.list_federations()))
+        self._checkers = list(map(AnswerChecker, fleets))
+        self._checker_by_client = [
+            checker for checker in self._checkers for _ in checker.fleet.federation.client_indexes
+        ]
         self._operations = operations
-        self._checker = AnswerChecker(fleet)
         self.received_models: dict[str, Model] = {}
         """Each client's latest model, without parameters and neighbors. The caller may set earlier ones."""
         self._samples: list[Sample] = []
@@ -71,13 +74,21 @@ class LoadGenerator:
                         tasks.create_task(self._run_closed_loop(operations, stops_on_failure))
             cpu_s = time.process_time() - start_cpu_s
         await pool.release()
-        return Measurements(self._samples, self._checker.violations, cpu_s=cpu_s)
+        return Measurements(self._samples, self._take_violations(), cpu_s=cpu_s)
 
     def recompute_models(self) -> Measurements:
-        checker = AnswerChecker(self._fleet)
         for client_id, model in self._kept_models:
-            checker.recompute_model(client_id, model)
-        return Measurements(violations=checker.violations, recomputed_count=len(self._kept_models))
+            self._get_checker(client_id).recompute_model(client_id, model)
+        return Measurements(violations=self._take_violations(), recomputed_count=len(self._kept_models))
+
+    def _get_checker(self, client_id: str) -> AnswerChecker:
+        return self._checker_by_client[get_client_index(client_id)]
+
+    def _take_violations(self) -> list[str]:
+        violations = [violation for checker in self._checkers for violation in checker.violations]
+        for checker in self._checkers:
+            checker.violations.clear()
+        return violations
 
     def _get_time(self) -> float:
         return time.monotonic() - self._start_time
@@ -116,7 +127,7 @@ class LoadGenerator:
 
     def _keep_model(self, client_id: str, model: Model) -> None:
         """Keep a uniform sample of the models (reservoir sampling), and each client's latest version."""
-        if model.version == self._checker.get_version_floor(client_id):
+        if model.version == self._get_checker(client_id).get_version_floor(client_id):
             self.received_models[client_id] = replace(model, parameters={}, lineage=model.lineage[:1])
         self._model_count += 1
         if len(self._kept_models) < RECOMPUTED_MODEL_COUNT:
@@ -127,14 +138,15 @@ class LoadGenerator:
     def _create_transport(self, operation: Operation) -> Transport:
         """Every operation starts without knowledge of failed nodes, like a store that calls rarely."""
         client_id = get_client_id(operation.client_index)
+        federation = self._get_checker(client_id).fleet.federation.name
         transport = SlowLinkTransport(
             self._target.endpoints,
-            derive_token(self._target, self._workload.federation, operation.client_index),
+            derive_token(self._target, federation, operation.client_index),
             self._target.ca_certificate,
             seed=f"{client_id}/{operation.time_s}" if operation.kind == "retry" else client_id,
             timeout_s=self._workload.timeout_s,
             keep_alive=self._workload.keep_alive and not operation.has_slow_link,
-            federation=self._workload.federation,
+            federation=federation,
         )
         if operation.has_slow_link:
             transport.set_proxies(self._proxies)
@@ -144,7 +156,8 @@ class LoadGenerator:
         self, transport: Transport, operation: Operation, sample: Sample, sequence: int | None
     ) -> Model:
         client_id = get_client_id(operation.client_index)
-        path = f"/v1/federations/{self._workload.federation}/clients/{client_id}"
+        fleet = self._get_checker(client_id).fleet
+        path = f"/v1/federations/{fleet.federation.name}/clients/{client_id}"
         read = Request("GET", f"{path}/model")
         if operation.kind in ("read", "storm_read"):
             # Half of a storm's clients lost the answer to their last upload, and so lack the current model.
@@ -153,12 +166,12 @@ class LoadGenerator:
                 read.etag = format_etag(received.version, received.digest)
             return await self._send_request(transport, client_id, read, sample)
         sequence = sequence or self._choose_sequence(operation)
-        payload = self._fleet.generate_payload(operation.client_index, sequence)
+        payload = fleet.generate_payload(operation.client_index, sequence)
         digest = compute_digest(payload)
         request = Request(
             "PUT",
             f"{path}/uploads/{sequence}?return=model",
-            (self._fleet.schema.header, payload),
+            (fleet.schema.header, payload),
             may_be_applied=operation.kind in ("retry", "storm_retry"),
             digest=digest,
         )
@@ -168,7 +181,7 @@ class LoadGenerator:
             model = replace(
                 await self._send_request(transport, client_id, read, sample), receipt=error.receipt
             )
-        self._checker.check_receipt(client_id, sequence, digest, model)
+        self._get_checker(client_id).check_receipt(client_id, sequence, digest, model)
         return model
 
     def _choose_sequence(self, operation: Operation) -> int:
@@ -181,7 +194,7 @@ class LoadGenerator:
     async def _send_request(
         self, transport: Transport, client_id: str, request: Request, sample: Sample
     ) -> Model:
-        received = self.received_models.get(client_id)
+        received, checker = self.received_models.get(client_id), self._get_checker(client_id)
 
         def parse_response(response: Response) -> Model:
             sample.endpoint = response.endpoint
@@ -189,16 +202,16 @@ class LoadGenerator:
             if received and response.status == 304:
                 return received
             try:
-                model, _ = parse_model(response.body, client_id, self._fleet.schema)
+                model, _ = parse_model(response.body, client_id, checker.fleet.schema)
             except UnavailableError as error:
                 # The transport retries, which would hide the wrong answer.
-                self._checker.violations.append(f"{client_id} at {response.endpoint}: {error}")
+                checker.violations.append(f"{client_id} at {response.endpoint}: {error}")
                 raise
             return model
 
-        version_floor = self._checker.get_version_floor(client_id)
+        version_floor = checker.get_version_floor(client_id)
         model = await transport.send(request, parse_response)
         if model is not received:
-            self._checker.check_model(client_id, model, version_floor)
+            checker.check_model(client_id, model, version_floor)
             self._keep_model(client_id, model)
         return model

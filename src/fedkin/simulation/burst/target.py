@@ -1,6 +1,7 @@
 """The cluster under load and the credentials of the synthetic clients."""
 
 import hmac
+from concurrent.futures import ThreadPoolExecutor
 
 from msgspec.structs import asdict, replace
 
@@ -8,8 +9,10 @@ from fedkin.client.admin import AdminClient
 from fedkin.client.admin.admin_file import AdminFile
 from fedkin.client.credentials import Credentials
 from fedkin.protocol.messages import FederationSettings
-from fedkin.simulation.burst.fleet import SyntheticFleet
-from fedkin.simulation.burst.workload import Partition, Workload, get_client_id
+from fedkin.simulation.burst.fleet import create_initial_parameters
+from fedkin.simulation.burst.workload import FederationSpec, Partition, Workload, get_client_id
+
+_ENROLLMENT_THREAD_COUNT = 4
 
 
 class _SparseSettings(FederationSettings, frozen=True, omit_defaults=True):
@@ -34,15 +37,19 @@ def list_node_endpoints(target: AdminFile) -> list[str]:
 def enroll_fleet(
     target: AdminFile, workload: Workload, shard: Partition, settings: FederationSettings
 ) -> None:
-    """Create the federation and enroll the clients of `shard`. Repeating it changes nothing."""
-    federation = workload.federation
-    credentials = [
-        Credentials(
-            target.endpoints, federation, get_client_id(index), derive_token(target, federation, index)
-        )
-        for index in shard.list_clients(workload.client_count)
-    ]
+    """Create the federations and enroll the clients of `shard`. Repeating it changes nothing."""
     settings = replace(_SparseSettings(**asdict(settings)), encoding=workload.encoding)
-    with AdminClient(target.endpoints, target.admin_token, target.ca_certificate) as admin:
-        admin.create_federation(federation, SyntheticFleet(workload).initial_parameters, settings)
-        admin.register_credentials(federation, credentials)
+
+    def enroll_federation(federation: FederationSpec) -> None:
+        name = federation.name
+        credentials = [
+            Credentials(target.endpoints, name, get_client_id(index), derive_token(target, name, index))
+            for index in federation.client_indexes
+            if index in shard
+        ]
+        with AdminClient(target.endpoints, target.admin_token, target.ca_certificate) as admin:
+            admin.create_federation(name, create_initial_parameters(federation.parameter_count), settings)
+            admin.register_credentials(name, credentials)
+
+    with ThreadPoolExecutor(_ENROLLMENT_THREAD_COUNT) as executor:
+        list(executor.map(enroll_federation, workload.list_federations()))

@@ -17,14 +17,26 @@ FRONT_COUNT = 4
 FRONT_RATE_FACTOR = 9
 """The arrival rate during a front, as a multiple of the mean rate: 600/s for 8,000 syncs in 120 s."""
 MAX_REPEAT_DELAY_S = 5.0
+ZIPF_EXPONENT = 1.14
+"""The largest of 1,000 federations has a fifth of the clients."""
+MODEL_SIZE_COUNT = 21
 HUB_INDEX = 0
 HUB_SYNC_INTERVAL = 50
 """The hub syncs once per this many syncs. Attention would otherwise replace it with fresher uploads."""
 
 
+class FederationSpec(NamedTuple):
+    name: str
+    client_indexes: range
+    parameter_count: int
+
+
 class Workload(msgspec.Struct, frozen=True, kw_only=True):
     client_count: int = 12_000
     parameter_count: int = 200_000
+    federation_count: int = 1
+    min_parameter_count: int | None = None
+    """If set, the federations' model sizes are spread evenly from this to `parameter_count`."""
     encoding: Encoding = "float32"
     sync_count: int = 8_000
     duration_s: float = 120.0
@@ -53,6 +65,14 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
         for name, value in msgspec.structs.asdict(self).items():
             if isinstance(value, float) and not math.isfinite(value):
                 raise ConfigurationError(f"{name} is {value}, expected a finite number")
+        if self.federation_count > self.client_count:
+            raise ConfigurationError(
+                f"federation_count {self.federation_count} exceeds client_count {self.client_count}"
+            )
+        if (self.min_parameter_count or 0) > self.parameter_count:
+            raise ConfigurationError(
+                f"min_parameter_count {self.min_parameter_count} exceeds {self.parameter_count} parameters"
+            )
         if self.concurrency is not None and (self.storm_share or self.surge_syncs_per_s):
             raise ConfigurationError("a storm or a surge needs a schedule, so concurrency must not be set")
         if self.concurrency is None and self.time_limit_s is not None:
@@ -63,6 +83,25 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
         """A name that covers everything the uploads depend on, so that equal fleets share a preload."""
         fleet = f"{self.fleet}-hub" if self.has_hub else self.fleet
         return f"bench-{fleet}-{self.client_count}x{self.parameter_count}-{self.encoding}-{self.seed}"
+
+    def list_federations(self) -> list[FederationSpec]:
+        """Return the federations by descending size. Each has one client, and a share of the rest by Zipf."""
+        if (count := self.federation_count) == 1:
+            return [FederationSpec(self.federation, range(self.client_count), self.parameter_count)]
+        ranks = np.arange(1, count + 1)
+        shares = np.cumsum(ranks**-ZIPF_EXPONENT)
+        ends = [0, *(ranks + np.rint(shares / shares[-1] * (self.client_count - count))).astype(int).tolist()]
+        min_size = self.min_parameter_count or self.parameter_count
+        sizes = np.linspace(min_size, self.parameter_count, MODEL_SIZE_COUNT).astype(int).tolist()
+        # A stride near the golden ratio keeps the mean size of the few large federations in the middle.
+        return [
+            FederationSpec(
+                f"{self.federation}-{min_size}-{index}of{count}",
+                range(ends[index], ends[index + 1]),
+                sizes[(MODEL_SIZE_COUNT // 2 + 13 * index) % MODEL_SIZE_COUNT],
+            )
+            for index in range(count)
+        ]
 
     @property
     def peak_time_s(self) -> float:
