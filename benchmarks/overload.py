@@ -178,7 +178,9 @@ def main(factor: float, node_count: int, parameter_count: int, duration_s: float
             small_job = pool.apply_async(run_generator, (small_clients, parameter_count, *arguments))
         samples, end_time, goodput, per_cpu_s = run_phase("overload", duration_s, "run_open_loop", *rates)
         if small_fleets:
-            print_latencies("small federations", small_job.get())
+            print_latencies(
+                "small federations", [each for each in small_job.get() if each.start_time < end_time]
+            )
         measure_peak("after", concurrency)
     backlog = [sample for sample in samples if sample.start_time < end_time]
     backlog_end = max(sample.end_time for sample in backlog)

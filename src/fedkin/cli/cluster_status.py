@@ -3,10 +3,13 @@
 import click
 
 from fedkin.cli.options.admin import json_option, pass_admin_client, print_json, print_table
+from fedkin.cli.usage import print_usage
 from fedkin.client.admin import AdminClient
 from fedkin.client.admin.saved_states import RolledBackError
 from fedkin.protocol.errors import FederationMovedError, NotFoundError
 from fedkin.protocol.messages import ArchiveStatus, ClusterStatus
+
+_MAX_USAGE_ROW_COUNT = 10
 
 
 @click.command("status")
@@ -30,6 +33,9 @@ def show_status(admin: AdminClient, as_json: bool) -> None:
         raise SystemExit(7)
     if not status.has_quorum:
         raise SystemExit(1)
+    if not as_json and (usages := admin.list_usage()):
+        click.echo()
+        print_usage(usages, _MAX_USAGE_ROW_COUNT)
     is_rolled_back = _report_rollbacks(admin, status) or bool(status.fenced_federations)
     if any(node.state != "ready" for node in status.nodes):
         raise SystemExit(3)

@@ -15,6 +15,7 @@ from fedkin.cli.options.admin import json_option, pass_admin_client, print_json,
 from fedkin.cli.options.parameter_types import EXISTING_FILE
 from fedkin.cli.options.settings import pass_settings
 from fedkin.cli.options.tables import pass_catalog_options
+from fedkin.cli.usage import show_usage
 from fedkin.client.admin import AdminClient
 from fedkin.protocol.errors import ConfigurationError, InvalidUploadError
 from fedkin.protocol.messages import (
@@ -39,6 +40,7 @@ def command() -> None:
     """Create, configure, back up, restore, move and delete federations."""
 
 
+command.add_command(show_usage)
 for transfer_command in transfer.COMMANDS:
     command.add_command(transfer_command)
 

@@ -54,10 +54,12 @@ from fedkin.server.operations.history import HistoryFinder
 from fedkin.server.operations.lineage_check import LineageCheck
 from fedkin.server.operations.models import ModelReader
 from fedkin.server.operations.service import SyncService
+from fedkin.server.operations.usage import UsageReport
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRegistry
 from fedkin.server.state.health import LinkCheck, classify_status, is_usable_endpoint, list_zone_statuses
 from fedkin.server.state.stale_reads import StaleReadTracker
+from fedkin.server.state.storage_usage import StorageUsage, get_disk_usage
 from fedkin.server.sync.coordinator import Coordinator
 from fedkin.server.sync.links import Links
 from fedkin.server.upgrade.chain_layout import ChainLayout, ReadParts
@@ -124,6 +126,8 @@ class Node:
         self._trimmer = LogTrimmer(context)
         self.stale_reads = StaleReadTracker(context)
         self.archive = ArchiveService(context, self._replica_check)
+        self.storage = StorageUsage(context)
+        self.usage = UsageReport(context, self.storage)
         self.is_stopping = False
         self._link_check = LinkCheck(config.node_index, config.node_count)
         self._expiry_times = read_expiry_times(config).values()
@@ -183,6 +187,8 @@ class Node:
                 _logger.info("node_serving", position=context.state.cluster.position)
                 tasks.create_task(report_progress(context))
                 tasks.create_task(self.archive.run())
+                tasks.create_task(self.storage.run())
+                tasks.create_task(self.usage.run())
                 tasks.create_task(mark_erased_inputs(context))
                 tasks.create_task(release_old_inputs(context, self._models.rebuild_model))
                 tasks.create_task(self._snapshots.copy_history())
@@ -334,6 +340,7 @@ class Node:
             linked_nodes=self._link_check.linked_nodes,
             has_broken_link=self._link_check.has_broken_link,
             is_short_of_space=is_short_of_space(context),
+            disk_usage=get_disk_usage(context.fragments.space),
             is_stopping=self.is_stopping,
             is_store_stalled=self._holder.is_store_stalled,
             has_disk_fault=self._holder.has_disk_fault,

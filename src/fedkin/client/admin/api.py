@@ -47,6 +47,7 @@ from fedkin.protocol.messages import (
 from fedkin.protocol.names import validate_name
 from fedkin.protocol.schema import Parameters, Schema, load_parameters
 from fedkin.protocol.transfer import MSGPACK_TYPE, BackupNotice, PhaseChange, PhaseStatus, get_cluster_id
+from fedkin.protocol.usage import FederationUsage
 
 T = TypeVar("T")
 
@@ -214,6 +215,9 @@ class AdminApi:
         validate_name("client_id", client_id)
         request = Request("GET", f"{get_path(federation)}/clients?client_id={client_id}")
         return next(iter(self._fetch_message(request, list[ClientSummary])), None)
+
+    def list_usage(self) -> list[FederationUsage]:
+        return self._fetch_message(Request("GET", "/v1/usage"), list[FederationUsage])
 
     def get_cluster_status(self) -> ClusterStatus:
         """Prefer the view of a node that sees a quorum: one that is cut off knows nothing of the others."""

@@ -73,6 +73,7 @@ class PeerStatus(msgspec.Struct, frozen=True, array_like=True):
     has_broken_link: bool = False
     is_short_of_space: bool = False
     """Whether it cannot write a checkpoint, or an upload of the largest model."""
+    disk_usage: float = 0.0
     is_stopping: bool = False
     has_expired_certificate: bool = False
     purged_count: int = 0

@@ -24,6 +24,7 @@ from fedkin.protocol.errors import InvalidRequestError
 from fedkin.protocol.messages import ClusterStatus, FederationInfo, FederationSettings, FragmentReport
 from fedkin.protocol.names import validate_name
 from fedkin.protocol.schema import MAX_INITIAL_HEADER_BYTES, MAX_PAYLOAD_BYTES
+from fedkin.protocol.usage import FederationUsage
 from fedkin.server.http.client_routes import CLIENT_PATH
 from fedkin.server.http.exchange import SAFETENSORS_TYPE, Request, Response, create_json_response, decode_json
 from fedkin.server.http.routing import route
@@ -49,6 +50,12 @@ class AdminRoutes:
     async def list_federations(self, request: Request) -> Response:
         """List the federations."""
         return create_json_response(await self._node.admin.list_federations())
+
+    @route("GET", "/v1/usage", "admin", list[FederationUsage])
+    async def list_usage(self, request: Request) -> Response:
+        """List each federation's storage, and its recent uploads, refusals and latency."""
+        await self._node.admin.wait_until_current()
+        return create_json_response(await self._node.usage.list_cluster_usage())
 
     @route("PUT", FEDERATION_PATH, "admin", FederationInfo, bytes, query=("settings",), can_be_pending=True)
     async def create_federation(self, request: Request) -> Response:

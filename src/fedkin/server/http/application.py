@@ -44,6 +44,7 @@ from fedkin.server.monitoring import metrics
 from fedkin.server.node import Node
 from fedkin.server.runtime.tracebacks import drop_traceback
 from fedkin.server.state.authentication import authenticate, is_admin_token
+from fedkin.server.state.storage_usage import StorageLimitError
 from fedkin.server.timeouts import DRAIN_BODY_TIMEOUT_S, FAILURE_TIMEOUT_S, REFUSAL_TIMEOUT_S
 
 MAX_RETRY_AFTER_S = 30
@@ -196,7 +197,8 @@ class Application:
             metrics.LOOP_DELAY.observe(loop_delay_s := max(0.0, time.monotonic() - wake_time))
             delay_s = self.admission.get_queue_delay_s("upload") + loop_delay_s
             self._node.queue_delay_s += (delay_s - self._node.queue_delay_s) / QUEUE_DELAY_SMOOTHING_COUNT
-            self._handshakes.exchange_counts(self._has_idle_peer())
+            for federation, count in self._handshakes.exchange_counts(self._has_idle_peer()).items():
+                self._node.usage.record_refusals(federation.name, count)
 
     def _has_idle_peer(self) -> bool:
         """If so, this node's backlog is not a refused client's wait."""
@@ -205,6 +207,8 @@ class Application:
 
     def _report_error(self, request: Request, operation: str, error: FedkinError) -> Response:
         metrics.REQUEST_ERRORS.labels(operation, error.code).inc()
+        if isinstance(error, OverloadedError | RateLimitedError | StorageLimitError):
+            self._node.usage.record_refusals(request.federation.name, 1)
         if self._error_log_times_s.get(error.code) != (time_s := int(time.monotonic())):
             self._error_log_times_s[error.code] = time_s
             # The message can quote the request, so it is logged only for the node's own failures.
@@ -223,6 +227,8 @@ class Application:
 
     def _choose_retry_after_s(self, request: Request, error: FedkinError) -> float:
         """Also sets `retry_delay_s` of a refusal by a queue that is moving."""
+        if isinstance(error, StorageLimitError):
+            return random.randint(MAX_RETRY_AFTER_S // 6, MAX_RETRY_AFTER_S // 3)
         if isinstance(error, RateLimitedError):
             return random.randint(1, 3)
         if not isinstance(error, OverloadedError):

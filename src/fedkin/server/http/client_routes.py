@@ -83,6 +83,7 @@ class ClientRoutes:
                 )
         duration_s = time.monotonic() - start_time
         (metrics.SYNC_DURATION if return_value == "model" else metrics.UPLOAD_DURATION).observe(duration_s)
+        self._node.usage.record_upload(caller.federation, duration_s)
         return _add_server_timing(response, start_time)
 
     @route("GET", CLIENT_PATH + "/model", "client_or_admin", bytes, query=("min_version",))
@@ -155,16 +156,20 @@ class ClientRoutes:
     @contextlib.contextmanager
     def _charge_quota(self, caller: Caller, sequence: int) -> Iterator[None]:
         """Enclose an upload. A refused one and a retry of a saved one store nothing, and are free."""
-        if contains_sequence(get_client(self._node.context, caller)[1].used_sequences, sequence):
+        runtime, client = get_client(self._node.context, caller)
+        if contains_sequence(client.used_sequences, sequence):
             yield
             return
         client_key = _get_client_key(caller)
         self._quota.check(client_key, sequence)
+        self._node.storage.reserve_upload(runtime)
         try:
             yield
         except OutcomeUnknownError:
             self._quota.charge(client_key, sequence, caller.schema.size_bytes)
             raise
+        finally:
+            self._node.storage.release_upload(runtime)
         self._quota.charge(client_key, sequence, caller.schema.size_bytes)
 
     async def _validate_etag(

@@ -13,26 +13,8 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from fedkin.server.node import Node
+from fedkin.server.operations.usage import DURATION_BUCKETS_S as DURATION_BUCKETS_S
 from fedkin.server.state.health import has_full_disk
-
-DURATION_BUCKETS_S = (
-    0.005,
-    0.01,
-    0.015,
-    0.02,
-    0.03,
-    0.05,
-    0.075,
-    0.1,
-    0.15,
-    0.25,
-    0.5,
-    1.0,
-    2.0,
-    3.0,
-    5.0,
-    10.0,
-)
 
 prometheus_client.disable_created_metrics()  # type: ignore[no-untyped-call]
 
@@ -135,6 +117,7 @@ prometheus_client.REGISTRY.register(_PROCESSES)
 async def update_node_metrics(node: Node) -> None:
     """Refresh the gauges before a scrape."""
     await asyncio.to_thread(_update_system_metrics, node)
+    await node.usage.update_metrics()
     status = node.get_local_status()
     config = node.config
     _NODE_INFO.info(

@@ -1,0 +1,162 @@
+"""Counts each federation's retained uploads, and refuses those above a storage limit."""
+
+import asyncio
+from contextlib import suppress
+from dataclasses import dataclass
+
+from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S
+from fedkin.ledger.placement.durability import get_quorum_size
+from fedkin.ledger.state import Federation, Retention
+from fedkin.protocol.errors import UnavailableError, UploadRefusedError
+from fedkin.server.state.context import NodeContext
+from fedkin.server.state.federations import FederationRuntime
+from fedkin.storage.appender import DiskSpace
+
+NEARLY_FULL_USAGE = 0.85
+"""The rest of a disk is for the federations that are within their shares of it."""
+_PEER_USAGE_MARGIN = 0.15
+"""A peer's usage is a heartbeat old, in which a small disk can fill by this much."""
+REFRESH_INTERVAL_S = 1.0
+
+
+class StorageLimitError(UploadRefusedError):
+    pass
+
+
+def get_disk_usage(space: DiskSpace) -> float:
+    """Return the used part of the space that fragments can have."""
+    return space.size_bytes / max(1, space.size_bytes + space.available_bytes)
+
+
+@dataclass(slots=True)
+class _Counts:
+    expired_count: int
+    retention_key: tuple[int, int]
+    """That of the `Retention` under which `expired_count` was determined."""
+
+
+class StorageUsage:
+    """The ledger counts a federation's uploads. Only the number of expired ones needs the history."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._counts: dict[int, _Counts] = {}
+        self._reserved_counts: dict[int, int] = {}
+        self._bytes_per_share = 0.0
+        """What a federation may store while too few nodes have much space left, and otherwise 0."""
+
+    def get_storage_bytes(self, runtime: FederationRuntime) -> int | None:
+        """Return None until the expired uploads have been counted."""
+        federation = runtime.federation
+        if counts := self._counts.get(federation.federation_id):
+            return (
+                max(0, self._get_upload_count(federation) - counts.expired_count) * runtime.schema.size_bytes
+            )
+        if federation.retention.upload_horizon or federation.lifecycle.imported:
+            return None
+        return self._get_upload_count(federation) * runtime.schema.size_bytes
+
+    def find_refusal(self, runtime: FederationRuntime) -> str | None:
+        federation, settings = runtime.federation, runtime.federation.settings
+        if not self._bytes_per_share and get_disk_usage(self._context.fragments.space) >= NEARLY_FULL_USAGE:
+            self._bytes_per_share = self._compute_bytes_per_share()
+        if settings.max_storage_bytes is None and not self._bytes_per_share:
+            return None
+        reserved_count = self._reserved_counts.get(federation.federation_id, 0)
+        size_bytes = (self.get_storage_bytes(runtime) or 0) + reserved_count * runtime.schema.size_bytes
+        max_bytes = settings.max_storage_bytes
+        if max_bytes is not None and size_bytes + runtime.schema.size_bytes > max_bytes:
+            return (
+                f"federation {federation.name!r} has {size_bytes} bytes of uploads, and another would exceed "
+                f"its max_storage_bytes, {max_bytes}: raise that, or shorten upload_retention_s"
+            )
+        if 0 < (max_bytes := round(self._bytes_per_share * settings.share)) < size_bytes:
+            return (
+                f"the disks are nearly full, and federation {federation.name!r} has {size_bytes} bytes of "
+                f"uploads where its share allows {max_bytes}: add space, or shorten upload_retention_s"
+            )
+        return None
+
+    def reserve_upload(self, runtime: FederationRuntime) -> None:
+        """Count a new upload until `release_upload`, or raise `StorageLimitError`."""
+        if refusal := self.find_refusal(runtime):
+            raise StorageLimitError(refusal)
+        federation_id = runtime.federation.federation_id
+        self._reserved_counts[federation_id] = self._reserved_counts.get(federation_id, 0) + 1
+
+    def release_upload(self, runtime: FederationRuntime) -> None:
+        federation_id = runtime.federation.federation_id
+        if count := self._reserved_counts.pop(federation_id) - 1:
+            self._reserved_counts[federation_id] = count
+
+    async def run(self) -> None:
+        await asyncio.gather(self._follow_disk_usage(), self._follow_expiries())
+
+    async def _follow_disk_usage(self) -> None:
+        while True:
+            self._bytes_per_share = self._compute_bytes_per_share()
+            await asyncio.sleep(REFRESH_INTERVAL_S)
+
+    def _compute_bytes_per_share(self) -> float:
+        context, runtimes = self._context, self._context.registry.runtimes.values()
+        usages = {index: status.disk_usage for index, status in context.peers.get_serving_nodes().items()}
+        if len(runtimes) < 2 or len(usages) < (
+            quorum_size := get_quorum_size(context.state.cluster.node_count)
+        ):
+            return 0.0
+        own_usage = usages[context.config.node_index] = get_disk_usage(context.fragments.space)
+        max_usage = NEARLY_FULL_USAGE - _PEER_USAGE_MARGIN * (own_usage >= NEARLY_FULL_USAGE)
+        if sum(usage < max_usage for usage in usages.values()) >= quorum_size:
+            return 0.0
+        capacity_bytes = sum(self.get_storage_bytes(each) or 0 for each in runtimes) / NEARLY_FULL_USAGE
+        return capacity_bytes / sum(each.federation.settings.share for each in runtimes)
+
+    async def _follow_expiries(self) -> None:
+        context = self._context
+        while True:
+            state = context.state
+            for federation_id in self._counts.keys() - state.federations_by_id.keys():
+                del self._counts[federation_id]
+            changed = [
+                (each, each.retention, self._get_upload_count(each))
+                for each in state.federations.values()
+                if self._needs_count(each)
+            ]
+            position = state.cluster.position
+            while changed and context.replica.synced_position < position:
+                await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+            for federation, retention, upload_count in changed:
+                with suppress(UnavailableError):
+                    context.replica.check_history_complete()
+                    count = await self._count_expired_uploads(federation, retention, upload_count)
+                    self._counts[federation.federation_id] = _Counts(count, _get_retention_key(retention))
+            await asyncio.sleep(REFRESH_INTERVAL_S)
+
+    def _needs_count(self, federation: Federation) -> bool:
+        if counts := self._counts.get(federation.federation_id):
+            return counts.retention_key != _get_retention_key(federation.retention)
+        return federation.lifecycle.phase != "importing"
+
+    async def _count_expired_uploads(
+        self, federation: Federation, retention: Retention, upload_count: int
+    ) -> int:
+        """All uploads after the horizon and an import are retained, so the first one's ordinal suffices."""
+        horizon, retained_count = _get_retention_key(retention)
+        progress = federation.lifecycle.imported
+        imported_round_id = progress.summary.round_id if progress and progress.summary else 0
+        if not upload_count or not (horizon or imported_round_id):
+            return 0
+        async for page in self._context.replica.iterate_retained_uploads(horizon):
+            for upload in (each for each in page if each.federation == federation.name):
+                if upload.round_id > imported_round_id:
+                    return upload.ordinal - 1 - retained_count
+                retained_count += 1
+        return upload_count - retained_count
+
+    def _get_upload_count(self, federation: Federation) -> int:
+        return self._context.state.cluster.upload_counts.get(federation.name, 0)
+
+
+def _get_retention_key(retention: Retention) -> tuple[int, int]:
+    """Return the horizon, and the number of pinned uploads."""
+    return retention.upload_horizon, len(retention.pinned_upload_ids) // 8

@@ -1,0 +1,129 @@
+"""`max_storage_bytes`, the shares of a nearly full disk, and the usage report."""
+
+import itertools
+import json
+
+import pytest
+from click.testing import CliRunner
+
+from fedkin import UploadRefusedError
+from fedkin.cli.federation import command
+from fedkin.server.operations.usage import MAX_SERIES_COUNT
+from fedkin.testing import LocalCluster
+from fedkin.testing.node_process import wait_until
+from tests.http.raw_client import RawClient, create_body, create_parameters, read_metrics
+
+SIZE = 24_997
+UPLOAD_BYTES = 100_000
+
+
+def run_command(cluster, *arguments):
+    result = CliRunner().invoke(
+        command, [*map(str, arguments), "--admin-file", str(cluster.directory / "admin.toml")]
+    )
+    assert result.exit_code == 0, (result.output, result.exception)
+    return result.output
+
+
+def get_usage(cluster, name):
+    return next(each for each in cluster.admin.list_usage() if each.name == name)
+
+
+def send_sync(client, sequence):
+    return client.send("PUT", f"/uploads/{sequence}?return=model", create_body(sequence, SIZE))
+
+
+def test_storage_limit_refuses_only_new_uploads_of_its_federation_until_others_expire():
+    with LocalCluster(3) as cluster:
+        for name in ("limited", "other"):
+            cluster.create_federation(name, create_parameters(size=SIZE))
+        run_command(cluster, "configure", "limited", "--max-storage-bytes", "0.4MB", "--share", "2")
+        client = RawClient.enroll(cluster, "limited")
+        for sequence in range(1, 5):
+            assert send_sync(client.select_node(sequence % 3), sequence).status == 200
+        for index in range(3):
+            assert client.select_node(index).get_highest_sequence() == 4
+            refusal = send_sync(client.select_node(index), 5)
+            refusal.assert_error(503, "upload_refused", "max_storage_bytes, 400000")
+        usage = get_usage(cluster, "limited")
+        assert (usage.storage_bytes, usage.share, usage.upload_count, usage.refusal_count) == (
+            400_000,
+            2,
+            4,
+            3,
+        )
+        assert 0 < usage.p50_latency_s <= usage.p99_latency_s
+        assert "max_storage_bytes" in run_command(cluster, "usage")
+        metrics = read_metrics(cluster)
+        assert metrics["fedkin_federation_storage_ratio", "limited"] == 1
+        assert metrics["fedkin_storage_limited_federations"] == 1
+        assert send_sync(client, 4).status == client.send("GET", "/model").status == 200
+        assert send_sync(RawClient.enroll(cluster, "other"), 1).status == 200
+        with (
+            cluster.create_client("limited", "library", timeout_s=1) as library_client,
+            pytest.raises(UploadRefusedError, match="max_storage_bytes"),
+        ):
+            library_client.sync(create_parameters(1, SIZE))
+
+        cluster.admin.update_settings("limited", {"upload_retention_s": 0})
+        cluster.kill_node(1)
+        cluster.start_node(1)
+        for index in range(3):
+            wait_until(
+                lambda index=index: (
+                    read_metrics(cluster, index)["fedkin_federation_storage_bytes", "limited"] == UPLOAD_BYTES
+                ),
+                "only the latest upload is retained",
+            )
+        cluster.admin.update_settings("limited", {"upload_retention_s": 3600})
+        assert [send_sync(client.select_node(1), sequence).status for sequence in range(5, 9)] == [
+            200
+        ] * 3 + [503]
+        run_command(cluster, "configure", "limited", "--max-storage-bytes", "none")
+        assert client.get_highest_sequence() == 7
+        assert send_sync(client, 8).status == 200
+
+
+def test_restored_federation_is_not_charged_for_its_expired_uploads(tmp_path):
+    with LocalCluster(1) as cluster:
+        cluster.create_federation("f", create_parameters(size=SIZE), upload_retention_s=0)
+        idle, client = RawClient.enroll(cluster, "f"), RawClient.enroll(cluster, "f")
+        assert {
+            send_sync(*each).status for each in [(idle, 1), *itertools.product([client], range(1, 9))]
+        } == {200}
+        wait_until(
+            lambda: get_usage(cluster, "f").storage_bytes == 2 * UPLOAD_BYTES, "the older uploads expire"
+        )
+        cluster.admin.update_settings("f", {"upload_retention_s": 86_400})
+        run_command(cluster, "backup", "f", tmp_path / "backup")
+    with LocalCluster(1) as cluster:
+        run_command(cluster, "restore", tmp_path / "backup")
+        wait_until(lambda: get_usage(cluster, "f").storage_bytes is not None, "the uploads are counted")
+        assert get_usage(cluster, "f").storage_bytes == 2 * UPLOAD_BYTES
+
+
+def test_nearly_full_disk_first_refuses_the_federation_above_its_share():
+    with LocalCluster(1, node_settings={"max_fragment_bytes": 200 * UPLOAD_BYTES}) as cluster:
+        for name in ("large", "small"):
+            cluster.create_federation(name, create_parameters(size=SIZE))
+        large, small = RawClient.enroll(cluster, "large"), RawClient.enroll(cluster, "small")
+        responses = (send_sync(large, sequence) for sequence in range(1, 200))
+        next(each for each in responses if each.status != 200).assert_error(
+            503, "upload_refused", "its share"
+        )
+        assert large.get_highest_sequence() > 150
+        assert {send_sync(small, sequence).status for sequence in range(1, 6)} == {200}
+        cluster.admin.update_settings("large", {"share": 100})
+        wait_until(lambda: send_sync(large, 200).status == 200, "the federation is within its share")
+
+
+def test_metrics_name_a_bounded_number_of_federations_and_the_report_names_all():
+    with LocalCluster(1) as cluster:
+        names = [f"f-{index:02}" for index in range(MAX_SERIES_COUNT + 5)]
+        for name in names:
+            cluster.create_federation(name, create_parameters(size=SIZE))
+        assert send_sync(RawClient.enroll(cluster, names[-1]), 1).status == 200
+        metrics = read_metrics(cluster)
+        assert sum(key[0] == "fedkin_federation_recent_uploads" for key in metrics) == MAX_SERIES_COUNT
+        assert metrics["fedkin_federation_recent_uploads", names[-1]] == 1
+        assert [each["name"] for each in json.loads(run_command(cluster, "usage", "--json"))] == names
