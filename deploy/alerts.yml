@@ -146,8 +146,17 @@ groups:
         annotations:
           summary: "The move or restore of {{ $labels.federation }} has stopped. Repeat its command."
 
+      - alert: FedkinBackupBehind
+        expr: min by (job, cluster, federation) (fedkin_backup_lag_seconds) > 60
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The loss of this site would lose over a minute of the uploads of {{ $labels.federation }}."
+
       - alert: FedkinBackupOld
-        expr: time() - max by (job, cluster, federation) (fedkin_backup_timestamp_seconds) > 86400
+        expr: |
+          time() - max by (job, cluster, federation) (fedkin_backup_timestamp_seconds) > 86400
+            unless min by (job, cluster, federation) (fedkin_backup_lag_seconds) <= 60
         for: 12h
         labels: {severity: ticket}
         annotations:

@@ -14,6 +14,7 @@ from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import create_attempt_id, decode_entry, encode_entry, encode_record
 from fedkin.ledger.replica import open_replica
 from fedkin.ledger.state import Client, Lifecycle, Model, Upload
+from fedkin.protocol.archive import BackupProgress
 from fedkin.protocol.errors import InvalidRequestError
 from fedkin.protocol.messages import FederationSettings, Location
 from fedkin.protocol.schema import TensorSpec, compute_digest
@@ -148,6 +149,7 @@ def generate_records(driver):
         lifecycle = get_lifecycle(name)
         yield records.ChainClaimRecord(name, ARCHIVE_ID, lifecycle.generation, 0, lifecycle.history_key)
     yield records.ChainConfirmationRecord("f", get_intent_nonce("f"))
+    yield records.ManifestRecord("f", "", 0, "", BackupProgress("manifest", 1.0, (1, 2), True))
     yield records.ChainConflictRecord("g", get_intent_nonce("g"), 3000)
     yield change_phase("f", "paused")
     yield change_phase("f", "moved", Location("other", ["http://127.0.0.1:1"], None))

@@ -6,6 +6,7 @@ from fedkin.cli.options.admin import json_option, pass_admin_client, print_json,
 from fedkin.cli.usage import print_usage
 from fedkin.client.admin import AdminClient
 from fedkin.client.admin.saved_states import RolledBackError
+from fedkin.protocol.archive import MAX_BACKUP_LAG_S
 from fedkin.protocol.errors import FederationMovedError, NotFoundError
 from fedkin.protocol.messages import ArchiveStatus, ClusterStatus
 
@@ -21,8 +22,8 @@ def show_status(admin: AdminClient, as_json: bool) -> None:
     Exits with 0 only if every node is ready, so that it is safe to take one down. Exits with 1 without a
     quorum, with 3 while a node is not ready, with 4 while uploads are unrecoverable, with 5 while a move
     or restore is unfinished or a federation is rolled back or taken over, with 6 while a purge fails, and
-    with 7 while the archive is unusable. A restored federation that only waits for `resume` is listed, and
-    does not change the exit status.
+    with 7 while the archive is unusable or its backup is over 60 s behind. A restored federation that only
+    waits for `resume` is listed, and does not change the exit status.
     """
     status = admin.get_cluster_status()
     if as_json:
@@ -46,7 +47,9 @@ def show_status(admin: AdminClient, as_json: bool) -> None:
         raise SystemExit(5)
     if any(node.purge_state == "failing" for node in status.nodes):
         raise SystemExit(6)
-    if status.archive and (status.archive.errors or status.archive.is_start_unchecked):
+    if (archive := status.archive) and (
+        archive.errors or archive.is_start_unchecked or _list_late_backups(archive)
+    ):
         raise SystemExit(7)
 
 
@@ -133,3 +136,17 @@ def _print_archive_status(archive: ArchiveStatus | None) -> None:
         click.echo("UNCHECKED: the cluster has started without its archive, so it may be rolled back.")
     if archive.pending_federations:
         click.echo(f"Not archived yet: changes of {', '.join(archive.pending_federations)}.")
+    if lags_s := archive.backup_lags_s:
+        click.echo(f"The continuous backup lacks the last {max(lags_s.values()):.0f} s at most.")
+    if late_names := _list_late_backups(archive):
+        click.echo(f"BACKUP BEHIND: {', '.join(late_names)}.")
+    for index, error in sorted(archive.backup_errors.items()):
+        click.echo(f"Node {index} is retrying a backup or restore: {error}")
+    if archive.incomplete_backups:
+        click.echo(
+            f"The old uploads and history are not backed up yet: {', '.join(archive.incomplete_backups)}."
+        )
+
+
+def _list_late_backups(archive: ArchiveStatus) -> list[str]:
+    return sorted(name for name, lag_s in archive.backup_lags_s.items() if lag_s > MAX_BACKUP_LAG_S)

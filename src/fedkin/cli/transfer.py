@@ -23,6 +23,7 @@ from fedkin.client.transfer import (
     cancel_move,
     move_federation,
     restore_federation,
+    restore_from_archive,
 )
 from fedkin.client.transfer.backup_check import check_backup
 from fedkin.client.transfer.backup_file import is_backup
@@ -55,15 +56,35 @@ def verify_backup(file: Path) -> None:
 
 
 @click.command("restore")
-@click.argument("file", type=EXISTING_FILE)
+@click.argument("file", type=EXISTING_FILE, required=False)
+@click.option(
+    "--from-archive", "archived_name", metavar="NAME", help="Use this federation's continuous backup."
+)
+@click.option("--origin", "origin_id", metavar="ID", help="Choose among archived federations of one name.")
 @click.option("--replace", "replaces", is_flag=True, help="Delete the cluster's federation of that name.")
 @click.option("--accept-missing", is_flag=True, help="Treat uploads whose bytes FILE lacks as lost.")
 @pass_admin_client
-def restore_backup(admin: AdminClient, file: Path, replaces: bool, accept_missing: bool) -> None:
-    """Import a backup into a cluster of any size. Repeat the command to continue after an interruption."""
-    name = restore_federation(
-        admin, file, replaces=replaces, accept_missing=accept_missing, on_progress=_print_progress
-    )
+def restore_backup(
+    admin: AdminClient,
+    file: Path | None,
+    archived_name: str | None,
+    origin_id: str | None,
+    replaces: bool,
+    accept_missing: bool,
+) -> None:
+    """Import FILE, or the backup in the archive, into a cluster of any size.
+
+    Repeat the command to continue after an interruption.
+    """
+    if file and not (archived_name or origin_id):
+        name = restore_federation(
+            admin, file, replaces=replaces, accept_missing=accept_missing, on_progress=_print_progress
+        )
+    elif archived_name and not file:
+        name = archived_name
+        restore_from_archive(admin, name, replaces=replaces, origin_id=origin_id, on_progress=_print_progress)
+    else:
+        raise click.UsageError("Pass either FILE or --from-archive NAME.")
     click.echo(f"Restored federation {name}")
     if admin.get_federation(name).phase == "suspended":
         _print_missing_changes(name, admin.find_missing_changes(name))

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from fedkin.protocol.archive import ControlRecord
+from fedkin.protocol.archive import BackupProgress, ControlRecord
 
 
 class Chain(msgspec.Struct, array_like=True):
@@ -29,6 +29,7 @@ class Chain(msgspec.Struct, array_like=True):
     """The archive has every change before this round."""
     origin_id: str = ""
     """In the keys of the records. Unlike that of the federation, it is set for release 0.2.0 too."""
+    backup: BackupProgress | None = None
 
 
 class ClusterArchive(msgspec.Struct, array_like=True):

@@ -10,7 +10,7 @@ from typing import Literal, TypeAlias
 import msgspec
 import numpy as np
 
-from fedkin.protocol.archive import RandomId
+from fedkin.protocol.archive import BackupProgress, RandomId
 from fedkin.protocol.errors import InvalidRequestError
 from fedkin.protocol.messages import FederationSettings, Location, Phase
 from fedkin.protocol.schema import TensorSpec
@@ -354,6 +354,16 @@ class ChainConflictRecord(_Record, frozen=True):
     history: HistoryKey | None = None
 
 
+class ManifestRecord(_Record, frozen=True):
+    """The archive has the next manifest of the continuous backup that belongs to this claim of a chain."""
+
+    federation: str
+    origin_id: str
+    claim_index: int
+    expected_manifest_name: str
+    progress: BackupProgress
+
+
 class IncarnationRecord(_Record, frozen=True):
     """A node has started on an empty or old disk. What its earlier disk held no longer counts."""
 
@@ -399,6 +409,7 @@ Record: TypeAlias = (
     | ChainClaimRecord
     | ChainConfirmationRecord
     | ChainConflictRecord
+    | ManifestRecord
     | BackfillStartRecord
     | BackfillUploadsRecord
     | BackfillModelsRecord

@@ -26,6 +26,7 @@ from fedkin.ledger.records import (
     ImportUploadsRecord,
     IncarnationRecord,
     InitialChunkRecord,
+    ManifestRecord,
     ModelRecord,
     PhaseRecord,
     ProgressRecord,
@@ -135,5 +136,7 @@ class StateMachine:
                 return Outcome(archive.apply_claim(state, changes, record))
             case ChainConfirmationRecord():
                 return Outcome(archive.apply_confirmation(state, changes, record))
+            case ManifestRecord():
+                return Outcome(archive.apply_manifest(state, changes, record))
             case ChainConflictRecord():
                 return Outcome(archive.apply_conflict(state, changes, record))

@@ -1,16 +1,18 @@
 """An object store in a directory, which may be on a network file system."""
 
 import asyncio
+import functools
 import os
 import queue
 import secrets
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
-from fedkin.object_store.store import OPERATION_TIMEOUT_S, ObjectStoreError
+from fedkin.object_store.store import DELETION_GROUP_SIZE, OPERATION_TIMEOUT_S, ObjectStoreError
 from fedkin.protocol.files import sync_directory, sync_path, write_atomically
 
 _THREAD_COUNT = 4
@@ -37,6 +39,27 @@ class DirectoryStore:
 
     async def read_object(self, key: str) -> bytes | None:
         return await self._read_if_present((self._root / key).read_bytes)
+
+    async def read_range(self, key: str, offset: int, size_bytes: int) -> bytes | None:
+        def read_file() -> bytes:
+            with (self._root / key).open("rb") as file:
+                file.seek(offset)
+                return file.read(size_bytes)
+
+        return await self._read_if_present(read_file)
+
+    async def delete_objects(self, keys: Sequence[str]) -> None:
+        for start in range(0, len(keys), DELETION_GROUP_SIZE):
+            paths = [self._root / key for key in keys[start : start + DELETION_GROUP_SIZE]]
+            await self._read_if_present(functools.partial(_delete_files, paths))
+
+    async def remove_partial_objects(self, prefix: str) -> None:
+        def remove_files() -> None:
+            _delete_files(list((self._root / prefix).glob(".*.tmp")))
+            with suppress(OSError):  # An empty directory would still be listed.
+                (self._root / prefix).rmdir()
+
+        await self._run_in_thread(remove_files)
 
     async def get_change_time_ns(self, key: str) -> int:
         return (await self._run_in_thread((self._root / key).stat)).st_ctime_ns
@@ -80,6 +103,13 @@ class DirectoryStore:
         except OSError as error:
             reason = str(error) or f"no response in {OPERATION_TIMEOUT_S:g} s"
             raise ObjectStoreError(f"cannot access the directory {self.url}: {reason}") from error
+
+
+def _delete_files(paths: list[Path]) -> None:
+    for path in paths:
+        path.unlink(missing_ok=True)
+    for directory in {path.parent for path in paths}:
+        sync_directory(directory)
 
 
 def _link_new_file(path: Path, content: bytes) -> bool:

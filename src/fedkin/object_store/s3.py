@@ -1,6 +1,6 @@
 """An object store in an S3-compatible bucket. Credentials come from the `AWS_*` environment variables."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from datetime import timedelta
 from typing import Any
@@ -8,7 +8,7 @@ from typing import Any
 import obstore.exceptions
 import obstore.store
 
-from fedkin.object_store.store import OPERATION_TIMEOUT_S, ObjectStoreError
+from fedkin.object_store.store import DELETION_GROUP_SIZE, OPERATION_TIMEOUT_S, ObjectStoreError
 
 
 class S3Store:
@@ -44,9 +44,28 @@ class S3Store:
             await self._client.put_async(key, content)
 
     async def read_object(self, key: str) -> bytes | None:
+        return await self._read_object(key, {})
+
+    async def read_range(self, key: str, offset: int, size_bytes: int) -> bytes | None:
+        try:
+            return await self._read_object(key, {"range": (offset, offset + size_bytes)})
+        except ObjectStoreError as error:
+            if "InvalidRange" in str(error):
+                return b""
+            raise
+
+    async def delete_objects(self, keys: Sequence[str]) -> None:
+        with self._translate_errors():
+            for start in range(0, len(keys), DELETION_GROUP_SIZE):
+                await self._client.delete_async(list(keys[start : start + DELETION_GROUP_SIZE]))
+
+    async def remove_partial_objects(self, prefix: str) -> None:
+        """A create-only write is one request, which leaves nothing if it is interrupted."""
+
+    async def _read_object(self, key: str, options: Any) -> bytes | None:
         with self._translate_errors():
             try:
-                response = await self._client.get_async(key)
+                response = await self._client.get_async(key, options=options)
             except FileNotFoundError as error:
                 # A missing bucket and a server that is not S3 also respond with status 404.
                 if "NoSuchKey" in str(error):

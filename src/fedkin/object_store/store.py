@@ -1,10 +1,12 @@
 """The interface of an object store, and the check that an implementation keeps its contract."""
 
+from collections.abc import Sequence
 from typing import Protocol
 
 from fedkin.protocol.errors import ConfigurationError, UnavailableError
 
 OPERATION_TIMEOUT_S = 10.0
+DELETION_GROUP_SIZE = 100
 PROBE_KEY = ".conditional-write-probe"
 
 
@@ -28,6 +30,15 @@ class ObjectStore(Protocol):
 
     async def read_object(self, key: str) -> bytes | None:
         """Return the content, or None if the store exists and has no object `key`."""
+
+    async def read_range(self, key: str, offset: int, size_bytes: int) -> bytes | None:
+        """Like `read_object`, for a part. The result is shorter if the object ends before."""
+
+    async def delete_objects(self, keys: Sequence[str]) -> None:
+        """Delete those that exist. The timeout applies to each group of `DELETION_GROUP_SIZE`."""
+
+    async def remove_partial_objects(self, prefix: str) -> None:
+        """Remove what interrupted writes have left directly below `prefix`. A running write may fail."""
 
     async def get_change_time_ns(self, key: str) -> int:
         """Return the store's time of the last write of an existing object. No copy preserves it."""

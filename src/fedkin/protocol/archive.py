@@ -4,6 +4,7 @@
     federations/NAME/ORIGIN_ID/control/INDEX    `ControlRecord`, create-only
     writers/WRITER_ID/starts/COUNT              `WriterStart`, create-only
     writers/WRITER_ID/progress                  `WriterProgress`, overwritten
+    backups/                                    See `fedkin.server.backup.formats`
 
 A writer is one history of a cluster's log: a cluster that is copied or rolled back becomes another writer.
 An object is one line of JSON, followed by a line with its digest.
@@ -17,9 +18,10 @@ from msgspec import Meta, Struct
 from fedkin.protocol.admin import CredentialState, StaleReads
 from fedkin.protocol.messages import ArchiveState, FederationSettings, Location
 from fedkin.protocol.schema import compute_digest
-from fedkin.protocol.transfer import MAX_COUNTER, Counter, PhaseStatus
+from fedkin.protocol.transfer import MAX_COUNTER, Counter, PhaseStatus, UnixTime
 
 IDENTITY_KEY = "identity"
+MAX_BACKUP_LAG_S = 60.0
 
 RandomId: TypeAlias = Annotated[str, Meta(pattern=r"^[0-9a-f]{32}\Z")]
 CounterFloor: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_COUNTER // 2)]
@@ -92,6 +94,16 @@ class ControlRecord(ArchiveObject, frozen=True):
     """The records from this index on hold every client. None until the owner has written them all."""
     time_ms: Counter = 0
     """Unix time of the write. It is the only field in which two nodes' copies of a record differ."""
+
+
+class BackupProgress(Struct, frozen=True, array_like=True):
+    """What the ledger knows of the last manifest of a continuous backup."""
+
+    manifest_name: str
+    time_s: UnixTime
+    change_key: tuple[int, ...]
+    is_complete: bool
+    """Whether it has all old uploads and lineages too."""
 
 
 class PendingChanges(Struct, frozen=True):
@@ -167,10 +179,13 @@ def decode_object(content: bytes, object_type: type[ObjectType]) -> ObjectType:
         raise DamagedObjectError(str(error)[:200]) from error
 
 
+def encode_origin_id(origin_id: str) -> str:
+    """An import can set any text."""
+    return origin_id if origin_id.isascii() and origin_id.isalnum() else "_" + origin_id.encode().hex()
+
+
 def get_chain_prefix(federation: str, origin_id: str) -> str:
-    """An `origin_id` is empty before release 0.3.0, and an import can set any text."""
-    is_plain = origin_id.isascii() and origin_id.isalnum()
-    return f"federations/{federation}/{origin_id if is_plain else '_' + origin_id.encode().hex()}/control"
+    return f"federations/{federation}/{encode_origin_id(origin_id)}/control"
 
 
 def get_record_key(federation: str, origin_id: str, index: int) -> str:

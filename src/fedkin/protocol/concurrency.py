@@ -20,3 +20,21 @@ async def start_calls(
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
+
+
+async def gather_calls(
+    calls: Iterable[Coroutine[Any, Any, ResultT]], max_concurrent_count: int | None = None
+) -> list[ResultT]:
+    """Return the results in order. The first error cancels the other calls. `calls` is consumed lazily."""
+    if max_concurrent_count is None:
+        max_concurrent_count = len(calls := list(calls))
+    remaining_calls, results = enumerate(calls), {}
+
+    async def run_calls() -> None:
+        for index, call in remaining_calls:
+            results[index] = await call
+
+    async with start_calls(run_calls() for _ in range(max_concurrent_count)) as workers:
+        for worker in workers:
+            await worker
+    return [results[index] for index in range(len(results))]

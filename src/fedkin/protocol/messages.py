@@ -176,6 +176,8 @@ class ArchiveStatus(Struct, frozen=True):
     """By federation, the age of the oldest change that its continuous backup lacks."""
     incomplete_backups: list[str] = []
     """Federations whose continuous backup does not have all old uploads and lineages yet."""
+    backup_errors: dict[int, str] = {}
+    """By node index, why a continuous backup or a restore from one is not advancing."""
 
 
 class ClusterStatus(Struct, frozen=True):

@@ -25,6 +25,9 @@ PAUSE_TIMEOUT_S = 45.0
 MIN_BACKFILL_UPLOAD_COUNT = 4096
 """A federation with fewer uploads is exported without a base."""
 
+ARCHIVE_SOURCE_MARKER = "-archive"
+"""In the `source_id` of a restore from a continuous backup, between its history id and its directory."""
+
 MAX_COUNTER = 2**62
 COUNTER_MARGIN = 10**6
 """The versions that a client is assumed to have received since a restore that no clock has reached yet."""
@@ -218,6 +221,10 @@ class UploadBatch(Struct, frozen=True):
 
     def is_lost(self, upload: ExportedUpload) -> bool:
         return self.payloads.get(upload.upload_id, b"") is None
+
+    def has_all_payloads(self) -> bool:
+        """Bytes that have expired since their page was read may be an input of one of its models."""
+        return len(self.payloads) == sum(upload.is_retained for upload in self.uploads)
 
     def list_lost_receipts(self) -> list[Receipt]:
         return [upload.receipt for upload in self.uploads if self.is_lost(upload)]

@@ -352,6 +352,7 @@ class Node:
             has_purge_failed=self._purge.has_failed,
             archive_id=self.archive.archiver.archive_id if self.archive.archiver else None,
             archive_error=self.archive.error,
+            backup_error=self.archive.backup_error,
             has_expired_certificate=any(
                 expiry_time <= datetime.now(UTC) for expiry_time in self._expiry_times
             ),

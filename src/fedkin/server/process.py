@@ -21,6 +21,7 @@ from fedkin.cluster.upgrade_check import wait_for_upgraded_peers
 from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
 from fedkin.protocol.errors import FedkinError
 from fedkin.protocol.supervision import raise_unhandled_errors
+from fedkin.server.backup.service import run_backups
 from fedkin.server.http import serve_http
 from fedkin.server.maintenance.unsynced_files import sync_data_directory
 from fedkin.server.monitoring.certificates import monitor_certificates
@@ -84,7 +85,13 @@ async def _serve_node(config: NodeConfig) -> None:
     node = Node(config)
     gc.freeze()
     async with asyncio.TaskGroup() as tasks:
-        coroutines = raise_unhandled_errors(), node.run(), limit_gc_pauses(), monitor_certificates(config)
+        coroutines = (
+            raise_unhandled_errors(),
+            node.run(),
+            run_backups(node),
+            limit_gc_pauses(),
+            monitor_certificates(config),
+        )
         background_tasks = [tasks.create_task(coroutine) for coroutine in coroutines]
         await serve_http(node, stop_event)
         for task in background_tasks:

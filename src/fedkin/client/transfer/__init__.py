@@ -1,5 +1,6 @@
 """Backs up, restores and moves a federation."""
 
+from fedkin.client.transfer.archive_restore import restore_from_archive
 from fedkin.client.transfer.backup import (
     abandon_backfill,
     back_up_federation,
@@ -14,5 +15,6 @@ __all__ = [
     "cancel_move",
     "move_federation",
     "restore_federation",
+    "restore_from_archive",
     "verify_backup",
 ]

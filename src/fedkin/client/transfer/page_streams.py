@@ -58,8 +58,7 @@ class ExportStream:
         )
         is_complete = page.rows.is_complete
         for batch in self._read_batches(self.splitter.split_page(page)):
-            # Bytes that have expired since the page was read may be an input of one of its models.
-            is_complete &= len(batch.payloads) == sum(upload.is_retained for upload in batch.uploads)
+            is_complete &= batch.has_all_payloads()
             yield batch
         if page.uploads:
             self._report_progress(

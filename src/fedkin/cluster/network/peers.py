@@ -91,6 +91,7 @@ class PeerStatus(msgspec.Struct, frozen=True, array_like=True):
     archive_id: str | None = ""
     """Of the archive that it saw last. None if its configuration has no archive."""
     archive_error: str = ""
+    backup_error: str = ""
     round_trips_s: tuple[float, ...] = ()
     """See `RoundTrips.by_node_s`."""
 

@@ -8,6 +8,7 @@ from fedkin.ledger.records import (
     ChainConfirmationRecord,
     ChainConflictRecord,
     ColdStartRecord,
+    ManifestRecord,
     RollbackRecord,
 )
 from fedkin.ledger.rules import chains, lifecycle
@@ -113,4 +114,18 @@ def apply_conflict(state: LedgerState, changes: Changes, record: ChainConflictRe
         time_ms = max(record.time_ms, current.history_start_ms + 1)
         lifecycle.suspend_in_place(state, changes, federation, time_ms, time_ms)
         current.is_fenced = True
+    return Verdict.APPLIED
+
+
+def apply_manifest(state: LedgerState, changes: Changes, record: ManifestRecord) -> Verdict:
+    federation = state.federations.get(record.federation)
+    chain = federation.lifecycle.chain if federation else None
+    if not chain or (chain.origin_id, chain.first_index) != (record.origin_id, record.claim_index):
+        return Verdict.UNKNOWN_TARGET
+    if chain.backup == record.progress:
+        return Verdict.DUPLICATE
+    if record.expected_manifest_name != (chain.backup.manifest_name if chain.backup else ""):
+        return Verdict.PREDECESSOR_CHANGED
+    chain.backup = record.progress
+    changes.federation_names.add(record.federation)
     return Verdict.APPLIED

@@ -12,7 +12,10 @@ from fedkin.cluster.replica_check import ReplicaCheck
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import (
     ArchiveRecord,
+    BackfillModelsRecord,
+    BackfillUploadsRecord,
     ColdStartRecord,
+    ManifestRecord,
     ModelRecord,
     ProgressRecord,
     Record,
@@ -23,6 +26,7 @@ from fedkin.protocol.concurrency import start_calls
 from fedkin.protocol.errors import ConfigurationError, OutcomeUnknownError, UnavailableError
 from fedkin.protocol.messages import ArchiveState, ArchiveStatus
 from fedkin.server.archive.archiver import ARCHIVE_ERRORS, Archiver
+from fedkin.server.archive.backup_lag import BackupLags
 from fedkin.server.archive.objects import RESET_ADVICE
 from fedkin.server.archive.writer import UnconfirmedMoveError
 from fedkin.server.state.context import NodeContext
@@ -39,6 +43,8 @@ class ArchiveService:
     def __init__(self, context: NodeContext, replica_check: ReplicaCheck) -> None:
         self._context = context
         self.archiver = Archiver(context, url, replica_check) if (url := context.config.archive) else None
+        self.backup_lags = BackupLags(context)
+        self.backup_error = ""
         self._is_check_skipped = False
 
     @property
@@ -52,7 +58,15 @@ class ArchiveService:
             await self.archiver.run()
 
     def handle_applied(self, record: Record) -> None:
-        if self.archiver and not isinstance(record, UploadRecord | ModelRecord | ProgressRecord):
+        if self.archiver and not isinstance(
+            record,
+            UploadRecord
+            | ModelRecord
+            | ProgressRecord
+            | ManifestRecord
+            | BackfillUploadsRecord
+            | BackfillModelsRecord,
+        ):
             self.archiver.has_work.set()
 
     async def wait_for_start_check(self) -> None:
@@ -137,13 +151,20 @@ class ArchiveService:
             list_unarchived_names(context.state),
             self._context.is_start_waiting,
             context.state.cluster.archive.unchecked_start is not None,
+            self.backup_lags.update_lags(),
+            self.backup_lags.list_incomplete_names(),
+            {
+                index: each.backup_error
+                for index, each in context.peers.get_serving_nodes().items()
+                if each.backup_error
+            },
         )
 
     def get_errors(self) -> dict[int, str]:
         """Return the error of each reachable node that has one, by node index."""
         context, errors = self._context, {}
         own_id, own_index = context.peers.local_status.archive_id, context.config.node_index
-        for index in range(context.config.node_count):
+        for index in range(context.state.cluster.node_count):
             if (status := context.peers.get_status(index)) and status.archive_error:
                 errors[index] = status.archive_error
             elif status and own_id and not context.state.cluster.archive.archive_id:

@@ -3,6 +3,8 @@
 import structlog
 
 from fedkin.protocol.archive import TakeOverPlan, TakeOverRequest, TakeOverResult
+from fedkin.protocol.errors import ConflictError
+from fedkin.server.backup.restorer import start_restore
 from fedkin.server.http.admin_routes import FEDERATION_PATH, MAX_CREDENTIALS_BYTES
 from fedkin.server.http.exchange import Request, Response, create_json_response, decode_json
 from fedkin.server.http.routing import route
@@ -15,6 +17,7 @@ _logger = structlog.get_logger()
 
 class ArchiveRoutes:
     def __init__(self, node: Node) -> None:
+        self._node = node
         self._archive = node.archive
         self._take_over = TakeOverService(node)
 
@@ -34,6 +37,17 @@ class ArchiveRoutes:
         )
         _logger.info("phase_changed", federation=name, phase="active", is_rehearsal=body.is_rehearsal)
         return create_json_response(result)
+
+    @route("PUT", FEDERATION_PATH + "/archive-restore", "admin", None, query=("replaces", "origin_id"))
+    async def start_archive_restore(self, request: Request) -> Response:
+        """Let the nodes import a federation from its continuous backup. It is suspended once it can serve."""
+        if not (archiver := self._archive.archiver):
+            raise ConflictError("this cluster has no archive: name it with 'fedkin cluster archive set'")
+        origin_id, replaced_id = (request.parameters.get(key, "") for key in ("origin_id", "replaces"))
+        await start_restore(
+            self._node, archiver.objects.store, request.get_name("federation"), origin_id, replaced_id
+        )
+        return Response(b"", status=204)
 
     @route("POST", "/v1/cluster/archive/skip-check", "admin", None)
     async def skip_archive_check(self, request: Request) -> Response:

@@ -74,5 +74,5 @@ class MonitoringRoutes:
         metrics.ADMITTED_BYTES.set(self._admission.admitted_bytes)
         metrics.ADMITTED_REQUESTS.set(self._admission.request_count)
         await metrics.update_node_metrics(self._node)
-        update_transfer_metrics(self._node.context.state)
+        update_transfer_metrics(self._node.context.state, self._node.archive.get_status())
         return prometheus_client.generate_latest()

@@ -25,7 +25,9 @@ from fedkin.server.transfer.import_steps import (
 class BackfillImporter:
     """Its requests name the import by `source_id`, which outlasts suspensions, unlike the history id."""
 
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: Node, import_position: int | None = None) -> None:
+        """With `import_position`, it refuses a later import from the same source."""
+        self._import_position = import_position
         self._node = node
         self._context = node.context
 
@@ -77,7 +79,8 @@ class BackfillImporter:
     def _get_backfill(self, name: str, source_id: str) -> tuple[Federation, Backfill]:
         federation = self._context.registry.get_runtime(name).federation
         progress, backfill = federation.lifecycle.imported, federation.lifecycle.backfill
-        if not (progress and backfill and progress.source_id == source_id):
+        is_same_import = self._import_position in (None, federation.lifecycle.import_position)
+        if not (progress and backfill and progress.source_id == source_id and is_same_import):
             raise ConflictError(f"federation {name!r} has no backfill from source_id {source_id!r:.200}")
         return federation, backfill
 

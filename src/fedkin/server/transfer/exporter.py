@@ -37,10 +37,14 @@ ROWS_PER_PAGE = 4096
 """The limit for each of uploads, models and clients."""
 _SCANNED_ROWS_PER_PAGE = 2**18
 """Upload ids are shared by all federations, so a page of a small one could otherwise scan the whole table."""
+_CHECKPOINT_TIMEOUT_S = 2.0
+_CHECKPOINT_POLL_INTERVAL_S = 0.1
 
 
 class Exporter:
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: Node, *, forces_checkpoints: bool = True) -> None:
+        """Without `forces_checkpoints`, a page waits for the periodic one, which many exports can share."""
+        self._forces_checkpoints = forces_checkpoints
         self._node = node
         self._context = node.context
 
@@ -91,7 +95,7 @@ class Exporter:
         )
         clients, client_cursor = _select_clients(federation, cursor, summary.round_id)
 
-        await replica.sync_history()
+        await self._sync_history()
         last_id = await asyncio.to_thread(
             replica.database.find_scan_end, cursor.upload_id, last_upload_id, _SCANNED_ROWS_PER_PAGE
         )
@@ -148,7 +152,7 @@ class Exporter:
         federation, replica = await self._read_federation(name), self._context.replica
         _check_no_backfill(federation)
         if replica.synced_position < cursor.base_position:
-            await replica.sync_history()
+            await self._sync_history()
         replica.check_history_complete()
         cluster, uploads, models = self._context.state.cluster, list[Upload](), list[bytes]()
         if cursor.upload_id < cursor.base_upload_id:
@@ -197,6 +201,27 @@ class Exporter:
         await asyncio.gather(*(add_payload(each) for each in uploads if each.upload_id not in payloads))
         return payloads
 
+    async def filter_upload_ids(self, name: str, upload_ids: list[int]) -> set[int]:
+        """Return those of the synced `upload_ids` that still have a receipt."""
+        replica, cluster = self._context.replica, self._context.state.cluster
+        replica.check_history_complete()
+        found_ids = await asyncio.to_thread(
+            replica.database.filter_upload_ids, name, upload_ids, is_retained=False
+        )
+        if replica.state.cluster is not cluster:
+            raise UnavailableError("this node installed a snapshot while it read the receipts")
+        return found_ids
+
+    async def _sync_history(self) -> None:
+        replica, position = self._context.replica, self._context.state.cluster.position
+        deadline = time.monotonic() + (0.0 if self._forces_checkpoints else _CHECKPOINT_TIMEOUT_S)
+        while time.monotonic() < deadline:
+            if replica.synced_position >= position:
+                replica.check_history_complete()
+                return
+            await asyncio.sleep(_CHECKPOINT_POLL_INTERVAL_S)
+        await replica.sync_history()
+
     async def _create_base(self, federation: Federation) -> ExportBase | None:
         replica, cluster = self._context.replica, self._context.state.cluster
         upload_count, backfill = (
@@ -213,7 +238,7 @@ class Exporter:
         if backfill:
             after_id = backfill.base.after_upload_id + backfill.id_offset
         else:
-            await replica.sync_history()
+            await self._sync_history()
             first = await asyncio.to_thread(replica.database.list_uploads, federation.name, 0, last_id, 1)
             after_id = first[0].upload_id - 1 if first else last_id
         return ExportBase(after_id, last_id, position, upload_count, marks)

@@ -3,6 +3,7 @@
 from prometheus_client import Gauge
 
 from fedkin.ledger.state import LedgerState
+from fedkin.protocol.messages import ArchiveStatus
 
 _BACKUP_TIME = Gauge(
     "fedkin_backup_timestamp_seconds", "Unix time of the last complete backup, or 0.", ["federation"]
@@ -13,9 +14,15 @@ _IMPORT_PROGRESS = Gauge(
 _PENDING_MOVES = Gauge(
     "fedkin_pending_moves", "Federations that were handed over to a cluster that may not serve them yet."
 )
+_BACKUP_LAG = Gauge(
+    "fedkin_backup_lag_seconds", "Age of the oldest change that the continuous backup lacks.", ["federation"]
+)
 
 
-def update_transfer_metrics(state: LedgerState) -> None:
+def update_transfer_metrics(state: LedgerState, archive: ArchiveStatus | None) -> None:
+    _BACKUP_LAG.clear()
+    for name, lag_s in archive.backup_lags_s.items() if archive else ():
+        _BACKUP_LAG.labels(name).set(lag_s)
     _BACKUP_TIME.clear()
     _IMPORT_PROGRESS.clear()
     _PENDING_MOVES.set(len(state.cluster.pending_moves))

@@ -1,0 +1,55 @@
+"""Restores a federation from its continuous backup. The nodes read the archive themselves."""
+
+import time
+
+from fedkin.client.admin import AdminClient
+from fedkin.client.admin.api import add_query
+from fedkin.client.transfer.page_streams import ProgressCallback
+from fedkin.protocol.errors import ConflictError, UnavailableError
+from fedkin.protocol.transfer import ARCHIVE_SOURCE_MARKER
+
+_POLL_INTERVAL_S = 0.5
+_ERROR_TIMEOUT_S = 60.0
+
+
+def restore_from_archive(
+    admin: AdminClient,
+    name: str,
+    *,
+    replaces: bool = False,
+    origin_id: str | None = None,
+    on_progress: ProgressCallback = lambda text: None,
+) -> None:
+    """Return once `resume_federation` can follow. The nodes go on with the older uploads and history.
+
+    `replaces` deletes a federation of that name. `origin_id` chooses among unrelated ones in the archive.
+    """
+    status = admin.find_phase(name)
+    is_started = status and ARCHIVE_SOURCE_MARKER in (status.source_id or "") and status.generation <= 1
+    if replaces or not is_started:
+        replaced_id = status.history_id if status else ""
+        if replaced_id and not replaces:
+            raise ConflictError(
+                f"federation {name!r} already exists in this cluster: pass --replace to delete it"
+            )
+        route = add_query("archive-restore", replaces=replaced_id or None, origin_id=origin_id)
+        admin.send_transfer_message("PUT", name, route, None, type(None))
+    on_progress("The nodes are reading the clients and the inputs of their models")
+    deadline, reported_errors = time.monotonic() + _ERROR_TIMEOUT_S, set[str]()
+    while admin.get_phase(name).phase == "importing":
+        time.sleep(_POLL_INTERVAL_S)
+        archive = (cluster := admin.get_cluster_status()).archive
+        errors = (
+            [each for each in archive.backup_errors.values() if each.startswith(f"{name}: ")]
+            if archive
+            else []
+        )
+        if archive and len(archive.errors) >= sum(node.state != "unreachable" for node in cluster.nodes):
+            errors += archive.errors.values()
+        if not errors:
+            deadline = time.monotonic() + _ERROR_TIMEOUT_S
+        elif time.monotonic() > deadline:
+            raise UnavailableError(f"the restore is stuck, and the nodes keep retrying it: {errors[0]}")
+        elif errors[0] not in reported_errors:
+            reported_errors.add(errors[0])
+            on_progress(f"Retrying: {errors[0]}")

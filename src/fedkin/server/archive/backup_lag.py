@@ -1,0 +1,70 @@
+"""Which federations have a continuous backup, and how far each is behind. Every node can tell."""
+
+import time
+
+from fedkin.cluster.config import NodeConfig
+from fedkin.ledger.archive_state import Chain
+from fedkin.ledger.state import Federation, LedgerState
+from fedkin.protocol.archive import MAX_BACKUP_LAG_S
+from fedkin.server.state.context import NodeContext
+
+_ARCHIVE_INTERVALS_PER_BACKUP = 10
+_MIN_LAG_S = 0.001
+"""The lag is 0 only if the backup lacks nothing, even if the writer's clock is ahead."""
+
+
+def get_backup_interval_s(config: NodeConfig) -> float:
+    return min(_ARCHIVE_INTERVALS_PER_BACKUP * config.archive_interval_s, MAX_BACKUP_LAG_S / 3)
+
+
+def get_backup_chain(state: LedgerState, federation: Federation) -> Chain | None:
+    """Return the federation's chain if this cluster has won it, and may write its backup."""
+    chain = federation.lifecycle.chain
+    may_write = federation.lifecycle.phase != "moved" and not state.cluster.archive.unchecked_start
+    return chain if may_write and chain and chain.head_nonce and not chain.is_resuming else None
+
+
+def get_change_key(state: LedgerState, federation: Federation) -> tuple[int, ...]:
+    """It changes whenever the federation's backup has to."""
+    return (
+        state.cluster.upload_counts.get(federation.name, 0),
+        federation.lifecycle.credential_time_ms,
+        federation.lifecycle.generation,
+        federation.settings_generation,
+    )
+
+
+class BackupLags:
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._current_times_s: dict[str, float] = {}
+        """By federation, the last Unix time at which its backup lacked nothing, as far as this node knows."""
+
+    def update_lags(self) -> dict[str, float]:
+        """Return by federation an upper bound on the age of the oldest change that its backup lacks."""
+        state, now_s, times_s = self._context.state, time.time(), {}
+        for name, federation in state.federations.items():
+            lifecycle = federation.lifecycle
+            if not (lifecycle.needs_chain or get_backup_chain(state, federation)):
+                continue
+            if not (backup := lifecycle.chain.backup if lifecycle.chain else None):
+                times_s[name] = self._current_times_s.get(
+                    name, now_s - self._context.config.archive_interval_s
+                )
+            elif backup.change_key == get_change_key(state, federation):
+                times_s[name] = now_s
+            else:
+                times_s[name] = max(
+                    self._current_times_s.get(name, 0.0), min(backup.time_s, now_s - _MIN_LAG_S)
+                )
+        self._current_times_s = times_s
+        return {name: now_s - time_s for name, time_s in times_s.items()}
+
+    def list_incomplete_names(self) -> list[str]:
+        federations = self._context.state.federations
+        chains = {
+            name: each.lifecycle.chain for name, each in federations.items() if name in self._current_times_s
+        }
+        return sorted(
+            name for name, each in chains.items() if not (each and each.backup and each.backup.is_complete)
+        )

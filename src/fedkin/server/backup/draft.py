@@ -1,0 +1,227 @@
+"""The next manifest of a backup, and the objects that it adds."""
+
+import asyncio
+import time
+from collections.abc import Iterator, Sequence
+
+import msgspec
+from msgspec.structs import replace
+
+from fedkin.ledger.rules.imports import CLIENT_DECODER
+from fedkin.protocol.concurrency import gather_calls
+from fedkin.protocol.transfer import FIRST_MODEL_KEY, BackfillCursor, ExportCursor, UploadBatch
+from fedkin.protocol.upload_batches import PageSplitter
+from fedkin.server.archive.objects import ArchiveContentError
+from fedkin.server.backup.compaction import CompactionPolicy
+from fedkin.server.backup.directory import BackupDirectory, SegmentReader
+from fedkin.server.backup.formats import (
+    MAX_SEGMENT_BYTES,
+    ClientPage,
+    Manifest,
+    ObjectKind,
+    Segment,
+    SegmentContent,
+    create_object_name,
+    encode_block,
+    encode_segment,
+)
+from fedkin.server.node import Node
+from fedkin.server.transfer.exporter import Exporter
+
+MAX_CONCURRENT_SEGMENT_COUNT = 4
+
+
+class Draft:
+    """A step changes `manifest` only once its objects are written, so the draft outlasts a failed one."""
+
+    manifest: Manifest
+
+    def __init__(
+        self, node: Node, name: str, directory: BackupDirectory, number: int, slots: asyncio.Semaphore
+    ) -> None:
+        """`slots` bounds the segments that this node has in memory."""
+        self.written_names: set[str] = set()
+        self._context = node.context
+        self._exporter = Exporter(node, forces_checkpoints=False)
+        self._name = name
+        self._directory = directory
+        self._number = number
+        self._slots = slots
+
+    async def start_backup(self) -> None:
+        definition = await self._exporter.get_definition(self._name, needs_all_rows=False)
+        base = definition.base
+        self.manifest = Manifest(
+            definition_name=await self.write_value("definition", replace(definition, base=None)),
+            payload_size_bytes=self._context.registry.get_runtime(self._name).schema.size_bytes,
+            after_upload_id=base.after_upload_id if base else 0,
+            cursor=base.create_cursor() if base else ExportCursor(),
+            backfill_cursor=BackfillCursor(base.upload_id, base.position) if base else None,
+        )
+
+    async def write_value(self, kind: ObjectKind, value: object) -> str:
+        name = self._create_name(kind)
+        await self._directory.write_object(
+            name, await asyncio.to_thread(encode_block, msgspec.msgpack.encode(value))
+        )
+        return name
+
+    async def delete_unlisted_objects(self) -> None:
+        """Delete what a failed step has left."""
+        await self._directory.delete_objects(names := self.written_names - self.manifest.list_object_names())
+        self.written_names -= names
+
+    def restart_clients(self) -> None:
+        """Let the next pages have all clients, in place of the objects with superseded rows."""
+        manifest = self.manifest
+        manifest.cursor = replace(manifest.cursor, min_round_id=0, client_index=0)
+        manifest.client_names, manifest.client_row_count = [], 0
+        manifest.client_erasure_count = manifest.erasure_count
+
+    async def copy_page(self) -> list[bytes] | None:
+        """If the page is complete, return its client rows, for the object of the manifest."""
+        manifest = self.manifest
+        cursor = replace(manifest.cursor, model_key=manifest.cursor.model_key or FIRST_MODEL_KEY)
+        page = await self._exporter.read_page(self._name, cursor)
+        rows, splitter = page.rows, PageSplitter(cursor.upload_id, required_ids=set(manifest.required_ids))
+        batches = splitter.split_page(page)
+        required = await self._write_batches([each for each in batches if each.kind == "required"], [])
+        segments = await self._write_batches([each for each in batches if each.kind == "new"], rows.models)
+        erasures = await asyncio.to_thread(_find_erasures, rows.clients)
+        is_complete = rows.is_complete and all(each.has_all_payloads() for each in batches)
+        if rows.clients and not is_complete:
+            manifest.client_names.append(await self.write_value("clients", ClientPage(rows.clients)))
+        if page.uploads and not (
+            manifest.after_upload_id or manifest.backfill_cursor or manifest.list_segments()
+        ):
+            manifest.after_upload_id = page.uploads[0].upload_id - 1
+        manifest.required_segments += required
+        manifest.segments += segments
+        manifest.required_ids, manifest.cursor, manifest.summary = (
+            splitter.required_ids,
+            rows.next_cursor,
+            rows.summary,
+        )
+        manifest.client_row_count += len(rows.clients)
+        if erasures.items() - manifest.erasures.items():
+            manifest.erasures, manifest.erasure_count = (
+                manifest.erasures | erasures,
+                manifest.erasure_count + 1,
+            )
+        return rows.clients if is_complete else None
+
+    async def copy_backfill_page(self, cursor: BackfillCursor) -> None:
+        manifest, page = self.manifest, await self._exporter.read_backfill_page(self._name, cursor)
+        batches = PageSplitter().split_backfill(page.uploads, page.payload_size_bytes)
+        manifest.backfill_segments += await self._write_batches(batches, page.rows.models)
+        manifest.backfill_cursor = page.next_cursor
+        if page.rows.is_last:
+            manifest.backfill_cursor, manifest.required_segments, manifest.required_ids = None, [], set()
+            manifest.cursor = replace(manifest.cursor, base_upload_id=0)
+
+    async def compact_segments(self, policy: CompactionPolicy, deadline: float) -> None:
+        manifest = self.manifest
+        rewrites = await asyncio.to_thread(list_rewrites, manifest, policy)
+
+        async def run_rewrites() -> None:
+            while rewrites and time.monotonic() < deadline:
+                segments, run = rewrites.pop()
+                async with self._slots:
+                    replacement = await self._rewrite_segments(run, policy)
+                start = segments.index(run[0])
+                segments[start : start + len(run)] = replacement
+
+        # One slot stays free for the new uploads of other federations.
+        await gather_calls(run_rewrites() for _ in range(MAX_CONCURRENT_SEGMENT_COUNT - 1))
+
+    async def _rewrite_segments(self, run: Sequence[Segment], policy: CompactionPolicy) -> list[Segment]:
+        """It copies from the archive, which may have the only copy of an upload that the cluster has lost."""
+        merged = SegmentContent()
+        for segment in run:
+            reader = SegmentReader(self._directory, segment, policy.payload_size_bytes)
+            content = await reader.read_rows()
+            uploads, models = content.uploads, await asyncio.to_thread(policy.filter_models, content.models)
+            kept_ids = {
+                each.upload_id
+                for each in await asyncio.to_thread(list, filter(policy.keeps_payload, uploads))
+            }
+            if policy.may_have_expired_receipts(segment):
+                stored_ids = kept_ids | await self._exporter.filter_upload_ids(
+                    self._name, [each.upload_id for each in uploads]
+                )
+                uploads = [each for each in uploads if each.upload_id in stored_ids]
+            counts = len(content.uploads), segment.payload_count, len(content.models)
+            if len(run) == 1 and (len(uploads), len(kept_ids), len(models)) == counts:
+                return [replace(segment, erasure_count=policy.erasure_count, checked_at_s=policy.clock_s)]
+            merged.payloads |= await reader.read_payloads(kept_ids)
+            if reader.damaged_uploads:
+                raise ArchiveContentError(f"a payload in the object {segment.name} differs from its digest")
+            merged.uploads += uploads
+            merged.models += models
+        return [await self._write_segment(merged)] if merged.uploads or merged.models else []
+
+    async def _write_batches(self, batches: list[UploadBatch], models: list[bytes]) -> list[Segment]:
+        """Afterwards, the `payloads` of each batch have their keys, but no bytes."""
+
+        async def write_group(group: list[UploadBatch]) -> Segment:
+            content = SegmentContent(models=models if group is groups[-1] else [])
+            async with self._slots:
+                for batch in group:
+                    upload_ids = [each.upload_id for each in batch.uploads if each.is_retained]
+                    payloads = (
+                        await self._exporter.read_payloads(self._name, upload_ids) if upload_ids else {}
+                    )
+                    batch.payloads.update(dict.fromkeys(payloads))
+                    content.uploads += batch.uploads
+                    content.payloads |= {key: each for key, each in payloads.items() if each is not None}
+                return await self._write_segment(content)
+
+        groups = list(_group_batches(batches, self.manifest.payload_size_bytes)) if batches or models else []
+        return await gather_calls(map(write_group, groups), MAX_CONCURRENT_SEGMENT_COUNT - 1)
+
+    async def _write_segment(self, content: SegmentContent) -> Segment:
+        arguments = content, self.manifest.erasure_count, self._context.state.cluster.clock_s
+        segment, data = await asyncio.to_thread(encode_segment, self._create_name("segment"), *arguments)
+        await self._directory.write_object(segment.name, data)
+        return segment
+
+    def _create_name(self, kind: ObjectKind) -> str:
+        self.written_names.add(name := create_object_name(self._number, kind))
+        return name
+
+
+def list_rewrites(
+    manifest: Manifest, policy: CompactionPolicy
+) -> list[tuple[list[Segment], Sequence[Segment]]]:
+    """Return each run with its list. The required segments are in no order, so they are never merged."""
+    required = manifest.required_segments
+    return [
+        *((required, run) for segment in required for run in policy.iterate_rewrites([segment])),
+        *(
+            (each, run)
+            for each in (manifest.backfill_segments, manifest.segments)
+            for run in policy.iterate_rewrites(each)
+        ),
+    ]
+
+
+def _group_batches(batches: list[UploadBatch], payload_size_bytes: int) -> Iterator[list[UploadBatch]]:
+    group: list[UploadBatch] = []
+    group_bytes = 0
+    for batch in batches:
+        size_bytes = payload_size_bytes * sum(each.is_retained for each in batch.uploads)
+        if group and group_bytes + size_bytes > MAX_SEGMENT_BYTES:
+            yield group
+            group, group_bytes = [], 0
+        group.append(batch)
+        group_bytes += size_bytes
+    yield group
+
+
+def _find_erasures(client_rows: list[bytes]) -> dict[str, tuple[int, int]]:
+    clients = map(CLIENT_DECODER.decode, client_rows)
+    return {
+        each.client_id: (each.erased_sequence, each.first_unerased_version)
+        for each in clients
+        if each.erased_sequence
+    }

@@ -1,0 +1,200 @@
+"""The objects of a continuous backup. They hold the rows of an export, and are never overwritten.
+
+    backups/NAME.ORIGIN_ID.CLAIM_INDEX/NUMBER.NONCE.definition    `ExportDefinition`
+    backups/NAME.ORIGIN_ID.CLAIM_INDEX/NUMBER.NONCE.segment       See `Segment`
+    backups/NAME.ORIGIN_ID.CLAIM_INDEX/NUMBER.NONCE.clients       `ClientPage`
+    backups/NAME.ORIGIN_ID.CLAIM_INDEX/NUMBER.NONCE.manifest      `ClientPage` with a `Manifest`
+
+CLAIM_INDEX is the owner's first index in the federation's chain, so no two owners share a directory. NUMBER
+is that of the first manifest that lists the object.
+"""
+
+import re
+import secrets
+import zlib
+from dataclasses import dataclass, field
+from typing import Annotated, Literal, NamedTuple, TypeAlias, TypeVar
+
+import blake3
+import msgspec
+from msgspec import Meta, Struct
+from msgspec.structs import replace
+
+from fedkin.ledger.rules.imports import MODEL_DECODER
+from fedkin.protocol.archive import encode_origin_id
+from fedkin.protocol.schema import MAX_PAYLOAD_BYTES
+from fedkin.protocol.transfer import (
+    AgeMarks,
+    BackfillCursor,
+    Counter,
+    ExportCursor,
+    ExportedUpload,
+    ExportSummary,
+)
+from fedkin.server.archive.objects import ArchiveContentError
+
+ROOT_PREFIX = "backups"
+MAX_SEGMENT_BYTES = 16 * 2**20
+"""A segment with one payload may be larger."""
+_OBJECT_NAME_PATTERN = r"^[0-9]{12}\.[0-9a-f]{16}\.[a-z]+\Z"
+_DIGEST_BYTES = 32
+_MAX_BLOCK_BYTES = 2**30
+
+ObjectKind: TypeAlias = Literal["definition", "segment", "clients", "manifest"]
+ObjectName: TypeAlias = Annotated[str, Meta(pattern=_OBJECT_NAME_PATTERN)]
+Size: TypeAlias = Annotated[int, Meta(ge=0, le=_MAX_BLOCK_BYTES)]
+T = TypeVar("T")
+
+
+class BackupId(NamedTuple):
+    federation: str
+    origin_id: str
+    claim_index: int
+
+    @classmethod
+    def parse_name(cls, name: str) -> "BackupId | None":
+        if not (match := re.fullmatch(r"(.+)\.(?:([0-9A-Za-z]+)|_((?:[0-9a-f]{2})*))\.([0-9]{12})", name)):
+            return None
+        return cls(match[1], match[2] or bytes.fromhex(match[3]).decode(errors="replace"), int(match[4]))
+
+    def format_name(self) -> str:
+        return f"{self.federation}.{encode_origin_id(self.origin_id)}.{self.claim_index:012d}"
+
+
+class Segment(Struct, frozen=True, array_like=True, gc=False):
+    """An object with a block of the uploads that have payloads, one of `SegmentRows`, and the payloads.
+
+    So a restore can find and read single payloads without the history around them.
+    """
+
+    name: ObjectName
+    first_upload_id: Counter
+    last_upload_id: Counter
+    first_position: Counter
+    last_position: Counter
+    """Of its lineages. A range is 0 to 0 without rows."""
+    payload_count: Size
+    index_bytes: Size
+    head_bytes: Size
+    """Of both blocks."""
+    uncompressed_bytes: Size
+    """Of both blocks."""
+    erasure_count: Counter
+    """The `Manifest.erasure_count` whose erasures it lacks."""
+    checked_at_s: float
+    """The ledger time at which its expired rows were last removed."""
+
+
+class SegmentRows(Struct, frozen=True, array_like=True):
+    uploads: list[ExportedUpload]
+    """Those without payloads."""
+    models: list[bytes]
+
+
+class Manifest(Struct, kw_only=True):
+    """A consistent copy of the federation at `summary.round_id`."""
+
+    format_version: Literal[1] = 1
+    definition_name: ObjectName
+    payload_size_bytes: Annotated[int, Meta(gt=0, le=MAX_PAYLOAD_BYTES)]
+    after_upload_id: Counter
+    cursor: ExportCursor
+    summary: ExportSummary | None = None
+    upload_ages: AgeMarks = []
+    model_ages: AgeMarks = []
+    upload_horizon: Counter = 0
+    history_horizon: Counter = 0
+    """See `Retention`. Segments can still have rows up to both horizons."""
+    client_names: list[ObjectName] = []
+    """The objects with client rows, oldest first. The manifest's own object follows them."""
+    client_row_count: Counter = 0
+    client_erasure_count: Counter = 0
+    segments: list[Segment] = []
+    """The rows after the base of the export, in order."""
+    backfill_segments: list[Segment] = []
+    """The rows up to the base, in order."""
+    backfill_cursor: BackfillCursor | None = None
+    """None once `backfill_segments` is complete."""
+    required_segments: list[Segment] = []
+    required_ids: set[int] = set()
+    """Until then, the uploads up to the base that clients have required."""
+    erasures: dict[str, tuple[int, int]] = {}
+    """By client_id, the last erased sequence and the first version that is not erased."""
+    erasure_count: Counter = 0
+
+    def list_segments(self) -> list[Segment]:
+        return [*self.required_segments, *self.backfill_segments, *self.segments]
+
+    def list_object_names(self) -> set[str]:
+        return {self.definition_name, *self.client_names, *(each.name for each in self.list_segments())}
+
+
+class ClientPage(Struct, frozen=True):
+    clients: list[bytes]
+    manifest: Manifest | None = None
+
+
+@dataclass
+class SegmentContent:
+    uploads: list[ExportedUpload] = field(default_factory=list)
+    """Sorted by id."""
+    payloads: dict[int, memoryview] = field(default_factory=dict)
+    models: list[bytes] = field(default_factory=list)
+    """Sorted by position."""
+
+
+def create_object_name(number: int, kind: ObjectKind) -> str:
+    return f"{number:012d}.{secrets.token_hex(8)}.{kind}"
+
+
+def is_object_name(name: str) -> bool:
+    return re.match(_OBJECT_NAME_PATTERN, name) is not None
+
+
+def get_object_number(name: str) -> int:
+    return int(name[:12] or 0)
+
+
+def encode_block(data: bytes, compression_level: int = 0) -> bytes:
+    data = zlib.compress(data, compression_level)
+    return blake3.blake3(data).digest() + data
+
+
+def decode_block(block: bytes | memoryview, value_type: type[T]) -> T:
+    """Raises `ArchiveContentError`."""
+    digest, data = bytes(block[:_DIGEST_BYTES]), memoryview(block)[_DIGEST_BYTES:]
+    try:
+        if blake3.blake3(data).digest() != digest:
+            raise ValueError("its digest does not match its content")
+        return msgspec.msgpack.decode(
+            zlib.decompressobj().decompress(data, _MAX_BLOCK_BYTES), type=value_type
+        )
+    except (ValueError, zlib.error, msgspec.DecodeError, RecursionError) as error:
+        raise ArchiveContentError(f"an object of the continuous backup is damaged: {error!s:.200}") from error
+
+
+def encode_segment(
+    name: str, content: SegmentContent, erasure_count: int, clock_s: float
+) -> tuple[Segment, bytes]:
+    uploads, payloads = content.uploads, content.payloads
+    indexed = [each for each in uploads if each.upload_id in payloads]
+    others = [replace(each, is_retained=False) for each in uploads if each.upload_id not in payloads]
+    parts = [msgspec.msgpack.encode(each) for each in (indexed, SegmentRows(others, content.models))]
+    index_block, rows_block = (encode_block(each, compression_level=1) for each in parts)
+    positions = [MODEL_DECODER.decode(row).round_id for row in content.models[:1] + content.models[-1:]] or [
+        0
+    ]
+    segment = Segment(
+        name,
+        uploads[0].upload_id if uploads else 0,
+        uploads[-1].upload_id if uploads else 0,
+        positions[0],
+        positions[-1],
+        len(indexed),
+        len(index_block),
+        len(index_block) + len(rows_block),
+        sum(map(len, parts)),
+        erasure_count,
+        clock_s,
+    )
+    return segment, b"".join([index_block, rows_block, *(payloads[each.upload_id] for each in indexed)])
