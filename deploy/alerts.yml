@@ -68,6 +68,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down or not ready."
 
+      - alert: FedkinCannotLoseZone
+        expr: max by (job, cluster) (fedkin_can_lose_any_zone) == 0 and max by (job, cluster) (fedkin_zones) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: The loss of a zone would stop uploads or leave a slice without a holder. See 'fedkin cluster status'.
+
+      - alert: FedkinZonesFarApart
+        expr: max by (job, cluster) (fedkin_zone_round_trip_seconds) > 0.1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: A round trip between two zones takes over 100 ms, so a healthy node can count as failed.
+
       - alert: FedkinRepairStuck
         expr: min_over_time(fedkin_repair_backlog[30m]) > 0 and deriv(fedkin_repair_backlog[30m]) >= 0
         for: 30m

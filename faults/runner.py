@@ -51,6 +51,9 @@ class EpisodeRunner:
         if episode.is_leader_first:
             leader = self._injector.find_leader()
             order.sort(key=lambda index: index != leader)
+        if episode.is_slice_failure:
+            slice_by_node = self._cluster.configs[0].configuration.slice_by_node
+            order.sort(key=lambda index: slice_by_node[index] != max(slice_by_node))
         faults = [(fault.name, [order[rank] for rank in fault.ranks]) for fault in episode.faults]
         if episode.is_zone_failure:
             configuration = self._cluster.configs[0].configuration

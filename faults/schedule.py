@@ -18,6 +18,7 @@ RESTORE_FAULTS = frozenset({"restart_from_copies", "restore_backup"})
 """They suspend the federation, which the runner resumes."""
 ARCHIVE_FAULT = "unmount_archive"
 ZONE_FAILURE = "zone"
+SLICE_FAILURE = "slice"
 OUTAGE_DURATION_S = 7.0
 """Longer than the 5 s within which an upload must be refused."""
 SNAPSHOT_DURATION_S = 75.0
@@ -40,6 +41,8 @@ class Episode(msgspec.Struct, frozen=True):
     is_leader_first: bool = False
     is_zone_failure: bool = False
     """Whether each fault extends to the whole zone of rank 0."""
+    is_slice_failure: bool = False
+    """Whether the first ranks are the three holders of the last slice."""
 
 
 def generate_episodes(
@@ -48,7 +51,7 @@ def generate_episodes(
     """Return endless rounds. Each has every fault alone, random combinations, and losses of the quorum.
 
     A nonempty `only` keeps just the episodes that include one of these faults, or with
-    `ZONE_FAILURE` those of zones.
+    `ZONE_FAILURE` those of zones. `SLICE_FAILURE` adds those of a slice.
     """
     generator = random.Random(seed)
 
@@ -66,7 +69,7 @@ def generate_episodes(
             if not only
             or any(fault.name in only for fault in item.faults)
             or (item.is_zone_failure and ZONE_FAILURE in only)
-        ]
+        ] + _create_slice_episodes(node_count, is_isolated) * (SLICE_FAILURE in only)
 
     if not (first_round := create_round()):
         raise ValueError(f"no episode includes any of the faults {sorted(only)}")
@@ -88,6 +91,28 @@ def _create_zone_episodes(is_isolated: bool) -> list[Episode]:
     return [
         Episode([Fault(name, [0])], OUTAGE_DURATION_S, is_leader_first=index % 2 == 0, is_zone_failure=True)
         for index, name in enumerate(names)
+    ]
+
+
+def _create_slice_episodes(node_count: int, is_isolated: bool) -> list[Episode]:
+    """All holders of a slice fail, and then as many stand-ins as a minority allows."""
+    pairs = [("kill", "pause_server"), ("pause", "kill"), ("wipe", "terminate"), ("pause_etcd", "flip_bits")]
+    if is_isolated:
+        pairs += [
+            ("isolate", "fail_reads"),
+            ("fill_disk", "drop_inbound"),
+            ("freeze_disk", "cut_power"),
+            ("kill", "freeze_disk"),
+        ]
+    holders, others = [0, 1, 2], list(range(3, node_count // 2))
+    return [
+        Episode(
+            [Fault(first, holders), *[Fault(second, others)] * bool(others)],
+            OUTAGE_DURATION_S,
+            is_slice_failure=True,
+        )
+        for first, second in pairs
+        if len(holders) <= node_count // 2
     ]
 
 

@@ -9,11 +9,10 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedkin.ledger.placement.chain import PARITY_PART, WHOLE_FRAGMENT_PART, get_part_key, get_placement
-from fedkin.ledger.placement.grid import create_node_mask, get_grid
+from fedkin.ledger.placement.grid import create_node_mask
 from fedkin.ledger.records import create_attempt_id
 from fedkin.ledger.state import Upload
 from fedkin.protocol.schema import compute_digest
-from fedkin.server.holder.codec import FragmentCodec
 from fedkin.server.upgrade.chain_layout import ChainLayout, decode_stripes
 from tests.compatibility.chain_code import encode_fragments
 
@@ -64,7 +63,7 @@ def test_stored_fragment_format_is_stable():
 @pytest.mark.parametrize("node_count", range(1, 32, 2))
 def test_parts_of_every_durable_placement_decode_after_the_loss_of_a_minority(node_count):
     generator, payload = random.Random(node_count), np.random.default_rng(0).bytes(5001)
-    layout = ChainLayout(FragmentCodec(get_grid(node_count), len(payload)))
+    layout = ChainLayout(node_count, len(payload))
     for data_count, has_targets in itertools.product(range(1, node_count // 2 + 2), (False, True)):
         targets = generator.sample(range(node_count), node_count // 2 + data_count)
         mask = create_node_mask(targets) * has_targets

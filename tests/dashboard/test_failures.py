@@ -123,3 +123,12 @@ def test_dashboard_says_that_uploads_are_refused_when_the_disk_is_full(page):
         expect(page.locator("#alerts")).to_contain_text(re.compile("uploads are lost.*1,234.*skip node 0"))
         expect(get_card(page, "Nodes").locator(".badge")).to_have_text(["disk full", "slow"])
         page.unroute_all(behavior="wait")
+
+
+def test_dashboard_names_the_zones_and_those_that_cannot_be_lost(page):
+    with LocalCluster(zones=["east", "west", "north"]) as cluster:
+        open_dashboard(page, cluster)
+        expect(get_card(page, "Nodes")).to_contain_text(re.compile(r"Zone.*east.*west, .*ms.*north, .*ms"))
+        expect(page.locator("#alerts")).not_to_contain_text("loss of zone")
+        cluster.kill_node(2)
+        expect(page.locator("#alerts")).to_contain_text("The loss of zone east or west would stop uploads")

@@ -50,7 +50,7 @@ PARAMETERS = {"w": np.ones((2, 3), np.float32), "h": np.ones(2, np.float16), "n"
 SCHEMA = Schema.from_parameters(PARAMETERS)
 PAYLOAD = SCHEMA.pack(PARAMETERS).tobytes()
 REQUESTS = [
-    ReadFragments(bytes(16), 768),
+    ReadFragments(bytes(16), [768]),
     ReadParts(bytes(32)),
     ExchangeDiskVersions(
         DiskReport(0, "member", History("id"), "", [(1, 2), (3, 4)], {0: EtcdVersion(3, 4)}), False

@@ -116,7 +116,7 @@ async def send_requests(config, uploads, federation_id, seed):
         for _ in range(BATCH_COUNT):
             frames = [each for _ in range(10) for each in create_frames(generator, uploads, federation_id)]
             await asyncio.gather(
-                *map(send_request, [ReadFragments(keys, 768), ReadParts(keys)] * 10),
+                *map(send_request, [ReadFragments(keys, [768] * (len(uploads) + 1)), ReadParts(keys)] * 10),
                 *(send_mutated_frame(*each) for each in frames),
             )
     await peers.close()

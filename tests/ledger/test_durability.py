@@ -86,7 +86,7 @@ def test_rule_equals_survival_of_the_worst_minorities_in_large_clusters(node_cou
 
 @pytest.mark.parametrize("node_count", NODE_COUNTS)
 def test_fragment_with_more_parity_has_the_symbols_of_one_with_less_or_is_a_full_copy(node_count):
-    """So the holders of a second trip, and stand-ins, count toward the first trip."""
+    """So the holders of a second trip count toward the first trip."""
     grid = get_grid(node_count)
     for node in range(node_count):
         *coded, full = (grid.list_symbols(node, count) for count in grid.parity_counts)
@@ -193,21 +193,6 @@ def test_every_slice_stays_cached(node_count):
     lost_count = min(MIN_HOLDER_COUNT - 1, node_count // 2)
     for survivors in itertools.combinations(range(node_count), node_count - lost_count):
         assert set(map(grid.get_slice_index, survivors)) == set(range(grid.slice_count))
-
-
-@pytest.mark.parametrize("node_count", NODE_COUNTS)
-def test_every_slice_has_its_holders_or_one_stand_in_after_the_loss_of_any_minority(node_count):
-    grid, generator = get_grid(node_count), random.Random(node_count)
-    if node_count <= 11:
-        survivor_sets = list_subsets(range(node_count), node_count // 2 + 1)
-    else:
-        survivor_sets = list_worst_survivors(grid, generator.sample(range(node_count), node_count))
-    for survivors, slice_index in itertools.product(survivor_sets, range(grid.slice_count)):
-        holders = {node for node in survivors if grid.get_slice_index(node) == slice_index}
-        blenders = set(grid.list_blenders(slice_index, survivors))
-        assert blenders == holders if holders else len(blenders) == 1 and blenders <= set(survivors)
-        # Coordinators list the nodes in different orders, and must agree on the stand-in.
-        assert blenders == set(grid.list_blenders(slice_index, sorted(survivors, reverse=True)))
 
 
 @settings(derandomize=True, deadline=None)

@@ -7,7 +7,8 @@ from unittest.mock import Mock
 
 import numpy as np
 
-from fedkin.server.holder.catch_up import BATCH_BYTES, MAX_BATCH_COUNT, CatchUp
+from fedkin.ledger import state
+from fedkin.server.holder.copier import BATCH_BYTES, MAX_BATCH_COUNT, FragmentCopier
 
 SIZES_BYTES = {"large": BATCH_BYTES // 4, "small": 1024}
 LARGE_IDS, SMALL_IDS = range(1001, 1401), range(1, 201)
@@ -18,10 +19,11 @@ class Upload(NamedTuple):
     federation: str
 
 
-class RecordingCatchUp(CatchUp):
+class RecordingCopier(FragmentCopier):
     def __init__(self):
-        runtimes = {name: Mock(codec=Mock(padded_size=size)) for name, size in SIZES_BYTES.items()}
+        runtimes = {name: Mock(schema=Mock(size_bytes=size)) for name, size in SIZES_BYTES.items()}
         context = SimpleNamespace(
+            state=state.create_state(3),
             registry=SimpleNamespace(runtimes=runtimes),
             fragments=SimpleNamespace(is_full=False),
             replica=SimpleNamespace(
@@ -30,13 +32,13 @@ class RecordingCatchUp(CatchUp):
                 ]
             ),
         )
-        super().__init__(context, Mock(), Mock())
+        super().__init__(context, Mock(), Mock(), context.state.cluster.configuration)
         self.batches = []
 
-    def _select_missing(self, uploads, needs_full_copy=False):
+    def _select_missing(self, uploads):
         return uploads
 
-    async def _copy_uploads(self, uploads, needs_full_copy):
+    async def _copy_uploads(self, uploads):
         self.batches.append(uploads)
         return set()
 
@@ -47,31 +49,36 @@ class RecordingCatchUp(CatchUp):
                 await asyncio.sleep(0.001)
         task.cancel()
         assert sorted(each.upload_id for batch in self.batches for each in batch) == [*SMALL_IDS, *LARGE_IDS]
-        assert all(len(batch) * SIZES_BYTES[batch[0].federation] <= BATCH_BYTES for batch in self.batches)
-        return [index for index, batch in enumerate(self.batches) if batch[0].federation == "small"]
+        assert all(
+            sum(SIZES_BYTES[each.federation] for each in batch) <= BATCH_BYTES for batch in self.batches
+        )
+        return [index for index, batch in enumerate(self.batches) if batch[-1].federation == "small"]
 
 
 async def test_requests_of_a_small_federation_do_not_wait_for_later_ones_of_a_large_federation():
-    catch_up = RecordingCatchUp()
+    copier = RecordingCopier()
     for federation_id, upload_ids in enumerate([LARGE_IDS[:200], SMALL_IDS, LARGE_IDS[200:]]):
-        catch_up.request_uploads(federation_id % 2, np.array(upload_ids), needs_full_copy=False)
-    assert await catch_up.copy_all() == [1]
+        copier.add_requests(federation_id % 2, set(upload_ids))
+    assert await copier.copy_all() == [1]
 
 
 async def test_batches_of_small_uploads_are_not_limited_by_the_size_of_another_federation():
-    catch_up = RecordingCatchUp()
-    catch_up._add_ids(catch_up._scanned, [*SMALL_IDS, *LARGE_IDS])
-    assert len(await catch_up.copy_all()) <= MAX_BATCH_COUNT.bit_length()
+    copier = RecordingCopier()
+    copier._add_ids(copier._scanned, [*SMALL_IDS, *LARGE_IDS])
+    assert len(await copier.copy_all()) <= MAX_BATCH_COUNT.bit_length()
 
 
 async def test_fragment_that_was_dropped_as_corrupt_before_its_commit_is_copied():
-    catch_up = RecordingCatchUp()
-    context = catch_up._context
+    copier = RecordingCopier()
+    context = copier._context
     context.config, context.is_serving = SimpleNamespace(node_index=0), True
     context.fragments = SimpleNamespace(corrupt_count=1, get_sizes=lambda keys: np.zeros(len(keys)))
-    catch_up.handle_upload(SimpleNamespace(upload_id=7, attempt_id=bytes(16), holder_mask=0b111))
-    task = asyncio.create_task(catch_up._check_recent_uploads())
+    context.is_retained = lambda _: True
+    copier = FragmentCopier(context, Mock(), Mock(), context.state.cluster.configuration)
+    copier._scanned_corrupt_count = 1
+    copier.handle_upload(state.Upload(7, "small", "a", 1, 1, "", bytes(16), 0, 1, 0.0, holder_mask=0b111))
+    task = asyncio.create_task(copier._check_recent_uploads())
     async with asyncio.timeout(30):
-        while list(catch_up._latest.upload_ids) != [7]:
+        while list(copier._latest.upload_ids) != [7]:
             await asyncio.sleep(0.01)
     task.cancel()

@@ -12,11 +12,16 @@ import pytest
 
 from fedkin.cluster.network.peers import PeerStatus
 from fedkin.ledger.placement.grid import create_node_mask, get_grid
-from fedkin.ledger.state import Upload
 from fedkin.protocol.errors import UploadRefusedError
 from fedkin.server.holder.codec import FragmentCodec
 from fedkin.server.holder.frames import UPLOAD_DTYPE
-from fedkin.server.holder.reader import GridLayout
+from fedkin.server.holder.symbols import (
+    SymbolSet,
+    create_packed_fragments,
+    encode_symbols,
+    get_symbol_sizes,
+    list_fragment_views,
+)
 from fedkin.server.sync.distribution import Distribution
 from fedkin.server.sync.links import STORE_CHANNEL_COUNT, Links
 from tests.ledger.test_durability import NODE_COUNTS, list_subsets, list_worst_survivors
@@ -28,17 +33,15 @@ def create_payload(size):
     return np.random.default_rng(size).integers(256, size=size, dtype=np.uint8)
 
 
-def read_payload(codec, fragments, nodes, holders, parity_count):
+def read_payload(codec, fragments, nodes, parity_count):
     """Request fragments from `nodes` as a reader does. Return None if they do not recover the payload."""
-    upload = Upload(1, "f", "a", 1, 1, "", KEY, 0, 1, 0.0, 0, parity_count, create_node_mask(holders))
-    layout, received = GridLayout(codec), {}
-    while (addresses := layout.choose_fragments(upload, nodes, received)) - received.keys():
-        received |= {(node, key): fragments.get(node) for node, key in addresses}
-    return (
-        layout.decode_uploads([(upload, {each: received[each] for each in addresses})])[0]
-        if addresses
-        else None
-    )
+    received = SymbolSet(codec.grid, np.array([codec.symbol_size]), parity_count)
+    while requests := received.choose_requests(nodes):
+        for node, indexes in requests.items():
+            data = np.empty(0, np.uint8) if fragments.get(node) is None else fragments[node]
+            received.add_fragments(node, indexes, create_packed_fragments(np.array([len(data)]), data))
+    (payload,) = list_fragment_views(received.decode_symbols(range(codec.grid.data_count)))
+    return payload[: codec.payload_size] if len(payload) else None
 
 
 def list_survivor_sets(grid, holders, generator):
@@ -60,12 +63,12 @@ def test_every_set_of_fragments_with_enough_symbols_decodes(node_count):
             symbol_count = len(
                 {symbol for node in subset for symbol in grid.list_symbols(node, parity_count)}
             )
-            decoded = read_payload(codec, fragments, sorted(subset), nodes, parity_count)
+            decoded = read_payload(codec, fragments, sorted(subset), parity_count)
             assert np.array_equal(decoded, payload) == (symbol_count >= grid.data_count)
 
 
 @pytest.mark.parametrize("node_count", NODE_COUNTS)
-def test_mixed_trips_and_stand_ins_decode_after_the_loss_of_a_minority(node_count):
+def test_mixed_trips_decode_after_the_loss_of_a_minority(node_count):
     """A holder has at least the upload's parity, and any other node has anything or nothing."""
     grid, generator = get_grid(node_count), random.Random(node_count)
     for holder_count in range(node_count // 2 + 1, node_count + 1):
@@ -85,15 +88,13 @@ def test_mixed_trips_and_stand_ins_decode_after_the_loss_of_a_minority(node_coun
         for survivors in list_survivor_sets(grid, holders, generator):
             nodes = [*set(range(node_count)).difference(holders), *survivors]
             for each in (nodes, survivors):
-                assert np.array_equal(read_payload(codec, fragments, each, holders, counts[0]), payload)
+                assert np.array_equal(read_payload(codec, fragments, each, counts[0]), payload)
 
 
 def test_invalid_arguments_are_named():
     codec = FragmentCodec(get_grid(7), 1000)
     with pytest.raises(ValueError, match="payload has 999 bytes, expected 1000"):
         codec.encode_fragment(create_payload(999), 0, 1)
-    with pytest.raises(ValueError, match="got 4 distinct symbols, expected 6"):
-        codec.decode_payloads([{0: codec.encode_fragment(create_payload(1000), 0, 1)}])
 
 
 class ScriptedHolder:
@@ -123,7 +124,7 @@ def distribute_payload(codec, payload, holders):
         create_refusal=TimeoutError,
     )
     links = Links(
-        SimpleNamespace(node_index=ANY, node_count=node_count, round_trips_s=[0] * node_count), None, 1
+        SimpleNamespace(node_index=ANY, node_count=node_count, round_trips_s=[0] * node_count), None, 1, None
     )
     for node, holder in holders.items():
         links.stores[node]._holder = holder
@@ -160,7 +161,7 @@ def test_round_with_a_failing_minority_is_durable_on_the_holders_that_it_names(n
         assert grid.is_durable(create_node_mask(named), parity_count)
         assert min(len(fragments[node]) for node in named) >= codec.get_fragment_size(parity_count)
         for survivors in list_survivor_sets(grid, named, generator):
-            assert np.array_equal(read_payload(codec, fragments, survivors, named, parity_count), payload)
+            assert np.array_equal(read_payload(codec, fragments, survivors, parity_count), payload)
 
 
 @pytest.mark.parametrize("node_count", [1, 5, 9])
@@ -176,13 +177,38 @@ def test_round_is_refused_before_its_timeout_if_the_second_trip_loses_the_quorum
     assert distribute_payload(FragmentCodec(get_grid(7), len(payload)), payload, holders) is None
 
 
-def test_batch_with_different_sources_is_encoded_and_decoded_like_single_payloads():
-    codec, generator = FragmentCodec(get_grid(9), 9001), np.random.default_rng(0)
-    payloads = list(generator.integers(256, size=(6, 9001), dtype=np.uint8))
-    fragments = {node: codec.encode_node_fragments(payloads, node, 1) for node in range(9)}
-    assert fragments[4][5].tobytes() == codec.encode_fragment(payloads[5], 4, 1).tobytes()
-    sources = [(0, 1, 2), (0, 2, 3, 5), (8, 6, 5)] * 2
-    decoded = codec.decode_payloads(
-        [{node: fragments[node][row] for node in nodes} for row, nodes in enumerate(sources)]
+@pytest.mark.parametrize(("source_count", "target_count"), [(5, 9), (9, 11), (9, 15), (15, 5), (31, 7)])
+def test_batch_of_different_sizes_and_sources_converts_like_single_payloads(source_count, target_count):
+    source, target, generator = get_grid(source_count), get_grid(target_count), random.Random(0)
+    payloads = [create_payload(generator.randint(1, 40_000)) for _ in range(12)]
+    survivors = [generator.sample(range(source_count), source_count // 2 + 1) for _ in range(5)] * 2 + [
+        [],
+        [],
+    ]
+    sizes, parity_count = (
+        get_symbol_sizes(source, np.array(list(map(len, payloads)))),
+        source.standard_parity_count,
     )
-    np.testing.assert_array_equal(decoded, payloads)
+    received = SymbolSet(source, sizes, parity_count)
+    while requests := received.choose_requests(range(source_count)):
+        for node, indexes in requests.items():
+            stored = [payloads[index][: None if node in survivors[index] else 0] for index in indexes]
+            received.add_fragments(
+                node, indexes, encode_symbols(source, stored, source.list_symbols(node, parity_count))
+            )
+    decoded = list_fragment_views(received.decode_symbols(range(source.data_count)))
+    assert list(map(len, decoded[10:])) == [0, 0] and received.are_all_answered()[10:].all()
+    decoded = [data[: len(payload)] for data, payload in zip(decoded, payloads[:10], strict=False)]
+    for node in range(target_count):
+        fragments = encode_symbols(target, decoded, target.list_symbols(node, target.standard_parity_count))
+        for payload, data in zip(payloads, list_fragment_views(fragments), strict=False):
+            expected = FragmentCodec(target, len(payload)).encode_fragment(
+                payload, node, target.standard_parity_count
+            )
+            assert data.tobytes() == expected.tobytes()
+
+
+@pytest.mark.parametrize("node_count", NODE_COUNTS)
+def test_standard_parity_on_every_node_survives_any_minority(node_count):
+    grid = get_grid(node_count)
+    assert grid.is_durable(2**node_count - 1, grid.standard_parity_count)

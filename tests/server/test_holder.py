@@ -37,7 +37,6 @@ class HolderNode:
             peers=Mock(round_trips_s=[0] * 3),
             is_serving=True,
             incarnation=1,
-            get_held_slices=set,
         )
         self.caches = SliceCaches(self.context)
         self.holder = Holder(self.context, self.caches, Mock(is_copying=False, lost_ids=set()))
@@ -149,7 +148,7 @@ async def test_slices_that_cannot_be_loaded_do_not_block_the_others(node, monkey
 async def test_upload_that_only_another_node_reported_lost_is_a_neighbor_once_it_is_readable(
     node, monkeypatch
 ):
-    monkeypatch.setattr("fedkin.server.holder.catch_up._LOST_RETRY_INTERVAL_S", 0.01)
+    monkeypatch.setattr("fedkin.server.holder.catch_up.LOST_RETRY_INTERVAL_S", 0.01)
     node.commit_upload("a")
     runtime, clients = node.runtime, node.driver.federation.clients
     sketch = runtime.attention.sketcher.compute_sketch(runtime.initial_payload)
@@ -168,7 +167,6 @@ async def test_upload_that_only_another_node_reported_lost_is_a_neighbor_once_it
     reader = Mock(read_payload=AsyncMock(side_effect=UploadLostError([1])))
     context = Mock(registry=node.registry, is_retained=node.driver.machine.state.is_retained)
     catch_up = CatchUp(context, reader, Mock())
-    monkeypatch.setattr(catch_up, "_scan_uploads", AsyncMock())
     task = asyncio.create_task(catch_up.run())
     await wait_for(lambda: reader.read_payload.await_count > 2)
     assert list_neighbors() == []

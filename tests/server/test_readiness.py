@@ -13,9 +13,11 @@ import pytest
 import safetensors.numpy
 
 from fedkin.client.admin.audit import audit_uploads
+from fedkin.ledger.placement.configuration import Configuration
+from fedkin.ledger.state import Upload
 from fedkin.protocol.errors import ExpiredError
-from fedkin.server.holder.catch_up import CatchUp
-from fedkin.server.holder.reader import UploadLostError
+from fedkin.server.holder.builder import BuiltFragments
+from fedkin.server.holder.copier import FragmentCopier
 from fedkin.server.state.context import MAX_LEASE_PAUSE_S
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
@@ -26,12 +28,12 @@ UPLOAD_COUNT = 24
 SLOW_REPAIR_NODE = """
 import asyncio
 from fedkin.cli import main
-from fedkin.server.holder import catch_up, reader
-read_slices, catch_up.MAX_BATCH_COUNT = reader.UploadReader.read_slices, 8
-async def read_slowly(*arguments):
+from fedkin.server.holder import builder, copier
+build_fragments, copier.MAX_BATCH_COUNT = builder.FragmentBuilder.build_fragments, 8
+async def build_slowly(*arguments):
     await asyncio.sleep(1)
-    return await read_slices(*arguments)
-reader.UploadReader.read_slices = read_slowly
+    return await build_fragments(*arguments)
+builder.FragmentBuilder.build_fragments = build_slowly
 main()
 """
 BLOCKED_REPORTS_NODE = """
@@ -156,14 +158,16 @@ main()
 
 @pytest.mark.parametrize("is_retained", [False, True])
 async def test_upload_is_reported_as_lost_only_if_the_current_ledger_retains_it(is_retained):
-    context, reader = MagicMock(), Mock(read_payloads=AsyncMock(return_value=[UploadLostError([7])]))
+    context, built = MagicMock(), BuiltFragments([Upload(7, "f", "a", 1, 1, "", bytes(16), 0, 1, 0.0)])
+    built.lost_uploads, context.state.cluster.configuration = built.uploads, Configuration((0,))
     context.is_retained.return_value = True
     context.ledger.wait_until_current = AsyncMock(
         side_effect=lambda: context.is_retained.configure_mock(return_value=is_retained)
     )
-    catch_up = CatchUp(context, reader, Mock())
-    await catch_up._copy_uploads([Mock(upload_id=7)], needs_full_copy=False)
-    assert catch_up.lost_ids == ({7} if is_retained else set())
+    builder = Mock(build_fragments=AsyncMock(return_value=built))
+    copier = FragmentCopier(context, builder, Mock(), context.state.cluster.configuration)
+    await copier._copy_uploads(built.uploads)
+    assert copier.lost_ids == ({7} if is_retained else set())
 
 
 def test_paused_node_is_not_ready_until_it_has_committed_a_report(tmp_path):

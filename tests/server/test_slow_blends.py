@@ -146,13 +146,13 @@ def test_read_that_waits_for_a_stand_in_does_not_start_a_round_for_each_attempt(
     with LocalCluster(7, node_command=command) as cluster:
         client = enroll_client(cluster)
         wait_until(lambda: client.send("PUT", "/uploads/1", create_body(1, 10)).status == 200, "it is saved")
-        with inject_fault(cluster, range(7), "block_catch_up"):
+        with inject_fault(cluster, range(7), "fail_reads"):
             for index in (1, 3, 5):
                 cluster.kill_node(index)
             wait_until(lambda: count_nodes(cluster, "unreachable") == 3, "the holders of a slice are down")
             wait_until(lambda: client.send("GET").status == 200, "the other nodes have a quorum")
             round_count = read_metrics(cluster)["fedkin_round_uploads_count"]
-            client.send("GET", "/model")
+            assert client.send("GET", "/model").status != 200
             assert read_metrics(cluster)["fedkin_round_uploads_count"] - round_count <= 5
         wait_until(lambda: client.send("GET", "/model").status == 200, "the stand-in has the input")
 

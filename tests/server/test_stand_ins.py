@@ -1,12 +1,15 @@
-"""Models are served while a slice's holders, or its first stand-in, are reachable but cannot blend it."""
+"""Models are served while a slice's holders are down or cannot blend it, and while stand-ins have faults."""
+
+import functools
 
 import pytest
 
 from fedkin.client.admin.audit import audit_model
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
-from tests.http.raw_client import RawClient, create_body
-from tests.server.test_separate_failures import count_nodes, inject_fault
+from tests.http.raw_client import RawClient, create_body, read_metrics
+from tests.server.test_separate_failures import FAULTY_NODE_COMMAND, count_nodes, inject_fault
+from tests.server.test_side_failures import sync_model
 from tests.server.test_slow_blends import create_patched_command, enroll_client
 
 # No round sends full copies because of a late node, so only the holders of a slice have it.
@@ -80,3 +83,24 @@ def test_next_node_replaces_a_stand_in_without_space_for_a_full_copy():
         wait_until(lambda: client.send("PUT", "/uploads/1", body).status == 200, "it is saved")
         kill_nodes(cluster, [1, 4, 7])
         wait_for_model(client)
+
+
+def test_models_do_not_wait_for_the_catch_up_of_a_stand_in():
+    with LocalCluster(7, node_command=FAULTY_NODE_COMMAND) as cluster:
+        clients = [enroll_client(cluster), *(RawClient.enroll(cluster, "f") for _ in range(3))]
+
+        def sync_without_full_copies(client):
+            """A late node would make the round send more parity, up to full copies."""
+            trip_count = read_metrics(cluster)["fedkin_second_trips_total"]
+            states = {node.state for node in cluster.admin.get_cluster_status().nodes}
+            sync_model(client, client.get_highest_sequence() + 1)
+            return states == {"ready"} and read_metrics(cluster)["fedkin_second_trips_total"] == trip_count
+
+        with inject_fault(cluster, range(7), "block_catch_up"):
+            for client in clients:
+                wait_until(functools.partial(sync_without_full_copies, client), "a round needs one trip")
+            for index in (1, 3, 5):
+                cluster.kill_node(index)
+            wait_until(lambda: client.send("GET").status == 200, "the other nodes have a quorum")
+            for client in clients:
+                assert client.send("GET", "/model").status == 200

@@ -7,6 +7,7 @@ import msgspec
 import pytest
 
 from fedkin.cluster.generations import apply_configured_members
+from fedkin.cluster.network.round_trips import find_central_nodes
 from fedkin.cluster.provision import ClusterDirectory
 from fedkin.ledger.replica import open_replica
 from fedkin.protocol.errors import ConfigurationError
@@ -143,3 +144,18 @@ def test_move_keeps_the_zone_and_refuses_one_that_changes_the_slices(tmp_path):
     run_command("move", 0, "new.example", "--directory", tmp_path)
     assert "hold the slices" in run_command("move", 0, "new.example@b", "--directory", tmp_path, exit_code=1)
     assert list_zones() == ZONES
+
+
+@pytest.mark.parametrize(
+    ("rows_ms", "expected"),
+    [
+        ({0: (0, 30, 50), 1: (30, 0, 70), 2: (50, 70, 0)}, [[], [], [0, 1]]),
+        ({0: (0, 30, 50), 1: (30, 0, 70), 2: (0, 0, 0)}, [[], [], [0, 1]]),
+        ({0: (0, 1, 3), 1: (1, 0, 2), 2: (3, 2, 0)}, [[], [], []]),
+        ({1: (30, 0, 70), 2: (50, 70, 0)}, [[], [], []]),
+        ({2: (50, 70, 0)}, [[], [], []]),
+    ],
+)
+def test_only_a_distant_leader_finds_more_central_nodes(rows_ms, expected):
+    rows_s = {node: [each / 1000 for each in row] for node, row in rows_ms.items()}
+    assert [find_central_nodes(rows_s, leader, 3) for leader in range(3)] == expected

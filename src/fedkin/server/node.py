@@ -36,6 +36,7 @@ from fedkin.protocol.messages import ClusterStatus, FragmentReport, NodeStatus
 from fedkin.server.archive.service import ArchiveService
 from fedkin.server.holder.caches import SliceCaches
 from fedkin.server.holder.catch_up import CatchUp
+from fedkin.server.holder.conversion import Conversion
 from fedkin.server.holder.holder import Holder
 from fedkin.server.holder.reader import UploadReader
 from fedkin.server.maintenance.collection import collect_fragments
@@ -55,6 +56,7 @@ from fedkin.server.operations.lineage_check import LineageCheck
 from fedkin.server.operations.models import ModelReader
 from fedkin.server.operations.service import SyncService
 from fedkin.server.operations.usage import UsageReport
+from fedkin.server.stand_ins.stand_ins import StandIns
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRegistry
 from fedkin.server.state.health import LinkCheck, classify_status, is_usable_endpoint, list_zone_statuses
@@ -62,7 +64,7 @@ from fedkin.server.state.stale_reads import StaleReadTracker
 from fedkin.server.state.storage_usage import StorageUsage, get_disk_usage
 from fedkin.server.sync.coordinator import Coordinator
 from fedkin.server.sync.links import Links
-from fedkin.server.upgrade.chain_layout import ChainLayout, ReadParts
+from fedkin.server.upgrade.chain_layout import ReadParts, read_chain_payloads
 from fedkin.server.upgrade.old_segments import OldSegments
 from fedkin.server.upgrade.space_check import SPACE_CHANNEL_NAME, send_estimate
 from fedkin.storage.fragments import FragmentStore
@@ -110,11 +112,13 @@ class Node:
         self._snapshots = SnapshotExchange(
             peers, replica, config.data_path / SNAPSHOT_DIRECTORY_NAME, lambda: self._replica_check.can_export
         )
-        self.reader = UploadReader(context, ChainLayout)
+        self.reader = UploadReader(context, read_chain_payloads)
         self.caches = SliceCaches(context)
         self._catch_up = CatchUp(context, self.reader, self.caches)
+        self.conversion = Conversion(context, self._catch_up, self.caches)
+        self.stand_ins = StandIns(context, self.reader, self.caches.max_bytes)
         holder = self._holder = Holder(context, self.caches, self._catch_up)
-        self._links = Links(peers, holder, max(1, len(os.sched_getaffinity(0)) // 2))
+        self._links = Links(peers, holder, max(1, len(os.sched_getaffinity(0)) // 2), self.stand_ins)
         self.coordinator = Coordinator(context, self._links)
         history = HistoryFinder(context)
         lineages = LineageCheck(context, self.reader, history)
@@ -200,6 +204,8 @@ class Node:
                 tasks.create_task(self._old_segments.remove_when_unused(context.peers))
                 tasks.create_task(self.coordinator.run())
                 tasks.create_task(self._catch_up.run())
+                tasks.create_task(self.stand_ins.run())
+                tasks.create_task(self.conversion.remove_retired_layouts())
                 await self._fatal_error
         finally:
             context.incarnation = 0
@@ -211,6 +217,7 @@ class Node:
     def handle_applied(self, record: Record, outcome: Outcome) -> None:
         self.context.registry.handle_applied(record)
         self.archive.handle_applied(record)
+        self._catch_up.handle_applied(record)
         self.stale_reads.handle_applied(record, outcome)
         if outcome.upload:
             self._catch_up.handle_upload(outcome.upload)
@@ -218,6 +225,7 @@ class Node:
     def handle_entry_end(self) -> None:
         self._check_incarnation()
         self.context.registry.index_changed_clients()
+        self._catch_up.update_copiers()
 
     def handle_reset(self) -> None:
         cluster = self.context.state.cluster
@@ -327,7 +335,7 @@ class Node:
             synced_position=context.replica.synced_position,
             repair_backlog=self._catch_up.get_backlog_size(),
             fragment_bytes=context.fragments.space.size_bytes,
-            cache_bytes=self.caches.size_bytes,
+            cache_bytes=self.caches.size_bytes + self.stand_ins.size_bytes,
             is_restoring=context.is_restoring,
             has_history_gap=context.replica.history_gap is not None,
             queue_delay_s=self.queue_delay_s,

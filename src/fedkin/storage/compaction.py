@@ -1,4 +1,6 @@
-"""Frees the space of deleted fragments by copying the others. One thread at a time may call it."""
+"""Frees the space of deleted fragments by copying the others."""
+
+from collections.abc import Collection
 
 import numpy as np
 import structlog
@@ -20,17 +22,25 @@ _BATCH_BYTES = 2 * 2**20
 _logger = structlog.get_logger()
 
 
-def compact_segments(store: FragmentStore, *, should_purge: bool = False) -> bool:
-    """Compact the segments with much garbage, or with `should_purge` with any. Return False on failure.
+def compact_segments(
+    store: FragmentStore, *, should_purge: bool = False, required_numbers: Collection[int] = ()
+) -> bool:
+    """Compact `required_numbers` and the segments with much garbage, or with `should_purge` with any.
 
-    Copies may use the disk's reserve, and the cheapest segments go first.
+    Return False on failure. Copies may use the disk's reserve, and the cheapest segments go first.
     """
+    with store.compaction_lock:
+        return _compact_segments(store, should_purge, required_numbers)
+
+
+def _compact_segments(store: FragmentStore, should_purge: bool, required_numbers: Collection[int]) -> bool:
     fraction = GARBAGE_FRACTION_WHEN_FULL if store.needs_space else GARBAGE_FRACTION
     segments, live_bytes = store.segments.copy(), store.index.live_bytes
     numbers = [
         number
         for number, (_, size) in segments.items()
         if should_purge
+        or number in required_numbers
         or not live_bytes[number]
         or size - live_bytes[number] >= max(fraction * size, _MIN_GARBAGE_BYTES)
     ]

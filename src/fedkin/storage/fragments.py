@@ -60,6 +60,7 @@ class FragmentStore:
         entries = np.frombuffer(b"".join(entries.tobytes() for entries, _ in results.values()), ENTRY_DTYPE)
         self.index = FragmentIndex(entries)
         self.unreadable = UnreadableRecords(self.index)
+        self.compaction_lock = threading.Lock()
         self.recovery_lock = threading.Lock()
         """Held while records return to `index`, which must not happen in a segment that is being deleted."""
         for number, (_, is_complete) in results.items():

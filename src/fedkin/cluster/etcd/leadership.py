@@ -1,4 +1,4 @@
-"""Moves etcd's leadership away from a node that stops, or whose disk, network or CPU is slow.
+"""Moves etcd's leadership away from a node that stops, is distant, or whose disk, network or CPU is slow.
 
 Raft replaces only a leader that misses the election timeout. One that is slow but on time delays every
 commit.
@@ -11,6 +11,7 @@ from collections.abc import Iterable, Mapping, Sequence
 import structlog
 
 from fedkin.cluster.network.peers import Peers
+from fedkin.cluster.network.round_trips import find_central_nodes
 from fedkin.cluster.network.slow_nodes import list_slow_nodes
 from fedkin.ledger.etcd.connection import EtcdConnection, EtcdError
 from fedkin.protocol.concurrency import start_calls
@@ -32,6 +33,10 @@ class CommitDelays:
     def worst_s(self) -> float:
         return max(self._samples_s)
 
+    @property
+    def best_s(self) -> float:
+        return min(self._samples_s)
+
     def add_sample(self, delay_s: float, peer_delays_s: Mapping[int, float]) -> None:
         """`peer_delays_s` is the `worst_s` of each peer that is reachable."""
         self._samples_s.append(delay_s)
@@ -39,8 +44,7 @@ class CommitDelays:
 
     def find_faster_peers(self) -> list[int]:
         """The best local sample is compared with each peer's worst, so that noise moves nothing."""
-        best_s = min(self._samples_s)
-        if best_s < _SLOW_DELAY_S:
+        if (best_s := self.best_s) < _SLOW_DELAY_S:
             return []
         return [index for index, delay_s in self.peer_delays_s.items() if 0 < _SLOW_RATIO * delay_s < best_s]
 
@@ -61,8 +65,18 @@ class Leadership:
         # A node that is short of CPU time answers a small probe in time, but no round.
         if self._peers.node_index in slow_nodes:
             indexes = [index for index in self._peers.get_serving_nodes() if index not in slow_nodes]
-        if indexes:
+        if (
+            indexes := indexes
+            or [index for index in self._find_central_nodes() if index not in slow_nodes][:1]
+        ):
             await self._transfer_leadership([self._connections[index] for index in indexes])
+
+    def _find_central_nodes(self) -> list[int]:
+        """A node whose disk outweighs its position would pass the leadership back."""
+        peers, delays = self._peers, self._delays
+        round_trips_s = {index: status.round_trips_s for index, status in peers.get_serving_nodes().items()}
+        indexes = find_central_nodes(round_trips_s, peers.node_index, len(self._connections))
+        return [index for index in indexes if 0 < delays.peer_delays_s.get(index, 0) < 2 * delays.best_s]
 
     async def _transfer_leadership(self, candidates: Iterable[EtcdConnection]) -> None:
         timeouts = self._local.timeouts

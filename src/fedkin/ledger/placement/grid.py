@@ -28,6 +28,8 @@ class Grid:
         self.parity_counts = (*range(coded_count), self.full_parity_count)
         """The valid values, in ascending order."""
         self.is_durable = functools.lru_cache(maxsize=4096)(self._is_durable)
+        self.standard_parity_count = self.choose_parity_count(range(node_count))
+        """That of a round without failures. With it on every node, any minority may be lost."""
 
     def get_slice_index(self, node: int) -> int:
         return self._slice_by_node[node]
@@ -40,10 +42,8 @@ class Grid:
         parity = [self.data_count + level * self.node_count + node for level in range(parity_count)]
         return [*range(first, first + SYMBOLS_PER_SLICE), *parity]
 
-    def list_blenders(self, slice_index: int, nodes: Collection[int]) -> list[int]:
-        """Return the slice's holders among `nodes`. Without any, one node stands in with full copies."""
-        holders = [node for node in nodes if self.get_slice_index(node) == slice_index]
-        return holders or sorted(nodes, key=lambda node: (node - slice_index) % self.node_count)[:1]
+    def list_holders(self, slice_index: int) -> list[int]:
+        return [node for node, index in enumerate(self._slice_by_node) if index == slice_index]
 
     def choose_parity_count(self, targets: Collection[int]) -> int:
         """Return the least parity with which a third of the `targets` beyond a quorum may be late."""

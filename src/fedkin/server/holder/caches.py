@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from prometheus_client import Counter
 
 from fedkin.compiled.memory import Integers
+from fedkin.ledger.placement.configuration import Configuration
 from fedkin.protocol.schema import Bytes
 from fedkin.server.holder.cache import SliceCache, get_target_count
 from fedkin.server.holder.frames import Uploads
@@ -23,7 +24,7 @@ _LOADS = Counter("fedkin_slice_loads", "Slices that were read from this node's d
 
 
 class SliceCaches:
-    """One cache for each federation, and one for each further slice for which this node stands in."""
+    """One cache for each federation."""
 
     def __init__(self, context: NodeContext) -> None:
         memory_bytes = psutil.virtual_memory().total
@@ -37,17 +38,11 @@ class SliceCaches:
         self._context = context
         self._own_slice = context.grid.get_slice_index(context.config.node_index)
         self._caches: dict[tuple[int, int], SliceCache] = {}
-        self._requested_slices: set[int] = set()
         self._lock = threading.Lock()
 
     @property
     def size_bytes(self) -> int:
         return sum(cache.size_bytes for cache in list(self._caches.values()))
-
-    @property
-    def stands_in(self) -> bool:
-        """Whether this node blends a slice that is not its own, and so reads new uploads from its disk."""
-        return any(slice_index != self._own_slice for _, slice_index in list(self._caches))
 
     @property
     def shortfall_bytes(self) -> int:
@@ -56,7 +51,6 @@ class SliceCaches:
 
     def get_cache(self, runtime: FederationRuntime, slice_index: int) -> SliceCache:
         key = runtime.federation_id, slice_index
-        self._requested_slices.add(slice_index)
         if (cache := self._caches.get(key)) is None:
             with self._lock:
                 cache = SliceCache(
@@ -66,19 +60,14 @@ class SliceCaches:
             self._divide_memory()
         return cache
 
-    def get_required_size(self, runtime: FederationRuntime, slice_index: int) -> int:
-        """Return the least size of a fragment on this node that has the slice."""
-        return runtime.codec.slice_size if slice_index == self._own_slice else runtime.codec.padded_size
-
     def load_slices(
         self, runtime: FederationRuntime, slice_index: int, uploads: Uploads, **options: int
     ) -> tuple[Bytes, Integers]:
         """Read slices from the disk and cache them. Return a buffer, and each one's address in it, or 0."""
         keys, indexes, inverse = np.unique(uploads["key"], return_index=True, return_inverse=True)
         fragments = self._context.fragments.read_fragments(keys, **options)
-        is_loaded = fragments.sizes >= self.get_required_size(runtime, slice_index)
-        offset = (slice_index - self._own_slice) % self._context.grid.slice_count * runtime.codec.slice_size
-        addresses = (fragments.addresses + offset) * is_loaded
+        is_loaded = fragments.sizes >= runtime.codec.slice_size
+        addresses = fragments.addresses * is_loaded
         self.get_cache(runtime, slice_index).put_slices(uploads[indexes[is_loaded]], addresses[is_loaded])
         _LOADS.inc(int(is_loaded.sum()))
         return fragments.buffer, addresses[inverse]
@@ -86,10 +75,8 @@ class SliceCaches:
     async def run(self) -> None:
         """Keep the latest uploads in memory, as far as they fit."""
         while True:
-            held_slices = self._context.get_held_slices() - {self._own_slice} - self._requested_slices
-            self._requested_slices = set()
             for federation_id, slice_index in list(self._caches):
-                if slice_index in held_slices or not self._context.registry.find_runtime(federation_id):
+                if not self._context.registry.find_runtime(federation_id):
                     del self._caches[federation_id, slice_index]
             await asyncio.to_thread(self._divide_memory)
             if self.needs_warming:
@@ -97,6 +84,10 @@ class SliceCaches:
                 await self._warm_caches()
             await asyncio.to_thread(self._add_spare_slots)
             await asyncio.sleep(2 * FAILURE_TIMEOUT_S)
+
+    async def warm_layout(self, configuration: Configuration) -> None:
+        if configuration == self._context.state.cluster.configuration:
+            await self._warm_caches()
 
     async def _warm_caches(self) -> None:
         for runtime in list(self._context.registry.runtimes.values()):

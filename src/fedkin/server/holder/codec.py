@@ -1,6 +1,5 @@
 """Converts between the payloads of one size and their fragments in the grid."""
 
-from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
@@ -37,9 +36,6 @@ class FragmentCodec:
 
     def get_parity_count(self, fragment_size: int) -> int:
         return (fragment_size - self.slice_size) // self.symbol_size
-
-    def list_symbols(self, node: int, fragment_size: int) -> list[int]:
-        return self.grid.list_symbols(node, self.get_parity_count(fragment_size))
 
     def pad_payloads(self, payloads: Sequence[Bytes]) -> Bytes:
         """Return one row for each payload."""
@@ -92,26 +88,3 @@ class FragmentCodec:
 
     def encode_fragment(self, payload: Bytes, node: int, parity_count: int) -> Bytes:
         return self.encode_node_fragments([payload], node, parity_count).reshape(-1)
-
-    def decode_payloads(self, fragment_sets: Sequence[Mapping[int, Bytes]]) -> list[Bytes]:
-        """Return the payloads, given for each one its fragments by node, with enough distinct symbols."""
-        count, size = self.grid.data_count, self.symbol_size
-        payloads = [np.empty(self.padded_size, np.uint8) for _ in fragment_sets]
-        # Payloads from the same nodes share one call, since each call releases the GIL.
-        groups = defaultdict(list)
-        for payload, fragments in zip(payloads, fragment_sets, strict=True):
-            key = tuple((node, len(fragment)) for node, fragment in fragments.items())
-            groups[key].append(list(map(get_address, [*fragments.values(), payload])))
-        for key, rows in groups.items():
-            positions = {
-                symbol: (column, index * size)
-                for column, (node, fragment_size) in enumerate(key)
-                for index, symbol in enumerate(self.list_symbols(node, fragment_size))
-            }
-            if len(positions) < count:
-                raise ValueError(f"got {len(positions)} distinct symbols, expected {count}")
-            symbols, addresses = tuple(sorted(positions)[:count]), np.array(rows)
-            columns, offsets = np.array([positions[symbol] for symbol in symbols]).T
-            targets = addresses[:, -1:] + size * np.arange(count)
-            convert_symbols(symbols, addresses[:, columns] + offsets, self._data_symbols, targets, size)
-        return [payload[: self.payload_size] for payload in payloads]

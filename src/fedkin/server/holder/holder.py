@@ -105,7 +105,7 @@ class Holder:
             return 0
         # Frames queue behind a write. The limit keeps one stall of the disk from blocking later blends.
         self._write_duration_s = min(time.monotonic() - started_at, FAILURE_TIMEOUT_S)
-        if not all(are_cached) or self._caches.stands_in:
+        if not all(are_cached):
             self._notify_blends()
         return context.incarnation
 
@@ -127,7 +127,7 @@ class Holder:
 
     def blend_slice(self, federation_id: int, slice_index: int, rows: BlendRows) -> BlendReply:
         runtime = self._context.registry.find_runtime(federation_id)
-        if not runtime or not 0 <= slice_index < self._context.grid.slice_count:
+        if not runtime or slice_index != self._own_slice:
             states = np.full(len(rows.inputs), InputState.MISSING, np.uint8)
             return BlendReply(states, np.empty((len(rows.input_counts), 0), np.uint8))
         cache = self._caches.get_cache(runtime, slice_index)
@@ -138,9 +138,7 @@ class Holder:
         if declined_count := row_count - len(rows.list_complete_rows(reply.states)):
             missing_ids = rows.inputs["upload_id"] * (reply.states != 0)
             reply.states[np.isin(missing_ids, list(self._catch_up.lost_ids))] = InputState.LOST
-            self._catch_up.request_uploads(
-                federation_id, missing_ids[missing_ids > 0], slice_index != self._own_slice
-            )
+            self._catch_up.request_uploads(federation_id, missing_ids[missing_ids > 0])
             _DECLINED_ROWS.inc(declined_count)
         return reply
 
@@ -159,14 +157,14 @@ class Holder:
             + max(IN_FLIGHT_TIMEOUT_S, min(transit_s, FAILURE_TIMEOUT_S))
             + self._write_duration_s
         )
-        required_size = self._caches.get_required_size(runtime, slice_index)
+        required_size = cache.slice_size
         states = np.zeros(len(inputs), np.uint8)
         store_count, missing = self._store_count, cache.find_uncached(inputs["key"])
         while len(missing):
             is_missing = self._context.fragments.get_sizes(inputs["key"][missing]) < required_size
             missing = missing[is_missing]
             # A node that is behind expects only the uploads of the round itself.
-            is_behind = self._catch_up.is_copying and inputs["upload_id"][missing].all()
+            is_behind = not self._catch_up.is_in_sync and inputs["upload_id"][missing].all()
             if not len(missing) or is_behind or (remaining_s := deadline - time.monotonic()) <= 0:
                 break
             with self._has_stored:

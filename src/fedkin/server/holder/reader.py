@@ -1,31 +1,39 @@
-"""Reads committed uploads back from the fragments on the nodes, many at a time. No blend waits for it."""
+"""Reads uploads back from the fragments on the nodes, many at a time and of any federations."""
 
 import asyncio
 import random
-from collections import defaultdict
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, field
-from typing import Protocol, TypeAlias
+from typing import TypeAlias
 
 import msgspec
 import numpy as np
 from prometheus_client import Counter
 
-from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S, PeerError
-from fedkin.compiled.memory import copy_ranges, get_row_addresses
+from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S, Call, PeerError, Peers, ReplyT
+from fedkin.compiled.memory import Integers, copy_ranges
+from fedkin.ledger.placement.configuration import Configuration
+from fedkin.ledger.placement.keys import are_layout_tags, create_keys, get_tags
+from fedkin.ledger.records import get_start_position
 from fedkin.ledger.state import Upload
 from fedkin.protocol.errors import ExpiredError, FedkinError, UnavailableError
 from fedkin.protocol.schema import Bytes, compute_digest
-from fedkin.server.holder.codec import FragmentCodec
+from fedkin.server.holder.symbols import (
+    SymbolSet,
+    create_packed_fragments,
+    get_symbol_sizes,
+    list_fragment_views,
+)
 from fedkin.server.state.context import NodeContext
 from fedkin.server.timeouts import TRANSFER_TIMEOUT_S, extend_timeout_s
-from fedkin.storage.key_table import KEY_DTYPE
+from fedkin.storage.key_table import KEY_DTYPE, Keys
+from fedkin.storage.records import Fragments
 
-Address: TypeAlias = tuple[int, bytes]
-"""A node, and a key in its store."""
-Received: TypeAlias = Mapping[Address, Bytes | None]
-"""None for a fragment that its node lacks."""
+FragmentReply: TypeAlias = tuple[list[int], list[Bytes]]
+"""The size of each fragment, or 0, and all fragments as one attachment."""
+ReadOldPayloads: TypeAlias = Callable[
+    [NodeContext, "UploadReader", Sequence[Upload]], Awaitable[list[Bytes | FedkinError]]
+]
 
 _DECODES = Counter("fedkin_decoded_uploads", "Uploads that this node has put together from fragments.")
 
@@ -42,68 +50,17 @@ class UploadLostError(ExpiredError):
 
 
 class ReadFragments(msgspec.Struct, frozen=True, array_like=True):
-    """The reply has the size of each key's fragment, or 0, and all fragments as one attachment."""
+    """The reply is a `FragmentReply`."""
 
     keys: bytes
-    max_size: int | None
-    """Each fragment is cut to this size."""
-
-
-class Layout(Protocol):
-    """How the uploads of one federation are stored."""
-
-    def create_request(self, keys: bytes) -> msgspec.Struct: ...
-
-    def choose_fragments(self, upload: Upload, nodes: Sequence[int], received: Received) -> list[Address]:
-        """Return fragments on the earliest of `nodes` that may recover `upload`, or none if none do."""
-
-    def decode_uploads(self, fragments: Sequence[tuple[Upload, Mapping[Address, Bytes]]]) -> list[Bytes]: ...
-
-
-@dataclass
-class GridLayout:
-    codec: FragmentCodec
-    slice_index: int | None = None
-    """If set, only this slice is read, from one of its holders."""
-
-    def create_request(self, keys: bytes) -> msgspec.Struct:
-        return ReadFragments(keys, None if self.slice_index is None else self.codec.slice_size)
-
-    def choose_fragments(self, upload: Upload, nodes: Sequence[int], received: Received) -> list[Address]:
-        grid, key = self.codec.grid, upload.attempt_id
-        addresses = [(node, key) for node in nodes if received.get((node, key), True) is not None]
-        addresses.sort(
-            key=lambda address: (address not in received, not upload.holder_mask >> address[0] & 1)
-        )
-        if self.slice_index is not None:
-            return [each for each in addresses if grid.get_slice_index(each[0]) == self.slice_index][:1]
-        expected_size, symbols = self.codec.get_fragment_size(upload.parity_count), set()
-        for count, address in enumerate(addresses, 1):
-            fragment = received.get(address)
-            symbols.update(
-                self.codec.list_symbols(address[0], expected_size if fragment is None else len(fragment))
-            )
-            if len(symbols) >= grid.data_count:
-                return addresses[:count]
-        # A node can have more symbols than the ledger knows of.
-        return [address for address in addresses if address not in received]
-
-    def decode_uploads(self, fragments: Sequence[tuple[Upload, Mapping[Address, Bytes]]]) -> list[Bytes]:
-        return self.codec.decode_payloads(
-            [{node: data for (node, _), data in each.items()} for _, each in fragments]
-        )
-
-
-@dataclass
-class _Recovery:
-    upload: Upload
-    received: dict[Address, Bytes | None] = field(default_factory=dict)
+    max_sizes: list[int] | None = None
+    """Each fragment is cut to its size here."""
 
 
 class UploadReader:
-    def __init__(self, context: NodeContext, create_old_layout: Callable[[FragmentCodec], Layout]) -> None:
+    def __init__(self, context: NodeContext, read_old_payloads: ReadOldPayloads) -> None:
         self._context = context
-        self._create_old_layout = create_old_layout
+        self._read_old_payloads = read_old_payloads
         # A read that hangs keeps its thread. The default executor must stay free to decode peers' fragments.
         self._executor = ThreadPoolExecutor(thread_name_prefix="fragment-request")
         context.peers.register(ReadFragments, self._serve_fragments)
@@ -116,126 +73,188 @@ class UploadReader:
         return payload
 
     async def read_payloads(self, uploads: Sequence[Upload]) -> list[Bytes | FedkinError]:
-        """Return the payloads of one federation's uploads, checked against their digests, or their errors."""
+        """Return the payloads, checked against their digests, or their errors. They share one buffer.
+
+        Raises `NotFoundError` if a federation is deleted.
+        """
         if not uploads:
             return []
-        codec = self._context.registry.get_runtime(uploads[0].federation).codec
-        payloads = await self._recover_payloads(GridLayout(codec), codec, uploads)
-        failed = [index for index, each in enumerate(payloads) if isinstance(each, FedkinError)]
-        if old := [index for index in failed if uploads[index].data_fragment_count]:
-            layout = self._create_old_layout(codec)
-            results = await self._recover_payloads(layout, codec, [uploads[index] for index in old])
+        context, configuration = self._context, self._context.state.cluster.configuration
+        grid, sizes = configuration.grid, get_payload_sizes(context, uploads)
+        parity_counts = [
+            grid.standard_parity_count if is_converted(configuration, upload) else upload.parity_count
+            for upload in uploads
+        ]
+        decoded, are_lost = await self.read_symbols(
+            configuration,
+            get_upload_keys(uploads, configuration),
+            get_symbol_sizes(grid, sizes),
+            np.array(parity_counts),
+            range(grid.data_count),
+        )
+        payloads = [
+            data[:size] if len(data) else create_read_error(upload, is_lost=is_lost)
+            for upload, data, size, is_lost in zip(
+                uploads, list_fragment_views(decoded), sizes.tolist(), are_lost, strict=True
+            )
+        ]
+        failed = np.flatnonzero(decoded.sizes == 0).tolist()
+        old = [index for index in failed if uploads[index].data_fragment_count]
+        if old and not configuration.base_position:
+            results = await self._read_old_payloads(context, self, [uploads[index] for index in old])
             for index, result in zip(old, results, strict=True):
                 if not isinstance(result, UploadLostError):
                     payloads[index] = result
-        return payloads
+        return await asyncio.to_thread(list, map(_verify_payload, uploads, payloads))
 
-    async def read_slices(self, uploads: Sequence[Upload], slice_index: int) -> list[Bytes | None]:
-        """Return a slice of each of one federation's uploads, or None if no holder of it has it."""
-        codec = self._context.registry.get_runtime(uploads[0].federation).codec
-        results = await self._fetch_fragments(GridLayout(codec, slice_index), codec, uploads)
-        return [None if isinstance(each, FedkinError) else next(iter(each.values())) for each in results]
+    async def read_symbols(
+        self,
+        configuration: Configuration,
+        keys: Keys,
+        symbol_sizes: Integers,
+        expected_parity_counts: int | Integers,
+        symbols: Sequence[int],
+    ) -> tuple[Fragments, list[bool]]:
+        """Return `symbols` of each key's upload. If its size is 0, the list tells whether it is lost."""
+        grid = configuration.grid
+        received = SymbolSet(grid, symbol_sizes, expected_parity_counts)
+        nodes, stalled_nodes = (
+            self.rank_sources(range(grid.node_count)),
+            get_read_stalled_nodes(self._context),
+        )
 
-    async def request_fragments(
-        self, node: int, request: msgspec.Struct, size_bytes: int
-    ) -> list[Bytes | None]:
-        """Raises `PeerError`, also as soon as the node is unreachable. `size_bytes` extends the timeout."""
-        peers, loop = self._context.peers, asyncio.get_running_loop()
-        call = peers.start_call(node, request, list[int])
-        deadline = loop.time() + extend_timeout_s(TRANSFER_TIMEOUT_S, size_bytes)
-        while not (await asyncio.wait([call], timeout=HEARTBEAT_INTERVAL_S))[0]:
-            if loop.time() > deadline or not peers.is_alive(node):
-                raise PeerError(f"node {node} has not returned the fragments in time")
-        sizes, (data,) = call.result()
-        return [fragment if len(fragment) else None for fragment in np.split(data, np.cumsum(sizes))[:-1]]
-
-    async def _recover_payloads(
-        self, layout: Layout, codec: FragmentCodec, uploads: Sequence[Upload]
-    ) -> list[Bytes | FedkinError]:
-        results = list(zip(uploads, await self._fetch_fragments(layout, codec, uploads), strict=True))
-
-        def decode_payloads() -> list[Bytes | FedkinError]:
-            complete = [(upload, each) for upload, each in results if not isinstance(each, FedkinError)]
-            _DECODES.inc(len(complete))
-            payloads = iter(layout.decode_uploads(complete))
-            return [
-                each if isinstance(each, FedkinError) else _verify_payload(upload, next(payloads))
-                for upload, each in results
-            ]
-
-        return await asyncio.to_thread(decode_payloads)
-
-    async def _fetch_fragments(
-        self, layout: Layout, codec: FragmentCodec, uploads: Sequence[Upload]
-    ) -> list[dict[Address, Bytes] | FedkinError]:
-        """Request the fragments that `layout` chooses, and choose again while a node lacks one or fails."""
-        peers = self._context.peers
-        nodes = list(filter(peers.is_alive, random.sample(range(peers.node_count), peers.node_count)))
-        stalled_nodes = get_read_stalled_nodes(self._context)
-        nodes.sort(key=lambda node: (node != peers.node_index, node in peers.cross_zone_nodes))
-        recoveries = list(map(_Recovery, uploads))
-
-        async def fetch_from_node(node: int, requested: list[tuple[_Recovery, bytes]]) -> None:
-            request = layout.create_request(b"".join(key for _, key in requested))
+        async def fetch_from_node(node: int, indexes: list[int]) -> None:
+            size_bytes = grid.data_count * int(symbol_sizes[indexes].sum())
             try:
-                fragments = await self.request_fragments(node, request, len(uploads) * codec.payload_size)
+                fragments = await self.request_fragments(
+                    node, ReadFragments(keys[indexes].tobytes()), size_bytes
+                )
             except PeerError:
                 nodes.remove(node)
-                return
-            for (recovery, key), fragment in zip(requested, fragments, strict=True):
-                recovery.received[node, key] = fragment
-
-        while True:
-            reading_nodes = [node for node in nodes if node not in stalled_nodes]
-            choices = [
-                layout.choose_fragments(each.upload, reading_nodes, each.received)
-                or layout.choose_fragments(each.upload, nodes, each.received)
-                for each in recoveries
-            ]
-            requests = defaultdict(list)
-            for recovery, addresses in zip(recoveries, choices, strict=True):
-                for node, key in addresses - recovery.received.keys():
-                    requests[node].append((recovery, key))
-            if not requests:
-                break
-            await asyncio.gather(*map(fetch_from_node, requests, requests.values()))
-
-        results: list[dict[Address, Bytes] | FedkinError] = []
-        for recovery, addresses in zip(recoveries, choices, strict=True):
-            upload, received = recovery.upload, recovery.received
-            if addresses:
-                results.append({each: data for each in addresses if (data := received[each]) is not None})
-            elif layout.choose_fragments(upload, range(peers.node_count), received):
-                results.append(
-                    UnavailableError(f"too few nodes that store {_describe_upload(upload)} are reachable")
-                )
             else:
-                results.append(UploadLostError([upload.upload_id]))
-        return results
+                received.add_fragments(node, indexes, fragments)
 
-    async def _serve_fragments(
-        self, request: ReadFragments, buffers: list[Bytes]
-    ) -> tuple[list[int], list[Bytes]]:
-        def read_fragments() -> tuple[list[int], list[Bytes]]:
+        while requests := received.choose_requests(
+            [each for each in nodes if each not in stalled_nodes], nodes
+        ):
+            await asyncio.gather(*map(fetch_from_node, requests, requests.values()))
+        decoded = await asyncio.to_thread(received.decode_symbols, symbols)
+        _DECODES.inc(int(np.count_nonzero(decoded.sizes)))
+        return decoded, received.are_all_answered().tolist()
+
+    def rank_sources(self, nodes: Iterable[int]) -> list[int]:
+        """Shuffle the reachable `nodes`, with this one and its zone first, and stalled ones last."""
+        peers, stalled_nodes = self._context.peers, get_read_stalled_nodes(self._context)
+        return sorted(
+            filter(peers.is_alive, nodes),
+            key=lambda node: (
+                node in stalled_nodes,
+                node != peers.node_index,
+                node in peers.cross_zone_nodes,
+                random.random(),
+            ),
+        )
+
+    async def request_fragments(
+        self, node: int, request: msgspec.Struct, size_bytes: int, timeout_s: float = TRANSFER_TIMEOUT_S
+    ) -> Fragments:
+        """Send a request whose reply is a `FragmentReply`. `size_bytes` extends the timeout."""
+        peers = self._context.peers
+        call = peers.start_call(node, request, list[int])
+        sizes, (data,) = await wait_for_reply(peers, node, call, extend_timeout_s(timeout_s, size_bytes))
+        if sum(sizes) != len(data) or min(sizes, default=0) < 0:
+            raise PeerError(f"node {node} has returned {len(data)} bytes for fragments of {sum(sizes)}")
+        return create_packed_fragments(np.array(sizes, np.int64), data)
+
+    async def _serve_fragments(self, request: ReadFragments, buffers: list[Bytes]) -> FragmentReply:
+        def read_fragments() -> FragmentReply:
             store, keys = self._context.fragments, np.frombuffer(request.keys, KEY_DTYPE)
             fragments = store.read_fragments(keys)
             # An answer without a fragment would count toward the verdict that its upload is lost.
-            if store.unreadable.may_become_readable(keys[fragments.sizes == 0]):
-                raise PeerError("a read of a requested fragment has failed")
-            sizes = fragments.sizes.clip(0, request.max_size and max(0, request.max_size))
-            data = np.empty((1, sizes.sum()), np.uint8)
-            copy_ranges(get_row_addresses(data) + sizes.cumsum() - sizes, fragments.addresses, sizes)
-            return sizes.tolist(), [data[0]]
+            if len(missing := keys[fragments.sizes == 0]):
+                if store.unreadable.may_become_readable(missing):
+                    raise PeerError("a read of a requested fragment has failed")
+                if len(select_retired_keys(self._context, missing)):
+                    raise PeerError("a requested layout is not in this node's configuration")
+            if (max_sizes := request.max_sizes) is not None:
+                if len(max_sizes) != len(keys) or not all(0 <= size < 2**32 for size in max_sizes):
+                    raise PeerError(f"max_sizes must have {len(keys)} sizes")
+                fragments = fragments._replace(
+                    sizes=np.minimum(fragments.sizes, np.array(max_sizes, np.int64))
+                )
+            return create_fragment_reply(fragments.addresses, fragments.sizes)
 
         return await asyncio.get_running_loop().run_in_executor(self._executor, read_fragments)
+
+
+async def wait_for_reply(
+    peers: Peers, node: int, call: Call[ReplyT], timeout_s: float
+) -> tuple[ReplyT, list[Bytes]]:
+    """Raises `PeerError`, also as soon as `node` is unreachable."""
+    loop = asyncio.get_running_loop()
+    deadline = loop.time() + timeout_s
+    while not (await asyncio.wait([call], timeout=HEARTBEAT_INTERVAL_S))[0]:
+        if loop.time() > deadline or not peers.is_alive(node):
+            raise PeerError(f"node {node} is unreachable, or has not answered within {timeout_s:g} s")
+    return call.result()
+
+
+def create_fragment_reply(addresses: Integers, sizes: Integers) -> FragmentReply:
+    packed = create_packed_fragments(sizes)
+    copy_ranges(packed.addresses, addresses, sizes)
+    return sizes.tolist(), [packed.buffer]
+
+
+def is_converted(configuration: Configuration, upload: Upload) -> bool:
+    """Whether the `holder_mask` and `parity_count` of `upload` may describe an earlier layout."""
+    return (
+        get_start_position(upload.attempt_id) < configuration.base_position or upload.data_fragment_count > 0
+    )
+
+
+def get_required_parity_count(configuration: Configuration, upload: Upload, node: int) -> int:
+    """Return the symbols that `node` must have beyond its slice. Every node holds a converted upload."""
+    if is_converted(configuration, upload):
+        return configuration.grid.standard_parity_count
+    return upload.parity_count if upload.holder_mask >> node & 1 else 0
+
+
+def get_upload_keys(uploads: Sequence[Upload], configuration: Configuration) -> Keys:
+    attempt_ids = np.frombuffer(b"".join(upload.attempt_id for upload in uploads), KEY_DTYPE)
+    return create_keys(attempt_ids, configuration.layout_tag)
+
+
+def get_payload_sizes(context: NodeContext, uploads: Sequence[Upload]) -> Integers:
+    """Raises `NotFoundError` if a federation is deleted."""
+    return np.array(
+        [context.registry.get_runtime(each.federation).schema.size_bytes for each in uploads], np.int64
+    )
+
+
+def list_active_tags(context: NodeContext) -> list[int]:
+    """Return the tags of the current layout, and of both ends of a resize until it has ended."""
+    cluster = context.state.cluster
+    resized = [resize.source, resize.target] if (resize := cluster.resize) else []
+    return sorted({each.layout_tag for each in (cluster.configuration, *resized)})
+
+
+def select_retired_keys(context: NodeContext, keys: Keys) -> Keys:
+    tags = get_tags(keys)
+    return keys[are_layout_tags(tags) & ~np.isin(tags, list_active_tags(context))]
 
 
 def get_read_stalled_nodes(context: NodeContext) -> set[int]:
     return {node for node, status in context.peers.get_serving_nodes().items() if status.is_read_stalled}
 
 
-def _verify_payload(upload: Upload, payload: Bytes) -> Bytes | FedkinError:
-    if (digest := compute_digest(payload)) == upload.digest:
+def create_read_error(upload: Upload, *, is_lost: bool) -> FedkinError:
+    if is_lost:
+        return UploadLostError([upload.upload_id])
+    return UnavailableError(f"too few nodes that store {_describe_upload(upload)} are reachable")
+
+
+def _verify_payload(upload: Upload, payload: Bytes | FedkinError) -> Bytes | FedkinError:
+    if isinstance(payload, FedkinError) or (digest := compute_digest(payload)) == upload.digest:
         return payload
     return UnavailableError(f"{_describe_upload(upload)} decodes to digest {digest}, not {upload.digest}")
 

@@ -9,6 +9,7 @@ from itertools import compress, islice
 import numpy as np
 
 from fedkin.cluster.network.peers import PeerError
+from fedkin.ledger.placement.configuration import Configuration
 from fedkin.ledger.placement.grid import create_node_mask
 from fedkin.ledger.records import get_start_position
 from fedkin.ledger.state import Upload
@@ -16,8 +17,15 @@ from fedkin.protocol.admin import Shard
 from fedkin.protocol.errors import FedkinError, UnavailableError
 from fedkin.protocol.messages import FragmentReport
 from fedkin.protocol.schema import Bytes
-from fedkin.server.holder.catch_up import BATCH_BYTES, get_keys
-from fedkin.server.holder.reader import ReadFragments, UploadReader
+from fedkin.server.holder.codec import FragmentCodec
+from fedkin.server.holder.copier import BATCH_BYTES
+from fedkin.server.holder.reader import (
+    ReadFragments,
+    UploadReader,
+    get_required_parity_count,
+    get_upload_keys,
+)
+from fedkin.server.holder.symbols import list_fragment_views
 from fedkin.server.state.context import NodeContext
 
 _CALL_ATTEMPT_COUNT = 2
@@ -35,13 +43,7 @@ async def verify_uploads(
     async for page in context.replica.iterate_retained_uploads(after_upload_id, shard):
         remaining = filter(context.is_retained, page)
         while uploads := list(islice(remaining, limit - len(reports))):
-            holders: dict[Upload, list[int]] = {}
-            for batch in _split_uploads(context, uploads):
-                holders |= await _find_holders(context, reader, batch)
-            results = [_create_report(context, upload, holders.get(upload)) for upload in uploads]
-            if not all(report.is_durable for report in results):
-                # Another node may have expired the upload before this one.
-                await context.ledger.wait_until_current()
+            results = await _check_uploads(context, reader, uploads)
             reports += (
                 report for upload, report in zip(uploads, results, strict=True) if context.is_retained(upload)
             )
@@ -50,20 +52,41 @@ async def verify_uploads(
     return reports
 
 
+async def _check_uploads(
+    context: NodeContext, reader: UploadReader, uploads: list[Upload]
+) -> list[FragmentReport]:
+    """A resize that switches meanwhile removes the checked layout, so the check is repeated."""
+    while True:
+        configuration = context.state.cluster.configuration
+        holders: dict[Upload, list[int]] = {}
+        for batch in _split_uploads(context, uploads):
+            holders |= await _find_holders(context, configuration, reader, batch)
+        reports = [_create_report(context, configuration, each, holders.get(each)) for each in uploads]
+        if not all(report.is_durable for report in reports):
+            # Another node may have expired the upload, or switched, before this one.
+            await context.ledger.wait_until_current()
+        if configuration.generation == context.state.cluster.configuration.generation:
+            return reports
+
+
 def _split_uploads(context: NodeContext, uploads: list[Upload]) -> Iterator[list[Upload]]:
     """Yield batches of one federation each. A federation that was deleted meanwhile has none."""
     for name in {upload.federation for upload in uploads}:
         if runtime := context.registry.runtimes.get(name):
             members = [upload for upload in uploads if upload.federation == name]
-            count = max(1, BATCH_BYTES // runtime.codec.payload_size)
+            count = max(1, BATCH_BYTES // runtime.schema.size_bytes)
             yield from (members[start : start + count] for start in range(0, len(members), count))
 
 
-def _create_report(context: NodeContext, upload: Upload, holders: list[int] | None) -> FragmentReport:
+def _create_report(
+    context: NodeContext, configuration: Configuration, upload: Upload, holders: list[int] | None
+) -> FragmentReport:
     """`holders` is None for an unreadable upload."""
-    grid = context.grid
+    grid = configuration.grid
     # The rule counts only the nodes that must have parity.
-    parity_counts = {node: context.get_parity_count(upload, node) for node in range(grid.node_count)}
+    parity_counts = {
+        node: get_required_parity_count(configuration, upload, node) for node in range(grid.node_count)
+    }
     parity_count = max(parity_counts.values())
     holder_mask = create_node_mask(node for node in holders or () if parity_counts[node] == parity_count)
     return FragmentReport(
@@ -80,25 +103,27 @@ def _create_report(context: NodeContext, upload: Upload, holders: list[int] | No
 
 
 async def _find_holders(
-    context: NodeContext, reader: UploadReader, uploads: list[Upload]
+    context: NodeContext, configuration: Configuration, reader: UploadReader, uploads: list[Upload]
 ) -> dict[Upload, list[int]]:
     """Return, for each readable upload, the nodes whose disks have their fragments correct.
 
     A late heartbeat or one failed call says nothing about a disk, so such a node is awaited and asked again.
     """
-    peers, nodes = context.peers, range(context.config.node_count)
+    peers, nodes = context.peers, range(configuration.node_count)
     for node in nodes:
         await peers.wait_until_alive(node)
     try:
-        codec = context.registry.get_runtime(uploads[0].federation).codec
+        codec = FragmentCodec(
+            configuration.grid, context.registry.get_runtime(uploads[0].federation).schema.size_bytes
+        )
         results = zip(uploads, await reader.read_payloads(uploads), strict=True)
     except FedkinError:
         return {}
     payloads = {upload: result for upload, result in results if not isinstance(result, FedkinError)}
-    request = ReadFragments(get_keys(list(payloads)).tobytes(), None)
+    request = ReadFragments(get_upload_keys(list(payloads), configuration).tobytes())
 
-    def is_correct(node: int, upload: Upload, data: Bytes | None) -> bool:
-        if data is None or len(data) < codec.get_fragment_size(context.get_parity_count(upload, node)):
+    def is_correct(node: int, upload: Upload, data: Bytes) -> bool:
+        if len(data) < codec.get_fragment_size(get_required_parity_count(configuration, upload, node)):
             return False
         return np.array_equal(
             data, codec.encode_fragment(payloads[upload], node, codec.get_parity_count(len(data)))
@@ -110,7 +135,7 @@ async def _find_holders(
                 break
             with suppress(PeerError):
                 fragments = await reader.request_fragments(node, request, len(payloads) * codec.payload_size)
-                checks = map(functools.partial(is_correct, node), payloads, fragments)
+                checks = map(functools.partial(is_correct, node), payloads, list_fragment_views(fragments))
                 return await asyncio.to_thread(list, checks)
         return [False] * len(payloads)
 

@@ -98,16 +98,5 @@ class NodeContext:
             return OverloadedError(f"overloaded: {cause}")
         return UploadRefusedError(f"no quorum: {cause}")
 
-    def get_parity_count(self, upload: Upload, node: int) -> int:
-        """Return the symbols that `node` must have beyond its slice. An older release's upload is on all."""
-        if upload.data_fragment_count:
-            return self.grid.choose_parity_count(range(self.config.node_count))
-        return upload.parity_count if upload.holder_mask >> node & 1 else 0
-
-    def get_held_slices(self) -> set[int]:
-        """Return the slices that need no stand-in, because one of their holders stores new uploads."""
-        statuses = self.peers.get_serving_nodes()
-        return {self.grid.get_slice_index(node) for node in statuses if not statuses[node].is_disk_full}
-
     def is_retained(self, upload: Upload) -> bool:
         return self.state.is_retained(upload)

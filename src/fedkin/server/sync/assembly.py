@@ -5,7 +5,7 @@ import math
 import random
 import threading
 import time
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -31,6 +31,9 @@ from fedkin.server.timeouts import (
     extend_timeout_s,
     get_hedge_delay_s,
 )
+
+_STAND_INS = -1
+"""In place of a node index, all stand-ins of a slice together."""
 
 _BLEND_RETRIES = Counter(
     "fedkin_blend_retries", "Further requests for a blend, after a holder declined or was late.", ["cause"]
@@ -66,7 +69,9 @@ class Assembly:
         runtime: FederationRuntime,
         plans: list[BlendPlan],
         nodes: Collection[int],
+        own_payloads: Mapping[bytes, Bytes],
     ) -> None:
+        self._own_payloads = own_payloads
         self._context = context
         self._links = links
         self._runtime = runtime
@@ -90,7 +95,7 @@ class Assembly:
     def wait_for_models(self, late_at: float = math.inf) -> None:
         """Set `models` to each plan's complete model, or its error once every holder of a slice has declined.
 
-        If the blend is unfinished at `late_at`, or waits for a stand-in's catch-up before, `models` stays
+        If the blend is unfinished at `late_at`, or is declined before, `models` stays
         empty, and a call without `late_at` continues it.
         """
         while (timeout_s := self._request_open_slices()) is not None:
@@ -134,66 +139,53 @@ class Assembly:
         timeouts_s = []
         with self._lock:
             for each in map(self._slices.__getitem__, self._open_indexes):
-                each.pending_nodes.intersection_update(statuses)
+                each.pending_nodes.intersection_update([*statuses, _STAND_INS])
                 is_due = not each.pending_nodes or now >= min(each.late_at, self._lagging_at)
                 if is_due and (nodes := self._list_candidates(each, statuses, now)):
-                    self._send_request(each, nodes[0], statuses[nodes[0]], now)
-                if each.pending_nodes or self._awaits_stand_in(each, statuses, now):
+                    self._send_request(each, nodes[0], statuses, now)
+                if each.pending_nodes or self._awaits_stand_in(each, now):
                     timeouts_s.append(each.late_at - now if now < each.late_at else HEARTBEAT_INTERVAL_S)
         return min([*timeouts_s, HEARTBEAT_INTERVAL_S]) if timeouts_s else None
 
     def _list_candidates(self, each: _Slice, statuses: dict[int, PeerStatus], now: float) -> list[int]:
         """Return the nodes to ask next for a slice, the best one first."""
-        holders = self._context.grid.list_blenders(each.index, self._nodes)
-        if each.requested_nodes.issuperset(statuses.keys() & holders):
-            holders = self._list_stand_ins(each, statuses, is_lagging=now >= self._lagging_at)
-        if nodes := [node for node in holders if node in statuses and node not in each.requested_nodes]:
-            return sorted(nodes, key=lambda node: self._rank_node(node, statuses[node]))
-        if not each.pending_nodes and not self._awaits_stand_in(each, statuses, now):
+        grid = self._context.grid
+        holders = [node for node in grid.list_holders(each.index) if node in statuses]
+        if nodes := [node for node in holders if node not in each.requested_nodes]:
+            return sorted(
+                nodes, key=lambda node: (node not in self._nodes, self._rank_node(node, statuses[node]))
+            )
+        if _STAND_INS not in each.requested_nodes and self._needs_stand_ins(each, statuses, now):
+            return [_STAND_INS]
+        if not each.pending_nodes and not self._awaits_stand_in(each, now):
             return []
         # The pending nodes may hang, and a node that has declined may have caught up since.
         return [
             node
             for node, replied_at in each.replied_at.items()
-            if node in statuses and now >= replied_at + min(replied_at - self._started_at, FAILURE_TIMEOUT_S)
+            if node in (*statuses, _STAND_INS)
+            and now >= replied_at + min(replied_at - self._started_at, FAILURE_TIMEOUT_S)
         ]
 
-    def _awaits_stand_in(self, each: _Slice, statuses: dict[int, PeerStatus], now: float) -> bool:
-        """Whether a stand-in is copying the inputs. A new blend would repeat the other slices meanwhile."""
+    def _awaits_stand_in(self, each: _Slice, now: float) -> bool:
+        """Whether the stand-ins are asked again. A new blend would repeat the other slices."""
         return (
-            now < self._started_at + TRANSFER_TIMEOUT_S
+            _STAND_INS in each.replied_at
             and not self._lost_ids
-            and any(
-                self._context.grid.get_slice_index(node) != each.index and not statuses[node].is_disk_full
-                for node in statuses.keys() & each.replied_at
-            )
+            and now < self._started_at + TRANSFER_TIMEOUT_S
         )
 
-    def _list_stand_ins(
-        self, each: _Slice, statuses: dict[int, PeerStatus], *, is_lagging: bool
-    ) -> list[int]:
-        """A stand-in is needed if all holders have failed, are full, hang or are cut off from the ledger.
+    def _needs_stand_ins(self, each: _Slice, statuses: dict[int, PeerStatus], now: float) -> bool:
+        """Whether all holders have failed, are full, hang or are cut off from the ledger.
 
-        A full node copies nothing, but may have been the stand-in before. `is_lagging` means that another
-        slice was blended long ago, so a read hangs unreported. A healthy stand-in declines while it copies,
-        so only a disk fault or a hanging blend makes the next node copy all latest uploads too.
+        If another slice was blended long ago, a read hangs unreported.
         """
-        full_nodes = [node for node, status in statuses.items() if status.is_disk_full]
-        storing_nodes = [node for node in statuses if node not in full_nodes]
+        storing_nodes = [node for node, status in statuses.items() if not status.is_disk_full]
         current_nodes = [node for node in storing_nodes if statuses[node].has_quorum] or storing_nodes
         nodes = set(self._links.list_timely_nodes(current_nodes)) - each.failed_nodes
-        nodes = {node for node in nodes if not statuses[node].is_read_stalled}
-        grid = self._context.grid
-        if is_lagging:
-            nodes = {
-                node
-                for node in nodes
-                if grid.get_slice_index(node) != each.index
-                and self._links.blends[node].get_waiting_time_s() < UPLOAD_TIMEOUT_S
-            }
-        if each.requested_nodes.issuperset(grid.list_blenders(each.index, nodes)):
-            nodes = {node for node in nodes if not statuses[node].has_disk_fault}
-        return grid.list_blenders(each.index, nodes) + full_nodes
+        holders = nodes.intersection(self._context.grid.list_holders(each.index))
+        is_unusable = now >= self._lagging_at or all(statuses[node].is_read_stalled for node in holders)
+        return is_unusable and len(self._slices) > 1
 
     def _rank_node(self, node: int, status: PeerStatus) -> tuple[bool, bool, float]:
         """A blend on this node saves a transfer. The random factor spreads the others over equal holders."""
@@ -204,22 +196,28 @@ class Assembly:
             delay_s = 2 * delay_s + MIN_HEDGE_DELAY_S  # It ranks after every equal holder in this zone.
         return status.is_read_stalled, not status.is_in_sync, delay_s
 
-    def _send_request(self, each: _Slice, node: int, status: PeerStatus, now: float) -> None:
+    def _send_request(self, each: _Slice, node: int, statuses: dict[int, PeerStatus], now: float) -> None:
         if each.requested_nodes:
             _BLEND_RETRIES.labels("late" if each.pending_nodes else "declined").inc()
-        for late_node in each.pending_nodes:
+        for late_node in each.pending_nodes - {_STAND_INS}:
             self._links.record_late_blend(late_node)
         each.requested_nodes.add(node)
         each.pending_nodes.add(node)
         each.replied_at.pop(node, None)
+        on_reply = functools.partial(self._record_reply, each, node)
+        if node == _STAND_INS:
+            each.late_at, configuration = now + FAILURE_TIMEOUT_S, self._context.state.cluster.configuration
+            self._links.stand_ins.start_blend(
+                configuration, each.index, self._runtime, self._rows, self._own_payloads, on_reply
+            )
+            return
         typical_latency_s = self._links.get_typical_blend_latency_s(self._runtime.federation_id)
         typical_latency_s = max(typical_latency_s, self._context.peers.round_trips_s[node])
         # A node whose reads hang answers at once if it has the inputs in memory, and otherwise never.
-        each.late_at = now + get_hedge_delay_s(0.0 if status.is_read_stalled else typical_latency_s)
+        each.late_at = now + get_hedge_delay_s(0.0 if statuses[node].is_read_stalled else typical_latency_s)
         request = BlendRequest(
             self._runtime.federation_id, each.index, self._runtime.codec.slice_size, self._rows
         )
-        on_reply = functools.partial(self._record_reply, each, node)
         call = Call(request, on_reply, lambda: self.is_finished or each.index not in self._open_indexes, now)
         self._links.blends[node].submit_call(call, self._runtime.federation_id)
 
@@ -244,13 +242,14 @@ class Assembly:
                 self._has_reply.set()
 
     def _record_decline(self, each: _Slice, node: int, reply: BlendReply | None) -> None:
-        """An input without an upload id is uncommitted: it may be in flight, and no stand-in can copy it."""
+        """An input without an upload id is uncommitted: it may be in flight, which is no reason to decode."""
+        if node == _STAND_INS:
+            return
         self._links.record_late_blend(node)
         upload_ids = self._rows.inputs["upload_id"]
         if reply:
             self._lost_ids.update(upload_ids[reply.states == InputState.LOST].tolist())
-        is_holder = self._context.grid.get_slice_index(node) == each.index
-        if not reply or (is_holder and upload_ids[reply.states == InputState.MISSING].any()):
+        if not reply or upload_ids[reply.states == InputState.MISSING].any():
             each.failed_nodes.add(node)
 
     def _join_slices(self) -> list[ModelBytes | FedkinError]:

@@ -15,7 +15,6 @@ from fedkin.ledger.placement.grid import create_node_mask
 from fedkin.protocol.errors import UploadRefusedError
 from fedkin.protocol.schema import Bytes
 from fedkin.server.holder.frames import StoreRequest, Uploads
-from fedkin.server.holder.reader import get_read_stalled_nodes
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRuntime
 from fedkin.server.sync.links import Call, Links
@@ -60,7 +59,6 @@ class Distribution:
         # By the parity count of each trip, the incarnations that have synced at least that much.
         self._holders: dict[int, dict[int, int]] = {}
         timely_nodes = links.list_timely_nodes(self.targets)
-        self._blending_nodes = set(timely_nodes) - get_read_stalled_nodes(context)
         self._send_fragments(self.targets, timely_nodes)
 
     def wait_until_durable(self) -> Placement:
@@ -114,10 +112,6 @@ class Distribution:
             self._late_at = time.monotonic() + get_hedge_delay_s(self._links.get_typical_store_latency_s())
             with self._lock:
                 self._holders[parity_count] = {}
-        held_slices = set(map(grid.get_slice_index, self._blending_nodes))
-        for slice_index in set(range(grid.slice_count)) - held_slices:
-            stand_ins = counts.keys() & grid.list_blenders(slice_index, self._blending_nodes)
-            counts |= dict.fromkeys(stand_ins, grid.full_parity_count)
         now = time.monotonic()
         for node, fragments in self._runtime.codec.encode_fragments(self._padded, counts).items():
             request = StoreRequest(self._runtime.federation_id, self._uploads, fragments)

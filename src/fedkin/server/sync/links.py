@@ -17,6 +17,7 @@ from fedkin.cluster.network.channel import Channel
 from fedkin.cluster.network.peers import Peers
 from fedkin.ledger.placement.durability import get_quorum_size
 from fedkin.server.holder.frames import BlendRequest, FrameHandler, StoreRequest
+from fedkin.server.stand_ins.stand_ins import StandIns
 from fedkin.server.timeouts import FAILURE_TIMEOUT_S
 
 STORE_CHANNEL_COUNT = 2
@@ -137,7 +138,10 @@ class Link:
 class Links:
     """Stores and blends have separate links, so that a blend that reads a slow disk delays no store."""
 
-    def __init__(self, peers: Peers, holder: FrameHandler, local_thread_count: int) -> None:
+    def __init__(
+        self, peers: Peers, holder: FrameHandler, local_thread_count: int, stand_ins: StandIns
+    ) -> None:
+        self.stand_ins = stand_ins
         self._peers = peers
         nodes = range(peers.node_count)
         self.stores = [Link(peers, holder, node, "store", STORE_CHANNEL_COUNT) for node in nodes]

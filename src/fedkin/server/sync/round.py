@@ -62,7 +62,9 @@ def run_round(
             _choose_neighbors(runtime, sketches, settings_generation, start_position)
     if plans := [*(upload.draft.plan for upload in uploads if upload.draft), *read_plans]:
         nodes = distribution.targets if distribution else list(context.peers.get_serving_nodes())
-        assembly = Assembly(context, links, runtime, plans, nodes)
+        assembly = Assembly(
+            context, links, runtime, plans, nodes, {each.own_input[0]: each.payload for each in uploads}
+        )
     started_at = record_phase("prepare", started_at)
     with _handle_refusal(on_refused):
         durability = distribution.wait_until_durable() if distribution else None

@@ -1,17 +1,28 @@
 """Recovers an upload from the parts of `fedkin.ledger.placement.chain`."""
 
+import asyncio
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
+from typing import TypeAlias
 
 import msgspec
 import numpy as np
 
+from fedkin.cluster.network.peers import PeerError
 from fedkin.compiled.memory import get_row_addresses, round_up
 from fedkin.ledger.placement.chain import PARITY_PART, WHOLE_FRAGMENT_PART, get_part_key, get_placement
 from fedkin.ledger.state import Upload
+from fedkin.protocol.errors import FedkinError
 from fedkin.protocol.schema import Bytes
-from fedkin.server.holder.codec import FragmentCodec
-from fedkin.server.holder.reader import Address, Received
+from fedkin.server.holder.reader import UploadReader, create_read_error, get_payload_sizes
+from fedkin.server.holder.symbols import list_fragment_views
+from fedkin.server.state.context import NodeContext
 from fedkin.storage.erasure import SYMBOL_ALIGNMENT_BYTES, convert_symbols
+
+Address: TypeAlias = tuple[int, bytes]
+"""A node, and a key in its store."""
+Received: TypeAlias = dict[Address, Bytes | None]
+"""None for a part that its node lacks."""
 
 _SLICE_ALIGNMENT_BYTES = 64
 
@@ -23,13 +34,10 @@ class ReadParts(msgspec.Struct, frozen=True, array_like=True):
 
 
 class ChainLayout:
-    def __init__(self, codec: FragmentCodec) -> None:
-        self._node_count = codec.grid.node_count
-        self._payload_size = codec.payload_size
-        self._slice_size = round_up(-(-codec.payload_size // self._node_count), _SLICE_ALIGNMENT_BYTES)
-
-    def create_request(self, keys: bytes) -> msgspec.Struct:
-        return ReadParts(keys)
+    def __init__(self, node_count: int, payload_size: int) -> None:
+        self._node_count = node_count
+        self._payload_size = payload_size
+        self._slice_size = round_up(-(-payload_size // node_count), _SLICE_ALIGNMENT_BYTES)
 
     def choose_fragments(self, upload: Upload, nodes: Sequence[int], received: Received) -> list[Address]:
         def is_available(address: tuple[int, int]) -> bool:
@@ -40,9 +48,6 @@ class ChainLayout:
             nodes, is_available
         )
         return [(node, get_part_key(upload.attempt_id, part)) for node, part in parts or ()]
-
-    def decode_uploads(self, fragments: Sequence[tuple[Upload, Mapping[Address, Bytes]]]) -> list[Bytes]:
-        return [self.decode_fragments(upload, each) for upload, each in fragments]
 
     def decode_fragments(self, upload: Upload, fragments: Mapping[Address, Bytes]) -> Bytes:
         placement = get_placement(self._node_count, upload.data_fragment_count, upload.target_mask)
@@ -64,6 +69,44 @@ class ChainLayout:
         else:
             padded = np.stack([slices[index] for index in range(self._node_count)])
         return padded.reshape(-1)[: self._payload_size]
+
+
+async def read_chain_payloads(
+    context: NodeContext, reader: UploadReader, uploads: Sequence[Upload]
+) -> list[Bytes | FedkinError]:
+    """Request parts, and choose again while a node lacks one or fails. The caller verifies the digests."""
+    all_nodes, sizes = (
+        range(context.state.cluster.configuration.node_count),
+        get_payload_sizes(context, uploads),
+    )
+    nodes = reader.rank_sources(all_nodes)
+    layouts = [ChainLayout(len(all_nodes), size) for size in sizes.tolist()]
+    replies: list[Received] = [{} for _ in uploads]
+
+    async def fetch_from_node(node: int, requested: list[tuple[Received, bytes]]) -> None:
+        request = ReadParts(b"".join(key for _, key in requested))
+        try:
+            parts = await reader.request_fragments(node, request, int(sizes.sum()))
+        except PeerError:
+            nodes.remove(node)
+            return
+        for (received, key), part in zip(requested, list_fragment_views(parts), strict=True):
+            received[node, key] = part if len(part) else None
+
+    def decode_upload(layout: ChainLayout, upload: Upload, received: Received) -> Bytes | FedkinError:
+        if addresses := layout.choose_fragments(upload, nodes, received):
+            parts = {each: part for each in addresses if (part := received[each]) is not None}
+            return layout.decode_fragments(upload, parts)
+        return create_read_error(upload, is_lost=not layout.choose_fragments(upload, all_nodes, received))
+
+    while True:
+        requests = defaultdict(list)
+        for layout, upload, received in zip(layouts, uploads, replies, strict=True):
+            for node, key in layout.choose_fragments(upload, nodes, received) - received.keys():
+                requests[node].append((received, key))
+        if not requests:
+            return await asyncio.to_thread(list, map(decode_upload, layouts, uploads, replies))
+        await asyncio.gather(*map(fetch_from_node, requests, requests.values()))
 
 
 def decode_stripes(node_count: int, fragments: Mapping[int, tuple[Bytes, Bytes]]) -> Bytes:

@@ -104,7 +104,7 @@ class OldSegments:
             (entries["size"] * factors)[parts < PARITY_PART][firsts], return_counts=True
         )
         grid = get_grid(node_count)
-        parity_count = grid.choose_parity_count(range(node_count))
+        parity_count = grid.standard_parity_count
         return sum(
             count * (HEADER_BYTES + FragmentCodec(grid, size).get_fragment_size(parity_count))
             for size, count in zip(sizes.tolist(), counts.tolist(), strict=True)

@@ -32,7 +32,10 @@ export function createNodesCard(tiles) {
     else for (const tile of [tiles.failures, tiles.nodes]) tile.update("Unknown", "No current answer from this node", "neutral");
     if (!overview) return;
     note.textContent = `As node ${overview.node_index} sees them`;
-    renderTable(card.body, NODE_COLUMNS, overview.status.nodes.map((node) => createNodeRow(node, isCurrent)));
+    const { nodes, zones } = overview.status;
+    const insertZone = ([index, ...others], zone) => (zones.length ? [index, zone, ...others] : [index, ...others]);
+    const rows = nodes.map((node) => insertZone(createNodeRow(node, isCurrent), describeZone(zones, node.zone)));
+    renderTable(card.body, insertZone(NODE_COLUMNS, ["Zone", "left"]), rows);
   }
   return { element: card.element, showHealth };
 }
@@ -47,6 +50,11 @@ function updateNodeTiles(tiles, overview) {
   const readyCount = nodes.filter((node) => node.state === "ready").length;
   const backlog = nodes.reduce((sum, node) => sum + node.repair_backlog, 0);
   tiles.nodes.update(`${readyCount} of ${nodes.length}`, `${formatNumber(backlog)} fragments to repair`, !has_quorum ? "bad" : readyCount < nodes.length ? "warning" : "");
+}
+
+function describeZone(zones, name) {
+  const roundTripS = zones.find((zone) => zone.name === name)?.round_trip_s;
+  return roundTripS ? `${name}, ${formatLatency(roundTripS)}` : name;
 }
 
 function createNodeRow(node, isCurrent) {

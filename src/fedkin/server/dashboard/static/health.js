@@ -65,6 +65,10 @@ export function createAlerts(health, federationName) {
     const consequence = count ? `${formatCount(count, "further failure")} can be absorbed.` : "No further failure can be absorbed.";
     addAlert(count ? "warning" : "bad", [...unready, consequence].join(" "));
   }
+  const requiredZones = status.zones.filter((zone) => !zone.can_be_lost).map((zone) => zone.name);
+  if (accepts_uploads && requiredZones.length) {
+    addAlert("warning", `The loss of zone ${requiredZones.join(" or ")} would stop uploads or leave a slice without a holder.`);
+  }
   if (fullNodes && (accepts_uploads || !is_serving)) addAlert("warning", `The disk is full on ${fullNodes}.`);
   // Every node that lacks a lost upload counts it, so the sum would be too high.
   const lostCount = Math.max(...status.nodes.map((node) => node.lost_upload_count));

@@ -1,0 +1,158 @@
+"""Blends this node's part of a lost slice. It keeps that part of the requested uploads in memory."""
+
+import asyncio
+import functools
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
+
+import msgspec
+import numpy as np
+
+from fedkin.attention.blend import blend_rows
+from fedkin.cluster.network.frames import MAX_FRAME_BYTES
+from fedkin.cluster.network.peers import PeerError
+from fedkin.compiled.memory import Integers, get_row_addresses
+from fedkin.ledger.placement.grid import Grid
+from fedkin.ledger.placement.keys import KEY_BYTES
+from fedkin.protocol.schema import Bytes, Schema
+from fedkin.server.holder.codec import FragmentCodec
+from fedkin.server.holder.reader import UploadReader
+from fedkin.server.stand_ins.decoder import DecodeParts, find_configuration
+from fedkin.server.stand_ins.part_cache import Entry, Item, PartCache, wait_for_addresses
+from fedkin.server.stand_ins.parts import Part, assign_buckets
+from fedkin.server.state.context import NodeContext
+from fedkin.server.timeouts import BLEND_TIMEOUT_S
+from fedkin.storage.key_table import KEY_DTYPE
+from fedkin.storage.records import Fragments
+
+MAX_INPUT_BYTES = 256 * 2**20
+"""The inputs of the requests in progress, unless one alone has more. They stay in memory beyond the cache."""
+
+
+class PartBlend(msgspec.Struct, frozen=True, array_like=True):
+    """One part of several models of a federation."""
+
+    federation_id: int
+    part: Part
+    input_counts: list[int]
+    attempt_ids: bytes
+    weights: bytes
+    own_attempt_ids: bytes
+    """The uploads of the round itself, which no node may have yet. The attachment has their part."""
+
+    def __post_init__(self) -> None:
+        count = sum(self.input_counts)
+        sizes = len(self.attempt_ids), len(self.weights), len(self.own_attempt_ids) % KEY_BYTES
+        if min(self.input_counts, default=0) < 1 or sizes != (count * KEY_BYTES, count * 8, 0):
+            raise ValueError("expected an attempt id and a weight for each of the input_counts")
+
+
+class BlendParts(msgspec.Struct, frozen=True, array_like=True):
+    """Request and reply have an attachment for each blend. The reply marks each missing input with a 1."""
+
+    blends: list[PartBlend]
+
+
+class PartBlender:
+    def __init__(self, context: NodeContext, reader: UploadReader, get_max_bytes: Callable[[], int]) -> None:
+        self.cache = PartCache(self._fetch_parts, get_max_bytes, batch_slice_bytes=2**23, stream_count=2)
+        self._context = context
+        self._reader = reader
+        self._input_bytes = 0
+        self._has_released = asyncio.Event()
+        self._admission_lock = asyncio.Lock()
+        context.peers.register(BlendParts, self._serve_blends)
+
+    async def _serve_blends(
+        self, request: BlendParts, buffers: list[Bytes]
+    ) -> tuple[list[bytes], list[Bytes]]:
+        blends = request.blends
+        own_sizes = [len(each.own_attempt_ids) // KEY_BYTES * each.part.size for each in blends]
+        if (
+            list(map(len, buffers)) != own_sizes
+            or sum(len(each.input_counts) * each.part.size for each in blends) > MAX_FRAME_BYTES
+        ):
+            raise PeerError(
+                f"expected attachments of {own_sizes} bytes, and a reply of at most {MAX_FRAME_BYTES}"
+            )
+        schemas = list(map(self._find_schema, blends))
+        async with self._reserve_inputs(sum(sum(each.input_counts) * each.part.size for each in blends)):
+            entries = [
+                self._request_inputs(blend, data) if schema else []
+                for blend, data, schema in zip(blends, buffers, schemas, strict=True)
+            ]
+            self.cache.evict_batches()
+            addresses = [await wait_for_addresses(each) for each in entries]
+            results = await asyncio.to_thread(list, map(_blend_part, blends, schemas, addresses, entries))
+        return [states for states, _ in results], [output for _, output in results]
+
+    def _find_schema(self, blend: PartBlend) -> Schema | None:
+        """Return None for a federation that this node does not know yet, or any more."""
+        part, runtime = blend.part, self._context.registry.find_runtime(blend.federation_id)
+        grid = find_configuration(self._context, part.layout_tag, part.slice_index).grid
+        if runtime and FragmentCodec(grid, runtime.schema.size_bytes).symbol_size == part.symbol_size:
+            return runtime.schema
+        return None
+
+    @asynccontextmanager
+    async def _reserve_inputs(self, size_bytes: int) -> AsyncIterator[None]:
+        try:
+            async with asyncio.timeout(BLEND_TIMEOUT_S), self._admission_lock:
+                while self._input_bytes and self._input_bytes + size_bytes > MAX_INPUT_BYTES:
+                    self._has_released.clear()
+                    await self._has_released.wait()
+        except TimeoutError:
+            raise PeerError(
+                f"no memory for inputs of {size_bytes} bytes within {BLEND_TIMEOUT_S:g} s"
+            ) from None
+        self._input_bytes += size_bytes
+        try:
+            yield
+        finally:
+            self._input_bytes -= size_bytes
+            self._has_released.set()
+
+    def _request_inputs(self, blend: PartBlend, own_data: Bytes) -> list[Entry]:
+        part = blend.part
+        grid = find_configuration(self._context, part.layout_tag, part.slice_index).grid
+
+        @functools.cache
+        def list_decoders() -> tuple[int, ...]:
+            nodes = list_stand_ins(self._context, grid) or frozenset([self._context.config.node_index])
+            return assign_buckets(grid, part.slice_index, nodes)
+
+        if blend.own_attempt_ids:
+            self.cache.add_items(part, np.frombuffer(blend.own_attempt_ids, KEY_DTYPE).tolist(), own_data)
+        attempt_ids = np.frombuffer(blend.attempt_ids, KEY_DTYPE).tolist()
+        return self.cache.request_entries(
+            part, attempt_ids, lambda attempt_id: list_decoders()[attempt_id[-1]]
+        )
+
+    async def _fetch_parts(self, node: int, items: list[Item]) -> Fragments:
+        size_bytes = self._context.grid.slice_count * sum(part.slice_size for _, part in items)
+        return await self._reader.request_fragments(node, DecodeParts(items), size_bytes, BLEND_TIMEOUT_S)
+
+
+def list_stand_ins(context: NodeContext, grid: Grid) -> frozenset[int]:
+    """A stand-in needs no working disk. One that is cut off from a quorum would reach too few fragments."""
+    statuses = {
+        node: each for node, each in context.peers.get_serving_nodes().items() if node < grid.node_count
+    }
+    return frozenset([node for node, status in statuses.items() if not status.is_partitioned] or statuses)
+
+
+def _blend_part(
+    blend: PartBlend, schema: Schema | None, addresses: Integers, entries: list[Entry]
+) -> tuple[bytes, Bytes]:
+    """Return the missing inputs, and a row for each model that lacks none. `entries` own the `addresses`."""
+    part, counts = blend.part, np.array(blend.input_counts)
+    if not schema:
+        return b"\1" * sum(blend.input_counts), np.empty(0, np.uint8)
+    is_input = np.arange(counts.max()) < counts[:, None]
+    address_rows, weight_rows = np.ones(is_input.shape, np.uintp), np.zeros(is_input.shape)
+    address_rows[is_input], weight_rows[is_input] = addresses, np.frombuffer(blend.weights)
+    rows = np.flatnonzero(address_rows.all(axis=1))
+    output = np.empty((len(rows), part.size), np.uint8)
+    start, outputs = part.slice_index * part.slice_size + part.start, get_row_addresses(output).view(np.uintp)
+    blend_rows(schema, start, part.size, address_rows[rows], weight_rows[rows], counts[rows], outputs)
+    return (addresses == 0).tobytes(), output.reshape(-1)

@@ -1,0 +1,75 @@
+"""Decodes the lost slice of this node's share of the uploads, once for all nodes that blend a part of it."""
+
+import itertools
+from collections.abc import Callable
+from operator import itemgetter
+
+import msgspec
+import numpy as np
+
+from fedkin.cluster.network.frames import MAX_FRAME_BYTES
+from fedkin.cluster.network.peers import PeerError
+from fedkin.ledger.placement.configuration import Configuration
+from fedkin.ledger.placement.grid import SYMBOLS_PER_SLICE
+from fedkin.ledger.placement.keys import KEY_BYTES, create_keys
+from fedkin.protocol.schema import Bytes
+from fedkin.server.holder.reader import FragmentReply, UploadReader, create_fragment_reply
+from fedkin.server.stand_ins.part_cache import Item, PartCache, wait_for_addresses
+from fedkin.server.stand_ins.parts import create_whole_slice
+from fedkin.server.state.context import NodeContext
+from fedkin.storage.key_table import KEY_DTYPE
+from fedkin.storage.records import Fragments
+
+
+class DecodeParts(msgspec.Struct, frozen=True, array_like=True):
+    """The reply is a `FragmentReply`."""
+
+    items: list[Item]
+
+
+class SliceDecoder:
+    """Like a holder, it trusts the checksums and tags of fragments, and so needs no upload's record."""
+
+    def __init__(self, context: NodeContext, reader: UploadReader, get_max_bytes: Callable[[], int]) -> None:
+        self.cache = PartCache(self._decode_slices, get_max_bytes, batch_slice_bytes=2**21, stream_count=4)
+        self._context = context
+        self._reader = reader
+        context.peers.register(DecodeParts, self._serve_parts)
+
+    async def _serve_parts(self, request: DecodeParts, buffers: list[Bytes]) -> FragmentReply:
+        items, entries, ranges = request.items, [], []
+        if (
+            any(len(each) != KEY_BYTES for each, _ in items)
+            or sum(part.slice_size for _, part in items) > MAX_FRAME_BYTES
+        ):
+            raise PeerError(
+                f"expected ids of {KEY_BYTES} bytes, and slices of at most {MAX_FRAME_BYTES} bytes"
+            )
+        for part, group in itertools.groupby(items, itemgetter(1)):
+            source, attempt_ids = (part.layout_tag, part.slice_index), [each for each, _ in group]
+            whole = create_whole_slice(*source, part.symbol_size)
+            entries += self.cache.request_entries(whole, attempt_ids, lambda _, source=source: source)  # type: ignore[misc]
+            ranges += [(part.start, part.size)] * len(attempt_ids)
+        addresses = await wait_for_addresses(entries)
+        starts, sizes = np.array(ranges, np.int64).reshape(-1, 2).T
+        return create_fragment_reply(addresses + starts, sizes * (addresses != 0))
+
+    async def _decode_slices(self, source: tuple[int, int], items: list[Item]) -> Fragments:
+        configuration, first = find_configuration(self._context, *source), source[1] * SYMBOLS_PER_SLICE
+        attempt_ids = np.frombuffer(b"".join(each for each, _ in items), KEY_DTYPE)
+        slices, _ = await self._reader.read_symbols(
+            configuration,
+            create_keys(attempt_ids, configuration.layout_tag),
+            np.array([part.symbol_size for _, part in items]),
+            configuration.grid.standard_parity_count,
+            range(first, first + SYMBOLS_PER_SLICE),
+        )
+        return slices
+
+
+def find_configuration(context: NodeContext, layout_tag: int, slice_index: int) -> Configuration:
+    """Raises `PeerError` unless other nodes can stand in for the slice."""
+    for each in context.state.cluster.list_configurations():
+        if each.layout_tag == layout_tag and max(slice_index, 1) < each.grid.slice_count:
+            return each
+    raise PeerError(f"this node knows no layout {layout_tag} with a slice {slice_index} and others")
