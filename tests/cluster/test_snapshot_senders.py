@@ -9,6 +9,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from fedkin.cluster import snapshots
+from fedkin.cluster.history_exchange import HistoryExchange
 from fedkin.cluster.network.peers import PeerError
 from fedkin.cluster.snapshots import CreateSnapshot, SnapshotExchange
 
@@ -22,7 +23,7 @@ async def test_export_fails_while_the_disk_hangs_but_not_while_it_is_slow(tmp_pa
     monkeypatch.setattr(snapshots, "_DISK_CHECK_INTERVAL_S", 0.01, raising=False)
     try:
         with monkeypatch.context() as patch:
-            patch.setattr(snapshots, "_CHUNK_TIMEOUT_S", 0.1)
+            patch.setattr(snapshots, "CHUNK_TIMEOUT_S", 0.1)
             patch.setattr(os, "fsync", lambda descriptor: is_disk_thawed.wait())
             with pytest.raises(PeerError, match="disk"):
                 await asyncio.wait_for(create_snapshot(CreateSnapshot(1), []), 20)
@@ -38,7 +39,9 @@ async def test_history_gap_is_closed_later_if_the_disk_is_full(tmp_path):
     error = sqlite3.OperationalError("database or disk is full")
     error.sqlite_errorcode = sqlite3.SQLITE_FULL
     replica = Mock(close_history_gap=AsyncMock(side_effect=[error, asyncio.CancelledError]))
-    exchange = SnapshotExchange(Mock(node_index=0, node_count=1), replica, tmp_path / "snapshots")
+    replica.database.history.store = Mock(directory=tmp_path, list_damaged_pieces=list)
+    peers = Mock(node_index=0, node_count=1)
+    exchange = HistoryExchange(peers, replica, SnapshotExchange(peers, replica, tmp_path / "snapshots"))
     with pytest.raises(asyncio.CancelledError):
-        await exchange.copy_history()
+        await exchange.run()
     assert replica.close_history_gap.await_count == 2

@@ -26,7 +26,12 @@ PROFILE = PROFILE_VERSION.to_bytes(2, "little").ljust(PROFILE_SIZE, b"\0")
 
 def create_blend(neighbor_upload_ids):
     weights = [1 / (len(neighbor_upload_ids) + 1)] * (len(neighbor_upload_ids) + 1)
-    return Blend("model", array("q", neighbor_upload_ids).tobytes(), array("d", weights).tobytes(), 0.0)
+    return Blend(
+        compute_digest(b"model"),
+        array("q", neighbor_upload_ids).tobytes(),
+        array("d", weights).tobytes(),
+        0.0,
+    )
 
 
 class LedgerDriver:
@@ -67,7 +72,7 @@ class LedgerDriver:
             "client_id": client_id,
             "credential_generation": 1,
             "sequence": sequence,
-            "digest": f"{client_id}/{sequence}",
+            "digest": compute_digest(f"{client_id}/{sequence}".encode()),
             "attempt_id": create_attempt_id(self.cluster.position),
             "data_fragment_count": 0,
             "parity_count": get_grid(self.node_count).full_parity_count,

@@ -19,7 +19,11 @@ from fedkin.testing.local_cluster import NodeStartError
 from fedkin.testing.node_process import wait_until
 from tests.http.raw_client import RawClient, create_body, create_parameters
 from tests.ledger.records import LedgerDriver
-from tests.ledger.test_replica import add_syncs, copy_history_page, open_replica, read_history
+from tests.ledger.stored_history import (
+    count_models,
+    flip_bit,
+)
+from tests.ledger.test_replica import add_syncs, open_replica, read_history
 
 
 def flip_last_bit(path, table, condition="TRUE"):
@@ -66,31 +70,14 @@ async def test_snapshot_with_a_damaged_row_is_refused(tmp_path, table):
     sender, receiver = await create_replica(tmp_path / "sender", 3), open_replica(tmp_path / "receiver")
     sender.database.export_snapshot(tmp_path / "snapshot")
     flip_last_bit(tmp_path / "snapshot", table)
-    flip_last_bit(tmp_path / "sender", table)
-    with pytest.raises(DamagedDatabaseError, match=f"table {table}"):
-        sender.database.export_snapshot(tmp_path / "refused")
+    if table != "uploads":  # The sender has them in its history.
+        flip_last_bit(tmp_path / "sender", table)
+        with pytest.raises(DamagedDatabaseError, match=f"table {table}"):
+            sender.database.export_snapshot(tmp_path / "refused")
     with pytest.raises(sqlite3.DatabaseError, match=f"table {table}"):
         await receiver.install_snapshot(tmp_path / "snapshot")
     assert await receiver.write_checkpoint()
     assert open_replica(tmp_path / "receiver").synced_position == 0
-
-
-@pytest.mark.parametrize("table", ["uploads", "models"])
-async def test_history_page_with_a_damaged_row_is_refused(tmp_path, table):
-    sender, receiver = open_replica(tmp_path / "sender"), open_replica(tmp_path / "receiver")
-    driver = LedgerDriver(3, sender.machine, upload_retention_s=2)
-    add_syncs(driver, [1, 2])
-    driver.advance_time(10)
-    await sender.write_checkpoint()
-    flip_last_bit(tmp_path / "sender", table)
-    sender.database.export_snapshot(tmp_path / "snapshot")
-    await receiver.install_snapshot(tmp_path / "snapshot")
-    if table == "models":
-        await copy_history_page(sender, receiver, tmp_path / "page")
-    expected_gap = receiver.history_gap
-    with pytest.raises(sqlite3.DatabaseError, match=f"table {table}"):
-        await copy_history_page(sender, receiver, tmp_path / "page")
-    assert open_replica(tmp_path / "receiver").history_gap == receiver.history_gap == expected_gap
 
 
 @pytest.mark.parametrize("is_sender_empty", [False, True])
@@ -117,12 +104,7 @@ def create_synced_client(cluster):
     return client
 
 
-def count_models(path):
-    with contextlib.closing(sqlite3.connect(path, timeout=60)) as connection:
-        return connection.execute("SELECT count(*) FROM models").fetchone()[0]
-
-
-def test_node_replaces_a_database_that_is_damaged_at_start_or_while_it_runs():
+def test_node_replaces_a_database_or_journal_that_is_damaged_at_its_start():
     with LocalCluster(3) as cluster:
         client = create_synced_client(cluster)
         path = cluster.get_data_directory(0) / "ledger.sqlite"
@@ -133,9 +115,8 @@ def test_node_replaces_a_database_that_is_damaged_at_start_or_while_it_runs():
 
         expected = wait_until(read_lineage, "node 0 answers")
         wait_until(lambda: count_models(path) == 2, "node 0 has a checkpoint")
-        flip_last_bit(path, "models", "version = 1")
-        wait_until(lambda: not read_lineage(), "node 0 reads the damaged row")
-        wait_until(lambda: not cluster.is_node_running(0), "node 0 stops")
+        cluster.stop_node(0)
+        flip_bit(next(path.parent.glob("ledger-history/*.journal")), 100)
         cluster.start_node(0)
         assert wait_until(read_lineage, "node 0 answers") == expected
 

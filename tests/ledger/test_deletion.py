@@ -1,23 +1,28 @@
 """A deleted federation stays deleted across replays, restarts and snapshots, and its rows are removed."""
 
+import contextlib
+import sqlite3
+
 import pytest
 
+from fedkin.ledger.database.tables import STATE_TABLES
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import DeletionRecord, FederationRecord, InitialChunkRecord, create_attempt_id
 from tests.ledger.records import LedgerDriver
+from tests.ledger.stored_history import (
+    copy_history,
+    count_models,
+    count_uploads,
+    run_maintenance,
+)
 from tests.ledger.test_history_gap import install_snapshot
-from tests.ledger.test_replica import add_syncs, copy_history_page, list_retained_ids, open_replica
+from tests.ledger.test_replica import add_syncs, list_retained_ids, open_replica
 
 
-@pytest.fixture(autouse=True)
-def delete_two_rows_per_checkpoint(monkeypatch):
-    monkeypatch.setattr("fedkin.ledger.database.cleanup._DELETED_ROWS_PER_CHECKPOINT", 2)
-
-
-def count_rows(replica):
-    tables = ("definitions", "federations", "clients", "uploads", "models")
-    writer = replica.database._writer
-    return sum(writer.execute(f"SELECT count(*) FROM {table}").fetchone()[0] for table in tables)
+def count_rows(path):
+    with contextlib.closing(sqlite3.connect(path)) as connection:
+        counts = [connection.execute(f"SELECT count(*) FROM {each}").fetchone()[0] for each in STATE_TABLES]
+    return sum(counts) - 1 + count_uploads(path) + count_models(path)
 
 
 async def test_no_replay_restores_a_federation_that_was_deleted_before_its_first_checkpoint(tmp_path):
@@ -33,7 +38,7 @@ async def test_no_replay_restores_a_federation_that_was_deleted_before_its_first
     assert (reopened.state.federations, driver.cluster.deleted_federations) == ({}, ["f"])
 
 
-async def test_rows_are_removed_in_steps_also_on_a_node_that_missed_the_deletion(tmp_path):
+async def test_rows_are_removed_also_on_a_node_that_missed_the_deletion(tmp_path):
     sender, receiver = open_replica(tmp_path / "sender"), open_replica(tmp_path / "receiver")
     driver = LedgerDriver(3, sender.machine, upload_retention_s=2)
     add_syncs(driver, [1, 2])
@@ -45,17 +50,14 @@ async def test_rows_are_removed_in_steps_also_on_a_node_that_missed_the_deletion
     await sender.write_checkpoint()
     driver.apply(DeletionRecord("f"))
     await sender.write_checkpoint()
-    assert (await list_retained_ids(sender), count_rows(sender)) == ([], 14)
+    assert (await list_retained_ids(sender), count_rows(tmp_path / "sender")) == ([], 16)
 
     await install_snapshot(sender, receiver, tmp_path / "export")
     assert receiver.state == sender.state
-    for _ in range(10):
-        driver.report_clock(0, driver.clock_s)
-        receiver.machine.apply(len(driver.log), driver.log[-1])
-        await receiver.write_checkpoint()
-        if receiver.history_gap and not count_rows(receiver):
-            await copy_history_page(sender, receiver, tmp_path / "export")
-    assert (receiver.history_gap, count_rows(receiver)) == (None, 0)
+    await copy_history(sender, receiver, tmp_path / "export")
+    for name, replica in ("sender", sender), ("receiver", receiver):
+        run_maintenance(replica)
+        assert (replica.history_gap, count_rows(tmp_path / name)) == (None, 0)
 
 
 @pytest.mark.parametrize("delay_s", [0, 60])

@@ -40,6 +40,9 @@ from fedkin.testing.node_process import wait_until
 from tests.cluster.test_member_changes import move_nodes
 from tests.http.raw_client import create_parameters
 from tests.ledger.records import LedgerDriver
+from tests.ledger.stored_history import (
+    count_uploads,
+)
 from tests.ledger.test_replica import add_syncs, open_replica
 from tests.server.test_slow_blends import create_patched_command, enroll_client
 
@@ -85,7 +88,7 @@ def add_to_last_upload_id(cluster, index):
     """Stops the node."""
     path = cluster.get_data_directory(index) / "ledger.sqlite"
     with contextlib.closing(sqlite3.connect(path)) as connection, connection:
-        wait_until(lambda: connection.execute("SELECT 1 FROM uploads").fetchall(), "it is checkpointed")
+        wait_until(lambda: count_uploads(path), "it is checkpointed")
         cluster.stop_node(index)
         row = decode_row("cluster", connection.execute("SELECT data FROM cluster").fetchone()[0], ClusterRow)
         row.cluster.last_upload_id += 1
@@ -293,8 +296,7 @@ def test_one_node_refuses_a_log_that_ends_before_its_ledger():
         cluster.create_federation("chain", create_parameters(size=4))
         sync_client(cluster, 1)
         data_path = cluster.get_data_directory(0)
-        with contextlib.closing(sqlite3.connect(data_path / "ledger.sqlite")) as connection:
-            wait_until(lambda: connection.execute("SELECT 1 FROM uploads").fetchall(), "it is checkpointed")
+        wait_until(lambda: count_uploads(data_path / "ledger.sqlite"), "it is checkpointed")
         cluster.kill_node(0)
         with contextlib.closing(sqlite3.connect(data_path / "etcd" / "log.sqlite")) as connection, connection:
             connection.execute("DELETE FROM entries WHERE position > 1")
@@ -365,18 +367,19 @@ async def assert_hidden_uploads_are_damage(directory, copied_sequences, hidden_s
         add_syncs(driver, sequences)
         await replica.write_checkpoint()
         replica.database._writer.execute("PRAGMA wal_checkpoint(TRUNCATE)")
-        contents.append(path.read_bytes())
+        contents.append({each: each.read_bytes() for each in (path, *directory.glob("ledger-history/*"))})
     driver.apply(CredentialRecord("f", [CredentialChange(client_id, 1, None) for client_id in "ab"]))
     await replica.write_checkpoint()
     late_frames = wal_path.read_bytes()
     replica.database.close()
 
     def load_copy(content):
-        path.write_bytes(content)
+        for file_path, data in content.items():
+            file_path.write_bytes(data)
         wal_path.write_bytes(late_frames)
         with contextlib.closing(Database(path, 3, is_copy=True)) as database:
             return database.load_state()
 
     assert load_copy(contents[1]) == replica.state
-    with pytest.raises(DamagedDatabaseError, match="lacks its newest rows"):
+    with pytest.raises(DamagedDatabaseError, match=r"differs from its size|another checkpoint"):
         load_copy(contents[0])

@@ -1,8 +1,6 @@
 """No new model has a revoked or erased input, and no erased lineage returns."""
 
-import contextlib
 import random
-import sqlite3
 from types import SimpleNamespace
 
 import msgspec
@@ -10,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedkin.ledger import records
+from fedkin.ledger.history.rows import MODELS
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.rules.export_checks import list_required_ids
 from fedkin.protocol.messages import FederationSettings
@@ -17,6 +16,7 @@ from fedkin.protocol.schema import TensorSpec, compute_digest
 from fedkin.server.maintenance.erased_inputs import mark_erased_inputs
 from fedkin.server.sync.plan import BlendPlan
 from tests.ledger.records import CLIENT_IDS, PROFILE, LedgerDriver
+from tests.ledger.stored_history import copy_history, read_stored_rows, run_maintenance
 from tests.ledger.test_replica import add_syncs, open_replica
 
 
@@ -39,9 +39,8 @@ def create_next_upload(driver, client_id, **fields):
 
 
 def list_stored_versions(path, client_id):
-    with contextlib.closing(sqlite3.connect(path)) as connection:
-        rows = connection.execute("SELECT version FROM models WHERE client_id = ? ORDER BY 1", (client_id,))
-        return [version for (version,) in rows]
+    rows = read_stored_rows(path, MODELS)
+    return sorted(set(rows["version"][rows["client_id"] == client_id.encode()].tolist()))
 
 
 @pytest.mark.parametrize("seed", range(5))
@@ -124,7 +123,7 @@ async def test_erased_lineages_are_unreadable_before_the_next_checkpoint(tmp_pat
     assert replica.list_models("f", client, model.version, limit=100) == [model]
 
 
-async def test_history_page_from_before_an_erasure_brings_no_lineage_back(tmp_path):
+async def test_history_from_before_an_erasure_brings_no_lineage_back(tmp_path):
     sender, receiver = open_replica(tmp_path / "sender"), open_replica(tmp_path / "receiver")
     driver = LedgerDriver(3, sender.machine)
     add_syncs(driver, [1, 2, 3])
@@ -134,14 +133,12 @@ async def test_history_page_from_before_an_erasure_brings_no_lineage_back(tmp_pa
     driver.machine = receiver.machine
     erase_client(driver, "b")
     await receiver.write_checkpoint()
-    while receiver.history_gap:
-        (tmp_path / "page").unlink(missing_ok=True)
-        sender.database.export_history(tmp_path / "page", receiver.history_gap)
-        await receiver.install_history(tmp_path / "page")
+    await copy_history(sender, receiver, tmp_path / "export")
+    run_maintenance(receiver)
     assert [list_stored_versions(tmp_path / "receiver", each) for each in "ab"] == [[1, 2, 3], []]
 
 
-async def test_upgrade_removes_the_erased_lineages_that_an_earlier_release_brought_back(tmp_path):
+async def test_start_removes_the_erased_lineages_that_an_earlier_release_brought_back(tmp_path):
     replica = open_replica(path := tmp_path / "ledger")
     driver = LedgerDriver(3, replica.machine)
     add_syncs(driver, [1, 2])
@@ -150,9 +147,7 @@ async def test_upgrade_removes_the_erased_lineages_that_an_earlier_release_broug
     await replica.write_checkpoint()
     replica.database.close()
     assert list_stored_versions(path, "b") == [1, 2]
-    with contextlib.closing(sqlite3.connect(path)) as connection:
-        connection.execute("PRAGMA user_version = 3")
-    open_replica(path).database.close()
+    run_maintenance(open_replica(path))
     assert [list_stored_versions(path, each) for each in "ab"] == [[1, 2], []]
 
 
@@ -176,4 +171,5 @@ async def test_repeated_page_of_an_import_brings_no_erased_lineage_back(tmp_path
         for rows in (models, []), ([], [client]):
             assert driver.apply(records.ImportRowsRecord("g", *rows)).verdict is Verdict.APPLIED
         await replica.write_checkpoint()
+        run_maintenance(replica)
     assert [list_stored_versions(tmp_path / "ledger", each) for each in "ab"] == [[], [1, 2]]

@@ -113,7 +113,7 @@ def test_scan_is_exact_and_deterministic_across_syncs_and_restarts(operations, c
     with (
         tempfile.TemporaryDirectory() as directory,
         patch.object(retention, "CLIENTS_PER_STEP", clients_per_step),
-        patch("fedkin.ledger.database.deletion._PINNED_IDS_PER_STATEMENT", clients_per_step),
+        patch("fedkin.ledger.replica.ROWS_PER_PAGE", clients_per_step),
     ):
         asyncio.run(check_operations(Path(directory) / "ledger", operations))
 

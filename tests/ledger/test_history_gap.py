@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import copy
 import itertools
-import sqlite3
+import sys
 import tempfile
 from pathlib import Path
 from unittest.mock import patch
@@ -15,12 +15,21 @@ from hypothesis import strategies as st
 
 from fedkin.ledger.records import DeletionRecord, FederationRecord, InitialChunkRecord, create_attempt_id
 from fedkin.ledger.replica import HistoryIncompleteError
+from fedkin.protocol.errors import UnavailableError
+from fedkin.protocol.schema import compute_digest
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.http.raw_client import RawClient, create_body, create_parameters
 from tests.ledger.records import LedgerDriver
-from tests.ledger.test_database_damage import count_models, create_replica, flip_last_bit
-from tests.ledger.test_replica import add_syncs, copy_history_page, list_retained_ids, open_replica
+from tests.ledger.stored_history import (
+    SEAL_EVERY_ROW,
+    copy_history,
+    count_models,
+    export_history,
+    run_maintenance,
+)
+from tests.ledger.test_database_damage import create_replica
+from tests.ledger.test_replica import add_syncs, list_retained_ids, open_replica
 
 OPERATIONS = st.lists(
     st.sampled_from(["sync", "sync", "advance_time", "follow_log", "snapshot", "page", "page", "restart"]),
@@ -39,7 +48,9 @@ def read_lineage(replica, client, version):
 def check_receipt(sender, receiver, client, sequence):
     """A replica that noticed an expiry later than the sender keeps the receipt for longer."""
     upload, expected = receiver.find_upload("f", client, sequence), sender.find_upload("f", client, sequence)
-    assert upload == expected or (expected is None and upload.digest == f"{client.client_id}/{sequence}")
+    assert upload == expected or (
+        expected is None and upload.digest == compute_digest(f"{client.client_id}/{sequence}".encode())
+    )
 
 
 def check_lineage(sender, receiver, client, version):
@@ -82,16 +93,18 @@ async def check_operations(directory, operations):
             await install_snapshot(sender, receiver, directory / "export")
             assert receiver.synced_position <= position
         elif name == "page" and receiver.history_gap:
-            await copy_history_page(sender, receiver, directory / "export")
+            await copy_history(sender, receiver, directory / "export")
         elif name == "restart":
             receiver.database.close()
             receiver = open_replica(directory / "receiver")
         await sender.write_checkpoint()
+        for replica in sender, receiver:
+            run_maintenance(replica)
         if receiver.state == sender.state:
             assert await list_retained_ids(receiver) == await list_retained_ids(sender)
             compare_answers(sender, receiver)
     while receiver.history_gap:
-        await copy_history_page(sender, receiver, directory / "export")
+        await copy_history(sender, receiver, directory / "export")
     assert compare_answers(sender, receiver) == 0
     assert receiver.synced_position == sender.synced_position
     sender.database.close()
@@ -100,10 +113,10 @@ async def check_operations(directory, operations):
 
 @settings(derandomize=True, deadline=None, max_examples=60)
 @given(OPERATIONS, st.integers(1, 4))
-def test_answers_are_right_across_snapshots_pages_and_restarts(operations, rows_per_page):
+def test_answers_are_right_across_snapshots_pages_and_restarts(operations, sync_count):
     with (
         tempfile.TemporaryDirectory() as directory,
-        patch("fedkin.ledger.database.history.ROWS_PER_PAGE", rows_per_page),
+        patch("fedkin.ledger.history.maintenance.MAX_JOURNAL_ROWS", 4 * sync_count),
     ):
         asyncio.run(check_operations(Path(directory), operations))
 
@@ -115,20 +128,39 @@ async def test_sender_that_is_behind_or_has_a_gap_exports_no_history(tmp_path):
     )
     receiver = open_replica(tmp_path / "receiver")
     await install_snapshot(sender, receiver, tmp_path / "export")
-    with pytest.raises(sqlite3.DatabaseError, match="lacks history"):
-        await copy_history_page(lagging, receiver, tmp_path / "export")
+    with pytest.raises(UnavailableError, match="lacks history"):
+        await copy_history(lagging, receiver, tmp_path / "export")
     await install_snapshot(sender, lagging, tmp_path / "export")
-    with pytest.raises(sqlite3.DatabaseError, match="lacks history"):
-        await copy_history_page(lagging, receiver, tmp_path / "export")
+    with pytest.raises(UnavailableError, match="lacks history"):
+        await copy_history(lagging, receiver, tmp_path / "export")
 
 
-def is_first_upload_expired(path):
-    with contextlib.closing(sqlite3.connect(path, timeout=60)) as connection:
-        return connection.execute("SELECT expired_position FROM uploads WHERE upload_id = 1").fetchone()[0]
+WITHHOLD_HISTORY = (
+    """
+from fedkin.ledger.history import transfer
+from fedkin.protocol.errors import UnavailableError
+def list_history(store, *arguments, original=transfer.list_history, **options):
+    if (store.directory.parent / "withhold-history").exists():
+        raise UnavailableError("injected")
+    return original(store, *arguments, **options)
+transfer.list_history = list_history
+"""
+    + SEAL_EVERY_ROW
+)
+
+
+def withhold_history(client, index):
+    """The node sends snapshots, which lack the first upload, but no history."""
+    path = client.cluster.get_data_directory(index) / "ledger.sqlite"
+    wait_until(lambda: count_models(path) == 2, "the sender has a checkpoint")
+    wait_until(lambda: client.select_node(index).send("GET", "/uploads/1").status == 410, "it expires")
+    admin = RawClient(client.cluster, client.cluster.admin_token, node_index=index)
+    wait_until(lambda: admin.send("GET", "/v1/cluster/uploads").status == 200, "that is checkpointed")
+    path.with_name("withhold-history").touch()
 
 
 def test_wiped_node_serves_first_and_counts_as_failed_until_it_has_the_history():
-    with LocalCluster(3) as cluster:
+    with LocalCluster(3, node_command=[sys.executable, "-c", WITHHOLD_HISTORY]) as cluster:
         cluster.create_federation("f", create_parameters(size=10), upload_retention_s=2)
         client = RawClient.enroll(cluster, "f")
 
@@ -154,12 +186,8 @@ def test_wiped_node_serves_first_and_counts_as_failed_until_it_has_the_history()
         for sequence in (1, 2):
             wait_until(lambda sequence=sequence: send_sync(sequence).status == 200, "the client syncs")
         expected = wait_until(lambda: send_sync(1).headers["fedkin-round-id"], "the retry gets its receipt")
-        # A damaged row on both senders makes the receiver reject their first page, until it is restored.
-        paths = [cluster.get_data_directory(index) / "ledger.sqlite" for index in (1, 2)]
-        for path in paths:
-            wait_until(lambda path=path: count_models(path) == 2, "the sender has a checkpoint")
-            wait_until(lambda path=path: is_first_upload_expired(path), "the first upload expires")
-            flip_last_bit(path, "uploads", "upload_id = 1")
+        for index in (1, 2):
+            withhold_history(client, index)
         wait_until(wipe_until_snapshot, "the log is trimmed", 180)
 
         wait_until(lambda: send_sync(3).status == 200, "the wiped node serves a sync")
@@ -172,14 +200,14 @@ def test_wiped_node_serves_first_and_counts_as_failed_until_it_has_the_history()
             cluster.kill_node(0)
             start_node()
 
-        flip_last_bit(paths[0], "uploads", "upload_id = 1")
+        (cluster.get_data_directory(1) / "withhold-history").unlink()
         wait_until(lambda: get_state() == "ready", "it has copied the history")
         assert wait_until(lambda: send_sync(1).headers["fedkin-round-id"], "it has the receipt") == expected
         wait_until(lambda: client.send("GET", "/models/1/lineage").status == 200, "it has the lineage")
 
 
 def test_cluster_becomes_ready_with_the_history_that_is_left_after_every_node_was_wiped():
-    with LocalCluster(3) as cluster:
+    with LocalCluster(3, node_command=[sys.executable, "-c", WITHHOLD_HISTORY]) as cluster:
         cluster.create_federation("f", create_parameters(size=10), upload_retention_s=2)
         client = RawClient.enroll(cluster, "f")
         paths = [cluster.get_data_directory(index) / "ledger.sqlite" for index in range(3)]
@@ -199,11 +227,8 @@ def test_cluster_becomes_ready_with_the_history_that_is_left_after_every_node_wa
 
         for sequence in (1, 2):
             wait_until(lambda sequence=sequence: send_sync(sequence).status == 200, "the client syncs")
-        # A damaged row on both senders keeps the history from being copied before they are wiped.
-        for path in paths[1:]:
-            wait_until(lambda path=path: count_models(path) == 2, "the sender has a checkpoint")
-            wait_until(lambda path=path: is_first_upload_expired(path), "the first upload expires")
-            flip_last_bit(path, "uploads", "upload_id = 1")
+        for index in (1, 2):
+            withhold_history(client, index)
         wait_until(lambda: wipe_until_snapshot(0), "the log is trimmed", 180)
         for sequence in (3, 4):
             wait_until(lambda sequence=sequence: send_sync(sequence).status == 200, "the client syncs")
@@ -220,14 +245,14 @@ def test_cluster_becomes_ready_with_the_history_that_is_left_after_every_node_wa
         wait_until(lambda: send_sync(5).status == 200, "the client syncs")
 
 
-async def test_page_adds_no_rows_to_a_federation_that_was_imported_after_its_export(tmp_path):
+async def test_copy_adds_no_rows_to_a_federation_that_was_imported_after_its_export(tmp_path):
     sender, receiver = open_replica(tmp_path / "sender"), open_replica(tmp_path / "receiver")
     driver = LedgerDriver(3, sender.machine, upload_retention_s=2, history_retention_s=1000)
     add_syncs(driver, range(1, 5))
     driver.advance_time(60)
     await sender.write_checkpoint()
     await install_snapshot(sender, receiver, tmp_path / "snapshot")
-    sender.database.export_history(tmp_path / "page", receiver.history_gap)
+    listing = export_history(sender, receiver.history_gap, tmp_path / "pieces")
 
     definition, position = driver.federation.definition, driver.cluster.position
     attempt_id = create_attempt_id(position)
@@ -247,8 +272,8 @@ async def test_page_adds_no_rows_to_a_federation_that_was_imported_after_its_exp
         receiver.machine.apply(position + offset, record)
     assert receiver.state.federations["f"].lifecycle.phase == "importing"
     await receiver.write_checkpoint()
-    await receiver.install_history(tmp_path / "page")
-    assert receiver.database.find_upload("f", "a", 1) is None
+    await receiver.install_history(listing, tmp_path / "pieces")
+    assert receiver.database.history.find_upload("f", "a", 1) is None
 
 
 async def test_snapshot_keeps_no_row_of_an_abandoned_history(tmp_path):
@@ -269,6 +294,6 @@ async def test_snapshot_keeps_no_row_of_an_abandoned_history(tmp_path):
     await install_snapshot(sender, receiver, tmp_path / "export")
     assert receiver.history_gap.after_upload_id == 4
     while receiver.history_gap:
-        await copy_history_page(sender, receiver, tmp_path / "export")
+        await copy_history(sender, receiver, tmp_path / "export")
     assert compare_answers(sender, receiver) == 0
-    assert receiver.database.find_upload("f", "a", 103) is None
+    assert receiver.database.history.find_upload("f", "a", 103) is None

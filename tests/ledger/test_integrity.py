@@ -1,4 +1,4 @@
-"""Damage that no row's checksum shows deletes no fragment, reaches no peer, and replaces the file."""
+"""Damage that no row's checksum shows replaces the file."""
 
 import contextlib
 import errno
@@ -10,28 +10,27 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from types import SimpleNamespace
 from unittest.mock import Mock
 
 import msgspec
-import numpy as np
 import pytest
 
 from fedkin.ledger import replica as replica_module
-from fedkin.ledger.database.damage import DamagedDatabaseError
 from fedkin.ledger.records import FORMAT_VERSION, decode_entry
 from fedkin.ledger.rules.imports import CLIENT_DECODER
 from fedkin.ledger.rules.validation import VALIDATION_ERRORS
 from fedkin.ledger.state import Client
 from fedkin.protocol.errors import FedkinError
-from fedkin.server.maintenance.collection import find_garbage
-from fedkin.storage.key_table import KEY_DTYPE
+from fedkin.protocol.schema import compute_digest
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.http.raw_client import RawClient, create_parameters
 from tests.ledger.records import LedgerDriver
-from tests.ledger.test_database_damage import count_models, create_replica
-from tests.ledger.test_replica import add_syncs, list_retained_ids, open_replica
+from tests.ledger.stored_history import (
+    count_models,
+)
+from tests.ledger.test_database_damage import create_replica
+from tests.ledger.test_replica import add_syncs, open_replica
 from tests.server.test_side_failures import sync_model
 
 PAGE_BYTES = 4096
@@ -49,52 +48,10 @@ def get_root_page(path, name):
     return slice((page - 1) * PAGE_BYTES, page * PAGE_BYTES)
 
 
-async def find_deleted_keys(replica, keys):
-    store = SimpleNamespace(copy_keys=lambda: keys, index=SimpleNamespace(copy_keys=lambda: keys))
-    return (await find_garbage(SimpleNamespace(replica=replica, fragments=store))).tolist()
-
-
-@pytest.mark.parametrize("name", ["retained_uploads", "uploads"])
-async def test_flipped_bit_deletes_no_retained_fragment_and_reaches_no_snapshot(tmp_path, monkeypatch, name):
-    monkeypatch.setattr("fedkin.ledger.database.database.MAX_ROUTINE_CHECK_BYTES", 0, raising=False)
-    original = open_replica(tmp_path / "original")
-    driver = LedgerDriver(3, original.machine, upload_retention_s=30)
-    add_syncs(driver, [1])
-    driver.apply(driver.create_upload("c", 1, [1]))
-    driver.advance_time(40)
-    add_syncs(driver, [2])
-    driver.advance_time(24)
-    await original.write_checkpoint()
-    expected = [upload async for page in original.iterate_retained_uploads() for upload in page]
-    assert 0 < driver.federation.retention.upload_horizon < expected[-1].upload_id
-    keys = np.frombuffer(b"".join(upload.attempt_id for upload in expected), KEY_DTYPE)
-    original.database._writer.execute("PRAGMA wal_checkpoint(TRUNCATE)")
-    content, page = (tmp_path / "original").read_bytes(), get_root_page(tmp_path / "original", name)
-    query = "SELECT * FROM uploads WHERE expired_position IS NULL"
-    expected_rows, detected_count = original.database._writer.execute(query).fetchall(), 0
-
-    for offset in (each for each in range(page.start, page.stop) if any(content[each - 1 : each + 2])):
-        damaged = bytearray(content)
-        damaged[offset] ^= 1 if content[offset] else 8
-        (directory := tmp_path / "damaged").mkdir()
-        (directory / "ledger").write_bytes(damaged)
-        try:
-            with contextlib.closing((replica := open_replica(directory / "ledger")).database):
-                with contextlib.suppress(DamagedDatabaseError):
-                    assert await find_deleted_keys(replica, keys) == [], offset
-                replica.database.export_snapshot(directory / "snapshot")
-            with contextlib.closing(sqlite3.connect(directory / "snapshot")) as snapshot:
-                assert snapshot.execute(query).fetchall() == expected_rows, offset
-        except FedkinError:
-            detected_count += 1
-        shutil.rmtree(directory)
-    assert detected_count > 10
-
-
 @pytest.mark.parametrize(
     ("text", "offset", "mask"),
     [
-        (b"CREATE TABLE uploads", 2, 0x80),
+        (b"CREATE TABLE cluster", 2, 0x80),
         (b"client_index INTEGER, data", 22, 1),
         (b"SQLite format", 18, 4),
         (b"SQLite format", 47, 1),
@@ -107,12 +64,6 @@ async def test_file_with_a_damaged_header_or_schema_is_replaced(tmp_path, text, 
     path.write_bytes(content)
     assert replica_module.open_replica(path, 3).state.cluster.position == 0
     assert (tmp_path / "damaged" / "ledger").read_bytes() == content
-
-
-async def test_latest_upload_whose_row_an_earlier_release_lost_is_retained_again(tmp_path):
-    replica = await create_replica(tmp_path / "ledger", 2)
-    replica.database._writer.execute("DELETE FROM uploads WHERE upload_id = 3")
-    assert await list_retained_ids(open_replica(tmp_path / "ledger")) == [1, 2, 3, 4]
 
 
 def test_copy_whose_pages_date_from_different_times_is_replaced():
@@ -128,7 +79,7 @@ def test_copy_whose_pages_date_from_different_times_is_replaced():
             wait_until(lambda count=sequence: count_models(path) == count, "node 0 has a checkpoint")
             expected = client.send("GET", f"/models/{sequences[0]}/lineage").json
             cluster.stop_node(0)
-            page = get_root_page(path, "sqlite_autoindex_models_1")
+            page = get_root_page(path, "history_manifest")
             contents.append(bytearray(path.read_bytes()))
         contents[1][page] = contents[0][page]
         path.write_bytes(contents[1])
@@ -156,7 +107,7 @@ async def test_lookup_waits_for_a_free_descriptor(tmp_path):
             time.sleep(0.5)
         finally:
             resource.setrlimit(resource.RLIMIT_NOFILE, limits)
-        assert lookup.result()[0].digest == "a/1"
+        assert lookup.result()[0].digest == compute_digest(b"a/1")
 
 
 def test_start_on_a_full_disk_names_the_cause(tmp_path):

@@ -5,6 +5,7 @@ import errno
 import http.client
 import os
 import shutil
+import sqlite3
 import subprocess
 import sys
 
@@ -12,10 +13,14 @@ import psutil
 import pytest
 
 from fedkin.ledger.database.damage import SuspectedDamageError, get_suspicion_path, quarantine_database
+from fedkin.ledger.database.tables import FORMAT_VERSION
 from fedkin.ledger.replica import open_replica
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
-from tests.ledger.test_database_damage import count_models, create_replica, create_synced_client
+from tests.ledger.stored_history import (
+    count_models,
+)
+from tests.ledger.test_database_damage import create_replica, create_synced_client
 from tests.ledger.test_integrity import get_root_page
 
 
@@ -44,6 +49,10 @@ def test_unreadable_ledger_is_given_up_only_while_the_other_nodes_serve(has_quor
             )
 
         def has_node_exited():
+            """SQLite reads its cached pages again after a write of another connection."""
+            path = cluster.get_data_directory(0) / "ledger.sqlite"
+            with contextlib.closing(sqlite3.connect(path, timeout=60)) as connection:
+                connection.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
             with contextlib.suppress(OSError, http.client.HTTPException):
                 assert client.send("GET", "/model").status in (200, 503)
             return not cluster.is_node_running(0)
@@ -76,7 +85,7 @@ async def test_start_without_a_quorum_keeps_an_unreadable_file(tmp_path, monkeyp
 
 async def test_start_without_a_quorum_replaces_a_readable_file_with_a_damaged_page(tmp_path):
     (await create_replica(path := tmp_path / "ledger", 3)).database.close()
-    content, page = bytearray(path.read_bytes()), get_root_page(path, "models")
+    content, page = bytearray(path.read_bytes()), get_root_page(path, "federations")
     content[page] = bytes(len(content[page]))
     path.write_bytes(content)
     assert open_replica(path, 3).synced_position == 0
@@ -132,7 +141,7 @@ def test_majority_with_damaged_pages_copies_the_ledger_of_the_remaining_node():
         for index in range(3):
             cluster.stop_node(index)
         for path in paths[:2]:
-            page, content = get_root_page(path, "models"), bytearray(path.read_bytes())
+            page, content = get_root_page(path, "federations"), bytearray(path.read_bytes())
             content[page] = bytes(len(content[page]))
             path.write_bytes(content)
         for index in range(3):

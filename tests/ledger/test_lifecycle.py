@@ -22,7 +22,6 @@ from fedkin.ledger.records import (
     decode_entry,
     encode_entry,
 )
-from fedkin.protocol.admin import ALL_UPLOADS
 from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.schema import TensorSpec, compute_digest
 from tests.ledger.records import LedgerDriver
@@ -110,7 +109,7 @@ def test_import_assigns_each_upload_one_rising_id_in_any_order_of_delivery(sourc
     assert list(stored) == sorted(stored)
     assert len(stored) == len(source_ids) + sum(index < 0 for index in deliveries)
     assert [stored[progress.get_upload_id(each)].digest for each in source_ids] == [
-        f"a/{n}" for n in source_ids
+        compute_digest(f"a/{n}".encode()) for n in source_ids
     ]
 
 
@@ -134,11 +133,12 @@ def test_node_that_missed_a_change_drops_the_old_rows_with_a_snapshot(change, tm
         assert driver.apply(DeletionRecord("f")).verdict is Verdict.UNKNOWN_TARGET
         driver.apply(ImportUploadsRecord("f", 0, [ImportedUpload(1, 1, 1, driver.create_upload("b", 1))]))
     write_checkpoint(driver, sender)
+    sender.load_state()
     sender.export_snapshot(tmp_path / "snapshot")
     lagging.import_snapshot(tmp_path / "snapshot", position)
     for database in (sender, lagging):
         assert database.load_state() == driver.machine.state
-        retained_ids = [each.upload_id for each in database.list_retained_uploads(0, 10, ALL_UPLOADS)]
+        retained_ids = database.history.list_retained_rows(0, 10)["upload_id"].tolist()
         assert retained_ids == ([2] if change == "erasure" else [4])
-        assert database.list_models("f", "a", 1, 1) == []
+        assert database.history.list_models("f", "a", 1, 1) == []
         database.close()

@@ -11,7 +11,11 @@ from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import InitialChunkRecord, create_attempt_id
 from fedkin.ledger.replica import Replica
 from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.schema import compute_digest
 from tests.ledger.records import LedgerDriver
+from tests.ledger.stored_history import (
+    copy_history,
+)
 
 
 def open_replica(path, node_count=3):
@@ -34,12 +38,6 @@ async def list_retained_ids(replica):
     return [upload.upload_id async for page in replica.iterate_retained_uploads() for upload in page]
 
 
-async def copy_history_page(sender, receiver, path):
-    path.unlink(missing_ok=True)
-    sender.database.export_history(path, receiver.history_gap)
-    await receiver.install_history(path)
-
-
 async def test_history_is_the_same_before_and_after_a_checkpoint_and_a_restart(tmp_path):
     replica = open_replica(tmp_path / "ledger")
     driver = LedgerDriver(3, replica.machine)
@@ -48,7 +46,7 @@ async def test_history_is_the_same_before_and_after_a_checkpoint_and_a_restart(t
     add_syncs(driver, [3, 2**63 - 1])
     expected = read_history(replica)
     assert [model.version for model in expected[0]] == [4, 3, 2, 1]
-    assert replica.find_upload("f", driver.federation.clients["a"], 3).digest == "a/3"
+    assert replica.find_upload("f", driver.federation.clients["a"], 3).digest == compute_digest(b"a/3")
 
     await replica.write_checkpoint()
     reopened = open_replica(tmp_path / "ledger")
@@ -72,7 +70,7 @@ async def test_snapshot_brings_an_empty_or_lagging_replica_up_to_date(tmp_path, 
     await receiver.install_snapshot(tmp_path / "snapshot")
     assert receiver.state == sender.state
     while receiver.history_gap:
-        await copy_history_page(sender, receiver, tmp_path / "page")
+        await copy_history(sender, receiver, tmp_path / "page")
     assert read_history(receiver) == read_history(sender)
     last_id = sender.state.cluster.last_upload_id
     assert await list_retained_ids(receiver) == await list_retained_ids(sender) == [last_id - 1, last_id]
@@ -121,26 +119,6 @@ async def test_database_of_another_cluster_size_or_format_is_refused(tmp_path):
     sqlite3.connect(tmp_path / "ledger").execute("PRAGMA user_version = 9")
     with pytest.raises(ConfigurationError, match="format version 9"):
         open_replica(tmp_path / "ledger")
-
-
-async def test_expiry_in_one_federation_does_not_scan_the_history_of_another(tmp_path):
-    replica = open_replica(tmp_path / "ledger")
-    driver = LedgerDriver(3, replica.machine, upload_retention_s=2, history_retention_s=2)
-    driver.cluster.last_upload_id = row_count = 20_000
-    writer = replica.database._writer
-    with writer:
-        writer.execute("BEGIN")
-        for row in range(1, row_count + 1):
-            writer.execute("INSERT INTO models VALUES ('other', 'a', ?, 1, x'00')", (row,))
-            writer.execute(
-                "INSERT INTO uploads VALUES (?1, 'other', 'a', ?1, x'00', ?2)", (row, row % 2 or None)
-            )
-    driver.advance_time(10)
-    instruction_batches = []
-    writer.set_progress_handler(lambda: instruction_batches.append(None), 100)
-    await replica.write_checkpoint()
-    assert driver.federation.retention.upload_horizon == row_count
-    assert 100 * len(instruction_batches) < row_count / 10
 
 
 async def test_checkpoint_does_not_copy_the_initial_parameters_again(tmp_path):

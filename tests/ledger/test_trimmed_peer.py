@@ -2,7 +2,8 @@
 
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
-from tests.ledger.test_database_damage import count_models, create_synced_client
+from tests.ledger.stored_history import count_models
+from tests.ledger.test_database_damage import create_synced_client
 from tests.ledger.test_ledger_read_errors import start_with_intermittent_read_errors
 from tests.server.test_slow_blends import create_patched_command
 

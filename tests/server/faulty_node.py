@@ -9,7 +9,7 @@ from prometheus_client import Counter
 
 from fedkin.cli import main
 from fedkin.cluster.network.peers import PeerError, Peers
-from fedkin.ledger.database import Database
+from fedkin.ledger.history.store import HistoryStore
 from fedkin.ledger.ledger import Ledger
 from fedkin.ledger.log.embedded import EmbeddedLog
 from fedkin.protocol.errors import UnavailableError
@@ -77,10 +77,10 @@ def append_batch(*arguments, original=FragmentStore._append_batch):
     return original(*arguments)
 
 
-def get_reader(database, original=Database._get_reader):
+def read_view(*arguments, original=HistoryStore.read_view):
     while has_fault("freeze_lookups"):
         time.sleep(0.01)
-    return original(database)
+    return original(*arguments)
 
 
 def inspect_uploads(*arguments, original=round_module._inspect_uploads):
@@ -110,7 +110,7 @@ if __name__ == "__main__":
     UploadReader.request_fragments, Peers.start_call = request_fragments, start_call
     FragmentStore.is_full = property(is_store_full)
     fragments_module.read_records, FragmentStore._append_batch = read_records, append_batch
-    Database._get_reader, round_module._inspect_uploads = get_reader, inspect_uploads
+    HistoryStore.read_view, round_module._inspect_uploads = read_view, inspect_uploads
     Ledger._apply_entry, Ledger.wait_until_current = apply_entry, wait_until_current
     EmbeddedLog._insert_entry = insert_entry
     main()

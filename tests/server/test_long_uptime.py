@@ -1,7 +1,6 @@
 """Conditions that only a node with a long uptime or a large model meets."""
 
 import tracemalloc
-from types import SimpleNamespace
 
 import numpy as np
 
@@ -30,7 +29,7 @@ async def test_garbage_is_found_without_an_object_for_every_fragment(tmp_path):
     fragments = FragmentStore(tmp_path / "segments", reserve_bytes=0, on_fatal_error=print)
     fragments.index = FragmentIndex(entries)
     tracemalloc.start()
-    garbage = await find_garbage(SimpleNamespace(replica=replica, fragments=fragments))
+    garbage = find_garbage(replica.database.history, fragments.copy_keys(), replica.synced_attempt_horizon)
     _, peak_bytes = tracemalloc.get_traced_memory()
     tracemalloc.stop()
     fragments.close()

@@ -45,7 +45,7 @@ def test_node_answers_while_reads_of_its_database_hang():
         assert admin.send("GET", "/v1/cluster/uploads").status == 200  # It waits for a checkpoint.
         with inject_fault(cluster, [0], "freeze_lookups"):
             for path in ("/model", "/models/1/lineage", "/uploads/1"):
-                client.send("GET", path).assert_error(503, "unavailable", "ledger.sqlite")
+                client.send("GET", path).assert_error(503, "unavailable", "history was not readable")
             client.send("PUT", "/uploads/1", create_body(1, 10)).assert_error(503, "unavailable")
             assert client.send("PUT", "/uploads/2", create_body(2, 10)).status == 200
             assert admin.send("GET", "/healthz").status == 200

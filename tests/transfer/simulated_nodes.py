@@ -6,6 +6,8 @@ from unittest.mock import AsyncMock, Mock
 import msgspec
 from msgspec.structs import replace
 
+from fedkin.ledger.history.rows import MODELS, UPLOADS, concatenate_batches
+from fedkin.ledger.history.sources import merge_sources
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import (
     CredentialChange,
@@ -21,6 +23,9 @@ from fedkin.protocol.transfer import FIRST_MODEL_KEY, ExportCursor, ExportPage, 
 from fedkin.server.transfer.exporter import Exporter
 from fedkin.server.transfer.importer import Importer
 from tests.ledger.records import CLIENT_IDS, LedgerDriver
+from tests.ledger.stored_history import (
+    run_maintenance,
+)
 from tests.ledger.test_replica import open_replica
 
 PAYLOAD = bytes(8)
@@ -55,9 +60,22 @@ class SimulatedNode(LedgerDriver):
     async def run_for(self, duration_s):
         self.advance_time(duration_s, duration_s)
         await self.replica.write_checkpoint()
+        if self.clock_s % 200 == 0:
+            self.replica.database.history_maintenance.request_new_journal()
+            run_maintenance(self.replica)
 
-    def select_rows(self, query):
-        return set(self.replica.database._writer.execute(query))
+    def select_rows(self, kind):
+        """Return the client id and the sequence or version of each row that a lookup finds."""
+        view, table = self.replica.database.history.store.view, MODELS if kind == "lineages" else UPLOADS
+        sources, policy = (
+            view.list_sources(self.federation.federation_id, table),
+            view.policies[self.federation.federation_id],
+        )
+        rows = concatenate_batches(table, list(merge_sources(table, sources))).rows
+        rows = rows[policy.are_retained(rows) if kind == "retained" else policy.are_current(table, rows)]
+        return {
+            (client_id.decode(), key) for client_id, key in rows[["client_id", table.client_key]].tolist()
+        }
 
     async def import_federation(self, source, phase="active", convert_page=lambda page: page):
         """Replace this node's federation by that of `source`."""

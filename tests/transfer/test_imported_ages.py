@@ -16,9 +16,7 @@ from tests.transfer.test_imported_gaps import transfer_federation
 
 STEP_S, UPLOAD_RETENTION_S, HISTORY_RETENTION_S = 20, 1000, 4000
 SETTINGS = {"upload_retention_s": UPLOAD_RETENTION_S, "history_retention_s": HISTORY_RETENTION_S}
-RECEIPTS = "SELECT client_id, sequence FROM uploads"
-RETAINED_UPLOADS = f"{RECEIPTS} WHERE expired_position IS NULL"
-LINEAGES = "SELECT client_id, version FROM models"
+RECEIPTS, RETAINED_UPLOADS, LINEAGES = "receipts", "retained", "lineages"
 
 
 async def create_aged_node(path):
@@ -58,7 +56,7 @@ async def test_rows_expire_at_their_own_ages_across_repeated_moves(seed, tmp_pat
         deleted_keys = round_ids.keys() - node.select_rows(RECEIPTS)
         assert max(map(round_ids.get, deleted_keys), default=0) <= get_receipt_round_id(node.federation)
         assert get_receipt_round_id(node.federation) < min(list(round_ids.values())[-150:])
-        for model in node.replica.database.list_models("f", client_id, 2**62, 1000)[-3:]:
+        for model in node.replica.database.history.list_models("f", client_id, 2**62, 1000)[-3:]:
             assert len(node.replica.find_uploads(model.get_upload_ids())) == len(model.get_upload_ids())
 
 
@@ -71,7 +69,7 @@ async def test_receipts_outlast_their_lineages_after_an_interrupted_move(tmp_pat
         await source.run_for(STEP_S)
     await node.import_pages(source, node.federation.lifecycle.imported.cursor)
     node.change_phase("active")
-    while models := node.replica.database.list_models("f", "a", 2**62, 1000):
+    while models := node.replica.database.history.list_models("f", "a", 2**62, 1000):
         assert len(node.replica.find_uploads([each.own_upload_id for each in models])) == len(models)
         await node.run_for(5 * STEP_S)
 

@@ -5,7 +5,6 @@ All raise `UnavailableError`.
 
 import asyncio
 import copy
-import sqlite3
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
@@ -17,7 +16,7 @@ from fedkin.protocol.errors import UnavailableError
 LOOKUP_TIMEOUT_S = 2.0
 # Lookups that hang must not use up the threads of the loop's default executor.
 _executor = ThreadPoolExecutor(4, "history-lookup")
-# A miss by sequence or version scans a part of its table, which must not delay the reads of models.
+# A miss by sequence or version reads the index of every piece, which must not delay the reads of models.
 _scan_executor = ThreadPoolExecutor(4, "history-scan")
 
 ResultT = TypeVar("ResultT")
@@ -45,8 +44,23 @@ async def find_skipping_upload(
     return await _run_lookup(replica, lambda: replica.find_skipping_upload(federation, client_id, sequence))
 
 
-async def find_uploads(replica: Replica, upload_ids: Sequence[int]) -> list[Upload]:
-    return await _run_lookup(replica, lambda: replica.find_uploads(upload_ids))
+async def find_uploads(
+    replica: Replica, upload_ids: Sequence[int], federation: str | None = None
+) -> list[Upload]:
+    return await _run_lookup(replica, lambda: replica.find_uploads(upload_ids, federation))
+
+
+async def find_inputs(replica: Replica, model: Model) -> list[Upload] | None:
+    """Return None if the receipt of one has expired."""
+
+    def find_all() -> list[Upload] | None:
+        if len(inputs := replica.find_uploads(upload_ids, model.federation)) == len(upload_ids):
+            return inputs
+        replica.check_absence()
+        return None
+
+    upload_ids = model.get_upload_ids()
+    return await _run_lookup(replica, find_all)
 
 
 async def list_models(
@@ -54,10 +68,6 @@ async def list_models(
 ) -> list[Model]:
     client = copy.copy(client)
     return await _run_lookup(replica, lambda: replica.list_models(federation, client, max_version, limit))
-
-
-async def verify_row_is_indexed(replica: Replica, row: Upload | Model) -> None:
-    await _run_lookup(replica, lambda: replica.database.verify_row_is_indexed(row))
 
 
 async def _run_lookup(
@@ -72,6 +82,4 @@ async def _run_lookup(
                 if not had_gap or replica.history_gap:
                     return result
     except TimeoutError:
-        raise UnavailableError(f"ledger.sqlite was not readable within {LOOKUP_TIMEOUT_S} s") from None
-    except sqlite3.OperationalError as error:
-        raise UnavailableError(f"ledger.sqlite is not readable: {error}") from error
+        raise UnavailableError(f"the history was not readable within {LOOKUP_TIMEOUT_S} s") from None

@@ -2,7 +2,9 @@
 
 import asyncio
 import sqlite3
+from collections import deque
 from collections.abc import AsyncIterator, Callable, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 import structlog
@@ -17,8 +19,8 @@ from fedkin.ledger.database.damage import (
     quarantine_database,
     verify_readable,
 )
-from fedkin.ledger.database.deletion import describe_erasure
-from fedkin.ledger.database.history import HistoryGap
+from fedkin.ledger.history.queries import ROWS_PER_PAGE
+from fedkin.ledger.history.transfer import HistoryGap, HistoryListing
 from fedkin.ledger.outcomes import Changes
 from fedkin.ledger.state import Client, LedgerState, Model, Upload
 from fedkin.ledger.state_machine import StateMachine
@@ -27,6 +29,7 @@ from fedkin.protocol.errors import UnavailableError
 
 MAX_UNSYNCED_UPLOADS = 200_000
 _PAGE_SIZE = 1024
+_REPAIR_POLL_INTERVAL_S = 1.0
 _OPEN_ATTEMPT_COUNT = 3
 
 _logger = structlog.get_logger()
@@ -65,6 +68,12 @@ class Replica:
         """The position up to which the disk has the state and all history. The log is trimmed by it."""
         return self.history_gap.after_position if self.history_gap else self._checkpoint_position
 
+    @property
+    def lacks_history(self) -> bool:
+        """Whether this node still has to get history from its peers."""
+        is_repairing = self.database.history.store.damaged_names and len(self.state.cluster.nodes) > 1
+        return bool(self.history_gap or is_repairing)
+
     async def write_checkpoint(self) -> bool:
         """Sync the state to disk. Return False if the disk is full; the changes then stay in memory."""
         if self.database.damage:
@@ -100,23 +109,14 @@ class Replica:
             await asyncio.to_thread(database.import_snapshot, path, cluster.position)
             self._reset_state(await asyncio.to_thread(database.load_state), database.load_history_gap())
 
-    async def install_history(self, path: Path) -> None:
-        """Add the first page of `history_gap`. No snapshot may be installed after its export."""
-        self.history_gap = await self.import_history_page(path, is_partial=False)
-
-    async def import_history_page(self, path: Path, *, is_partial: bool) -> HistoryGap | None:
-        """As `Database.import_history`. The lock keeps a later erasure for a checkpoint after the import."""
-        async with self._checkpoint_lock:
-            federations = self.state.federations if self.state.cluster.erasure_count else {}
-            erasures = [
-                describe_erasure(name, client)
-                for name, federation in federations.items()
-                for client in federation.clients_by_index
-                if client.erased_sequence
-            ]
-            return await asyncio.to_thread(
-                self.database.import_history, path, erasures, is_partial=is_partial
-            )
+    async def install_history(
+        self, listing: HistoryListing, directory: Path, *, is_partial: bool = False
+    ) -> None:
+        """As `Database.import_history`. No snapshot may be installed after `listing` was requested."""
+        gap = self.history_gap
+        assert gap
+        await asyncio.to_thread(self.database.import_history, gap, listing, directory, is_partial=is_partial)
+        self.history_gap = gap if is_partial else None
 
     async def close_history_gap(self) -> None:
         """Treat the history that is still missing as expired. Call it only if no node has that history."""
@@ -132,20 +132,14 @@ class Replica:
             for upload in list(changes.uploads.values()):
                 if (upload.sequence, upload.client_id, upload.federation) == key:
                     return upload
-        if not (stored_upload := self.database.find_upload(federation, client.client_id, sequence)):
-            self.check_history_complete()
-            may_be_late = client.max_late_sequence is None or sequence <= client.max_late_sequence
-            self.database.verify_row_is_absent(
-                "uploads", (federation, client.client_id, sequence), may_be_late=may_be_late
-            )
-            if client.upload:
-                self.database.verify_row_is_indexed(client.upload)
+        if not (stored_upload := self.database.history.find_upload(federation, client.client_id, sequence)):
+            self.check_absence()
         return stored_upload
 
     def find_skipping_upload(self, federation: str, client_id: str, sequence: int) -> Upload | None:
         """Return an upload of the client that was applied while the lower `sequence` was unused."""
         uploads = [*self.machine.changes.uploads.values(), *self._unsynced.uploads.values()]
-        uploads += filter(None, [self.database.find_next_upload(federation, client_id, sequence)])
+        uploads += filter(None, [self.database.history.find_next_upload(federation, client_id, sequence)])
         return max(
             (
                 upload
@@ -157,10 +151,10 @@ class Replica:
             default=None,
         )
 
-    def find_uploads(self, upload_ids: Sequence[int]) -> list[Upload]:
+    def find_uploads(self, upload_ids: Sequence[int], federation: str | None = None) -> list[Upload]:
         """Return the uploads in the order of `upload_ids`, without those whose history is deleted.
 
-        A retained upload, or an input of a model from `list_models`, is never in the history gap.
+        A retained upload is never in the history gap. With their `federation` the search is faster.
         """
         recent, unsynced = self.machine.changes.uploads, self._unsynced.uploads
         uploads = {
@@ -169,25 +163,45 @@ class Replica:
             if (upload := recent.get(upload_id) or unsynced.get(upload_id))
         }
         if other_ids := [upload_id for upload_id in upload_ids if upload_id not in uploads]:
-            uploads |= {upload.upload_id: upload for upload in self.database.find_uploads(other_ids)}
+            uploads |= {
+                upload.upload_id: upload
+                for upload in self.database.history.find_uploads(other_ids, federation)
+            }
         return [uploads[upload_id] for upload_id in upload_ids if upload_id in uploads]
 
+    async def wait_for_uploads(self, upload_ids: Sequence[int]) -> list[Upload]:
+        """As `find_uploads`, but it waits for the repair of damaged history."""
+        while True:
+            with suppress(UnavailableError):
+                return await asyncio.to_thread(self.find_uploads, upload_ids)
+            await asyncio.sleep(_REPAIR_POLL_INTERVAL_S)
+
     async def iterate_retained_uploads(
-        self, after_upload_id: int = 0, shard: Shard = ALL_UPLOADS
+        self, after_upload_id: int = 0, shard: Shard = ALL_UPLOADS, federation: str | None = None
     ) -> AsyncIterator[list[Upload]]:
-        """Yield pages of the uploads that are retained according to the synced state."""
-        list_page = self.database.list_retained_uploads
-        while page := await asyncio.to_thread(list_page, after_upload_id, _PAGE_SIZE, shard):
-            yield page
-            after_upload_id = page[-1].upload_id
+        """Yield pages of the uploads that the synced state retains, by id. Raises `UnavailableError`."""
+        history = self.database.history
+        list_page = history.list_retained_rows
+        while len(
+            rows := await asyncio.to_thread(list_page, after_upload_id, ROWS_PER_PAGE, federation, shard)
+        ):
+            for start in range(0, len(rows), _PAGE_SIZE):
+                if page := await asyncio.to_thread(history.convert_rows, rows[start : start + _PAGE_SIZE]):
+                    yield page
+            after_upload_id = int(rows["upload_id"][-1])
 
     async def iterate_verified_uploads(self) -> AsyncIterator[list[Upload]]:
-        """Like `iterate_retained_uploads`, for a caller that deletes or omits what is not listed."""
-        upload_ids = await asyncio.to_thread(self.database.list_verified_ids)
-        for start in range(0, len(upload_ids), _PAGE_SIZE):
-            yield await asyncio.to_thread(
-                self.database.find_uploads, upload_ids[start:][:_PAGE_SIZE].tolist()
-            )
+        """Yield all retained uploads by federation. It waits for the repair of damaged history."""
+        cursors = deque((name, 0) for name in self.database.history.store.view.federation_ids)
+        while cursors:
+            name, after_upload_id = cursors.popleft()
+            try:
+                async for page in self.iterate_retained_uploads(after_upload_id, federation=name):
+                    yield page
+                    after_upload_id = page[-1].upload_id
+            except UnavailableError:
+                cursors.append((name, after_upload_id))
+                await asyncio.sleep(_REPAIR_POLL_INTERVAL_S)
 
     def list_models(self, federation: str, client: Client, max_version: int, limit: int) -> list[Model]:
         """Return a client's models up to `max_version`, newest first. Raises `HistoryIncompleteError`."""
@@ -200,7 +214,7 @@ class Replica:
             for model in (
                 *self.machine.changes.models,
                 *self._unsynced.models,
-                *self.database.list_models(federation, client.client_id, max_version, limit),
+                *self.database.history.list_models(federation, client.client_id, max_version, limit),
                 client.model,
             )
             if model
@@ -218,9 +232,7 @@ class Replica:
         if models and models[0].version == version:
             return models[0]
         if not client.is_version_erased(version):
-            self.database.verify_row_is_absent("models", (federation, client.client_id, version))
-            if client.model:
-                self.database.verify_row_is_indexed(client.model)
+            self.check_absence()
         return None
 
     def check_history_complete(self) -> None:
@@ -228,6 +240,12 @@ class Replica:
             raise HistoryIncompleteError(
                 "this node is still copying old receipts and lineages from its peers"
             )
+
+    def check_absence(self) -> None:
+        """Raise `HistoryIncompleteError` unless a lookup without a result proves that the row is deleted."""
+        self.check_history_complete()
+        if self.database.history.store.view.earlier_history:  # Its indexes have no checksums.
+            raise HistoryIncompleteError("this node is still converting the history of an earlier release")
 
     def _reset_state(self, state: LedgerState, history_gap: HistoryGap | None) -> None:
         self.history_gap = history_gap

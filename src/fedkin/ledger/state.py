@@ -173,8 +173,7 @@ class Retention(msgspec.Struct, frozen=True):
     """The log position up to which lineages may be deleted."""
     expired_at_s: float = 0.0
     receipt_horizon: int = -MAX_COUNTER
-    """The `expired_position` up to which receipts may be deleted. That of an upload which had expired before
-    its import is its negated `expiry_age_s`."""
+    """The `expiry_key` up to which receipts have expired. See `fedkin.ledger.history.rows`."""
 
     def is_retained(self, upload_id: int) -> bool:
         if upload_id > self.upload_horizon:

@@ -147,7 +147,7 @@ class ExportedUpload(Struct, frozen=True, array_like=True, gc=False):
     gap_start: Annotated[int, Meta(ge=0)] = 0
     """If not 0, the sequences from this one to below its own were unused when the upload was applied."""
     expiry_age_s: Age = 0
-    """The least time since its bytes have expired, from which the retention of its receipt counts."""
+    """If its bytes have expired, its least age, by which its receipt expires."""
 
 
 class ExportSummary(Struct, frozen=True):

@@ -11,6 +11,7 @@ import structlog
 
 from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.generations import apply_configured_members
+from fedkin.cluster.history_exchange import HistoryExchange
 from fedkin.cluster.membership.membership import Membership
 from fedkin.cluster.network.peers import DEAD_TICK_COUNT, HEARTBEAT_INTERVAL_S, Peers, PeerStatus
 from fedkin.cluster.network.slow_nodes import list_slow_nodes
@@ -43,6 +44,7 @@ from fedkin.server.maintenance.collection import collect_fragments
 from fedkin.server.maintenance.copied_disk import confirm_disk
 from fedkin.server.maintenance.disk_space import is_short_of_space, monitor_disk_space
 from fedkin.server.maintenance.erased_inputs import mark_erased_inputs
+from fedkin.server.maintenance.history import maintain_history, scrub_history
 from fedkin.server.maintenance.ledger_tasks import report_progress, write_checkpoints
 from fedkin.server.maintenance.old_inputs import release_old_inputs
 from fedkin.server.maintenance.purge import SNAPSHOT_DIRECTORY_NAME, Purge
@@ -112,6 +114,7 @@ class Node:
         self._snapshots = SnapshotExchange(
             peers, replica, config.data_path / SNAPSHOT_DIRECTORY_NAME, lambda: self._replica_check.can_export
         )
+        self._history_exchange = HistoryExchange(peers, replica, self._snapshots)
         self.reader = UploadReader(context, read_chain_payloads)
         self.caches = SliceCaches(context)
         self._catch_up = CatchUp(context, self.reader, self.caches)
@@ -182,6 +185,7 @@ class Node:
                 tasks.create_task(self._membership.run())
                 tasks.create_task(context.ledger.run())
                 tasks.create_task(write_checkpoints(context))
+                tasks.create_task(maintain_history(context))
                 tasks.create_task(self._replica_check.run(context.ledger))
                 await self._replica_check.wait_until_confirmed()
                 await confirm_disk(context, self._membership)
@@ -195,11 +199,12 @@ class Node:
                 tasks.create_task(self.usage.run())
                 tasks.create_task(mark_erased_inputs(context))
                 tasks.create_task(release_old_inputs(context, self._models.rebuild_model))
-                tasks.create_task(self._snapshots.copy_history())
+                tasks.create_task(self._history_exchange.run())
                 tasks.create_task(
                     collect_fragments(context, self._purge, lambda: self._old_segments.is_present)
                 )
                 tasks.create_task(scrub_repeatedly(context.fragments, self.config))
+                tasks.create_task(scrub_history(context.replica, self.config.scrub_bytes_per_s))
                 tasks.create_task(recover_fragments(context.fragments, lambda: self._catch_up.is_complete))
                 tasks.create_task(self._old_segments.remove_when_unused(context.peers))
                 tasks.create_task(self.coordinator.run())

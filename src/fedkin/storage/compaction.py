@@ -46,6 +46,8 @@ def _compact_segments(store: FragmentStore, should_purge: bool, required_numbers
     ]
     is_complete = True
     try:
+        if not numbers:
+            return True
         if max(segments, default=0) in numbers:
             store.seal_segment()
         entries = store.index.copy_entries()

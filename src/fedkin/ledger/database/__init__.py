@@ -1,4 +1,4 @@
-"""`ledger.sqlite`: checkpoints of the state, and the history of receipts and lineages."""
+"""`ledger.sqlite`: checkpoints of the state, and the list of the history's files."""
 
 from fedkin.ledger.database.checkpoints import create_checkpoint
 from fedkin.ledger.database.database import Database

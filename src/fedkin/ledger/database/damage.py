@@ -93,6 +93,10 @@ def is_disk_full(error: sqlite3.Error) -> bool:
     return getattr(error, "sqlite_errorcode", 0) in (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_SHMSIZE)
 
 
+def get_history_directory(path: Path) -> Path:
+    return path.with_name(f"{path.stem}-history")
+
+
 def get_marker_path(path: Path) -> Path:
     """Return the file that marks, for the next start-up, damage that was found while the node ran."""
     return path.with_name(f"{path.name}-damaged")
@@ -118,15 +122,15 @@ def verify_readable(path: Path) -> None:
 
 
 def quarantine_database(path: Path) -> Path:
-    """Move the closed database to a directory, which is returned. The marker covers a crash midway.
+    """Move the closed database and its history to a directory, which is returned.
 
+    The marker covers a crash midway.
     An earlier one may be the last intact ledger, so each later one gets a numbered subdirectory.
     """
     root, marker_path = path.with_name(QUARANTINE_DIRECTORY_NAME), get_marker_path(path)
     # The main file moves last, so that the repetition after a crash chooses the same directory.
-    sources = [
-        each for suffix in ("-shm", "-wal", "") if (each := path.with_name(path.name + suffix)).exists()
-    ]
+    journals = [path.with_name(path.name + suffix) for suffix in ("-shm", "-wal")]
+    sources = list(filter(Path.exists, [get_history_directory(path), *journals, path]))
     candidates = itertools.chain([root], (root / str(number) for number in itertools.count(2)))
     directory = next(
         each for each in candidates if not any((each / source.name).exists() for source in (path, *sources))

@@ -1,48 +1,43 @@
-"""The connections to `ledger.sqlite`, their transactions, and the queries of the history."""
+"""The connections to `ledger.sqlite` and their transactions, which also commit the history's files."""
 
 import sqlite3
 import threading
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
-from operator import attrgetter
 from pathlib import Path
-from typing import Any
 
-import msgspec
-import numpy as np
 import structlog
-from numpy.typing import NDArray
 
 from fedkin.ledger.database import checkpoints, deletion, integrity, snapshots
-from fedkin.ledger.database.absence import AbsenceCheck
 from fedkin.ledger.database.checkpoints import Checkpoint
-from fedkin.ledger.database.cleanup import HistoryCleanup
 from fedkin.ledger.database.damage import (
     DamagedDatabaseError,
     InvalidPageError,
     InvalidRowError,
     SuspectedDamageError,
-    decode_row,
+    get_history_directory,
     get_marker_path,
     get_suspicion_path,
     is_damage,
     is_disk_full,
-    select_rows,
-    verify_row,
 )
-from fedkin.ledger.database.history import HistoryGap, read_gap, write_gap
+from fedkin.ledger.database.history import read_gap, read_manifest, write_gap, write_manifest_edit
+from fedkin.ledger.database.legacy_history.conversion import LegacyHistory
+from fedkin.ledger.database.legacy_history.split import LEGACY_FILE_NAME, has_legacy_history, split_database
 from fedkin.ledger.database.migrations import prepare_tables
-from fedkin.ledger.database.tables import FORMAT_VERSION, encode_ids, read_cluster_state
+from fedkin.ledger.database.tables import FORMAT_VERSION, STATE_TABLES, read_cluster_state
+from fedkin.ledger.history import transfer
+from fedkin.ledger.history.maintenance import HistoryMaintenance
+from fedkin.ledger.history.queries import History
+from fedkin.ledger.history.store import HistoryStore, ManifestEdit
+from fedkin.ledger.history.transfer import HistoryGap, HistoryListing
+from fedkin.ledger.history.update import describe_state
 from fedkin.ledger.state import (
     LedgerState,
-    Model,
-    Retention,
-    Upload,
 )
-from fedkin.protocol.admin import Shard
 from fedkin.protocol.errors import ConfigurationError
-from fedkin.protocol.files import can_allocate
+from fedkin.protocol.files import NO_SPACE_ERRORS, can_allocate
 
 MAX_ROUTINE_CHECK_BYTES = 256 * 2**20
 """A file up to this size is checked at every start. A larger one would delay each recovery from a crash."""
@@ -63,11 +58,10 @@ class Database:
         self._path = path
         self._node_count = node_count
         self._slice_by_node = slice_by_node
-        self._is_copy = is_copy
-        self._thread_state = threading.local()
         self._write_lock = threading.Lock()
-        self._cleanup = HistoryCleanup(self._write_transaction)
-        self._absence_check = AbsenceCheck()
+        self._store = HistoryStore(get_history_directory(path), self._write_lock, self._commit_manifest)
+        self.history = History(self._store)
+        self.history_maintenance = HistoryMaintenance(self._store)
         self.damage: DamagedDatabaseError | None = None
         """Set once damage is found, if the node has peers to recover from."""
         with self._detect_damage():
@@ -86,24 +80,39 @@ class Database:
                 raise ConfigurationError(f"cannot open {path}, because {cause}") from error
             try:
                 self._prepare_file(is_copy)
+                self._load_history_files()
             except BaseException:
                 self._writer.close()
                 raise
 
     def _prepare_file(self, is_copy: bool) -> None:
-        writer = self._writer
-        writer.execute("PRAGMA cache_size = -65536")
-        writer.execute("PRAGMA secure_delete = ON")
-        (version,) = writer.execute("PRAGMA user_version").fetchone()
+        (version,) = self._writer.execute("PRAGMA user_version").fetchone()
         if 0 < version <= FORMAT_VERSION:
-            integrity.verify_schema(writer)
             if is_copy or self._path.stat().st_size <= MAX_ROUTINE_CHECK_BYTES:
-                integrity.verify_pages(writer)
+                integrity.verify_pages(self._writer)
+            if has_legacy_history(self._writer):
+                split_database(self._writer, self._path, self._store.directory)
+                self._writer = self._open_connection()
+            integrity.verify_schema(self._writer)
+        self._writer.execute("PRAGMA cache_size = -65536")
+        self._writer.execute("PRAGMA secure_delete = ON")
         self._checkpoint_wal("TRUNCATE")  # A transaction that has filled the disk leaves a log of its size.
-        prepare_tables(writer, self._path, version)
+        prepare_tables(self._writer, self._path, version)
+
+    def _load_history_files(self) -> None:
+        manifest, pieces = read_manifest(self._writer)
+        legacy = (
+            LegacyHistory(self._store.directory / LEGACY_FILE_NAME) if manifest.unconverted_rows else None
+        )
+        try:
+            self._store.load_files(manifest, pieces, legacy)
+        except (ValueError, FileNotFoundError) as error:
+            raise InvalidRowError(str(error)) from error
+        except OSError as error:
+            raise InvalidPageError(f"its journal of the history cannot be read: {error}") from error
 
     def close(self) -> None:
-        self._absence_check.discard_results()
+        self._store.close()
         with self._write_lock:
             self._writer.close()
 
@@ -111,202 +120,77 @@ class Database:
         with self._detect_damage(), closing(self._open_connection()) as reader:
             reader.execute("BEGIN")
             state = checkpoints.read_state(reader, self._path, self._node_count, self._slice_by_node)
-            # One node takes a copy for a restore, which gives up the uploads after the copy anyway.
-            if self._is_copy and self._node_count > 1:
-                checkpoints.verify_newest_uploads(reader, state)
-            if rows := checkpoints.list_missing_latest_uploads(reader, state):
-                _logger.warning("upload_rows_restored", count=len(rows))
-                with self._write_lock, self._write_transaction() as writer:
-                    writer.executemany("INSERT OR IGNORE INTO uploads VALUES (?, ?, ?, ?, ?, ?)", rows)
+            try:
+                self._store.load_policies(describe_state(state), has_gap=read_gap(reader) is not None)
+            except ValueError as error:
+                raise InvalidRowError(str(error)) from error
             return state
 
-    def list_verified_ids(self) -> NDArray[np.int64]:
-        """Return the ids of all retained uploads. No single flipped bit can hide one."""
-        with self._detect_damage(), closing(self._open_connection()) as reader:
-            reader.execute("BEGIN")
-            return integrity.list_verified_ids(reader)
-
     def write_checkpoint(self, checkpoint: Checkpoint) -> None:
-        with self._detect_damage(), self._write_lock:
-            self._cleanup.delete_history(checkpoint.imported_names)
-            with self._write_transaction() as writer:
-                self._cleanup.purged_names.difference_update(checkpoint.imported_names)
+        try:
+            with (
+                self._detect_damage(),
+                self._write_lock,
+                self._store.append_update(checkpoint.history) as edit,
+                self._write_transaction() as writer,
+            ):
                 checkpoints.write_checkpoint(writer, checkpoint)
-                for name in set(checkpoint.deleted_federations) - self._cleanup.purged_names:
-                    deletion.delete_federation_state(writer, name)
-            if checkpoint.imported_names:
-                self._absence_check.discard_results()
-            self._clean_history(checkpoint.retentions, checkpoint.position, checkpoint.deleted_federations)
+                write_manifest_edit(writer, edit)
+        except OSError as error:
+            if error.errno not in NO_SPACE_ERRORS:
+                raise
+            full_error = sqlite3.OperationalError(str(error))
+            full_error.sqlite_errorcode = sqlite3.SQLITE_FULL
+            raise full_error from error
 
     def load_history_gap(self) -> HistoryGap | None:
         with self._detect_damage(), closing(self._open_connection()) as reader:
-            return read_gap(reader, "main")
+            return read_gap(reader)
 
     def export_snapshot(self, path: Path) -> None:
         """Write the whole state and the retained uploads to `path`."""
         with self._open_export(path) as connection:
             snapshots.export_state(connection)
+            # The lock makes the history at least as new as the state. What it has expired since is final.
+            with self._write_lock:
+                last_upload_id = read_cluster_state(connection, "snapshot").last_upload_id
+            snapshots.export_uploads(
+                connection, transfer.export_retained_uploads(self.history, last_upload_id)
+            )
 
     def import_snapshot(self, path: Path, after_position: int) -> None:
-        """Replace the state, which is at `after_position`, and widen the history gap.
+        """Replace the state, which is at `after_position`, and widen the history gap. Then call `load_state`.
 
         Raises `sqlite3.DatabaseError` if the snapshot is damaged or not ahead of `after_position`.
         """
-        with self._open_import(path, snapshots.SNAPSHOT_TABLES) as writer:
-            cluster = read_cluster_state(writer, "snapshot")
-            if cluster.position <= after_position:
-                raise sqlite3.DatabaseError(
-                    f"snapshot at {cluster.position} is not ahead of {after_position}"
-                )
+        with self._write_lock, self._attach_snapshot(path) as connection:
+            snapshots.verify_snapshot(connection, STATE_TABLES)
+            cluster = read_cluster_state(connection, "snapshot")
             with self._detect_damage():
-                retentions = snapshots.import_state(writer, cluster)
-        with self._detect_damage(), self._write_lock:
-            self._clean_history(retentions, cluster.position, cluster.deleted_federations)
+                mark = snapshots.find_common_mark(read_cluster_state(connection, "main"), cluster)
+        if cluster.position <= after_position:
+            raise sqlite3.DatabaseError(f"snapshot at {cluster.position} is not ahead of {after_position}")
 
-    def export_history(self, path: Path, gap: HistoryGap, *, is_partial: bool = False) -> None:
-        """Write the first page of `gap` to `path`.
+        def commit_state(edit: ManifestEdit) -> None:
+            with self._attach_snapshot(path), self._detect_damage(), self._write_transaction() as writer:
+                snapshots.import_state(writer, cluster, mark)
+                write_manifest_edit(writer, edit)
 
-        Raises `sqlite3.DatabaseError` if this node is behind `gap`, or has a gap itself without `is_partial`.
-        """
-        with self._open_export(path) as connection:
-            snapshots.export_history_page(connection, gap, is_partial)
+        with closing(sqlite3.connect(path)) as snapshot:
+            kept_ranges = HistoryGap(-1, mark.upload_id, -1, mark.position)
+            blocks = snapshots.iterate_upload_blocks(snapshot)
+            transfer.import_retained_uploads(self._store, cluster.position, kept_ranges, blocks, commit_state)
 
     def import_history(
-        self, path: Path, erasures: Sequence[deletion.Erasure], *, is_partial: bool = False
-    ) -> HistoryGap | None:
-        """Add a page, and return the gap that follows it, which is stored unless `is_partial`.
-
-        If a row is still missing because the sender's copy is damaged, the other rows stay, and
-        `sqlite3.DatabaseError` is raised unless `is_partial`. Another sender then completes the page.
-        """
-        with self._open_import(path, ["history_gap"]) as writer:
-            remaining_gap = read_gap(writer, "snapshot")
-            damaged_rows = {each: integrity.find_damaged_rows(writer, each) for each in integrity.KEY_COLUMNS}
-            with self._detect_damage():
-                missing_rows = snapshots.import_history_page(writer, erasures, damaged_rows)
-                if not (is_partial or missing_rows):
-                    write_gap(writer, remaining_gap)
-        if missing_rows and not is_partial:
-            raise sqlite3.DatabaseError(f"the sender's row {missing_rows[0]} is damaged")
-        return remaining_gap
+        self, gap: HistoryGap, listing: HistoryListing, directory: Path, *, is_partial: bool
+    ) -> None:
+        """Add a peer's rows of `gap` from the files in `directory`, and close it unless `is_partial`."""
+        transfer.import_history(
+            self._store, gap, listing, directory, None if is_partial else self._commit_end_of_gap
+        )
 
     def close_history_gap(self) -> None:
-        with self._detect_damage(), self._write_lock, self._write_transaction() as writer:
-            write_gap(writer, None)
-
-    def find_upload(self, federation: str, client_id: str, sequence: int) -> Upload | None:
-        condition = "federation = ? AND client_id = ? AND sequence = ?"
-        upload = next(iter(self._select_uploads(condition, key := (federation, client_id, sequence))), None)
-        with self._detect_damage():
-            if upload and (upload.federation, upload.client_id, upload.sequence) != key:
-                raise InvalidRowError("the unique index of table uploads leads to another row")
-        return upload
-
-    def find_next_upload(self, federation: str, client_id: str, sequence: int) -> Upload | None:
-        """Return the client's upload with the lowest sequence above `sequence`."""
-        condition = "federation = ? AND client_id = ? AND sequence > ? ORDER BY sequence LIMIT 1"
-        return next(iter(self._select_uploads(condition, (federation, client_id, sequence))), None)
-
-    def verify_row_is_indexed(self, row: Upload | Model) -> None:
-        """Call it with a peer's row that a lookup has missed here."""
-        with self._detect_damage():
-            integrity.verify_row_is_indexed(self._get_reader(), row)
-
-    def verify_row_is_absent(
-        self, table: str, key: tuple[str, str, int], *, may_be_late: bool = False
-    ) -> None:
-        """Call it after a lookup by (federation, client_id, sequence or version) has found no row.
-
-        `may_be_late` means that the row may have been added after one of the client with a higher key.
-        """
-        with self._detect_damage():
-            with self._get_reader() as reader:
-                reader.execute("BEGIN")
-                last_row_id = integrity.verify_row_is_absent(reader, table, key)
-            if self._node_count == 1:
-                last_row_id = integrity.MAX_ROW_ID if may_be_late else last_row_id
-                self._absence_check.verify_row_is_absent(reader, table, key, last_row_id)
-
-    def find_uploads(self, upload_ids: Sequence[int]) -> list[Upload]:
-        return self._select_uploads(
-            "upload_id IN (SELECT value FROM json_each(?))", (encode_ids(upload_ids),)
-        )
-
-    def list_retained_uploads(self, after_upload_id: int, limit: int, shard: Shard) -> list[Upload]:
-        condition = (
-            "expired_position IS NULL AND upload_id > ? AND upload_id % ? = ? ORDER BY upload_id LIMIT ?"
-        )
-        uploads = self._select_uploads(condition, (after_upload_id, shard.count, shard.index, limit))
-        with self._detect_damage():
-            if uploads and uploads[0].upload_id <= after_upload_id:  # The caller would never reach the end.
-                raise InvalidRowError("the index retained_uploads differs from the table uploads")
-        return uploads
-
-    def list_models(self, federation: str, client_id: str, max_version: int, limit: int) -> list[Model]:
-        """Return a client's newest models up to `max_version`, newest first."""
-        with self._detect_damage():
-            rows = self._get_reader().execute(
-                "SELECT data FROM models WHERE federation = ? AND client_id = ? AND version <= ? "
-                "ORDER BY version DESC LIMIT ?",
-                (federation, client_id, max_version, limit),
-            )
-            return [decode_row("models", data, Model) for (data,) in rows.fetchall()]
-
-    def list_retained_ids(self, federation: str, client_id: str) -> list[int]:
-        with self._detect_damage():
-            rows = self._get_reader().execute(
-                "SELECT upload_id FROM uploads WHERE federation = ? AND client_id = ? "
-                "AND +expired_position IS NULL ORDER BY sequence",
-                (federation, client_id),
-            )
-            return [upload_id for (upload_id,) in rows.fetchall()]
-
-    def list_uploads(self, federation: str, after_id: int, last_id: int, limit: int) -> list[Upload]:
-        """Return the first uploads in a range of ids. The cost is proportional to the range."""
-        condition = "upload_id > ? AND upload_id <= ? AND +federation = ? ORDER BY upload_id LIMIT ?"
-        return self._select_uploads(condition, (after_id, last_id, federation, limit))
-
-    def find_expired_positions(self, upload_ids: Sequence[int]) -> dict[int, int]:
-        """Return by id the `expired_position` of the uploads that have one. See `Retention`."""
-        with self._detect_damage():
-            ((found,),) = self._get_reader().execute(
-                "SELECT json_group_object(CAST(upload_id AS TEXT), expired_position) FROM uploads "
-                "WHERE upload_id IN (SELECT value FROM json_each(?)) AND +expired_position IS NOT NULL",
-                (encode_ids(upload_ids),),
-            )
-            return msgspec.json.decode(found, type=dict[int, int])
-
-    def find_scan_end(self, after_id: int, last_id: int, row_count: int) -> int:
-        """Return the id up to which the uploads of all federations are at most `row_count` rows."""
-        with self._detect_damage():
-            query = "SELECT upload_id FROM uploads WHERE upload_id > ? ORDER BY 1 LIMIT 1 OFFSET ?"
-            rows = self._get_reader().execute(query, (after_id, row_count - 1)).fetchall()
-            return min([last_id, *(upload_id for (upload_id,) in rows)])
-
-    def filter_upload_ids(self, federation: str, upload_ids: Sequence[int], *, is_retained: bool) -> set[int]:
-        """Return those that have a receipt in `federation`, and with `is_retained` also their bytes."""
-        with self._detect_damage():
-            ((found,),) = self._get_reader().execute(
-                "SELECT json_group_array(upload_id) FROM uploads "
-                "WHERE upload_id IN (SELECT value FROM json_each(?)) AND +federation = ? "
-                "AND (NOT ? OR +expired_position IS NULL)",
-                (encode_ids(upload_ids), federation, is_retained),
-            )
-            return msgspec.json.decode(found, type=set[int])
-
-    def list_model_rows(
-        self, federation: str, after: tuple[int, str, int], last_position: int, limit: int
-    ) -> list[tuple[tuple[int, str, int], bytes]]:
-        """Return the next `limit` encoded models, each with its key: its position, client_id and version."""
-        key = "round_id, client_id, version"
-        query = (
-            f"SELECT {key}, data FROM models WHERE rowid IN ("
-            "SELECT rowid FROM models INDEXED BY models_by_round WHERE federation = ? "
-            f"AND round_id BETWEEN ? AND ? AND ({key}) > (?, ?, ?) ORDER BY {key} LIMIT ?)"
-        )
-        with self._detect_damage():
-            rows = self._get_reader().execute(query, (federation, after[0], last_position, *after, limit))
-            return sorted((row[:3], bytes(verify_row("models", row[3]))) for row in rows.fetchall())
+        transfer.keep_provisional_pieces(self._store, self._commit_end_of_gap)
 
     def purge_deleted_bytes(self) -> bool:
         """Remove all copies of deleted sketches and parameters. Return False if a reader prevents it."""
@@ -316,28 +200,19 @@ class Database:
             is_busy, *_ = self._writer.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()
             return not is_busy
 
-    def _clean_history(
-        self, retentions: dict[str, Retention], position: int, deleted_names: list[str]
-    ) -> None:
-        """The caller holds `_write_lock`, and has synced the state at `position`."""
-        self._cleanup.add_retentions(retentions, position)
-        try:
-            self._cleanup.run(deleted_names)
-        except sqlite3.OperationalError as error:
-            if not is_disk_full(error):
-                raise
-            _logger.warning("history_cleanup_failed", cause=str(error))
+    def _commit_manifest(self, edit: ManifestEdit) -> None:
+        with self._detect_damage(), self._write_transaction() as writer:
+            write_manifest_edit(writer, edit)
+
+    def _commit_end_of_gap(self, edit: ManifestEdit) -> None:
+        with self._detect_damage(), self._write_transaction() as writer:
+            write_manifest_edit(writer, edit)
+            write_gap(writer, None)
 
     def _checkpoint_wal(self, mode: str) -> None:
         """Let the next transaction reuse the write-ahead log. That can fail for lack of space."""
         with suppress(sqlite3.OperationalError):
             self._writer.execute(f"PRAGMA wal_checkpoint({mode})").fetchall()
-
-    def _select_uploads(self, condition: str, parameters: Sequence[Any]) -> list[Upload]:
-        """Return the uploads in the order of their ids."""
-        with self._detect_damage():
-            rows = select_rows(self._get_reader(), f"SELECT data FROM uploads WHERE {condition}", parameters)
-            return sorted((decode_row("uploads", row, Upload) for row in rows), key=attrgetter("upload_id"))
 
     @contextmanager
     def _write_transaction(self) -> Iterator[sqlite3.Connection]:
@@ -366,17 +241,13 @@ class Database:
                 yield connection
 
     @contextmanager
-    def _open_import(self, path: Path, tables: Sequence[str]) -> Iterator[sqlite3.Connection]:
-        """Yield the writer in a transaction, with `path` attached as `snapshot` and its `tables` verified."""
-        with self._write_lock:
-            self._cleanup.purged_names.clear()  # The sender may still have rows of them.
-            self._writer.execute("ATTACH ? AS snapshot", (str(path),))
-            try:
-                snapshots.verify_snapshot(self._writer, tables)
-                with self._write_transaction() as writer:
-                    yield writer
-            finally:
-                self._writer.execute("DETACH snapshot")
+    def _attach_snapshot(self, path: Path) -> Iterator[sqlite3.Connection]:
+        """Yield the writer with `path` attached as `snapshot`. The caller holds `_write_lock`."""
+        self._writer.execute("ATTACH ? AS snapshot", (str(path),))
+        try:
+            yield self._writer
+        finally:
+            self._writer.execute("DETACH snapshot")
 
     @contextmanager
     def _detect_damage(self) -> Iterator[None]:
@@ -428,9 +299,3 @@ class Database:
             connection.close()  # SQLite forbids renaming an open file, and a damaged one is renamed next.
             raise
         return connection
-
-    def _get_reader(self) -> sqlite3.Connection:
-        if not hasattr(self._thread_state, "reader"):
-            self._thread_state.reader = self._open_connection()
-        reader: sqlite3.Connection = self._thread_state.reader
-        return reader

@@ -1,35 +1,18 @@
-"""The history that a snapshot leaves out, and its division into pages.
-
-History is the lineages, and the receipts of uploads whose bytes have expired. It is about 90 times as large
-as the rest of the database, and only old retries and reads of old versions need it.
-"""
+"""What the database stores about the history: its files, and the gap that a snapshot has left."""
 
 import sqlite3
 
 import msgspec
-from msgspec.structs import replace
 
-from fedkin.ledger.database.damage import encode_row, verify_row
-
-# Each page changes one index page for each client, so a page should have more rows than there are clients.
-ROWS_PER_PAGE = 65_536
-
-
-class HistoryGap(msgspec.Struct, frozen=True, array_like=True):
-    """A node may lack the receipts in this range of upload ids and the lineages in this range of positions.
-
-    Each range excludes its lower bound. Receipts are copied first, so every stored lineage finds its inputs.
-    """
-
-    after_upload_id: int
-    last_upload_id: int
-    after_position: int
-    last_position: int
+from fedkin.ledger.database.damage import decode_row, encode_row, verify_row
+from fedkin.ledger.history.piece import PieceInfo
+from fedkin.ledger.history.store import Manifest, ManifestEdit
+from fedkin.ledger.history.transfer import HistoryGap
 
 
-def read_gap(connection: sqlite3.Connection, schema: str) -> HistoryGap | None:
+def read_gap(connection: sqlite3.Connection) -> HistoryGap | None:
     """The table always has one row, so that damage cannot hide a gap."""
-    (data,) = connection.execute(f"SELECT data FROM {schema}.history_gap").fetchone() or (None,)
+    (data,) = connection.execute("SELECT data FROM main.history_gap").fetchone() or (None,)
     return msgspec.msgpack.decode(verify_row("history_gap", data), type=HistoryGap | None)
 
 
@@ -37,34 +20,17 @@ def write_gap(connection: sqlite3.Connection, gap: HistoryGap | None) -> None:
     connection.execute("UPDATE main.history_gap SET data = ?", (encode_row(gap),))
 
 
-def select_page(connection: sqlite3.Connection, gap: HistoryGap) -> tuple[dict[str, str], HistoryGap | None]:
-    """Return the SQL conditions of the first page of `gap` by table, and the gap that remains after it."""
-    if gap.after_upload_id < gap.last_upload_id:
-        last_id = _find_last_upload_id(connection, gap)
-        condition = f"upload_id > {gap.after_upload_id:d} AND upload_id <= {last_id:d}"
-        # The snapshot's sender may have marked an upload as expired that this node has not marked yet.
-        return {"uploads": condition, "models": "FALSE"}, replace(gap, after_upload_id=last_id)
-    position = _find_last_round_id(connection, gap)
-    condition = f"round_id > {gap.after_position:d} AND round_id <= {position:d}"
-    conditions = {
-        "uploads": "FALSE",
-        "models": f"federation IN (SELECT name FROM federations) AND {condition}",
-    }
-    return conditions, replace(gap, after_position=position) if position < gap.last_position else None
+def read_manifest(connection: sqlite3.Connection) -> tuple[Manifest, list[PieceInfo]]:
+    (data,) = connection.execute("SELECT data FROM history_manifest").fetchone() or (None,)
+    rows = connection.execute("SELECT data FROM history_pieces").fetchall()
+    pieces = [decode_row("history_pieces", row, PieceInfo) for (row,) in rows]
+    return decode_row("history_manifest", data, Manifest), pieces
 
 
-def _find_last_upload_id(connection: sqlite3.Connection, gap: HistoryGap) -> int:
-    query = "SELECT upload_id FROM uploads WHERE upload_id > ? ORDER BY 1 LIMIT 1 OFFSET ?"
-    row = connection.execute(query, (gap.after_upload_id, ROWS_PER_PAGE - 1)).fetchone()
-    return min([gap.last_upload_id, *(row or ())])
-
-
-def _find_last_round_id(connection: sqlite3.Connection, gap: HistoryGap) -> int:
-    """The index orders the lineages within each federation, so each federation gets a share of the page."""
-    query = "SELECT round_id FROM models WHERE federation = ? AND round_id > ? ORDER BY 1 LIMIT 1 OFFSET ?"
-    names = [name for (name,) in connection.execute("SELECT name FROM federations")]
-    round_ids = [gap.last_position]
-    for name in names:
-        offset = (ROWS_PER_PAGE - 1) // len(names)
-        round_ids += connection.execute(query, (name, gap.after_position, offset)).fetchone() or ()
-    return min(round_ids)
+def write_manifest_edit(writer: sqlite3.Connection, edit: ManifestEdit) -> None:
+    writer.execute("UPDATE main.history_manifest SET data = ?", (encode_row(edit.manifest),))
+    writer.executemany("DELETE FROM main.history_pieces WHERE name = ?", zip(edit.removed_names))
+    writer.executemany(
+        "INSERT INTO main.history_pieces VALUES (?, ?)",
+        ((each.name, encode_row(each)) for each in edit.added),
+    )

@@ -4,13 +4,11 @@ import sqlite3
 from pathlib import Path
 
 from fedkin.ledger.database.damage import decode_row, encode_row
-from fedkin.ledger.database.snapshots import repeat_erasures
 from fedkin.ledger.database.tables import (
     FORMAT_VERSION,
     SCHEMA,
     ClusterRow,
     FederationRow,
-    read_cluster_state,
 )
 from fedkin.ledger.state import Client
 from fedkin.protocol.errors import ConfigurationError
@@ -25,8 +23,6 @@ def prepare_tables(writer: sqlite3.Connection, path: Path, version: int) -> None
             writer.execute("BEGIN IMMEDIATE")
             if version < 3:
                 _discard_inconsistent_imports(writer)
-            if version < 4:  # A page of history or of an import could bring erased lineages back.
-                repeat_erasures(writer, read_cluster_state(writer, "main"))
             writer.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
     elif version != FORMAT_VERSION:
         raise ConfigurationError(f"{path} has format version {version}, expected {FORMAT_VERSION}")

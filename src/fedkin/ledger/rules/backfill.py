@@ -6,6 +6,7 @@ See journal/serve-first.md.
 
 import bisect
 import math
+from collections.abc import Iterable
 from operator import itemgetter
 from typing import NamedTuple
 
@@ -15,7 +16,7 @@ from fedkin.ledger.outcomes import Changes, Outcome, Verdict
 from fedkin.ledger.records import BackfillModelsRecord, BackfillStartRecord, BackfillUploadsRecord
 from fedkin.ledger.rules import imports
 from fedkin.ledger.rules.validation import check_imported_uploads, check_model
-from fedkin.ledger.state import Backfill, Federation, LedgerState
+from fedkin.ledger.state import Backfill, Federation, LedgerState, Lifecycle
 from fedkin.protocol.transfer import ExportBase
 
 _MAX_RESERVED_ID_COUNT = 2**40
@@ -53,12 +54,12 @@ def convert_position(marks: list[PositionMark], import_position: int, source_pos
     return import_position + start.reserved_count + offset
 
 
-def get_gap_start(state: LedgerState, position: int, last_upload_id: int) -> tuple[int, int]:
-    """Return the position and upload id up to which a node with these counters has the rows of `state`."""
+def get_gap_start(lifecycles: Iterable[Lifecycle], position: int, last_upload_id: int) -> tuple[int, int]:
+    """Return the position and upload id up to which a node with these counters has all their rows."""
     starts = [
-        (federation.lifecycle.import_position, backfill.base.after_upload_id + backfill.id_offset)
-        for federation in state.federations.values()
-        if (backfill := federation.lifecycle.backfill) and backfill.changed_position > position
+        (lifecycle.import_position, backfill.base.after_upload_id + backfill.id_offset)
+        for lifecycle in lifecycles
+        if (backfill := lifecycle.backfill) and backfill.changed_position > position
     ]
     return min([position, *map(itemgetter(0), starts)]), min([last_upload_id, *map(itemgetter(1), starts)])
 

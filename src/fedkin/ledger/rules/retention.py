@@ -22,8 +22,6 @@ MAX_ATTEMPT_AGE_S = 20.0
 _MARK_INTERVAL_S = 1.0
 _MAX_MARK_LEAD_S = 30.0
 _MARKS_PER_AGE = 32
-_IMPORTED_RECEIPT_RETENTION_RATIO = 9 / 8
-"""A receipt must outlast the lineages that list it, whose imported ages are rounded independently."""
 CLIENTS_PER_STEP = 2048
 """Every node blocks its event loop for a step at the same time. See journal/scale.md."""
 
@@ -126,12 +124,13 @@ def _get_receipt_horizon(cluster: ClusterState, federation: Federation, scan: Ex
     progress, previous = federation.lifecycle.imported, federation.retention.receipt_horizon
     if federation.lifecycle.pending_backfill:
         return previous
-    if not progress or scan.history_horizon >= progress.last_page_position:
-        return scan.history_horizon
+    retention_s = federation.settings.history_retention_s + federation.settings.upload_retention_s
+    position = find_time_mark(cluster.time_marks, scan.started_at_s - retention_s).position
+    if not progress or position >= progress.last_page_position:
+        return max(previous, position)
     if not _find_aging_import(federation):
         return previous
     age_s = get_import_age(cluster, federation) - (cluster.clock_s - scan.started_at_s)
-    retention_s = federation.settings.history_retention_s * _IMPORTED_RECEIPT_RETENTION_RATIO
     return max(previous, min(0, math.floor(age_s - retention_s)))
 
 

@@ -100,7 +100,7 @@ class HistoryReader:
             middle = (low + high + 1) // 2
             models = await self._list_models(middle, 1)
             uploads = await lookups.find_uploads(
-                self._replica, [max(model.get_upload_ids()) for model in models]
+                self._replica, [max(model.get_upload_ids()) for model in models], self._federation
             )
             if uploads and self._get_time_s(models[0], uploads[0]) >= before_s:
                 high = models[0].version - 1
@@ -154,7 +154,7 @@ class HistoryReader:
         """Return the version and its time, or None if it expired after it was listed."""
         await asyncio.sleep(STEP_PAUSE_S)
         upload_ids = model.get_upload_ids()
-        inputs = await lookups.find_uploads(self._replica, upload_ids)
+        inputs = await lookups.find_uploads(self._replica, upload_ids, self._federation)
         if len(inputs) < len(upload_ids):
             return None
         return describe_model(model, inputs), self._get_time_s(

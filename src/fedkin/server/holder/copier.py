@@ -97,7 +97,7 @@ class FragmentCopier:
 
         An upload that it misses while it serves was committed as durable without it.
         """
-        is_incomplete = self._needs_scan() or self._is_scanning or self._context.replica.history_gap
+        is_incomplete = self._needs_scan() or self._is_scanning or self._context.replica.lacks_history
         return not is_incomplete and not self._scanned
 
     def get_backlog_size(self) -> int:
@@ -182,7 +182,7 @@ class FragmentCopier:
             imported_ids, self._imported_ids = self._imported_ids, []
             await asyncio.sleep(FAILURE_TIMEOUT_S)
             if imported_ids:
-                uploads += await asyncio.to_thread(self._context.replica.find_uploads, imported_ids)
+                uploads += await self._context.replica.wait_for_uploads(imported_ids)
             if uploads and (missing := await asyncio.to_thread(self._select_missing, uploads)):
                 self._add_ids(self._latest, (each.upload_id for each in missing))
                 converted = (each for each in missing if is_converted(self._configuration, each))
@@ -220,7 +220,7 @@ class FragmentCopier:
         upload_ids, failed_ids = taken_ids - self._active_ids, taken_ids & self._active_ids
         self._active_ids |= upload_ids
         backlog.active_count += len(taken_ids)
-        uploads = await asyncio.to_thread(self._context.replica.find_uploads, list(upload_ids))
+        uploads = await self._context.replica.wait_for_uploads(list(upload_ids))
         missing = self._select_missing(uploads)
         self._forget_lost(upload_ids.difference(upload.upload_id for upload in missing), uploads)
         batch = self._limit_batch(backlog, missing)

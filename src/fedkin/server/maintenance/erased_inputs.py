@@ -42,10 +42,8 @@ async def _commit_erased_inputs(context: NodeContext, federation: Federation) ->
     def find_erased_ids() -> list[int]:
         """An input that has expired since `models` was read is in no current model, so it marks none."""
         input_ids = list_input_ids(models).tolist()
-        database = context.replica.database
-        return sorted(
-            set(input_ids) - database.filter_upload_ids(federation.name, input_ids, is_retained=True)
-        )
+        stored = context.replica.database.history
+        return sorted(set(input_ids) - stored.filter_upload_ids(federation.name, input_ids, is_retained=True))
 
     if not (erased_ids := await asyncio.to_thread(find_erased_ids)):
         return True

@@ -82,12 +82,25 @@ class Purge:
 
         async def purge_segments() -> None:
             while not await purge_fragments():
-                await self._handle_failure("a segment was not compacted; see compaction_stopped")
+                await self._handle_failure(
+                    "a segment was not compacted; see compaction_stopped or collection_failed"
+                )
             while has_old_segments():
+                await asyncio.sleep(_POLL_INTERVAL_S)
+
+        async def purge_history() -> None:
+            """The history's maintenance removes the rows. The files of a running copy may still have some."""
+            database = context.replica.database
+            while context.replica.history_gap or not await asyncio.to_thread(
+                database.history_maintenance.is_purged
+            ):
+                if cause := database.history_maintenance.describe_failure():
+                    await self._handle_failure(cause)
                 await asyncio.sleep(_POLL_INTERVAL_S)
 
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(purge_segments())
+            tasks.create_task(purge_history())
             tasks.create_task(_purge_log(context, context.state.cluster.position))
             tasks.create_task(_wait_for_snapshots(context.config.data_path / SNAPSHOT_DIRECTORY_NAME))
             while not await asyncio.to_thread(context.replica.database.purge_deleted_bytes):

@@ -186,7 +186,7 @@ class CredentialService:
         if client.highest_sequence > client.erased_sequence:
             await replica.sync_history()
             upload_ids = await asyncio.to_thread(
-                replica.database.list_retained_ids, federation.name, client.client_id
+                replica.database.history.list_retained_ids, federation.name, client.client_id
             )
         # The client is revoked, and no new model takes its uploads, or the federation is suspended, and a new
         # model takes only its latest one.

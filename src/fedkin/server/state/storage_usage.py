@@ -146,7 +146,7 @@ class StorageUsage:
         imported_round_id = progress.summary.round_id if progress and progress.summary else 0
         if not upload_count or not (horizon or imported_round_id):
             return 0
-        async for page in self._context.replica.iterate_retained_uploads(horizon):
+        async for page in self._context.replica.iterate_retained_uploads(horizon, federation=federation.name):
             for upload in (each for each in page if each.federation == federation.name):
                 if upload.round_id > imported_round_id:
                     return upload.ordinal - 1 - retained_count

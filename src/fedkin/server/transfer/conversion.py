@@ -5,13 +5,13 @@ from array import array
 import numpy as np
 from msgspec.structs import replace
 
-from fedkin.ledger.database import Database
+from fedkin.ledger.history.queries import History
 from fedkin.ledger.rules.export_checks import describe_missing_uploads, list_input_ids, list_required_ids
 from fedkin.ledger.state import Client, ImportProgress, Model, Upload
 
 
 def convert_rows(
-    database: Database,
+    history: History,
     name: str,
     progress: ImportProgress,
     base_upload_id: int,
@@ -20,18 +20,18 @@ def convert_rows(
 ) -> tuple[list[Model], list[Client]]:
     """An input whose receipt has expired gets the id 0, so that its lineage is expired here too.
 
-    The database must have the imported uploads. Run it in a thread.
+    `history` must have the imported uploads. Run it in a thread.
     """
     current_models = [client.model for client in clients if client.model]
     source_ids = np.union1d(list_input_ids([*models, *current_models]), list_required_ids(clients)).tolist()
     candidate_ids = list(map(progress.get_upload_id, source_ids))
-    imported_ids = database.filter_upload_ids(name, candidate_ids, is_retained=False)
+    imported_ids = history.filter_upload_ids(name, candidate_ids, is_retained=False)
     upload_ids = {
         source_id: upload_id if upload_id in imported_ids or source_id <= base_upload_id else 0
         for source_id, upload_id in zip(source_ids, candidate_ids, strict=True)
     }
     latest_ids = [upload_ids[client.upload.upload_id] for client in clients if client.upload]
-    uploads = {upload.upload_id: upload for upload in database.find_uploads(latest_ids)}
+    uploads = {upload.upload_id: upload for upload in history.find_uploads(latest_ids, name)}
     lost_ids = set(progress.lost_upload_ids)
     for client in clients:
         if client.model:
@@ -43,13 +43,13 @@ def convert_rows(
     return [_convert_model(upload_ids, model) for model in models], clients
 
 
-def check_required_uploads(database: Database, name: str, clients: list[Client]) -> None:
+def check_required_uploads(history: History, name: str, clients: list[Client]) -> None:
     """Raise `ValueError` unless every client's model can be read or built. Run it in a thread."""
     for client in clients:
         if client.profile and not client.upload:
             raise ValueError(f"it lacks the bytes of the latest upload of client {client.client_id!r}")
     required_ids = list_required_ids(clients).tolist()
-    if missing_ids := set(required_ids) - database.filter_upload_ids(name, required_ids, is_retained=True):
+    if missing_ids := set(required_ids) - history.filter_upload_ids(name, required_ids, is_retained=True):
         raise ValueError(describe_missing_uploads(clients, missing_ids))
 
 

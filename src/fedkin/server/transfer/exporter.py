@@ -6,7 +6,7 @@ import time
 
 import msgspec
 
-from fedkin.ledger.database import Database
+from fedkin.ledger.history.queries import History
 from fedkin.ledger.rules import ages
 from fedkin.ledger.rules.export_checks import list_required_ids
 from fedkin.ledger.rules.imports import CLIENT_DECODER
@@ -35,8 +35,6 @@ from fedkin.server.state.phases import check_not_moved, get_history_id
 
 ROWS_PER_PAGE = 4096
 """The limit for each of uploads, models and clients."""
-_SCANNED_ROWS_PER_PAGE = 2**18
-"""Upload ids are shared by all federations, so a page of a small one could otherwise scan the whole table."""
 _CHECKPOINT_TIMEOUT_S = 2.0
 _CHECKPOINT_POLL_INTERVAL_S = 0.1
 
@@ -96,19 +94,15 @@ class Exporter:
         clients, client_cursor = _select_clients(federation, cursor, summary.round_id)
 
         await self._sync_history()
-        last_id = await asyncio.to_thread(
-            replica.database.find_scan_end, cursor.upload_id, last_upload_id, _SCANNED_ROWS_PER_PAGE
-        )
         uploads = await asyncio.to_thread(
-            replica.database.list_uploads, name, cursor.upload_id, last_id, ROWS_PER_PAGE
+            replica.database.history.list_uploads, name, cursor.upload_id, last_upload_id, ROWS_PER_PAGE
         )
-        if len(uploads) == ROWS_PER_PAGE:
-            last_id = uploads[-1].upload_id
+        last_id = uploads[-1].upload_id if len(uploads) == ROWS_PER_PAGE else last_upload_id
         if last_id < last_upload_id:
             rows = PageRows([], [], summary, msgspec.structs.replace(cursor, upload_id=last_id), False)
         else:
             models, model_position, model_key = await asyncio.to_thread(
-                _read_models, replica.database, name, cursor, position
+                _read_models, replica.database.history, name, cursor, position
             )
             has_all_clients = cursor.client_index == client_cursor.client_index == 0
             next_cursor = msgspec.structs.replace(
@@ -157,13 +151,17 @@ class Exporter:
         cluster, uploads, models = self._context.state.cluster, list[Upload](), list[bytes]()
         if cursor.upload_id < cursor.base_upload_id:
             uploads = await asyncio.to_thread(
-                replica.database.list_uploads, name, cursor.upload_id, cursor.base_upload_id, ROWS_PER_PAGE
+                replica.database.history.list_uploads,
+                name,
+                cursor.upload_id,
+                cursor.base_upload_id,
+                ROWS_PER_PAGE,
             )
             last_id = uploads[-1].upload_id if len(uploads) == ROWS_PER_PAGE else cursor.base_upload_id
             cursor = msgspec.structs.replace(cursor, upload_id=last_id)
         else:
             models, position, key = await asyncio.to_thread(
-                _read_models, replica.database, name, cursor, cursor.base_position
+                _read_models, replica.database.history, name, cursor, cursor.base_position
             )
             cursor = msgspec.structs.replace(cursor, model_position=position, model_key=key)
         expiry_ages_s = await self._read_expiry_ages(federation, uploads)
@@ -180,7 +178,7 @@ class Exporter:
         size_bytes = self._context.registry.get_runtime(name).schema.size_bytes
         if len(upload_ids) > max(1, MAX_BATCH_PAYLOAD_BYTES // size_bytes):
             raise InvalidRequestError(f"{len(upload_ids)} payloads exceed {MAX_BATCH_PAYLOAD_BYTES} bytes")
-        found = await asyncio.to_thread(self._context.replica.find_uploads, upload_ids)
+        found = await asyncio.to_thread(self._context.replica.find_uploads, upload_ids, name)
         uploads = [each for each in found if each.federation == name and self._context.is_retained(each)]
         results = zip(uploads, await self._node.reader.read_payloads(uploads), strict=True)
         payloads: dict[int, memoryview | None] = {
@@ -239,7 +237,9 @@ class Exporter:
             after_id = backfill.base.after_upload_id + backfill.id_offset
         else:
             await self._sync_history()
-            first = await asyncio.to_thread(replica.database.list_uploads, federation.name, 0, last_id, 1)
+            first = await asyncio.to_thread(
+                replica.database.history.list_uploads, federation.name, 0, last_id, 1
+            )
             after_id = first[0].upload_id - 1 if first else last_id
         return ExportBase(after_id, last_id, position, upload_count, marks)
 
@@ -274,7 +274,7 @@ class Exporter:
         """Return by id the least number of seconds since the bytes have expired."""
         database, cluster = self._context.replica.database, self._context.state.cluster
         positions = await asyncio.to_thread(
-            database.find_expired_positions, [each.upload_id for each in uploads]
+            database.history.find_expiry_keys, federation.name, [each.upload_id for each in uploads]
         )
         marks, import_age_s = ages.list_position_ages(cluster), ages.get_import_age(cluster, federation)
         return {
@@ -304,11 +304,11 @@ def _check_no_backfill(federation: Federation) -> None:
 
 
 def _read_models(
-    database: Database, name: str, cursor: ExportCursor | BackfillCursor, position: int
+    history: History, name: str, cursor: ExportCursor | BackfillCursor, position: int
 ) -> tuple[list[bytes], int, tuple[str, int] | None]:
     """Return the next models up to `position`, and the next cursor's `model_position` and `model_key`."""
     after = (cursor.model_position + 1, *(cursor.model_key or FIRST_MODEL_KEY))
-    rows = database.list_model_rows(name, after, position, ROWS_PER_PAGE)
+    rows = history.list_model_rows(name, after, position, ROWS_PER_PAGE)
     model_key = cursor.model_key and FIRST_MODEL_KEY
     if len(rows) == ROWS_PER_PAGE:
         last_key = rows[-1][0]
@@ -316,7 +316,7 @@ def _read_models(
             position, model_key = last_key[0] - 1, last_key[1:]
         else:
             position = last_key[0]
-            rows += database.list_model_rows(name, last_key, position, MAX_COUNTER)
+            rows += history.list_model_rows(name, last_key, position, MAX_COUNTER)
     return [row for _, row in rows], position, model_key
 
 

@@ -104,7 +104,7 @@ class Importer:
             models, clients = await asyncio.to_thread(decode_rows, name, federation.settings, rows)
             await replica.sync_history()
             models, clients = await asyncio.to_thread(
-                convert_rows, replica.database, name, progress, base_upload_id, models, clients
+                convert_rows, replica.database.history, name, progress, base_upload_id, models, clients
             )
             check_rows(federation, [], clients)
         # A lineage expires by its position here, so each age needs an entry of its own.
@@ -137,7 +137,7 @@ class Importer:
         with reject_invalid():
             if len(clients) != client_count:
                 raise ValueError(f"it has {len(clients)} clients, expected {client_count}")
-            await asyncio.to_thread(check_required_uploads, replica.database, name, clients)
+            await asyncio.to_thread(check_required_uploads, replica.database.history, name, clients)
 
     async def _read_federation(self, name: str, precondition: Precondition) -> Federation:
         federation = await self._node.admin.read_federation(name)

@@ -1,0 +1,74 @@
+"""Runs the history's maintenance and its scrub."""
+
+import asyncio
+import random
+import sqlite3
+import time
+
+import structlog
+
+from fedkin.ledger.history.journal import read_journal
+from fedkin.ledger.history.piece import DamagedPieceError
+from fedkin.ledger.replica import HistoryIncompleteError, Replica
+from fedkin.protocol.errors import UnavailableError
+from fedkin.server.state.context import NodeContext
+
+_POLL_INTERVAL_S = 1.0
+_RETRY_DELAY_S = 5.0
+_IDLE_TIME_RATIO = 50
+"""A check of many federations' pieces is followed by a pause of this many times its CPU time."""
+_MAX_PAUSE_S = 5.0
+_SCRUB_INTERVAL_S = 5.0
+_MIN_SCRUB_COST_BYTES = 256 * 2**10
+
+_logger = structlog.get_logger()
+
+
+async def maintain_history(context: NodeContext) -> None:
+    maintenance = context.replica.database.history_maintenance
+
+    def run_step() -> float:
+        """Return the pause after it. Steps hold the GIL, so they take at most half of the time."""
+        started_at_s = time.thread_time()
+        had_work = maintenance.run_step(
+            has_space=not context.fragments.is_full, has_all_models=_is_history_complete(context.replica)
+        )
+        cpu_time_s = time.thread_time() - started_at_s
+        return cpu_time_s if had_work else max(_POLL_INTERVAL_S, _IDLE_TIME_RATIO * cpu_time_s)
+
+    while True:
+        try:
+            pause_s = min(await asyncio.to_thread(run_step), _MAX_PAUSE_S)
+            maintenance.last_error = None
+        except (OSError, sqlite3.OperationalError, UnavailableError) as error:
+            _logger.warning("history_maintenance_failed", cause=str(error))
+            maintenance.last_error, pause_s = str(error), _RETRY_DELAY_S
+        await asyncio.sleep(pause_s)
+
+
+async def scrub_history(replica: Replica, bytes_per_s: float) -> None:
+    """Verify every file again and again. The order is random, so that restarts starve no file."""
+    store = replica.database.history.store
+    while True:
+        await asyncio.sleep(_SCRUB_INTERVAL_S + store.view.manifest.journal.size_bytes / bytes_per_s)
+        journal, pieces = store.view.manifest.journal, store.view.list_pieces()
+        try:
+            await asyncio.to_thread(read_journal, store.directory, journal)
+        except (OSError, ValueError) as error:
+            if journal.name == store.view.manifest.journal.name:
+                _logger.error("history_damaged", cause=str(error))
+                replica.database.history_maintenance.request_new_journal()
+        for piece in random.sample(pieces, len(pieces)):
+            try:
+                await asyncio.to_thread(piece.verify_file)
+            except DamagedPieceError as error:
+                store.report_damage(error)
+            await asyncio.sleep(max(piece.info.size_bytes, _MIN_SCRUB_COST_BYTES) / bytes_per_s)
+
+
+def _is_history_complete(replica: Replica) -> bool:
+    try:
+        replica.check_history_complete()
+    except HistoryIncompleteError:
+        return False
+    return True
