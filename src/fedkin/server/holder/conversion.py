@@ -50,7 +50,7 @@ class Conversion:
         """Return the size of the retained uploads on one node of `target`."""
         counts = collections.Counter[str]()
         await self._context.replica.write_checkpoint()
-        async for uploads in self._context.replica.iterate_retained_uploads():
+        async for uploads in self._context.replica.iterate_verified_uploads():
             counts.update(upload.federation for upload in uploads)
         grid, overhead_bytes = target.grid, HEADER_BYTES + ENTRY_DTYPE.itemsize
         return sum(

@@ -121,7 +121,9 @@ class Exporter:
                 upload_ages=ages.list_upload_ages(cluster, federation) if model_position == position else [],
                 model_ages=ages.list_model_ages(cluster, federation) if models else [],
             )
-        required = await asyncio.to_thread(self._find_required_uploads, rows.clients, cursor.base_upload_id)
+        required = await asyncio.to_thread(
+            self._find_required_uploads, name, rows.clients, cursor.base_upload_id
+        )
         uploads = required + uploads
         expiry_ages_s = await self._read_expiry_ages(federation, uploads)
         self._context.registry.get_runtime(name)  # A deletion may have removed rows meanwhile.
@@ -204,7 +206,7 @@ class Exporter:
         replica, cluster = self._context.replica, self._context.state.cluster
         replica.check_history_complete()
         found_ids = await asyncio.to_thread(
-            replica.database.filter_upload_ids, name, upload_ids, is_retained=False
+            replica.database.history.filter_upload_ids, name, upload_ids, is_retained=False
         )
         if replica.state.cluster is not cluster:
             raise UnavailableError("this node installed a snapshot while it read the receipts")
@@ -243,11 +245,13 @@ class Exporter:
             after_id = first[0].upload_id - 1 if first else last_id
         return ExportBase(after_id, last_id, position, upload_count, marks)
 
-    def _find_required_uploads(self, client_rows: list[bytes], base_upload_id: int) -> list[Upload]:
+    def _find_required_uploads(
+        self, name: str, client_rows: list[bytes], base_upload_id: int
+    ) -> list[Upload]:
         if not base_upload_id:
             return []
         upload_ids = list_required_ids(list(map(CLIENT_DECODER.decode, client_rows)))
-        return self._context.replica.find_uploads(upload_ids[upload_ids <= base_upload_id].tolist())
+        return self._context.replica.find_uploads(upload_ids[upload_ids <= base_upload_id].tolist(), name)
 
     async def _read_retained_payload(self, upload: Upload) -> memoryview | None:
         if not self._context.is_retained(upload):
