@@ -147,7 +147,9 @@ groups:
           summary: Revocations are not being archived, and a start of all nodes would wait.
 
       - alert: FedkinMoveUnfinished
-        expr: max by (job, cluster) (fedkin_pending_moves) > 0
+        expr: |
+          max by (job, cluster) (fedkin_pending_moves) > 0
+            unless sum by (job, cluster) (rate(fedkin_moved_backfill_pages_total[2m])) > 0
         for: 2m
         labels: {severity: page}
         annotations:

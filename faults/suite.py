@@ -23,9 +23,9 @@ def create_stages(output_directory: Path, seed: int, encoding: str) -> dict[str,
         command += [f"--nodes={node_count}", f"--encoding={encoding}", f"--seed={100 * seed + node_count}"]
         return {output_directory / name: [*command, "--credential-change-interval-s=3", *options]}
 
-    def create_scenario_run(name: str) -> Stage:
+    def create_scenario_run(name: str, duration_s: int = 150) -> Stage:
         command = [sys.executable, "-m", "experiments.promise_check.run_local", name]
-        options = ["--duration-s=150", "--writes-per-s=6"]
+        options = [f"--duration-s={duration_s}", "--writes-per-s=6"]
         return {
             output_directory / name: [*ISOLATION_COMMAND, *command, str(output_directory / name), *options]
         }
@@ -40,7 +40,9 @@ def create_stages(output_directory: Path, seed: int, encoding: str) -> dict[str,
         "models": create_fault_run("large", 3, *large_load)
         | create_fault_run("fedamp", 7, "--weighting-rule=fedamp", "--syncs-per-s=50")
         | create_fault_run("slice", 9, "--only=slice", "--faults=32", "--syncs-per-s=30"),
-        "transfers": create_scenario_run("move") | create_scenario_run("restore"),
+        "transfers": create_scenario_run("move")
+        | create_scenario_run("restore")
+        | create_scenario_run("site-loss", 270),
     }
 
 

@@ -19,6 +19,7 @@ from experiments.promise_check.defects import DEFECTS
 
 PACKAGE = "experiments.promise_check"
 FAULT_DURATION_S = 9
+MAX_BACKUP_LAG_S = 60
 RECORDERS = {
     "float32": ("record", "--encoding", "float32"),
     "int8": ("record", "--encoding", "int8"),
@@ -60,7 +61,7 @@ class Run(contextlib.ExitStack):
             ]
             if module == "record":
                 arguments.append(f"--writes-per-s={options.writes_per_s}")
-                arguments += ["--waits-for-archive"] * (options.scenario == "restore")
+                arguments += ["--waits-for-archive"] * (options.scenario in ("restore", "site-loss"))
             paths = [options.directory / f"{name}.jsonl", *(cluster.admin_path for cluster in self.clusters)]
             prefix = [f"{PACKAGE}.defects", options.defect] if options.defect else []
             program = [sys.executable, "-m", *prefix, f"{PACKAGE}.{module}", command, *paths, *arguments]
@@ -193,12 +194,31 @@ def run_restore(run, options):
             run_fedkin("federation", "resume", name, "--confirm", name, "--admin-file", new.admin_path)
 
 
+def run_site_loss(run, options):
+    """Nothing survives but the archive, which must have every upload from before the last minute."""
+    lost = run.create_cluster(
+        options.node_count, options.first_port, "--archive", options.directory / "archive"
+    )
+    new = run.create_cluster(options.new_node_count, options.first_port, "--replaces", lost.directory)
+    run.start_load()
+    restart_nodes(lost, "kill f", list_nodes(lost, lost.fault_tolerance))
+    time.sleep(MAX_BACKUP_LAG_S)
+    fields = {"cluster": new.endpoints, "backup_start_s": time.time() - MAX_BACKUP_LAG_S}
+    with lost.record_fault("restore", lost.nodes, lost.wipe_nodes, **fields):
+        new.start_nodes(new.nodes)
+        new.wait_until_ready()
+        for name in options.recorders:
+            run_fedkin("federation", "restore", "--from-archive", name, "--admin-file", new.admin_path)
+            run_fedkin("federation", "resume", name, "--confirm", name, "--admin-file", new.admin_path)
+
+
 SCENARIOS = {
     "faults": run_faults,
     "outage": run_outage,
     "upgrade": run_upgrade,
     "move": run_move,
     "restore": run_restore,
+    "site-loss": run_site_loss,
 }
 
 

@@ -16,7 +16,7 @@ ARCHIVE_HELP = "A directory that all nodes share, or s3://BUCKET[/PREFIX][?endpo
 
 @click.group("archive")
 def command() -> None:
-    """Add, override and reset the archive, which keeps revocations and erasures for a restore."""
+    """Add, override and reset the archive, which keeps revocations and the continuous backup."""
 
 
 @command.command("set", epilog=f"URL: {ARCHIVE_HELP}")

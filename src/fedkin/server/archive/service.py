@@ -45,6 +45,8 @@ class ArchiveService:
         self.archiver = Archiver(context, url, replica_check) if (url := context.config.archive) else None
         self.backup_lags = BackupLags(context)
         self.backup_error = ""
+        self.model_positions: dict[str, int] = {}
+        """By federation, the position of the last model without a new upload, which no change key shows."""
         self._is_check_skipped = False
 
     @property
@@ -58,6 +60,8 @@ class ArchiveService:
             await self.archiver.run()
 
     def handle_applied(self, record: Record) -> None:
+        if isinstance(record, ModelRecord):
+            self.model_positions[record.federation] = self._context.state.cluster.position
         if self.archiver and not isinstance(
             record,
             UploadRecord

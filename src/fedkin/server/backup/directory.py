@@ -2,12 +2,16 @@
 
 import asyncio
 import itertools
+import math
 from collections.abc import Container, Iterable
 from contextlib import suppress
 from operator import attrgetter
 from typing import TypeVar
 
+from prometheus_client import Counter
+
 from fedkin.object_store import ObjectStore
+from fedkin.object_store.store import DELETION_GROUP_SIZE
 from fedkin.protocol.schema import compute_digest
 from fedkin.protocol.transfer import ExportedUpload
 from fedkin.server.archive.objects import ArchiveContentError
@@ -27,6 +31,10 @@ from fedkin.server.backup.formats import (
 _MAX_SKIPPED_BYTES = 2**19
 """Reading this many unneeded bytes takes less time than another request."""
 
+_REQUESTS = Counter(
+    "fedkin_backup_requests", "Requests to the archive for continuous backups.", ["operation"]
+)
+
 T = TypeVar("T")
 
 
@@ -35,6 +43,7 @@ class MissingObjectError(ArchiveContentError):
 
 
 async def list_backups(store: ObjectStore) -> list[BackupId]:
+    _REQUESTS.labels("list").inc()
     return sorted(filter(None, map(BackupId.parse_name, await store.list_names(ROOT_PREFIX))))
 
 
@@ -46,13 +55,17 @@ class BackupDirectory:
         self._prefix = f"{ROOT_PREFIX}/{backup_id.format_name()}"
 
     async def list_names(self) -> set[str]:
+        _REQUESTS.labels("list").inc()
         return set(filter(is_object_name, await self._store.list_names(self._prefix)))
 
     async def write_object(self, name: str, content: bytes) -> None:
+        _REQUESTS.labels("write").inc()
         await self._store.create_object(f"{self._prefix}/{name}", content)
 
     async def delete_objects(self, names: Iterable[str]) -> None:
-        await self._store.delete_objects([f"{self._prefix}/{name}" for name in names])
+        keys = [f"{self._prefix}/{name}" for name in names]
+        _REQUESTS.labels("delete").inc(math.ceil(len(keys) / DELETION_GROUP_SIZE))
+        await self._store.delete_objects(keys)
 
     async def remove_partial_objects(self) -> None:
         await self._store.remove_partial_objects(self._prefix)
@@ -65,12 +78,14 @@ class BackupDirectory:
         await self.remove_partial_objects()
 
     async def read_value(self, name: str, value_type: type[T]) -> T:
+        _REQUESTS.labels("read").inc()
         if (content := await self._store.read_object(key := f"{self._prefix}/{name}")) is None:
             raise MissingObjectError(f"the archive {self._store.url} lacks the object {key}")
         return await asyncio.to_thread(decode_block, content, value_type)
 
     async def read_range(self, name: str, offset: int, size_bytes: int) -> memoryview:
         """The result is shorter if the object is truncated."""
+        _REQUESTS.labels("read").inc()
         if (
             content := await self._store.read_range(key := f"{self._prefix}/{name}", offset, size_bytes)
         ) is None:

@@ -51,7 +51,16 @@ class BackupWriter:
             is_current = chain.backup and chain.backup.change_key == get_change_key(
                 self._context.state, federation
             )
-            if is_current and not draft.written_names and not await self._has_maintenance(draft.manifest):
+            has_all_models = (
+                self._node.archive.model_positions.get(federation.name, 0)
+                <= draft.manifest.cursor.model_position
+            )
+            if (
+                is_current
+                and has_all_models
+                and not draft.written_names
+                and not await self._has_maintenance(draft.manifest)
+            ):
                 return False
             await draft.delete_unlisted_objects()
             # First, since the clients of an earlier page can require a payload that has expired by now.

@@ -5,6 +5,7 @@ import itertools
 import time
 
 import msgspec
+from prometheus_client import Counter
 
 from fedkin.ledger.history.queries import History
 from fedkin.ledger.rules import ages
@@ -37,6 +38,10 @@ ROWS_PER_PAGE = 4096
 """The limit for each of uploads, models and clients."""
 _CHECKPOINT_TIMEOUT_S = 2.0
 _CHECKPOINT_POLL_INTERVAL_S = 0.1
+
+_MOVED_PAGES = Counter(
+    "fedkin_moved_backfill_pages", "Pages of old rows that moves have read after their hand-over."
+)
 
 
 class Exporter:
@@ -172,6 +177,7 @@ class Exporter:
             raise UnavailableError("this node's state was replaced while it read the page")
         descriptions = [self._describe_upload(each, expiry_ages_s.get(each.upload_id, 0)) for each in uploads]
         rows = BackfillRows(models, cursor.model_position, cursor.model_position >= cursor.base_position)
+        _MOVED_PAGES.inc(federation.lifecycle.phase == "moved")
         return BackfillPage(descriptions, rows, runtime.schema.size_bytes, cursor)
 
     async def read_payloads(self, name: str, upload_ids: list[int]) -> dict[int, memoryview | None]:
