@@ -6,7 +6,7 @@ from collections.abc import Hashable
 
 from fedkin.compiled.memory import Integers
 from fedkin.ledger.placement.configuration import Configuration
-from fedkin.ledger.records import ImportUploadsRecord, Record
+from fedkin.ledger.records import BackfillUploadsRecord, ImportUploadsRecord, Record
 from fedkin.ledger.state import Upload
 from fedkin.protocol.errors import FedkinError
 from fedkin.server.holder.builder import FragmentBuilder
@@ -65,6 +65,11 @@ class CatchUp:
                 self.handle_imported_ids(
                     [progress.get_upload_id(each.source_upload_id) for each in record.uploads]
                 )
+        elif isinstance(record, BackfillUploadsRecord):
+            federation = self._context.state.federations.get(record.federation)
+            if federation and (backfill := federation.lifecycle.backfill):
+                stored = (each for each in record.uploads if each.record.attempt_id)
+                self.handle_imported_ids([each.source_upload_id + backfill.id_offset for each in stored])
 
     def handle_imported_ids(self, upload_ids: list[int]) -> None:
         for copier in self._copiers.values():
