@@ -23,6 +23,7 @@ _FORWARDED_HEADERS = ("fedkin-digest", "fedkin-min-version", "if-none-match")
 _NECESSARY_FIELDS = frozenset(
     {"authorization", "content-length", "content-type", "expect", "host", "return", "min_version"}
     | {"accept", "fedkin-digest", "fedkin-min-version", "if-none-match", "prefer"}
+    | {"fedkin-base", "range"}
 )
 
 
@@ -35,6 +36,8 @@ async def run_proxy(recorder: Recorder, seed: int) -> AsyncIterator[list[str]]:
     proxy_endpoints = dict(zip(recorder.endpoints, endpoints, strict=True))
 
     async def forward_request(node_index: int, http_request: web.Request) -> web.Response:
+        if "Content-Encoding" in http_request.headers:  # The recorder needs the plain body.
+            return web.Response(status=415)
         try:
             request = await _parse_request(http_request, recorder)
         except ConnectionError:

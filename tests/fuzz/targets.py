@@ -43,6 +43,7 @@ from fedkin.server.upgrade.chain_layout import ReadParts
 from fedkin.storage.segments import HEADER_BYTES, Segment
 from tests.cluster.test_frames import parse_stream
 from tests.fuzz.grpc_target import check_grpc_stream, create_server_bytes
+from tests.fuzz.link_targets import LINK_TARGETS
 from tests.ledger.records import PROFILE, LedgerDriver, create_blend
 from tests.storage.stores import encode_segment
 
@@ -283,6 +284,7 @@ TARGETS = {
             create_encoded_model_body(1, ENCODED_PAYLOAD),
         ],
     ),
+    **LINK_TARGETS,
     "client_state": (
         check_client_state,
         [msgspec.json.encode(ClientState(federation="f", client_id="a", tensors=tuple(SCHEMA.tensors)))],

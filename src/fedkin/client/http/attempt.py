@@ -6,6 +6,10 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
 from fedkin.client.http.endpoints import Endpoint
+from fedkin.client.http.http_response import IncomingResponse
+from fedkin.client.http.link import Link
+from fedkin.client.http.resumption import MIN_RESUMED_BODY_BYTES, PartialDownload, Resumption
+from fedkin.protocol.differences import Base
 from fedkin.protocol.schema import Buffer
 
 MAX_RESPONSE_TIME_S = 2.0
@@ -34,6 +38,14 @@ class Request:
     """The highest version that the sender of an upload has received."""
     etag: str | None = None
     """The entity tag of the response that the caller has. If that is current, the status is 304."""
+    base: Base | None = None
+    """A model that the caller has. The response may be a difference from it."""
+    difference: bytes | None = None
+    """`body` as a difference from `base`. It is sent instead until an endpoint declines it."""
+    range_path: str | None = None
+    """The path at which `GET` with `Range` continues an interrupted response."""
+    is_resumable: bool = False
+    """Whether an interrupted body is continued."""
 
     @property
     def size_bytes(self) -> int:
@@ -56,6 +68,8 @@ class Attempt:
     endpoint: Endpoint
     """Changes to one of `alternatives` if that answers first."""
     request: Request
+    link: Link = field(default_factory=Link)
+    resumption: Resumption = field(default_factory=Resumption)
     alternatives: Sequence[Endpoint] = ()
     preference: str | None = None
     """The value of the `Prefer` header."""
@@ -84,6 +98,15 @@ class Attempt:
     """
     timer_lateness_s: float = 0.0
     """That of the last timer only, so that one pause of this process delays no later hedge."""
+    upload_offset: int | None = None
+    """The offset from which the body is sent. None before that."""
+    body_arrival_time: float = 0.0
+    """When the body should have crossed a slow link. Buffers on the way hide its progress."""
+    download: PartialDownload | None = None
+    """What `response` continues."""
+    response: IncomingResponse | None = None
+    arrivals: list[tuple[float, int]] = field(default_factory=list)
+    """The time of each part of `response`, and the size of its body by then."""
 
     @property
     def response_time_s(self) -> float:
@@ -99,3 +122,18 @@ class Attempt:
             self.node_delay_s = self.progressed_at - self.started_at
         self.is_accepted = True
         self.progress.set()
+        if self.response and self.response.status:
+            self.arrivals.append((self.progressed_at, self.response.received_bytes))
+
+    def record_interruption(self) -> bool:
+        """Keep what this failed attempt has transferred. Return whether it has advanced the request."""
+        request, response = self.request, self.response
+        if response and response.status:
+            return bool(request.range_path) and self.resumption.record_download(self.download, response)
+        if (
+            self.upload_offset is None
+            or not request.is_resumable
+            or request.size_bytes < MIN_RESUMED_BODY_BYTES
+        ):
+            return False
+        return self.resumption.record_upload(self.endpoint.url, self.upload_offset)

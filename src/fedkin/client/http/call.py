@@ -10,6 +10,7 @@ from fedkin.client.http.attempt import Attempt, Request, Response
 from fedkin.client.http.connections import ConnectionPool
 from fedkin.client.http.endpoints import Endpoint
 from fedkin.client.http.exchange import send_attempt
+from fedkin.client.http.link import Link
 from fedkin.client.http.monitor import (
     ACCEPT_TIMEOUT_S,
     MAX_PROBE_INTERVAL_S,
@@ -17,6 +18,7 @@ from fedkin.client.http.monitor import (
     get_probe_delay_s,
 )
 from fedkin.client.http.race import RACE_DELAYS_S
+from fedkin.client.http.resumption import Resumption
 from fedkin.protocol.errors import (
     FedkinError,
     ModelPendingError,
@@ -52,6 +54,8 @@ MIN_LINK_BYTES_PER_S = 32_000
 NARROW_LINK_BYTES_PER_S = 6_000
 NARROW_LINK_BODY_BYTES = 256 * 2**10
 """A body of this size, such as 200,000 parameters in `int8`, gets the time that it needs over 64 kbit/s."""
+SLOW_LINK_DELAY_S = 0.15
+"""The assumed response time on a slow link, whose handshake alone can outlast the first race delay."""
 
 _jitter = random.SystemRandom()  # Independent of `random.seed` and of forks, so that clients spread out.
 
@@ -73,7 +77,9 @@ class Call(Generic[T]):
         parse: Callable[[Response], T],
         timeout_s: float,
         on_outage: Callable[[str], None] | None = None,
+        link: Link | None = None,
     ) -> None:
+        self._link, self._resumption = link or Link(), Resumption()
         self._pool = pool
         self._endpoints = endpoints
         self._token = token
@@ -93,7 +99,7 @@ class Call(Generic[T]):
         self._is_redirected = False
         """One redirect is followed between two backoffs, so that nodes cannot pass a request around."""
         self._reconnect_count = 0
-        self._node_delay_s = 0.0
+        self._node_delay_s = SLOW_LINK_DELAY_S * self._link.is_slow
         self.attempt_count = 0
 
     async def run(self) -> T:
@@ -114,11 +120,15 @@ class Call(Generic[T]):
                             is_saved = isinstance(error, ModelPendingError) and self._request.digest
                             if is_saved or not error.is_retryable:
                                 raise
-                            self._record_failure(attempt, error)
+                            has_progressed = self._record_failure(attempt, error)
                             self._end_attempt(attempt)
                             if attempt is current:
                                 scheduler.cancel()
-                                scheduler = asyncio.create_task(self._back_off(attempt, error))
+                                scheduler = asyncio.create_task(
+                                    self._resume_transfer(attempt)
+                                    if has_progressed
+                                    else self._back_off(attempt, error)
+                                )
                 endpoint = scheduler.result()
             finally:
                 scheduler.cancel()
@@ -156,6 +166,8 @@ class Call(Generic[T]):
         attempt = Attempt(
             endpoint,
             self._request,
+            self._link,
+            self._resumption,
             # A single endpoint may be a load balancer, which chooses a node for each connection.
             alternatives=[endpoint] * len(RACE_DELAYS_S) if len(self._endpoints) == 1 else untried,
             preference=self._choose_preference(endpoint, bool(untried)),
@@ -183,7 +195,9 @@ class Call(Generic[T]):
             task.exception()  # Marks the error of a losing attempt as retrieved.
         self._request.may_be_applied |= attempt.may_be_applied
 
-    def _record_failure(self, attempt: Attempt, error: FedkinError) -> None:
+    def _record_failure(self, attempt: Attempt, error: FedkinError) -> bool:
+        """Return whether the attempt has transferred bytes that the next one can continue from."""
+        has_progressed = attempt.record_interruption()
         now = time.monotonic()
         self._errors[attempt.endpoint] = error
         self._node_delay_s = attempt.node_delay_s
@@ -192,6 +206,7 @@ class Call(Generic[T]):
             attempt.endpoint.avoid()
         if self._on_outage and len(self._errors) == len(self._endpoints):
             self._report_outage(self._describe_errors())
+        return has_progressed
 
     def _report_outage(self, cause: str) -> None:
         """Call `on_outage` at most once."""
@@ -201,6 +216,12 @@ class Call(Generic[T]):
 
     def _extend_deadline(self, delay_s: float = 0.0) -> None:
         self._deadline = min(self._final_deadline, time.monotonic() + delay_s + self._timeout_s)
+
+    async def _resume_transfer(self, attempt: Attempt) -> Endpoint | None:
+        """Return to the endpoint at once. If its process has ended, that costs one refused connection."""
+        if attempt.upload_offset or self._resumption.download:
+            self._extend_deadline()
+        return attempt.endpoint if time.monotonic() < self._final_deadline else None
 
     async def _back_off(self, attempt: Attempt, error: FedkinError) -> Endpoint | None:
         endpoint = self._rank_endpoints()[0]
@@ -262,7 +283,7 @@ class Call(Generic[T]):
         probed_at = ready_at = attempt.started_at
         while True:
             delay_s = get_probe_delay_s(attempt, probed_at - attempt.progressed_at)
-            probe_time = max(probed_at, attempt.progressed_at) + delay_s
+            probe_time = max(probed_at, attempt.progressed_at, attempt.body_arrival_time) + delay_s
             if not attempt.is_dispatched:  # The unanswered connections of the race are the first probes.
                 race_end = attempt.started_at + ACCEPT_TIMEOUT_S + 2 * attempt.response_time_s
                 probe_time = max(probe_time, min(race_end, self._deadline))

@@ -1,18 +1,23 @@
 """Sends one attempt, and interprets the response."""
 
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 from contextlib import suppress
 from email.utils import mktime_tz, parsedate_tz
 
 import msgspec
 
-from fedkin.client.http.attempt import Attempt, Request, Response
+from fedkin.client.http.attempt import Attempt, Response
 from fedkin.client.http.connections import ConnectionPool
-from fedkin.client.http.endpoints import Endpoint
-from fedkin.client.http.http_connection import Connection
 from fedkin.client.http.http_response import Headers, IncomingResponse
-from fedkin.client.http.race import race_endpoints
+from fedkin.client.http.message import Message, exchange_message
+from fedkin.client.http.resumption import slice_buffers
+from fedkin.protocol.differences import (
+    BASE_HEADER,
+    CONTENT_CODING,
+    DifferenceDeclinedError,
+    decode_difference,
+)
 from fedkin.protocol.errors import (
     FederationMovedError,
     FedkinError,
@@ -24,66 +29,95 @@ from fedkin.protocol.errors import (
 )
 from fedkin.protocol.messages import ErrorBody
 from fedkin.protocol.pacing import RETRY_DELAY_HEADER
-from fedkin.protocol.schema import view_bytes
+from fedkin.protocol.resumption import OFFSET_HEADER, PREFIX_DIGEST_HEADER, PartialUpload
+from fedkin.protocol.schema import compute_digest
 
-CHUNK_BYTES = 256 * 2**10
 MAX_RETRY_AFTER_S = 60.0
+_DECLINING_STATUSES = (400, 403, 415, 501)
+"""A node declines a difference with 415. Earlier releases and proxies use the others."""
 
 
 async def send_attempt(attempt: Attempt, pool: ConnectionPool, token: str) -> Response:
     """Return a successful response, or raise the `FedkinError` that describes the failure."""
+    request, headers = attempt.request, {"Authorization": f"Bearer {token}", "Accept": "*/*"}
+    base = request.base
     try:
-        response = await _exchange_messages(attempt, pool, token)
-        if response.status == 417 and attempt.expects_continue:
-            attempt.endpoint.supports_expect = attempt.expects_continue = False
-            attempt.alternatives = ()
-            response = await _exchange_messages(attempt, pool, token)
+        response = await _resume_download(attempt, pool, headers) or await _send_request(
+            attempt, pool, headers
+        )
     except OSError as error:
         raise UnavailableError(f"{type(error).__name__}: {error}") from error
-    if 200 <= response.status < 300 or (response.status == 304 and attempt.request.etag):
-        return Response(attempt.endpoint.url, Headers(response.headers), response.body, response.status)
-    raise _parse_error(attempt, response)
+    if not (200 <= response.status < 300 or (response.status == 304 and request.etag)):
+        raise _parse_error(attempt, response)
+    body = response.body
+    if base and body and response.headers.get("content-encoding") == CONTENT_CODING:
+        try:
+            body = decode_difference(base, body)
+        except DifferenceDeclinedError as error:
+            request.base = request.difference = None
+            raise UnavailableError(f"response is malformed: {error}") from error
+    return Response(attempt.endpoint.url, Headers(response.headers), body, response.status)
 
 
-async def _exchange_messages(attempt: Attempt, pool: ConnectionPool, token: str) -> IncomingResponse:
-    request, headers = attempt.request, _create_headers(attempt, token)
+async def _send_request(attempt: Attempt, pool: ConnectionPool, headers: dict[str, str]) -> IncomingResponse:
+    """Repeat the request at once without `Expect`, or with the plain body, if the endpoint requires that."""
+    request = attempt.request
+    while True:
+        message = _create_message(attempt, headers)
+        if attempt.endpoint.url in attempt.resumption.upload_offsets:
+            attempt.alternatives = ()
+            message = await _omit_received_prefix(attempt, pool, headers, message)
+        response = await exchange_message(attempt, pool, message)
+        if response.status == 417 and attempt.expects_continue:
+            attempt.endpoint.supports_expect = attempt.expects_continue = False
+        elif response.status in _DECLINING_STATUSES and "Content-Encoding" in message.headers:
+            request.base = request.difference = None
+        else:
+            return response
+        attempt.alternatives = ()
 
-    def start_request(connection: Connection, endpoint: Endpoint) -> IncomingResponse:
-        head = endpoint.format_head(request.method, request.path, headers)
-        return connection.start_request(head, attempt.record_progress)
 
-    async def open_connection(endpoint: Endpoint) -> Connection:
-        """Go as far with `endpoint` as is possible without giving it any work."""
-        connection = await pool.acquire(endpoint, attempt.record_handshake)
-        if "Expect" in headers:
-            try:
-                start_request(connection, endpoint)
-                await connection.wait_until(lambda response: response.has_continue or bool(response.status))
-            except BaseException:
-                connection.close()
-                raise
-        return connection
-
-    connection = await race_endpoints(attempt, open_connection)
-    attempt.is_dispatched = True
+async def _omit_received_prefix(
+    attempt: Attempt, pool: ConnectionPool, headers: dict[str, str], message: Message
+) -> Message:
+    """Return `message` without the start of its body, if the endpoint has exactly that."""
+    query = Message("GET", f"{message.path.partition('?')[0]}/partial", headers)
+    response = await exchange_message(attempt, pool, query)
     try:
-        response = connection.response or start_request(connection, attempt.endpoint)
-        attempt.may_be_applied |= not request.body and request.method != "GET"
-        is_sent = await _send_body(attempt, connection, response)
-        await connection.wait_until(lambda response: response.is_complete)
-        if is_sent:
-            pool.release(attempt.endpoint, connection)
-    finally:
-        if connection.response is not None:
-            connection.close()
+        partial = msgspec.json.decode(response.body, type=PartialUpload)
+    except msgspec.DecodeError:  # An error, such as that of a release without the route.
+        return message
+    prefix = b"".join(slice_buffers(message.body, 0, partial.offset))
+    if not 0 < partial.offset < message.size_bytes or compute_digest(prefix) != partial.digest:
+        return message
+    headers = message.headers | {OFFSET_HEADER: str(partial.offset), PREFIX_DIGEST_HEADER: partial.digest}
+    return message._replace(headers=headers, offset=partial.offset)
+
+
+async def _resume_download(
+    attempt: Attempt, pool: ConnectionPool, headers: dict[str, str]
+) -> IncomingResponse | None:
+    """Return the interrupted response with its rest, or a temporary error. None means to start again."""
+    request, download = attempt.request, attempt.resumption.download
+    if not (download and request.range_path):
+        return None
+    attempt.download = download
+    headers = headers | {"Range": f"bytes=-{download.missing_bytes}"}
+    if request.base and "content-encoding" in download.headers:
+        headers[BASE_HEADER] = request.base.format_header()
+    response = await exchange_message(attempt, pool, Message("GET", request.range_path, headers))
+    if response.status in (429, 502, 503, 504):
+        return response
+    attempt.download = attempt.resumption.download = None
+    if not download.is_continued_by(response):
+        return None
+    attempt.response = None
+    response.status, response.headers, response.body = 200, download.headers, download.content + response.body
     return response
 
 
-def _create_headers(attempt: Attempt, token: str) -> dict[str, str]:
-    request = attempt.request
-    headers = {"Authorization": f"Bearer {token}", "Accept": "*/*"}
-    if request.method != "GET":
-        headers["Content-Length"] = str(request.size_bytes)
+def _create_message(attempt: Attempt, common_headers: dict[str, str]) -> Message:
+    request, headers = attempt.request, dict(common_headers)
     if request.body:
         headers["Content-Type"] = request.content_type
     if request.body and attempt.expects_continue:
@@ -96,27 +130,12 @@ def _create_headers(attempt: Attempt, token: str) -> dict[str, str]:
         headers["If-None-Match"] = request.etag
     if attempt.preference:
         headers["Prefer"] = attempt.preference
-    return headers
-
-
-async def _send_body(attempt: Attempt, connection: Connection, response: IncomingResponse) -> bool:
-    """Return False if the final response came before the whole body was sent."""
-    remaining_bytes = attempt.request.size_bytes
-    for chunk in _split_body(attempt.request):
-        await connection.wait_until_writable()
-        if response.status:
-            return False
-        remaining_bytes -= len(chunk)
-        attempt.may_be_applied |= remaining_bytes == 0  # A node discards a truncated body.
-        attempt.record_progress()
-        connection.write(chunk)
-    return True
-
-
-def _split_body(request: Request) -> Iterator[memoryview]:
-    for buffer in request.body:
-        view = view_bytes(buffer).data
-        yield from (view[start : start + CHUNK_BYTES] for start in range(0, len(view), CHUNK_BYTES))
+    if request.base:
+        headers[BASE_HEADER] = request.base.format_header()
+    if request.difference:
+        headers["Content-Encoding"] = CONTENT_CODING
+    body = [request.difference] if request.difference else request.body
+    return Message(request.method, request.path, headers, body)
 
 
 def _parse_error(attempt: Attempt, response: IncomingResponse) -> FedkinError:

@@ -39,15 +39,15 @@ class IncomingResponse:
         self.is_keep_alive = False
         self._parser: httptools.HttpResponseParser | None = httptools.HttpResponseParser(self)
         self._head_bytes = 0
-        self._body_bytes = 0
+        self.received_bytes = 0
 
     def get_unfilled_body(self) -> memoryview:
         """Return the rest of a body of known length, which is read in place and bypasses the parser."""
-        return memoryview(self.body)[self._body_bytes :]
+        return memoryview(self.body)[self.received_bytes :]
 
     def advance_body(self, size_bytes: int) -> None:
-        self._body_bytes += size_bytes
-        if self._body_bytes == len(self.body):
+        self.received_bytes += size_bytes
+        if self.received_bytes == len(self.body):
             self._finish_response()
 
     def parse(self, data: memoryview) -> None:
@@ -81,9 +81,9 @@ class IncomingResponse:
         self.is_keep_alive = self._parser.should_keep_alive()
 
     def on_body(self, data: bytes) -> None:
-        start, self._body_bytes = self._body_bytes, self._body_bytes + len(data)
-        _check_body_size(self._body_bytes)
-        self.body[start : self._body_bytes] = data
+        start, self.received_bytes = self.received_bytes, self.received_bytes + len(data)
+        _check_body_size(self.received_bytes)
+        self.body[start : self.received_bytes] = data
 
     def on_message_complete(self) -> None:
         if self.status:

@@ -14,6 +14,7 @@ from fedkin.client.http.attempt import Request, Response
 from fedkin.client.http.call import Call
 from fedkin.client.http.connections import ConnectionPool, SharedPool
 from fedkin.client.http.endpoints import create_endpoint
+from fedkin.client.http.link import Link
 from fedkin.protocol.errors import ConfigurationError, UnavailableError
 
 __all__ = ["DEFAULT_TIMEOUT_S", "Request", "Response", "Transport", "decode_json"]
@@ -73,6 +74,7 @@ class Transport:
         self._on_outage = on_outage
         self._shared_pool: SharedPool | None = None
         self.timeout_s = timeout_s
+        self.link = Link()
         self._calls: list[Call[Any]] = []
         self._finished_attempt_count = 0
 
@@ -125,7 +127,9 @@ class Transport:
         offset = request.endpoint_offset % len(self._endpoints)
         endpoints = self._endpoints[offset:] + self._endpoints[:offset]
         timeout_s = timeout_s or self.timeout_s
-        call = Call(pool, endpoints, self._token, request, parse_response, timeout_s, self._on_outage)
+        call = Call(
+            pool, endpoints, self._token, request, parse_response, timeout_s, self._on_outage, self.link
+        )
         self._calls.append(call)
         try:
             return await call.run()

@@ -7,6 +7,7 @@ from typing import NamedTuple
 from fedkin.client.credentials import Credentials
 from fedkin.client.http.transport import Request, Response, decode_json
 from fedkin.client.model import Model
+from fedkin.client.sync.base_file import BaseFile
 from fedkin.client.sync.following import FollowingTransport
 from fedkin.client.sync.model_cache import ModelCache
 from fedkin.client.sync.state import StateDirectory
@@ -43,7 +44,10 @@ class ClusterReader:
         self.path = f"/v1/federations/{credentials.federation}/clients/{credentials.client_id}"
         self._token_digest = compute_digest(credentials.token.encode())[:32]
         self._model_cache = ModelCache(directory)
-        self._is_reconciled = False
+        self.base_file = BaseFile(directory)
+        transport.link = self.base_file.link
+        # On a slow link, a new process continues like the one that last wrote the files, without a status.
+        self._is_reconciled = transport.link.is_slow and directory.state.token_digest == self._token_digest
 
     @property
     def is_reconciled(self) -> bool:
@@ -93,7 +97,9 @@ class ClusterReader:
         # The floor of a restored directory may be below a version that the caller has received.
         floor = self.directory.state.version if allows_stale and self.directory.is_confirmed else None
         query = "" if floor is None else f"?min_version={floor}"
-        request = Request("GET", f"{self.path}/model{query}")
+        request = Request(
+            "GET", path := f"{self.path}/model{query}", range_path=path, base=self.base_file.load_base()
+        )
         if cached := self._load_cached_model():
             request.etag = format_etag(cached[0].version, cached[0].digest)
 
@@ -124,6 +130,7 @@ class ClusterReader:
         )
         if received.body is not None:
             self._model_cache.write_body(received.body)
+            self.base_file.save_model(received.body)
         return model
 
     async def load_schema(self) -> Schema:
@@ -156,7 +163,7 @@ class ClusterReader:
 
     async def _fetch_schema(self) -> Schema:
         """Download and save the initial parameters, which an encoded payload is relative to."""
-        request = Request("GET", f"{self.path}/initial-model")
+        request = Request("GET", path := f"{self.path}/initial-model", range_path=path)
         model, schema = await self.transport.send(
             request, lambda response: parse_any_version(self.directory, response.body)
         )

@@ -15,6 +15,7 @@ from fedkin.client.sync.own_rows import OwnRows
 from fedkin.client.sync.reader import ClusterReader, ReceivedModel
 from fedkin.client.sync.state import UploadEntry
 from fedkin.client.sync.verification import check_receipt, parse_current_model
+from fedkin.protocol.differences import encode_difference
 from fedkin.protocol.errors import (
     ExpiredError,
     FedkinError,
@@ -208,7 +209,11 @@ class Uploader:
     ) -> UploadResult:
         path = f"{self._reader.path}/uploads/{entry.sequence}{'?return=model' if returns_model else ''}"
         body = (await self._reader.load_schema()).header, payload
-        request = Request("PUT", path, body, may_be_applied=is_retry, digest=entry.digest)
+        request = Request("PUT", path, body, may_be_applied=is_retry, digest=entry.digest, is_resumable=True)
+        request.range_path = f"{self._reader.path}/model" if returns_model else None
+        if base := self._reader.base_file.load_base():
+            difference = encode_difference(base, *body)
+            request.base, request.difference = base, difference if len(difference) < len(payload) else None
         if self._is_status_outdated:
             request.min_version = self._directory.state.version
         try:
@@ -253,9 +258,10 @@ class Uploader:
             await self._directory.update(**self._list_changes(entry, receipt, entry.sequence))
             if not returns_model:
                 return receipt, None
+            path = f"{self._reader.path}/model"
             try:  # Without `min_version`, no node answers with a stale model.
                 received = await self._reader.transport.send(
-                    Request("GET", f"{self._reader.path}/model"),
+                    Request("GET", path, range_path=path, base=self._reader.base_file.load_base()),
                     lambda response: self._parse_model(entry, response),
                 )
             except (UnavailableError, ExpiredError) as error:

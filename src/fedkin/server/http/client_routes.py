@@ -7,6 +7,7 @@ from collections.abc import Hashable, Iterator
 import msgspec
 
 from fedkin.ledger.sequences import contains_sequence
+from fedkin.protocol.differences import BASE_HEADER, CONTENT_CODING, Base
 from fedkin.protocol.errors import (
     InvalidRequestError,
     ModelPendingError,
@@ -15,9 +16,13 @@ from fedkin.protocol.errors import (
     UploadTooLargeError,
 )
 from fedkin.protocol.messages import ClientStatus, ModelEnvelope, ModelInfo, Receipt, format_etag
+from fedkin.protocol.resumption import OFFSET_HEADER, PartialUpload
 from fedkin.protocol.schema import Buffer, view_bytes
+from fedkin.server.http import differences
 from fedkin.server.http.admission import Admission
 from fedkin.server.http.exchange import SAFETENSORS_TYPE, Request, Response, create_json_response
+from fedkin.server.http.partial_bodies import MEMORY_FRACTION, PartialBodies
+from fedkin.server.http.ranges import select_range
 from fedkin.server.http.rate_limits import UploadQuota
 from fedkin.server.http.routing import route
 from fedkin.server.monitoring import metrics
@@ -34,6 +39,8 @@ class ClientRoutes:
         self._node = node
         self._admission = admission
         self._quota = quota
+        self._bases = differences.BaseLoader(node)
+        self._partial_bodies = PartialBodies(int(MEMORY_FRACTION * node.config.max_admitted_bytes))
 
     @route("PUT", CLIENT_PATH + "/uploads/{sequence}", "client", Receipt | bytes, bytes, query=("return",))
     async def put_upload(self, request: Request) -> Response:
@@ -42,7 +49,8 @@ class ClientRoutes:
         The response is sent after the bytes and the record are on disk. A retry with the same sequence and
         parameters gets the same receipt from any node and changes nothing. If it has the header
         `Fedkin-Digest`, a node that has the upload answers without reading the body. A new upload is a
-        conflict if its header `Fedkin-Min-Version` is above the client's version.
+        conflict if its header `Fedkin-Min-Version` is above the client's version. With `Fedkin-Base`, both
+        bodies may be differences from that model. `Upload-Offset` continues an interrupted body.
         """
         sequence = request.get_integer("sequence", minimum=1)
         min_version = request.get_integer("fedkin-min-version")
@@ -65,26 +73,33 @@ class ClientRoutes:
                 raise ModelPendingError(
                     f"the upload is saved in round {receipt.round_id}; read its model", receipt
                 )
+            base = await self._load_base(request)
             model = await service.read_synced_model(caller, receipt, deadline)
-            return _add_server_timing(self._create_model_response(caller, model), start_time)
+            return _add_server_timing(await self._create_model_response(caller, model, base), start_time)
         with self._charge_quota(caller, sequence):
-            try:
-                body = await request.receive_buffer(_get_client_key(caller), caller.schema.max_body_bytes)
-            except UploadTooLargeError as error:
-                raise UploadTooLargeError(f"{error}{caller.schema.upload_hint}") from None
+            base = await self._load_base(request)
+            body = await self._receive_body(request, sequence, base)
             start_time = time.monotonic()
             if return_value == "receipt":
                 response = self._create_receipt_response(
                     await service.upload(caller, sequence, body, min_version)
                 )
             else:
-                response = self._create_model_response(
-                    caller, await service.sync(caller, sequence, body, min_version)
+                response = await self._create_model_response(
+                    caller, await service.sync(caller, sequence, body, min_version), base
                 )
         duration_s = time.monotonic() - start_time
         (metrics.SYNC_DURATION if return_value == "model" else metrics.UPLOAD_DURATION).observe(duration_s)
         self._node.usage.record_upload(caller.federation, duration_s)
         return _add_server_timing(response, start_time)
+
+    @route("GET", CLIENT_PATH + "/uploads/{sequence}/partial", "client", PartialUpload)
+    async def get_partial_upload(self, request: Request) -> Response:
+        """Get the size and the digest of what this node has of an interrupted body, and end its reception."""
+        sequence = request.get_integer("sequence", minimum=1)
+        caller = _admit_read(request, returns_payload=False)
+        partial = await self._partial_bodies.describe_body(_get_client_key(caller), sequence)
+        return Response(msgspec.json.encode(partial), headers=[(OFFSET_HEADER, str(partial.offset))])
 
     @route("GET", CLIENT_PATH + "/model", "client_or_admin", bytes, query=("min_version",))
     async def get_model(self, request: Request) -> Response:
@@ -102,13 +117,14 @@ class ClientRoutes:
             if headers := await self._validate_etag(caller, etag, min_version):
                 return Response(b"", SAFETENSORS_TYPE, 304, headers)
         request.admit(client_key, caller.schema.declared.size_bytes)
+        base = await self._load_base(request)
         reply = await self._node.service.get_model(caller, min_version)
         if reply.envelope.is_stale and request.has_preference("failover"):
             raise UnavailableError("this node has no quorum, so its model may be stale")
-        response = self._create_model_response(caller, reply)
+        response = await self._create_model_response(caller, reply, base)
         if etag and _matches_etag(etag, dict(response.headers)["etag"]):
             response.status = 304
-        return response
+        return select_range(request, response)
 
     @route("GET", CLIENT_PATH + "/initial-model", "client_or_admin", bytes)
     async def get_initial_model(self, request: Request) -> Response:
@@ -118,7 +134,7 @@ class ClientRoutes:
         runtime, _ = get_client(self._node.context, caller)
         info = ModelInfo(caller.client_id, 0, runtime.federation.definition.initial_digest, [])
         header = caller.schema.create_header(msgspec.json.encode(ModelEnvelope(info)), is_initial=True)
-        return _create_tensor_response(header, runtime.initial_payload)
+        return select_range(request, _create_tensor_response(header, runtime.initial_payload))
 
     @route("GET", CLIENT_PATH + "/models/{version}/lineage", "client_or_admin", ModelInfo)
     async def get_lineage(self, request: Request) -> Response:
@@ -132,15 +148,32 @@ class ClientRoutes:
         """Get the parameters of a retained upload."""
         sequence = request.get_integer("sequence", minimum=1)
         caller = _admit_read(request, returns_payload=True)
-        return _create_tensor_response(
-            caller.schema.header, await self._node.service.get_upload(caller, sequence)
-        )
+        payload = await self._node.service.get_upload(caller, sequence)
+        return select_range(request, _create_tensor_response(caller.schema.header, payload))
 
     @route("GET", CLIENT_PATH, "client_or_admin", ClientStatus)
     async def get_client_status(self, request: Request) -> Response:
         """Get the client's highest sequence and version, linearizably."""
         caller = _admit_read(request, returns_payload=False)
         return create_json_response(await self._node.service.get_client_status(caller))
+
+    async def _load_base(self, request: Request) -> Base | None:
+        if BASE_HEADER not in request.headers:
+            return None
+        return await self._bases.load_base(request, _get_client_key(request.caller))
+
+    async def _receive_body(self, request: Request, sequence: int, base: Base | None) -> Buffer:
+        """Return the plain body, whatever form it was sent in."""
+        schema, client_key = request.caller.schema, _get_client_key(request.caller)
+        coding = CONTENT_CODING if base else "identity"
+        extra_bytes = differences.EXTRA_PAYLOAD_COUNT * schema.size_bytes if base else 0
+        try:
+            body = await self._partial_bodies.receive_body(request, client_key, sequence, coding, extra_bytes)
+        except UploadTooLargeError as error:
+            raise UploadTooLargeError(f"{error}{schema.upload_hint}") from None
+        return (
+            await differences.decode_body(base, body) if base and differences.is_difference(request) else body
+        )
 
     def _find_named_receipt(self, request: Request, sequence: int) -> Receipt | None:
         """Return the receipt if `Fedkin-Digest` names the client's latest upload."""
@@ -194,7 +227,7 @@ class ClientRoutes:
         response.headers += [("fedkin-round-id", str(receipt.round_id)), self._create_endpoints_header()]
         return response
 
-    def _create_model_response(self, caller: Caller, reply: ModelReply) -> Response:
+    async def _create_model_response(self, caller: Caller, reply: ModelReply, base: Base | None) -> Response:
         envelope = reply.envelope
         response = _create_tensor_response(
             caller.schema.create_header(msgspec.json.encode(envelope), is_initial=not envelope.model.lineage),
@@ -205,6 +238,8 @@ class ClientRoutes:
         )
         if envelope.receipt is not None:
             response.headers.append(("fedkin-round-id", str(envelope.receipt.round_id)))
+        if base and envelope.model.lineage:
+            await differences.encode_response(base, response)
         return response
 
     def _create_model_headers(self, version: int, digest: str, *, is_stale: bool) -> list[tuple[str, str]]:

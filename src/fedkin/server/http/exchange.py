@@ -77,6 +77,8 @@ class Request:
         self.is_authorized = False
         self.federation = admission.administrator
         """The federation whose share the request uses."""
+        self.partial_body: memoryview | None = None
+        """The start of a body of known size, if `receive_buffer` did not get the rest."""
         self._connection, self._admission, self._client_timeout_s = connection, admission, client_timeout_s
         self._reservation: Reservation | None = None
         self._is_reusable = False
@@ -130,6 +132,10 @@ class Request:
     def is_abandoned(self) -> bool:
         return self._connection.is_closed_by_peer()
 
+    def abort_receiving(self) -> None:
+        """Make a running `receive_buffer` stop waiting for the body."""
+        self._connection.abort_receiving()
+
     def get_age_s(self) -> float:
         """Return the time since the request's last byte reached this machine."""
         return self._connection.get_receive_age_s()
@@ -178,27 +184,41 @@ class Request:
     async def receive_body(self, client_key: Hashable | None, max_body_bytes: int) -> bytes:
         return bytes(await self.receive_buffer(client_key, max_body_bytes))
 
-    async def receive_buffer(self, client_key: Hashable | None, max_body_bytes: int) -> memoryview:
+    async def receive_buffer(
+        self,
+        client_key: Hashable | None,
+        max_body_bytes: int,
+        prefix: bytes = b"",
+        coding: str = "identity",
+        extra_bytes: int = 0,
+    ) -> memoryview:
         """Check the declared size, admit the request, and only then read the body.
 
         A client that has disconnected cannot read a refusal and retry, so its upload exceeds a full queue.
         Without `Expect` the body is on its way in any case, and the disconnect arrives only behind it.
+
+        The result starts with `prefix`, and is not decoded from `coding`. `extra_bytes` are reserved with it.
         """
-        if self._unread_bytes > max_body_bytes:
-            raise UploadTooLargeError(f"body has {self._unread_bytes} bytes; the limit is {max_body_bytes}")
-        if self.headers.get("content-encoding", "identity") != "identity":
+        if (size_bytes := len(prefix) + self._unread_bytes) > max_body_bytes:
+            raise UploadTooLargeError(f"body has {size_bytes} bytes; the limit is {max_body_bytes}")
+        if self.headers.get("content-encoding", "identity") not in ("identity", coding):
             raise InvalidRequestError("Content-Encoding is not supported: send the body uncompressed")
         connection, is_chunked = self._connection, "transfer-encoding" in self.headers
-        size_bytes = max_body_bytes if is_chunked else self._unread_bytes
+        if prefix and not self._unread_bytes:
+            raise InvalidRequestError("Upload-Offset needs a Content-Length above 0")
+        size_bytes = max_body_bytes if is_chunked else size_bytes
         expects_continue = "100-continue" in self.headers.get("expect", "").lower()
         is_queue_full = size_bytes > 0 and self._admission.is_queue_full("upload", self.federation)
         is_abandoned = is_queue_full and self.is_abandoned()
         is_provisional = is_queue_full and not expects_continue and not is_abandoned
+        if is_repeated := self._reservation is not None:
+            self.release()
         self._reservation = self._admission.admit(
             client_key,
             "upload",
-            size_bytes,
+            size_bytes + extra_bytes,
             connection.abort_receiving,
+            is_repeated=is_repeated,
             federation=self.federation,
             exceeds_queue=is_abandoned or is_provisional,
             is_provisional=is_provisional,
@@ -210,7 +230,12 @@ class Request:
             body = await _receive_chunks(connection, max_body_bytes, interim)
         else:
             body = np.empty(size_bytes, np.uint8).data
-            self._unread_bytes -= await connection.receive_into(body, size_bytes, interim)
+            body[: len(prefix)] = prefix
+            self._unread_bytes -= await connection.receive_into(
+                body[len(prefix) :], self._unread_bytes, interim
+            )
+            if self._unread_bytes:
+                self.partial_body = body[: size_bytes - self._unread_bytes]
         if is_provisional and body is not None and not self._unread_bytes and not self.is_abandoned():
             await asyncio.sleep(FAILURE_TIMEOUT_S)
             if not self.is_abandoned():

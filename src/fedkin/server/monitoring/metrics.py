@@ -22,6 +22,12 @@ REQUESTS = Counter("fedkin_requests", "Requests that were served without an erro
 REQUEST_ERRORS = Counter(
     "fedkin_request_errors", "Requests that were answered with an error.", ["operation", "code"]
 )
+DIFFERENCES = Counter(
+    "fedkin_differences",
+    "Requests that named a base: `used`, or declined as `busy` or `missing`.",
+    ["result"],
+)
+RESUMED_UPLOADS = Counter("fedkin_resumed_uploads", "Requests that continued an interrupted body.")
 SYNC_DURATION = Histogram(
     "fedkin_sync_duration_seconds",
     "Time from a sync's last body byte to its response.",

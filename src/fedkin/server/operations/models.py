@@ -120,6 +120,30 @@ class ModelReader:
         """Try to commit a new version from the latest uploads, which releases the current one's inputs."""
         await self._build_model(runtime, client)
 
+    async def recompute_payload(self, caller: Caller, version: int, digest: str) -> Bytes | None:
+        """Blend a version that the caller has. The digest identifies it, so this needs no read barrier.
+
+        Return None if it has another digest, is not in the federation's encoding, or has lost an input.
+        """
+        runtime, client = get_client(self._context, caller)
+        if digest == runtime.federation.definition.initial_digest:
+            return runtime.initial_payload if caller.schema is caller.schema.declared else None
+        if not 0 < version <= client.version or client.is_version_erased(version):
+            return None
+        model = await self._history.find_model(runtime, client.client_id, version)
+        if not model or model.blend.digest != digest:
+            return None
+        inputs = await self._find_inputs(runtime, model)
+        clients = runtime.federation.clients
+        if not all(
+            self._context.is_retained(each) and each.sequence > clients[each.client_id].erased_sequence
+            for each in inputs
+        ):
+            return None
+        plan = plan_repeat(runtime.federation, inputs, model.get_weights())
+        payload, blended_digest = await self._coordinator.blend_model(runtime, plan)
+        return payload if blended_digest == digest else None
+
     async def get_lineage(self, caller: Caller, version: int) -> ModelInfo:
         runtime, client = get_client(self._context, caller)
         if not 0 <= version <= client.version:
