@@ -51,12 +51,15 @@ def refuse_after_commit() -> None:
 
 
 def blend_with_equal_weights() -> None:
-    blend_rows = holder.blend_rows
+    blend_slice = holder.Holder.blend_slice
 
-    def blend_equally(schema, start, size_bytes, addresses, weights, counts, outputs) -> None:
-        blend_rows(schema, start, size_bytes, addresses, (weights > 0) / counts[:, None], counts, outputs)
+    def blend_equally(self, request):
+        counts = request.rows.input_counts
+        return blend_slice(
+            self, request._replace(rows=request.rows._replace(weights=(1 / counts).repeat(counts)))
+        )
 
-    holder.blend_rows = blend_equally
+    holder.Holder.blend_slice = blend_equally
 
 
 def remove_neighbors(change_weights) -> None:

@@ -20,7 +20,7 @@ from fedkin.ledger.placement.grid import get_grid
 from fedkin.ledger.records import create_attempt_id
 from fedkin.ledger.replica import open_replica
 from fedkin.server.holder.codec import FragmentCodec
-from fedkin.server.holder.frames import UPLOAD_DTYPE
+from fedkin.server.holder.frames import ITEM_DTYPE, UPLOAD_DTYPE
 from fedkin.server.holder.reader import ReadFragments
 from fedkin.server.state.federations import FederationRuntime
 from fedkin.server.upgrade.chain_layout import ReadParts
@@ -62,9 +62,13 @@ def create_frames(generator, uploads, federation_id):
     stored = np.array([(create_attempt_id(2**40), 0, index) for index in range(2)], UPLOAD_DTYPE)
     slice_size = FragmentCodec(get_grid(3), 4 * SIZE).slice_size
     inputs = np.concatenate([uploads, stored[: generator.choice([0, 0, 0, 0, 1])]])
-    store = [np.array([federation_id, 2, slice_size]), stored, np.ones(2 * slice_size, np.uint8)]
-    counts, weights = np.array([1, len(inputs) - 1]), np.full(len(inputs), 0.25)
-    blend = [np.array([federation_id, 0, 2, len(inputs)]), counts, inputs, weights]
+    items = np.array(
+        [(key, federation_id, index, *[slice_size] * 2) for key, _, index in stored.tolist()], ITEM_DTYPE
+    )
+    store = [np.array([2]), items, np.ones(2 * slice_size, np.uint8)]
+    columns = np.array([federation_id, federation_id, slice_size, slice_size, 1, len(inputs) - 1])
+    prefix = np.array([0, 0, generator.randrange(2), 2, len(inputs)])
+    blend = [prefix, columns, inputs, np.full(len(inputs), 0.25)]
     return [("store", store), ("blend", blend)]
 
 

@@ -5,16 +5,11 @@ import json
 import socket
 import threading
 import time
-from types import SimpleNamespace
 
 import numpy as np
 import psutil
 import pytest
 
-from fedkin.compiled.memory import get_row_addresses
-from fedkin.ledger.placement.grid import get_grid
-from fedkin.server.holder.codec import FragmentCodec
-from fedkin.server.sync.assembly import Assembly
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.http.raw_client import RawClient, create_body, create_parameters, read_metrics
@@ -95,16 +90,6 @@ def test_large_admin_responses_are_admitted(route):
         cluster.create_federation("chain", create_parameters(size=2 * MIB))
         admin = RawClient(cluster, cluster.admin_token, "/v1/federations/chain/")
         assert [start_unread_request(admin, route, stack) for _ in range(4)] == [200, 200, 503, 503]
-
-
-def test_model_does_not_refer_to_the_other_models_of_its_round():
-    assembly, slices = Assembly.__new__(Assembly), np.ones((8, 1024), np.uint8)
-    assembly._runtime = SimpleNamespace(codec=FragmentCodec(get_grid(1), 1024))
-    assembly._slices = [SimpleNamespace(addresses=get_row_addresses(slices))]
-    assembly._replies, assembly._plans = [SimpleNamespace(slices=slices)], [None] * len(slices)
-    for model in assembly._join_slices():
-        assert model.payload.tolist() == [1] * 1024
-        assert model.payload.base is None
 
 
 def test_upload_quota_survives_a_stop_and_a_kill():

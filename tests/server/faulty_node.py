@@ -5,6 +5,7 @@ import sys
 import time
 from pathlib import Path
 
+import numpy as np
 from prometheus_client import Counter
 
 from fedkin.cli import main
@@ -21,6 +22,7 @@ from fedkin.storage import fragments as fragments_module
 from fedkin.storage.fragments import FragmentStore
 
 BLENDS = Counter("test_blends", "Blend requests that this node has answered.")
+SHARED_BLENDS = Counter("test_shared_blends", "Those of them with several federations.")
 PEER_READS = Counter("test_peer_reads", "Requests for fragments, other than those of the catch-up.")
 IS_CATCH_UP = contextvars.ContextVar("is_catch_up", default=False)
 
@@ -36,12 +38,22 @@ def store_batch(*arguments, original=Holder._store_batch):
     return 0 if has_fault("drop_frames") else original(*arguments)
 
 
-def blend_slice(holder, federation_id, *arguments, original=Holder.blend_slice):
+def blend_slice(holder, request, original=Holder.blend_slice):
     BLENDS.inc()
-    runtime = holder._context.registry.find_runtime(federation_id)
-    while has_fault("delay_blends") or (runtime and has_fault(f"delay_blends_of_{runtime.federation.name}")):
+    SHARED_BLENDS.inc(not request.may_load)
+
+    def is_delayed(federation_id):
+        runtime = holder._context.registry.find_runtime(federation_id)
+        return bool(runtime) and has_fault(f"delay_blends_of_{runtime.federation.name}")
+
+    # Like a slow disk, a federation's delay holds up only its own requests. A shared one omits its rows.
+    federation_ids = request.federation_ids.tolist()
+    while has_fault("delay_blends") or (request.may_load and is_delayed(federation_ids[0])):
         time.sleep(0.01)
-    return original(holder, 0 if has_fault("decline_blends") else federation_id, *arguments)
+    federation_ids = [
+        0 if has_fault("decline_blends") or is_delayed(each) else each for each in federation_ids
+    ]
+    return original(holder, request._replace(federation_ids=np.array(federation_ids)))
 
 
 async def run_catch_up(catch_up, original=CatchUp.run):

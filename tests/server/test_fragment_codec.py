@@ -11,10 +11,11 @@ import numpy as np
 import pytest
 
 from fedkin.cluster.network.peers import PeerStatus
-from fedkin.ledger.placement.grid import create_node_mask, get_grid
+from fedkin.ledger.placement.configuration import Configuration
+from fedkin.ledger.placement.grid import assign_slices_by_index, create_node_mask, get_grid
 from fedkin.protocol.errors import UploadRefusedError
 from fedkin.server.holder.codec import FragmentCodec
-from fedkin.server.holder.frames import UPLOAD_DTYPE
+from fedkin.server.holder.frames import ITEM_DTYPE
 from fedkin.server.holder.symbols import (
     SymbolSet,
     create_packed_fragments,
@@ -24,6 +25,7 @@ from fedkin.server.holder.symbols import (
 )
 from fedkin.server.sync.distribution import Distribution
 from fedkin.server.sync.links import STORE_CHANNEL_COUNT, Links
+from fedkin.server.sync.store_frames import StoredValue, create_store_requests
 from tests.ledger.test_durability import NODE_COUNTS, list_subsets, list_worst_survivors
 
 KEY = bytes(16)
@@ -102,35 +104,44 @@ class ScriptedHolder:
 
     def __init__(self, delays_s, is_finished):
         self.fragment, self._is_finished = np.empty(0, np.uint8), is_finished
+        self.tags = []
         self._delays_s = itertools.chain(delays_s, itertools.repeat(delays_s[-1]))
 
-    def store_locally(self, federation_id, uploads, fragments):
+    def store_locally(self, request):
         if (delay_s := next(self._delays_s)) is None or self._is_finished.wait(delay_s):
             return 0
-        data = b"".join(itertools.starmap(ctypes.string_at, fragments.extents.tolist()))
-        assert len(data) == fragments.fragment_size
+        head, *parts = itertools.starmap(ctypes.string_at, request.extents.tolist())
+        (item,), data = np.frombuffer(head[8:], ITEM_DTYPE), b"".join(parts)
+        assert len(data) == item["size"]
+        self.tags.append(item["key"].tobytes()[0])
         self.fragment = max(self.fragment, np.frombuffer(data, np.uint8), key=len)
         return 1
 
 
 def distribute_payload(codec, payload, holders):
-    """Return the durability, or None after a refusal. Every link calls its holder in this process."""
-    node_count = codec.grid.node_count
-    statuses = dict.fromkeys(holders, PeerStatus())
+    """Return the placement, or None after a refusal."""
+    placements = distribute_in_layouts({codec.grid.node_count: 0}, payload, holders)
+    return placements and placements[0]
+
+
+def distribute_in_layouts(tag_by_node_count, payload, holders):
+    """Every link calls its holder in this process."""
+    configurations = [
+        Configuration(assign_slices_by_index(count), layout_tag=tag)
+        for count, tag in tag_by_node_count.items()
+    ]
+    node_count, statuses = max(tag_by_node_count), dict.fromkeys(holders, PeerStatus())
     context = SimpleNamespace(
-        grid=codec.grid,
-        config=SimpleNamespace(node_count=node_count),
-        peers=SimpleNamespace(get_serving_nodes=lambda: statuses),
+        state=SimpleNamespace(cluster=SimpleNamespace(list_configurations=lambda: configurations)),
+        peers=SimpleNamespace(get_serving_nodes=lambda count: statuses),
         create_refusal=TimeoutError,
     )
-    links = Links(
-        SimpleNamespace(node_index=ANY, node_count=node_count, round_trips_s=[0] * node_count), None, 1, None
-    )
+    peers = SimpleNamespace(node_index=ANY, node_count=node_count, round_trips_s=[0] * node_count)
+    links = Links(peers, None, 1, None)
     for node, holder in holders.items():
         links.stores[node]._holder = holder
-    runtime, uploads = SimpleNamespace(codec=codec, federation_id=1), np.zeros(1, UPLOAD_DTYPE)
     try:
-        return Distribution(context, links, runtime, uploads, [payload]).wait_until_durable()
+        return Distribution(context, links, [StoredValue(KEY, 1, 0, payload)]).wait_until_durable()
     except UploadRefusedError:
         return None
     finally:
@@ -175,6 +186,43 @@ def test_round_is_refused_before_its_timeout_if_the_second_trip_loses_the_quorum
     payload, scripts = create_payload(100), [(0, None), (None,), (0,), (0,), (0,)]
     holders = {node: ScriptedHolder(script, threading.Event()) for node, script in enumerate(scripts)}
     assert distribute_payload(FragmentCodec(get_grid(7), len(payload)), payload, holders) is None
+
+
+@pytest.mark.parametrize("tag_by_node_count", [{3: 0, 5: 0}, {5: 0, 9: 64}, {9: 64, 3: 65}])
+def test_round_during_a_resize_is_durable_in_both_layouts_or_refused(tag_by_node_count):
+    payload, nodes = create_payload(9001), range(max(tag_by_node_count))
+    holders = {node: ScriptedHolder((0,), threading.Event()) for node in nodes}
+    placements = distribute_in_layouts(tag_by_node_count, payload, holders)
+    for (count, expected_tag), (tag, named, parity_count) in zip(
+        tag_by_node_count.items(), placements, strict=True
+    ):
+        assert tag == expected_tag and max(named) < count
+        assert get_grid(count).is_durable(create_node_mask(named), parity_count)
+        assert all(tag in holders[node].tags for node in named)
+    assert all(holder.tags.count(0) <= 1 for holder in holders.values())
+    holders = {
+        node: ScriptedHolder((0 if node < len(nodes) // 2 else None,), threading.Event()) for node in nodes
+    }
+    assert distribute_in_layouts(tag_by_node_count, payload, holders) is None
+
+
+@pytest.mark.parametrize("node_count", [1, 5, 7, 15, 31])
+def test_frame_with_mixed_sizes_has_the_fragments_of_the_codec(node_count):
+    grid, profile = get_grid(node_count), StoredValue(b"\xff" * 16, 1, 0, create_payload(128))
+    payloads = [StoredValue(KEY, size, 0, create_payload(size)) for size in (1, 256, 9001, 768 * 10, 50_000)]
+    for parity_count in grid.parity_counts:
+        requests = create_store_requests(grid, 64, range(node_count), parity_count, payloads, [profile])
+        for node, request in enumerate(requests):
+            head, *parts = itertools.starmap(ctypes.string_at, request.extents.tolist())
+            expected = [
+                FragmentCodec(grid, len(each.data)).encode_fragment(each.data, node, parity_count)
+                for each in payloads
+            ] + [profile.data]
+            items = np.frombuffer(head[8:], ITEM_DTYPE)
+            assert b"".join(parts) == b"".join(expected) and items["size"].tolist() == list(
+                map(len, expected)
+            )
+            assert [key[0] for key in items["key"].tolist()] == [64] * len(payloads) + [255]
 
 
 @pytest.mark.parametrize(("source_count", "target_count"), [(5, 9), (9, 11), (9, 15), (15, 5), (31, 7)])

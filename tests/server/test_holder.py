@@ -10,12 +10,19 @@ from unittest.mock import AsyncMock, Mock
 import numpy as np
 import pytest
 
-from fedkin.cluster.network.channel import get_extents
 from fedkin.ledger.placement.grid import get_grid
 from fedkin.server.holder.caches import SliceCaches
 from fedkin.server.holder.catch_up import CatchUp
-from fedkin.server.holder.codec import EncodedFragments
-from fedkin.server.holder.frames import UPLOAD_DTYPE, BlendRows, InputState
+from fedkin.server.holder.frames import (
+    ITEM_DTYPE,
+    UPLOAD_DTYPE,
+    BlendReply,
+    BlendRequest,
+    BlendRows,
+    InputState,
+    StoreRequest,
+    allocate_outputs,
+)
 from fedkin.server.holder.holder import Holder
 from fedkin.server.holder.reader import UploadLostError
 from fedkin.server.state.federations import FederationRegistry
@@ -24,12 +31,12 @@ from tests.storage.stores import open_store
 
 
 class HolderNode:
-    def __init__(self, fragments):
+    def __init__(self, fragments, cache_bytes=2**24):
         self.fragments, self.driver = fragments, LedgerDriver(3)
         self.registry = FederationRegistry(self.driver.machine)
         self.registry.rebuild_runtimes()
         self.context = SimpleNamespace(
-            config=SimpleNamespace(cache_bytes=2**24, node_index=0),
+            config=SimpleNamespace(cache_bytes=cache_bytes, node_index=0),
             grid=get_grid(3),
             registry=self.registry,
             state=self.driver.machine.state,
@@ -39,7 +46,7 @@ class HolderNode:
             incarnation=1,
         )
         self.caches = SliceCaches(self.context)
-        self.holder = Holder(self.context, self.caches, Mock(is_copying=False, lost_ids=set()))
+        self.holder = Holder(self.context, self.caches, Mock(is_in_sync=True, lost_ids=set()))
 
     @property
     def runtime(self):
@@ -56,18 +63,34 @@ class HolderNode:
         self.registry.index_changed_clients()
         return np.array([(record.attempt_id, upload_id, index)], UPLOAD_DTYPE)
 
-    def store_upload(self, upload, value):
-        values = np.full(self.runtime.codec.slice_size // 4, value, np.float32)
-        fragments = EncodedFragments(get_extents(values), values.nbytes, (values,))
-        assert self.holder.store_locally(self.runtime.federation_id, upload, fragments) == 1
+    def store_values(self, uploads, values):
+        size, federation_id = self.runtime.codec.slice_size, self.runtime.federation_id
+        items = [(key, federation_id, index, size, size) for key, _, index in uploads.tolist()]
+        return self.holder.store_locally(StoreRequest.from_items(np.array(items, ITEM_DTYPE), values))
 
-    def blend_uploads(self, *uploads):
+    def store_upload(self, upload, value):
+        assert (
+            self.store_values(upload, [np.full(self.runtime.codec.slice_size // 4, value, np.float32)]) == 1
+        )
+
+    def blend_rows(self, rows, **fields):
+        sizes = np.full(len(rows.input_counts), self.runtime.codec.slice_size)
+        federation_ids = np.full(len(sizes), self.runtime.federation_id)
+        request = BlendRequest(0, 0, True, federation_ids, sizes, rows, *allocate_outputs(sizes))
+        return BlendReply(
+            self.holder.blend_slice(request._replace(**fields)), request.buffers.reshape(len(sizes), -1)
+        )
+
+    def blend_uploads(self, *uploads, **fields):
         weights = np.full(len(uploads), 1 / len(uploads))
-        rows = BlendRows(np.array([len(uploads)]), np.concatenate(uploads), weights)
-        return self.holder.blend_slice(self.runtime.federation_id, 0, rows)
+        return self.blend_rows(
+            BlendRows(np.array([len(uploads)]), np.concatenate(uploads), weights), **fields
+        )
 
     def list_cached(self, caches, uploads):
-        return caches.get_cache(self.runtime, 0).contains_keys(np.concatenate(uploads)["key"]).tolist()
+        return caches.cache.contains_keys(
+            np.concatenate(uploads)["key"], self.runtime.codec.slice_size
+        ).tolist()
 
 
 @pytest.fixture
@@ -101,8 +124,8 @@ def test_blend_finds_a_slice_that_arrives_while_it_waits(node, monkeypatch):
 
 @pytest.mark.parametrize("max_load_count", [0, 2, 3, 4])
 def test_loads_are_bounded_and_an_unreadable_input_declines_only_its_rows(node, monkeypatch, max_load_count):
+    node = HolderNode(node.fragments, cache_bytes=1)
     a, b, c, d = uploads = list(map(node.commit_upload, ["a", "b", "c", "d"]))
-    node.caches.max_bytes = 0
     for upload, value in zip(uploads, [1, 2, 4, 8], strict=True):
         node.store_upload(upload, value)
     read_fragments, key_counts = node.fragments.read_fragments, []
@@ -115,12 +138,43 @@ def test_loads_are_bounded_and_an_unreadable_input_declines_only_its_rows(node, 
 
     monkeypatch.setattr(node.fragments, "read_fragments", read_all_but_last)
     max_bytes = max_load_count * node.runtime.codec.slice_size
-    monkeypatch.setattr("fedkin.server.holder.holder.MAX_LOAD_BYTES", max_bytes)
+    monkeypatch.setattr("fedkin.server.holder.loading_blend.MAX_LOAD_BYTES", max_bytes)
     rows = BlendRows(np.array([3, 4, 2]), np.concatenate([a, b, c, a, b, d, c, b, c]), np.full(9, 0.25))
-    reply = node.holder.blend_slice(node.runtime.federation_id, 0, rows)
+    reply = node.blend_rows(rows)
     assert rows.list_complete_rows(reply.states) == [0, 2]
     assert reply.slices[[0, 2]].view(np.float32)[:, 0].tolist() == [1.75, 1.5]
     assert max(key_counts) == max(max_load_count, 1)
+
+
+def test_shared_request_blends_the_cached_rows_and_reads_no_disk(node, monkeypatch):
+    a, b, c = uploads = list(map(node.commit_upload, "abc"))
+    for upload, value in zip(uploads, [1, 2, 4], strict=True):
+        node.store_upload(upload, value)
+    node.caches.cache.evict_keys(c["key"])
+    monkeypatch.setattr(node.fragments, "read_fragments", None)
+    rows = BlendRows(np.array([2, 2]), np.concatenate([a, c, a, b]), np.full(4, 0.5))
+    reply = node.blend_rows(rows, may_load=False)
+    assert (reply.states.tolist(), reply.slices[1].view(np.float32)[0]) == ([0, 1, 0, 0], 1.5)
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"layout_tag": 64},
+        {"slice_index": 1},
+        {"federation_ids": np.array([7])},
+        {"slice_sizes": np.array([64])},
+    ],
+)
+def test_request_for_a_slice_that_the_node_does_not_hold_is_declined(node, fields):
+    node.store_upload(upload := node.commit_upload("a"), 1)
+    assert node.blend_uploads(upload, **fields).states.tolist() == [InputState.MISSING]
+
+
+def test_frame_that_is_not_written_leaves_the_cache(node):
+    upload, node.context.is_serving = node.commit_upload("a"), False
+    assert node.store_values(upload, [np.ones(node.runtime.codec.slice_size, np.uint8)]) == 0
+    assert node.list_cached(node.caches, [upload]) == [False]
 
 
 def test_cached_slices_stay_warm_after_a_reset(node):

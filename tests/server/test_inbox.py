@@ -17,9 +17,8 @@ from hypothesis import strategies as st
 
 from fedkin.cluster.network import channel as channel_module
 from fedkin.cluster.network.channel import NO_EXTENTS, Channel, get_extents
-from fedkin.protocol.schema import MAX_PAYLOAD_BYTES
-from fedkin.server.holder.codec import EncodedFragments
-from fedkin.server.holder.frames import MAX_ROUND_ROWS, UPLOAD_DTYPE, StoreRequest
+from fedkin.server.holder.cache import SliceCache
+from fedkin.server.holder.frames import ITEM_DTYPE, MAX_FRAME_BYTES, MAX_ITEM_COUNT, StoreRequest
 from fedkin.server.holder.inbox import _WORD_COUNT, Inbox
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
@@ -29,27 +28,32 @@ INCARNATION = 2**63 - 1
 KEY_UPDATE_TYPE = 24
 
 
+def count_queued_frames(inbox):
+    size = ctypes.c_int()
+    fcntl.ioctl(inbox._reader, termios.FIONREAD, size)
+    return size.value // (8 * _WORD_COUNT)
+
+
 class RecordingHolder:
     """Lists the rows of each batch. A write lasts until `may_finish` is set."""
 
     def __init__(self):
         self.batches, self.error, self.may_finish = [], None, threading.Event()
         self.may_finish.set()
-        self.inbox = Inbox(self._store_batch)
+        self.cache = SliceCache(2**24)
+        self.inbox = Inbox(self.cache, self._store_batch)
 
-    def _store_batch(self, federation_ids, uploads, batch):
+    def _store_batch(self, items, batch):
         fragments = map(ctypes.string_at, batch.addresses.tolist(), batch.sizes.tolist())
-        self.batches.append(list(zip(federation_ids.tolist(), uploads.tolist(), fragments, strict=True)))
-        assert batch.keys.tolist() == uploads["key"].tolist()
+        self.batches.append(list(zip(items.tolist(), fragments, strict=True)))
+        assert batch.keys.tolist() == items["key"].tolist()
         self.may_finish.wait()
         if self.error:
             raise self.error
         return INCARNATION
 
     def count_queued_frames(self):
-        size = ctypes.c_int()
-        fcntl.ioctl(self.inbox._reader, termios.FIONREAD, size)
-        return size.value // (8 * _WORD_COUNT)
+        return count_queued_frames(self.inbox)
 
     @contextlib.contextmanager
     def open_channel(self):
@@ -67,13 +71,16 @@ class RecordingHolder:
 
 
 def create_frame(generator, federation_id, count, size):
-    """Return a request whose extents are cut at random positions, and the rows that it must store."""
-    uploads = np.frombuffer(generator.bytes(count * UPLOAD_DTYPE.itemsize), UPLOAD_DTYPE)
-    data = generator.integers(256, size=count * size, dtype=np.uint8)
-    parts = [part.copy() for part in np.split(data, np.sort(generator.integers(len(data) + 1, size=count)))]
-    request = StoreRequest(federation_id, uploads, EncodedFragments(get_extents(*parts), size, tuple(parts)))
-    fragments = map(bytes, data.reshape(count, size))
-    return request, [(federation_id, *row) for row in zip(uploads.tolist(), fragments, strict=True)]
+    """Return a request whose items are cut at random positions, and the rows that it must store."""
+    sizes = [size, *(64 * generator.integers(1, size // 64 + 1, count - 1)).tolist()]
+    items = [
+        (generator.bytes(16), federation_id, index, each, 64 * (index % 2))
+        for index, each in enumerate(sizes)
+    ]
+    values = [generator.integers(256, size=each, dtype=np.uint8) for each in sizes]
+    parts = [part.copy() for value in values for part in np.split(value, [generator.integers(len(value))])]
+    request = StoreRequest.from_items(np.array(items, ITEM_DTYPE), parts)
+    return request, list(zip(items, map(bytes, values), strict=True))
 
 
 @pytest.fixture
@@ -83,7 +90,7 @@ def holder():
 
 def test_frames_of_several_federations_and_sizes_share_one_write(holder):
     generator = np.random.default_rng(0)
-    shapes = [(1, 1, 64), (1, MAX_ROUND_ROWS, 64), (2, 3, 200_000), (7, 1, 2**22), (2, 5, 4032), (1, 2, 640)]
+    shapes = [(1, 1, 64), (1, MAX_ITEM_COUNT, 64), (2, 3, 200_000), (7, 1, 2**22), (2, 5, 4032), (1, 2, 640)]
     requests, rows = zip(*(create_frame(generator, *shape) for shape in shapes), strict=True)
     with ThreadPoolExecutor(len(requests)) as executor, contextlib.ExitStack() as stack:
         holder.may_finish.clear()
@@ -102,9 +109,13 @@ def test_frames_of_several_federations_and_sizes_share_one_write(holder):
         holder.may_finish.set()
         assert [future.result(60) for future in futures] == [INCARNATION] * len(requests)
     assert holder.batches == [rows[0], [row for each in rows[1:] for row in each]]
+    items, values = zip(*(row for each in rows for row in each), strict=True)
+    with holder.cache.pin_slices(np.array(list(items), ITEM_DTYPE)["key"], 64) as addresses:
+        cached = [address and ctypes.string_at(address, 64) for address in addresses.tolist()]
+    assert cached == [item[4] and value[:64] for item, value in zip(items, values, strict=True)]
 
 
-def test_concurrent_channels_deliver_every_frame_intact_while_their_buffers_grow(holder):
+def test_concurrent_channels_deliver_every_frame_intact(holder):
     def send_frames(seed):
         generator, expected = np.random.default_rng(seed), []
         with holder.open_channel() as (client, _, _):
@@ -117,7 +128,7 @@ def test_concurrent_channels_deliver_every_frame_intact_while_their_buffers_grow
 
     with ThreadPoolExecutor(4) as executor:
         for seed, expected in enumerate(list(executor.map(send_frames, range(4)))):
-            assert [row for batch in holder.batches for row in batch if row[0] == seed] == expected
+            assert [row for batch in holder.batches for row in batch if row[0][1] == seed] == expected
 
 
 def test_channel_closes_during_a_write_but_keeps_its_queued_frame_and_leaks_no_descriptor(holder):
@@ -155,20 +166,23 @@ WORDS = st.integers(-(2**63), 2**63 - 1)
 def test_invalid_or_truncated_frame_closes_its_channel_and_stores_nothing(holder):
     @settings(max_examples=200, deadline=None, derandomize=True)
     @given(
-        WORDS | st.integers(-1, MAX_ROUND_ROWS + 1),
+        WORDS | st.integers(-1, MAX_ITEM_COUNT + 1),
         WORDS | st.integers(-1, 40).map(lambda count: 32 * count),
+        WORDS | st.sampled_from([0, 64, 1024]),
         st.integers(1, 60_000),
     )
-    @example(2, 2**62, 1)
-    @example(MAX_ROUND_ROWS, 2**59, 1)
-    @example(1, 2 * MAX_PAYLOAD_BYTES + 64, 1)
-    def check_frame(count, size, missing_bytes):
-        is_valid = (
-            0 < count <= MAX_ROUND_ROWS and 0 < count * size <= 2 * MAX_PAYLOAD_BYTES and size % 64 == 0
-        )
-        data = np.array([1, count, size]).tobytes()
+    @example(2, 2**62, 0, 1)
+    @example(MAX_ITEM_COUNT, 2**56, 0, 1)
+    @example(1, MAX_FRAME_BYTES + 64, 0, 1)
+    @example(1, 64, 128, 1)
+    def check_frame(count, size, slice_size, missing_bytes):
+        data, is_valid = np.array([count]).tobytes(), False
+        if 0 < count <= MAX_ITEM_COUNT:
+            data += np.array([(bytes(16), 1, 0, size, slice_size)] * count, ITEM_DTYPE).tobytes()
+            is_valid = size > 0 and count * (size + 64) - 64 <= MAX_FRAME_BYTES
+            is_valid &= size % 64 == 0 and 0 <= slice_size <= size
         if is_valid:
-            data = (data + bytes(min(count * (UPLOAD_DTYPE.itemsize + size), 60_000)))[:-missing_bytes]
+            data = (data + bytes(min(count * size, 60_000)))[:-missing_bytes]
         with holder.open_channel() as (client, _, serving):
             client.transfer(get_extents(data), NO_EXTENTS)
             if is_valid:

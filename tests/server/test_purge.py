@@ -11,9 +11,7 @@ import numpy as np
 import pytest
 
 from fedkin.cluster.etcd import purge as etcd_purge
-from fedkin.cluster.network.channel import get_extents
 from fedkin.ledger.records import DeletionRecord, ErasureRecord, ModelRecord
-from fedkin.server.holder.codec import EncodedFragments
 from fedkin.server.maintenance import purge
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
@@ -167,8 +165,7 @@ def test_holder_stores_no_upload_whose_attempt_has_expired(tmp_path):
         uploads = np.concatenate([late, node.commit_upload("b")])
         values = np.arange(2 * (size := node.runtime.codec.slice_size), dtype=np.uint8)
         for count in (1, 2):
-            frame = EncodedFragments(get_extents(values[: count * size]), size, (values,))
-            assert node.holder.store_locally(node.runtime.federation_id, uploads[:count], frame) == count - 1
+            assert node.store_values(uploads[:count], np.split(values, 2)[:count]) == count - 1
         stored = fragments.read_fragments(uploads["key"])
         assert stored.sizes.tolist() == [0, size]
         assert stored.buffer[stored.offsets[1] :][:size].tolist() == values[size:].tolist()

@@ -12,9 +12,9 @@ from hypothesis import strategies as st
 from fedkin.compiled.memory import copy_ranges, get_row_addresses
 from fedkin.ledger.placement.grid import get_grid
 from fedkin.ledger.rules.retention import MAX_ATTEMPT_AGE_S
-from fedkin.server.holder.cache import SliceCache, get_target_count
+from fedkin.server.holder.cache import SliceCache
 from fedkin.server.holder.caches import SliceCaches
-from fedkin.server.holder.frames import UPLOAD_DTYPE
+from fedkin.server.holder.frames import MAX_ROUND_ROWS
 from fedkin.server.state.federations import FederationRegistry
 from fedkin.testing import LocalCluster
 from tests.http.raw_client import RawClient, create_body, create_parameters
@@ -28,10 +28,9 @@ def create_slices(numbers):
     return np.repeat(np.array(numbers, np.int64), SLICE_SIZE // 8).view(np.uint8).reshape(-1, SLICE_SIZE)
 
 
-def put_slices(cache, numbers, target_count=None):
-    uploads, slices = np.zeros(len(numbers), UPLOAD_DTYPE), create_slices(numbers)
-    uploads["key"], uploads["upload_id"] = create_keys(numbers), numbers
-    cache.put_slices(uploads, get_row_addresses(slices), target_count)
+def put_slices(cache, numbers, federation_id=1, client_index=0):
+    slices, indexes = create_slices(numbers), np.full(len(numbers), client_index)
+    cache.put_slices(create_keys(numbers), federation_id, indexes, get_row_addresses(slices), SLICE_SIZE)
 
 
 def list_pinned(numbers, addresses):
@@ -44,14 +43,8 @@ def list_pinned(numbers, addresses):
 
 
 def list_cached(cache, numbers):
-    with cache.pin_slices(create_keys(numbers)) as addresses:
+    with cache.pin_slices(create_keys(numbers), SLICE_SIZE) as addresses:
         return list_pinned(numbers, addresses)
-
-
-def create_cache(slot_count, live_numbers=()):
-    return SliceCache(
-        SLICE_SIZE, slot_count * SLICE_SIZE, lambda uploads: np.isin(uploads["upload_id"], list(live_numbers))
-    )
 
 
 class CachingNode:
@@ -64,7 +57,8 @@ class CachingNode:
         config = SimpleNamespace(cache_bytes=2**24, node_index=0)
         state = self.driver.machine.state
         context = SimpleNamespace(config=config, grid=get_grid(3), registry=registry, state=state)
-        self.cache = SliceCaches(context).get_cache(registry.get_runtime("f"), 0)
+        self.caches = SliceCaches(context)
+        self.cache = self.caches.cache
 
     def store_upload(self, client_id):
         self._sequence += 1
@@ -72,8 +66,10 @@ class CachingNode:
         sketch = runtime.attention.sketcher.compute_sketch(runtime.initial_payload)
         profile = runtime.attention.select_neighbors(index, sketch).profile
         record = self.driver.create_upload(client_id, self._sequence, profile=profile)
-        uploads, slices = np.array([(record.attempt_id, 0, index)], UPLOAD_DTYPE), create_slices([0])
-        self.cache.put_slices(uploads, get_row_addresses(slices), get_target_count(runtime.latest_count))
+        keys, slices = create_keys([int.from_bytes(record.attempt_id)]), create_slices([0])
+        self.cache.put_slices(
+            keys, runtime.federation_id, np.array([index]), get_row_addresses(slices), SLICE_SIZE
+        )
         return record
 
     def commit_upload(self, record):
@@ -85,12 +81,17 @@ class CachingNode:
     def run_traffic(self, duration_s):
         """Client d uploads, and in every 2 s needs all slots beyond those of the latest uploads."""
         for _ in range(0, duration_s, 2):
-            for _ in range(get_target_count(4)):
+            for _ in range(4 + MAX_ROUND_ROWS):
                 self.commit_upload(self.store_upload("d"))
             self.driver.advance_time(2)
+            self.limit_size()
+
+    def limit_size(self):
+        self.caches.update_target()
+        self.caches.evict_displaced_slices()
 
     def is_cached(self, record):
-        return self.cache.contains_keys(create_keys([int.from_bytes(record.attempt_id)]))[0]
+        return self.cache.contains_keys(create_keys([int.from_bytes(record.attempt_id)]), SLICE_SIZE)[0]
 
 
 def test_only_latest_uploads_stay_forever():
@@ -99,7 +100,7 @@ def test_only_latest_uploads_stay_forever():
     assert list(map(node.is_cached, records)) == [True, True, True]
     node.run_traffic(int(MAX_ATTEMPT_AGE_S) + 10)
     assert list(map(node.is_cached, records)) == [False, True, False]
-    assert node.cache.size_bytes <= get_target_count(2) * SLICE_SIZE
+    assert node.cache.size_bytes <= (2 + MAX_ROUND_ROWS) * SLICE_SIZE
 
 
 def test_new_slice_survives_a_commit_that_is_applied_ten_seconds_late():
@@ -118,15 +119,28 @@ def test_displaced_slices_stay_for_retries_until_their_slots_are_needed():
     node = CachingNode()
     displaced, _ = (node.commit_upload(node.store_upload("a")) for _ in range(2))
     node.driver.advance_time(120)
-    for _ in range(get_target_count(2) // 2):
+    for _ in range((2 + MAX_ROUND_ROWS) // 2):
         node.commit_upload(node.store_upload("d"))
+    node.limit_size()
     assert node.is_cached(displaced)
     node.run_traffic(2)
     assert not node.is_cached(displaced)
 
 
+def test_slices_of_unknown_federations_and_layouts_are_evicted_below_the_target():
+    node = CachingNode()
+    record = node.commit_upload(node.store_upload("a"))
+    put_slices(node.cache, [1], federation_id=2**62, client_index=2**40)
+    slices, federation_id = create_slices([0]), node.driver.federation.federation_id
+    node.cache.put_slices(
+        create_keys([64 << 120]), federation_id, np.array([0]), get_row_addresses(slices), SLICE_SIZE
+    )
+    node.limit_size()
+    assert node.is_cached(record) and node.cache.size_bytes == SLICE_SIZE
+
+
 def test_cache_of_half_the_working_set_keeps_the_slices_that_blends_use():
-    cache = create_cache(50, live_numbers=range(100))
+    cache = SliceCache(50 * SLICE_SIZE)
     for number in range(100):
         put_slices(cache, [number])
         assert list_cached(cache, range(10)) == list(range(min(number + 1, 10)))
@@ -134,65 +148,66 @@ def test_cache_of_half_the_working_set_keeps_the_slices_that_blends_use():
     assert len(list_cached(cache, range(100))) >= 45
 
 
+def test_table_that_grows_between_evictions_keeps_every_other_slice():
+    cache, generator, expected = SliceCache(2**24), random.Random(0), set()
+    for _ in range(100):
+        added, evicted = (generator.sample(range(2000), 50) for _ in range(2))
+        put_slices(cache, added)
+        cache.evict_keys(create_keys(evicted))
+        expected = expected.union(added).difference(evicted)
+    assert list_cached(cache, range(2000)) == sorted(expected)
+    assert cache.size_bytes == len(expected) * SLICE_SIZE
+
+
 NUMBERS = st.lists(st.integers(1, 30), unique=True, max_size=8)
-OPERATIONS = st.tuples(
-    st.sampled_from(["put", "put", "pin", "unpin", "limit", "live"]), NUMBERS, st.integers(0, 20)
-)
+OPERATIONS = st.tuples(st.sampled_from(["put", "put", "pin", "unpin", "evict"]), NUMBERS, st.integers(0, 20))
 
 
 @settings(derandomize=True, deadline=None, max_examples=300)
 @given(st.integers(0, 20), st.lists(OPERATIONS, max_size=40))
-def test_size_is_exact_and_within_the_bound(slot_count, operations):
+def test_size_is_exact_and_within_the_bound(max_count, operations):
     """The cache is a dictionary that loses a key only for the reasons below."""
-    live, pins, cached, limit = set(), [], set(), slot_count
-    cache = create_cache(slot_count, live)
+    cache, pins, cached = SliceCache(max_count * SLICE_SIZE), [], set()
     for operation, numbers, count in operations:
         pinned = {number for _, *each in pins for number in list_pinned(*each)}
-        kept, added = cached, set()
+        expected = cached
         if operation == "put":
-            put_slices(cache, numbers, count)
-            is_full = len(cached & live | pinned) + len(numbers) > limit
-            kept, added = pinned if is_full else cached & live | pinned, set(numbers)
+            put_slices(cache, numbers)
+            expected = cached | set(numbers)
         elif operation == "pin":
-            manager = cache.pin_slices(create_keys(numbers))
+            manager = cache.pin_slices(create_keys(numbers), SLICE_SIZE)
             pins.append((manager, numbers, manager.__enter__()))
         elif operation == "unpin" and pins:
             pins.pop(count % len(pins))[0].__exit__(None, None, None)
-        elif operation == "limit":
-            cache.set_limit(count * SLICE_SIZE)
-            # A limit is ignored while it would free a pinned slot.
-            if not pinned or cache.size_bytes <= count * SLICE_SIZE:
-                kept, limit = pinned if count < limit else cached, min(count, slot_count)
-        elif operation == "live":
-            live ^= set(numbers)
-        previous, cached = cached, set(list_cached(cache, range(1, 31)))
-        assert kept <= cached <= previous | added
-        assert added - previous <= cached or len(pinned) + len(added) > limit
-        assert cache.free_count == limit - len(cached)
-        assert len(cached) * SLICE_SIZE <= cache.size_bytes <= limit * SLICE_SIZE
+        elif operation == "evict":
+            cache.evict_keys(create_keys(numbers))
+            expected = cached - set(numbers) | pinned
+        cached = set(list_cached(cache, range(1, 31)))
+        assert pinned <= cached <= expected and len(cached) == min(len(expected), max_count)
+        assert len(cached) * SLICE_SIZE == cache.size_bytes == cache.copy_entries()["size"].sum()
     for _, numbers, addresses in pins:
         assert set(list_pinned(numbers, addresses)) <= cached
 
 
 def test_pinned_slices_keep_their_bytes_while_threads_replace_and_shrink_the_cache():
-    cache = create_cache(64, live_numbers=range(0, 200, 3))
+    cache = SliceCache(64 * SLICE_SIZE)
 
     def use_cache(seed):
         generator, hit_count = random.Random(seed), 0
         for _ in range(300):
             numbers = generator.sample(range(200), 8)
-            put_slices(cache, numbers, generator.choice([None, 16]))
-            with cache.pin_slices(create_keys(numbers)) as addresses:
+            put_slices(cache, numbers)
+            with cache.pin_slices(create_keys(numbers), SLICE_SIZE) as addresses:
                 put_slices(cache, generator.sample(range(200), 8))
-                cache.set_limit(generator.choice([8, 32, 64, 64, 64]) * SLICE_SIZE)
+                cache.evict_keys(create_keys(generator.sample(range(200), 50)))
                 hit_count += len(list_pinned(numbers, addresses))
         return hit_count
 
     with ThreadPoolExecutor(4) as executor:
         assert min(executor.map(use_cache, range(4))) > 300
-    cache.set_limit(64 * SLICE_SIZE)
+    cache.evict_keys(create_keys(range(200)))
     put_slices(cache, range(200, 264))
-    assert list_cached(cache, range(264)) == list(range(200, 264)), "a slot has leaked"
+    assert list_cached(cache, range(264)) == list(range(200, 264)), "a pin has leaked"
 
 
 @contextmanager
@@ -205,20 +220,13 @@ def limit_address_space(free_bytes):
         resource.setrlimit(resource.RLIMIT_AS, limits)
 
 
-def test_cache_that_cannot_map_more_memory_reuses_its_slots():
-    slice_size = 2**26
-    cache = SliceCache(slice_size, 100 * slice_size, lambda uploads: np.ones(len(uploads), bool))
-    uploads, addresses = (
-        np.zeros(8, UPLOAD_DTYPE),
-        get_row_addresses(data := np.zeros((1, slice_size), np.uint8)),
-    )
-    uploads["key"] = create_keys(range(1, 9))
-    assert cache.put_slices(uploads[:1], addresses)
-    with limit_address_space(slice_size * 3 // 2):
-        for index in range(1, 8):
-            assert cache.put_slices(uploads[index : index + 1], addresses)
-        cache.add_spare_slots(50)
-    assert cache.contains_keys(uploads["key"])[-1] and cache.size_bytes < 8 * data.size
+def test_cache_that_cannot_allocate_more_memory_evicts_its_slices():
+    size, keys = 2**26, create_keys(range(1, 17))
+    cache, addresses = SliceCache(100 * size), get_row_addresses(data := np.zeros((1, size), np.uint8))
+    cache.put_slices(keys[:1], 1, np.zeros(1, int), addresses, size)
+    with limit_address_space(size * 3 // 2):
+        cache.put_slices(keys[1:], 1, np.zeros(15, int), addresses.repeat(15), size)
+    assert cache.contains_keys(keys, size)[-1] and cache.size_bytes < len(keys) * data.size
 
 
 def test_node_with_an_address_space_limit_serves_many_federations():

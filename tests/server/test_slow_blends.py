@@ -68,13 +68,15 @@ def test_slow_reads_do_not_block_the_uploads_of_another_federation():
         for reader in readers:
             sync_model(reader, 1)
             reader.send("PUT", "/uploads/2", create_body(2, 10))
-        expected_count = read_metrics(cluster)["fedkin_round_uploads_count"] + len(readers)
+        expected_count = read_metrics(cluster)["fedkin_round_uploads_count"]
         with inject_fault(cluster, [0], "delay_blends"):
             for reader in readers:
                 executor.submit(reader.send, "GET", "/model")
-            wait_until(
-                lambda: read_metrics(cluster)["fedkin_round_uploads_count"] >= expected_count, "all read"
-            )
+                expected_count += 1
+                wait_until(
+                    lambda count=expected_count: read_metrics(cluster)["fedkin_round_uploads_count"] >= count,
+                    "the read has a round of its own",
+                )
             assert writer.send("PUT", "/uploads/1", create_body(1, 10)).status == 200
 
 
@@ -163,7 +165,7 @@ async def test_late_models_are_retained_within_a_size_and_a_time(monkeypatch):
     blends, model = SharedBlends(), ModelBytes(np.zeros(10, np.uint8), "")
     cases = {b"a": (model, True), b"b": (model, True), b"c": (model, True), b"d": (model, False)}
     for key, (result, is_late) in (cases | {b"e": (UnavailableError("declined"), True)}).items():
-        blend = blends.add_blend(PendingBlend(BlendPlan((key, 1, 0), [], [], [1.0])))
+        blend = blends.add_blend(PendingBlend(None, BlendPlan((key, 1, 0), [], [], [1.0])))
         blends.finish_blend(blend, result, is_late=is_late)
     assert [key for key in [*cases, b"e"] if blends.find_blend(key)] == [b"b", b"c"]
     with pytest.raises(UnavailableError, match="declined"):

@@ -16,7 +16,7 @@ from tests.server.test_slow_blends import create_patched_command, enroll_client
 NODE_COMMAND = create_patched_command(
     "import fedkin.server.sync.distribution as module\n"
     "module.get_hedge_delay_s = lambda _: 60\n"
-    "module.Links.list_timely_nodes = lambda _, nodes: nodes"
+    "module.Links.list_timely_nodes = lambda _, nodes, quorum_size: nodes"
 )
 
 

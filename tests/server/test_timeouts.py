@@ -14,7 +14,7 @@ from fedkin.ledger.log.appender import COMMIT_TIMEOUT_S
 from fedkin.ledger.rules.retention import MAX_ATTEMPT_AGE_S
 from fedkin.protocol.schema import MAX_PAYLOAD_BYTES
 from fedkin.server import timeouts
-from fedkin.server.sync.coordinator import MAX_ROUND_BYTES
+from fedkin.server.sync.round_queue import MAX_ROUND_BYTES
 from fedkin.storage.appender import MAX_UNSYNCED_BYTES
 
 VALUES = {name: value for name, value in vars(timeouts).items() if name.endswith("_S")} | {

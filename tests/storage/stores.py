@@ -35,7 +35,7 @@ def encode_segment(segment, fragments):
     batch = create_batch(dict(enumerate(fragments)))
     batch.compute_checksums()
     entries = batch.assign_position(segment, 0).tolist()
-    return bytearray(batch.buffer[: sum(entries[-1][2:]) + 64]), entries
+    return bytearray(batch.buffers[0][: sum(entries[-1][2:]) + 64]), entries
 
 
 def open_store(directory, **options):

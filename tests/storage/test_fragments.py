@@ -16,15 +16,15 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedkin.cluster.network.channel import get_extents
-from fedkin.server.holder.codec import EncodedFragments
-from fedkin.server.holder.frames import UPLOAD_DTYPE
+from fedkin.server.holder.cache import SliceCache
+from fedkin.server.holder.frames import ITEM_DTYPE, StoreRequest
 from fedkin.server.holder.inbox import Inbox
 from fedkin.server.maintenance.scrubbing import scrub_fragments
 from fedkin.storage.compaction import compact_segments
 from fedkin.storage.errors import DiskFullError, StoreClosedError
 from fedkin.storage.records import RecordBatch
 from fedkin.testing.node_process import wait_until
+from tests.server.test_inbox import count_queued_frames
 from tests.storage.stores import (
     create_batch,
     create_fragment,
@@ -106,22 +106,20 @@ def test_store_behaves_like_a_dictionary(operations):
         store.close()
 
 
-def test_write_is_acknowledged_only_after_the_sync_and_shares_it(store, sync_gate, monkeypatch):
+def test_write_is_acknowledged_only_after_the_sync_and_shares_it(store, sync_gate):
     permits, calls = sync_gate
-    inbox = Inbox(lambda federation_ids, uploads, batch: store.write_batch(batch) or 7)
-    real_read, waiting_events = os.eventfd_read, []
-    monkeypatch.setattr(os, "eventfd_read", lambda event: waiting_events.append(event) or real_read(event))
+    inbox = Inbox(SliceCache(0), lambda items, batch: store.write_batch(batch) or 7)
 
     def store_frame(number):
-        data, uploads = create_fragment(number), np.array([(number.to_bytes(16), 0, 0)], UPLOAD_DTYPE)
-        extents = get_extents(memoryview(data)[:7], memoryview(data)[7:])
-        return inbox.store_locally(1, uploads, EncodedFragments(extents, len(data), ()))
+        data = memoryview(create_fragment(number))
+        items = np.array([(number.to_bytes(16), 1, 0, len(data), 0)], ITEM_DTYPE)
+        return inbox.store_locally(StoreRequest.from_items(items, [data[:7], data[7:]]))
 
     with ThreadPoolExecutor(21) as executor:
         futures = [executor.submit(store_frame, 0)]
         wait_until(lambda: calls, "the first sync has started")
         futures += [executor.submit(store_frame, number) for number in range(1, 21)]
-        wait_until(lambda: len(waiting_events) == 21, "the later writes are queued")
+        wait_until(lambda: count_queued_frames(inbox) == 20, "the later writes are queued")
         assert not any(future.done() for future in futures)
         assert read_all(store) == {}
         permits.release()
@@ -131,6 +129,8 @@ def test_write_is_acknowledged_only_after_the_sync_and_shares_it(store, sync_gat
     assert [future.result() for future in futures] == [7] * 21
     assert read_all(store) == {number: create_fragment(number) for number in range(21)}
     assert len(calls) == 2
+    ((segment, _),) = store.segments.values()
+    assert len(segment.load_entries()) == 21, "a scan must skip the padding between the frames"
 
 
 def test_live_write_waits_for_a_bounded_part_of_a_compaction(store, monkeypatch):

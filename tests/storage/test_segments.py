@@ -67,8 +67,8 @@ def test_index_file_saves_the_scan_unless_the_segment_was_truncated(tmp_path):
 def test_future_format_version_is_an_error():
     batch = create_batch({0: b"fragment" * 8})
     batch.compute_checksums()
-    batch.buffer[:HEADER_BYTES].view(HEADER_DTYPE)["version"] = FORMAT_VERSION + 1
+    batch.buffers[0][:HEADER_BYTES].view(HEADER_DTYPE)["version"] = FORMAT_VERSION + 1
     batch.assign_position(SEGMENT, 0)
-    data = batch.buffer
+    data = batch.buffers[0]
     with pytest.raises(ConfigurationError, match=f"format version {FORMAT_VERSION + 1}"):
         SEGMENT.scan_records(bytes(data))

@@ -12,18 +12,23 @@ from typing import Any, NamedTuple
 
 import numba
 import numpy as np
+from numba import types
 from numba.np.unsafe.ndarray import to_fixed_tuple
 from numpy.typing import NDArray
 
 from fedkin.attention.int8_blend import accumulate_blocks, blend_blocks, compute_factors, round_blocks
+from fedkin.compiled import libc
 from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
-from fedkin.compiled.memory import get_address, view_memory
+from fedkin.compiled.memory import copy_ranges, get_address, view_memory
 from fedkin.protocol.int8 import BLOCK_BYTES, Int8Schema
 from fedkin.protocol.schema import DTYPES, FLOAT_LIMITS, Buffer, Bytes, Schema, view_bytes
 
 _BLOCK_ELEMENTS = 32768
 _STREAM_COUNT = 11
 """Inputs per pass. One core needs this many streams to saturate its memory bandwidth; 33 is 3 passes."""
+# The kinds of a program's steps. That of floats is their size in bytes.
+_END, _COPY, _FLOAT16, _BLOCKS, _FLOAT32, _FLOAT64 = 0, 1, 2, 3, 4, 8
+_STEP_WORDS = 5
 
 
 class _FloatRange(NamedTuple):
@@ -61,22 +66,34 @@ def blend_rows(
     if input_counts.min() < 1 or input_counts.max() > max_input_count:
         raise ValueError(f"input_counts must be between 1 and {max_input_count}, got {input_counts}")
     # Writable and contiguous, so that one compiled signature serves every caller.
-    rows = (
+    program = create_blend_program(schema, start, size_bytes)
+    _blend_rows(
+        program.ctypes.data,
         np.require(input_addresses, np.uintp, ("C", "W")),
         np.require(weights, np.float64, ("C", "W")),
         np.require(input_counts, np.int64, ("C", "W")),
         np.require(output_addresses, np.uintp, ("C", "W")),
     )
+
+
+def create_blend_program(schema: Schema, start: int, size_bytes: int) -> NDArray[np.int64]:
+    """Describe a byte range to `blend_row`, so that one compiled call can blend rows of any schemas.
+
+    Each row is a step: its kind, offset and element count, and two parameters. The last kind is `_END`.
+    """
     position = _get_block_bytes(schema, start, size_bytes)
-    if isinstance(schema, Int8Schema):
-        blend_blocks(*rows, start, position // BLOCK_BYTES)
+    steps = [(_BLOCKS, 0, position // BLOCK_BYTES, start, 0)] if position else []
     for offset, count, dtype, table, limit in _list_float_ranges(schema, start, size_bytes):
         if position < offset:
-            _copy_first_inputs(rows[0], rows[3], position, offset)
+            steps.append((_COPY, position, offset - position, 0, 0))
         position = offset + count * dtype.itemsize
-        _blend_floats(*rows, offset, count, dtype, table, limit)
-    if position < size_bytes:
-        _copy_first_inputs(rows[0], rows[3], position, size_bytes)
+        limit_bits, table_address = (
+            int(np.float64(limit).view(np.int64)),
+            0 if table is None else table.ctypes.data,
+        )
+        steps.append((dtype.itemsize, offset, count, limit_bits, table_address))
+    steps += [(_COPY, position, size_bytes - position, 0, 0), (_END, 0, 0, 0, 0)]
+    return np.array(steps, np.int64)
 
 
 def blend_stream(
@@ -94,9 +111,7 @@ def blend_stream(
     seed = compute_factors(np.array(weights), factors)
     for index, address in enumerate(input_addresses):
         if not index:
-            _copy_first_inputs(
-                np.array([[address]], np.uintp), np.array([output_address], np.uintp), 0, len(output)
-            )
+            copy_ranges(*np.array([[output_address], [address], [len(output)]]))
         accumulate_blocks(address, factors[index], block_sums, output_address)
         for each, sums in zip(ranges, float_sums, strict=True):
             _accumulate_floats(address + each.offset, weights[index], each.dtype, each.table, sums)
@@ -183,34 +198,6 @@ def _encode_value(value: float, table: NDArray[np.float32] | None) -> Any:
 
 
 @numba.njit(nogil=True, cache=IS_CACHE_WRITABLE)
-def _copy_first_inputs(
-    input_addresses: NDArray[np.uintp], output_addresses: NDArray[np.uintp], start: int, stop: int
-) -> None:
-    for row in range(len(output_addresses)):
-        source = view_memory(input_addresses[row, 0], start, stop - start, np.uint8)
-        target = view_memory(output_addresses[row], start, stop - start, np.uint8)
-        for i in range(len(target)):
-            target[i] = source[i]
-
-
-@numba.njit(nogil=True, cache=IS_CACHE_WRITABLE)
-def _blend_floats(
-    input_addresses: NDArray[np.uintp],
-    weights: NDArray[np.float64],
-    input_counts: NDArray[np.int64],
-    output_addresses: NDArray[np.uintp],
-    offset: int,
-    element_count: int,
-    dtype: Any,
-    table: NDArray[np.float32] | None,
-    limit: float,
-) -> None:
-    for row, count in enumerate(input_counts):
-        output = view_memory(output_addresses[row], offset, element_count, dtype)
-        _sum_inputs(input_addresses[row, :count], offset, weights[row, :count], dtype, table, limit, output)
-
-
-@numba.njit(nogil=True, cache=IS_CACHE_WRITABLE)
 def _accumulate_floats(
     address: int, weight: float, dtype: Any, table: NDArray[np.float32] | None, sums: NDArray[np.float64]
 ) -> None:
@@ -284,3 +271,54 @@ def _sum_inputs(
         block = output[block_start : block_start + count]
         for i in range(count):
             block[i] = _encode_value(min(max(sums[i], -limit), limit), table)
+
+
+@numba.njit
+def _blend_floats(
+    addresses: NDArray[np.uintp],
+    weights: NDArray[np.float64],
+    output: int,
+    step: NDArray[np.int64],
+    dtype: Any,
+    table: NDArray[np.float32] | None,
+) -> None:
+    values = view_memory(output, step[1], step[2], dtype)
+    _sum_inputs(addresses, step[1], weights, dtype, table, step.view(np.float64)[3], values)
+
+
+@numba.njit(
+    types.void(types.int64, types.uintp[::1], types.float64[::1], types.int64),
+    nogil=True,
+    cache=IS_CACHE_WRITABLE,
+)
+def blend_row(program: int, addresses: NDArray[np.uintp], weights: NDArray[np.float64], output: int) -> None:
+    """`program` is the address of a result of `create_blend_program`."""
+    kind = _COPY
+    while kind != _END:
+        step = view_memory(program, 0, _STEP_WORDS, np.int64)
+        kind, offset, count = step[0], step[1], step[2]
+        if kind == _BLOCKS:
+            blend_blocks(addresses.view(np.intp), weights, output, step[3], count)
+        elif kind == _COPY:
+            libc.memmove(output + offset, np.intp(addresses[0]) + offset, count)
+        elif kind == _FLOAT16:
+            _blend_floats(
+                addresses, weights, output, step, np.uint16, view_memory(step[4], 0, 2**16, np.float32)
+            )
+        elif kind == _FLOAT32:
+            _blend_floats(addresses, weights, output, step, np.float32, None)
+        elif kind == _FLOAT64:
+            _blend_floats(addresses, weights, output, step, np.float64, None)
+        program += step.nbytes
+
+
+@numba.njit(nogil=True, cache=IS_CACHE_WRITABLE)
+def _blend_rows(
+    program: int,
+    input_addresses: NDArray[np.uintp],
+    weights: NDArray[np.float64],
+    input_counts: NDArray[np.int64],
+    output_addresses: NDArray[np.uintp],
+) -> None:
+    for row, count in enumerate(input_counts):
+        blend_row(program, input_addresses[row, :count], weights[row, :count], output_addresses[row])

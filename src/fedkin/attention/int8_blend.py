@@ -53,34 +53,26 @@ _MAGNITUDE_MASKS = np.where(_LANES < BLOCK_HEADER_BYTES, 0, 0x7FFFFFFF).astype(n
 
 @numba.njit(nogil=True, cache=IS_CACHE_WRITABLE)
 def blend_blocks(
-    input_addresses: NDArray[np.uintp],
-    weights: NDArray[np.float64],
-    input_counts: NDArray[np.int64],
-    output_addresses: NDArray[np.uintp],
-    start: int,
-    block_count: int,
+    addresses: NDArray[np.intp], weights: NDArray[np.float64], output: int, start: int, block_count: int
 ) -> None:
-    """Blend `block_count` valid blocks of each row. The addresses point to byte `start` of the payloads."""
-    factors = np.empty(weights.shape[1], np.float32)
-    lanes = load_vector(_LANES.ctypes.data, np.uint32)
+    """Blend `block_count` valid blocks. The addresses point to byte `start` of the payloads."""
     offsets = range(0, block_count * BLOCK_BYTES, BLOCK_BYTES)
-    for row, input_count in enumerate(input_counts):
-        addresses, output = input_addresses[row].view(np.intp), np.intp(output_addresses[row])
-        if input_count == 1:
-            for offset in offsets:
-                store_vector(output + offset, load_vector(addresses[0] + offset, np.int8))
-            continue
-        seed = compute_factors(weights[row, :input_count], factors)
+    if len(addresses) == 1:
         for offset in offsets:
-            total, flags = fill_vector(0, np.float32), NON_NEGATIVE_FLAG
-            for index in range(input_count):
-                address = addresses[index] + offset
-                prefetch_line(address + _PREFETCH_DISTANCE_BYTES)
-                flags &= load_scalar(address + 1, np.uint8)
-                total = _add_block(total, address, factors[index])
-            nonce = load_scalar(addresses[0] + offset + 1, np.uint8) & NONCE_MASK
-            _store_block(output + offset, total, lanes + (start + offset + seed), nonce)
-            store_byte(output + offset + 1, flags | nonce)
+            store_vector(output + offset, load_vector(addresses[0] + offset, np.int8))
+        return
+    factors, lanes = np.empty(len(weights), np.float32), load_vector(_LANES.ctypes.data, np.uint32)
+    seed = compute_factors(weights, factors)
+    for offset in offsets:
+        total, flags = fill_vector(0, np.float32), NON_NEGATIVE_FLAG
+        for index in range(len(addresses)):
+            address = addresses[index] + offset
+            prefetch_line(address + _PREFETCH_DISTANCE_BYTES)
+            flags &= load_scalar(address + 1, np.uint8)
+            total = _add_block(total, address, factors[index])
+        nonce = load_scalar(addresses[0] + offset + 1, np.uint8) & NONCE_MASK
+        _store_block(np.intp(output + offset), total, lanes + (start + offset + seed), nonce)
+        store_byte(output + offset + 1, flags | nonce)
 
 
 @numba.njit(cache=IS_CACHE_WRITABLE)

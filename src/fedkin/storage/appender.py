@@ -10,6 +10,7 @@ import numpy as np
 
 from fedkin.compiled.memory import BLOCK_BYTES
 from fedkin.protocol.files import NO_SPACE_ERRORS
+from fedkin.protocol.schema import Bytes
 from fedkin.storage.errors import DiskFullError
 from fedkin.storage.records import RecordBatch
 from fedkin.storage.segments import Entries, Segment, open_direct
@@ -80,8 +81,9 @@ class SegmentAppender:
         segment = self._segment or self._create_segment()
         # Each batch starts a new block, so a torn write cannot damage an earlier, acknowledged one.
         entries = batch.assign_position(segment, self._size)
-        for offset in range(0, len(batch.buffer), MAX_UNSYNCED_BYTES):
-            self._write_blocks(batch.buffer.data[offset : offset + MAX_UNSYNCED_BYTES], self._size + offset)
+        size_bytes = batch.size_bytes
+        for offset in range(0, size_bytes, MAX_UNSYNCED_BYTES):
+            self._write_blocks(batch.buffers, offset, min(offset + MAX_UNSYNCED_BYTES, size_bytes))
             os.fdatasync(self._descriptor)
             self.synced_at = time.monotonic()
         if not self._is_linked(segment):
@@ -91,8 +93,8 @@ class SegmentAppender:
             if not was_used:
                 raise FileNotFoundError(errno.ENOENT, "a new segment was deleted", str(segment.path))
             return self.append_batch(batch)
-        self._space.added_bytes += len(batch.buffer)
-        self._size += len(batch.buffer)
+        self._space.added_bytes += size_bytes
+        self._size += size_bytes
         self._entries.append(entries)
         return segment, self._size, entries
 
@@ -129,13 +131,22 @@ class SegmentAppender:
         self._next_number += 1
         return segment
 
-    def _write_blocks(self, data: memoryview, position: int) -> None:
-        written = 0
+    def _write_blocks(self, buffers: list[Bytes], start: int, stop: int) -> None:
+        """Write bytes `start` to `stop` of the concatenated `buffers`."""
         try:
-            while written < len(data):
-                written += os.pwritev(self._descriptor, [data[written:]], position + written)
+            while start < stop:
+                start += os.pwritev(self._descriptor, _select_range(buffers, start, stop), self._size + start)
         except OSError as error:
             if error.errno not in NO_SPACE_ERRORS:
                 raise
             os.ftruncate(self._descriptor, self._size)
             raise DiskFullError(f"cannot write fragments: {error.strerror}") from error
+
+
+def _select_range(buffers: list[Bytes], start: int, stop: int) -> list[memoryview]:
+    parts = []
+    for buffer in buffers:
+        if start < len(buffer) and stop > 0:
+            parts.append(buffer.data[max(start, 0) : stop])
+        start, stop = start - len(buffer), stop - len(buffer)
+    return parts

@@ -135,7 +135,7 @@ class FragmentStore:
                 raise
             except DiskFullError as error:
                 if predecessors is None:
-                    self._refused_bytes = len(batch.buffer)
+                    self._refused_bytes = batch.size_bytes
                     self._has_space_error |= getattr(error.__cause__, "errno", None) in NO_SPACE_ERRORS
                 raise
             except Exception as error:
@@ -217,9 +217,9 @@ class FragmentStore:
         if self._stop_reason:
             raise StoreClosedError(self._stop_reason)
         (space := self.space).measure_capacity()
-        if predecessors is None and len(batch.buffer) > space.available_bytes:
+        if predecessors is None and batch.size_bytes > space.available_bytes:
             raise DiskFullError(
-                f"no disk space for records of {len(batch.buffer)} bytes: segments hold {space.size_bytes} "
+                f"no disk space for records of {batch.size_bytes} bytes: segments hold {space.size_bytes} "
                 f"bytes, max_fragment_bytes is {space.max_bytes} and disk_reserve_bytes is "
                 f"{space.reserve_bytes}"
             )

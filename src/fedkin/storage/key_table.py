@@ -18,7 +18,7 @@ ABSENT = -1
 _MULTIPLIERS = np.uint64(0x9E3779B97F4A7C15), np.uint64(0xC2B2AE3D27D4EB4F)
 _WORD_PAIR = np.dtype((np.int64, 2))
 _ROWS: Any = types.int64[:, ::1]
-_WORDS: Any = types.Array(types.int64, 2, "A", readonly=True)
+KEY_WORDS: Any = types.Array(types.int64, 2, "A", readonly=True)
 
 
 class KeyTable:
@@ -35,12 +35,12 @@ class KeyTable:
 
     def get_values(self, keys: Keys) -> Integers:
         """Return one row for each key. It starts with `ABSENT` for a key that is not in the table."""
-        values: Integers = _get_values(self._rows, _view_words(keys))
+        values: Integers = _get_values(self._rows, view_words(keys))
         return values
 
     def find_absent(self, keys: Keys) -> Integers:
         """Return the indexes of the keys that are not in the table."""
-        indexes: Integers = _find_absent(self._rows, _view_words(keys))
+        indexes: Integers = _find_absent(self._rows, view_words(keys))
         return indexes
 
     def set_values(self, keys: Keys, values: Integers) -> None:
@@ -52,7 +52,7 @@ class KeyTable:
         return self._insert_keys(keys, values, False)
 
     def remove_keys(self, keys: Keys) -> None:
-        self._count -= _remove_keys(self._rows, _view_words(keys))
+        self._count -= _remove_keys(self._rows, view_words(keys))
 
     def copy_keys(self) -> Keys:
         keys: Keys = self._rows[:, :2].view(KEY_DTYPE)[:, 0][self._rows[:, 2] != ABSENT]
@@ -66,12 +66,12 @@ class KeyTable:
         required_count = (self._count + len(keys)) / self._max_load
         if required_count > len(self._rows):
             self._rows = _resize_rows(self._rows, 2 ** int(required_count).bit_length())
-        indexes: Integers = _insert_keys(self._rows, _view_words(keys), values, should_replace)
+        indexes: Integers = _insert_keys(self._rows, view_words(keys), values, should_replace)
         self._count += len(indexes)
         return indexes
 
 
-def _view_words(keys: Keys) -> Integers:
+def view_words(keys: Keys) -> Integers:
     return keys.view(_WORD_PAIR)
 
 
@@ -82,7 +82,7 @@ def _hash_key(low: int, high: int) -> Any:
 
 
 @numba.njit(inline="always")
-def _find_row(rows: Integers, low: int, high: int) -> Any:
+def find_row(rows: Integers, low: int, high: int) -> Any:
     """Return the key's row, or the free row at which it belongs."""
     index = _hash_key(low, high) & len(rows) - 1
     while rows[index, 2] != ABSENT and (rows[index, 0] != low or rows[index, 1] != high):
@@ -96,26 +96,39 @@ def _copy_row(target: Integers, source: Integers) -> None:
         target[column] = source[column]
 
 
+@numba.njit()
+def remove_row(rows: Integers, gap: int) -> None:
+    """Each later row of the run moves into the gap, unless its probe starts after the gap."""
+    mask = len(rows) - 1
+    later = gap + 1 & mask
+    while rows[later, 2] != ABSENT:
+        if later - _hash_key(rows[later, 0], rows[later, 1]) & mask >= later - gap & mask:
+            _copy_row(rows[gap], rows[later])
+            gap = later
+        later = later + 1 & mask
+    rows[gap, 2:] = ABSENT
+
+
 # The next four kernels keep the GIL, since they take less time than a thread needs to get it back.
-@numba.njit((_ROWS, _WORDS), cache=IS_CACHE_WRITABLE)
+@numba.njit((_ROWS, KEY_WORDS), cache=IS_CACHE_WRITABLE)
 def _get_values(rows: Integers, words: Integers) -> Integers:
     values = np.empty((len(words), rows.shape[1] - 2), np.int64)
     for index in range(len(words)):
-        _copy_row(values[index], rows[_find_row(rows, words[index, 0], words[index, 1]), 2:])
+        _copy_row(values[index], rows[find_row(rows, words[index, 0], words[index, 1]), 2:])
     return values
 
 
-@numba.njit((_ROWS, _WORDS), cache=IS_CACHE_WRITABLE)
+@numba.njit((_ROWS, KEY_WORDS), cache=IS_CACHE_WRITABLE)
 def _find_absent(rows: Integers, words: Integers) -> Integers:
     return np.flatnonzero(_get_values(rows, words)[:, 0] == ABSENT)
 
 
-@numba.njit((_ROWS, _WORDS, _WORDS, types.boolean), cache=IS_CACHE_WRITABLE)
+@numba.njit((_ROWS, KEY_WORDS, KEY_WORDS, types.boolean), cache=IS_CACHE_WRITABLE)
 def _insert_keys(rows: Integers, words: Integers, values: Integers, should_replace: bool) -> Integers:
     """Return the indexes of the new keys."""
     is_new = np.empty(len(words), np.bool_)
     for index in range(len(words)):
-        row = rows[_find_row(rows, words[index, 0], words[index, 1])]
+        row = rows[find_row(rows, words[index, 0], words[index, 1])]
         is_new[index] = row[2] == ABSENT
         if is_new[index] or should_replace:
             _copy_row(row, words[index])
@@ -123,23 +136,15 @@ def _insert_keys(rows: Integers, words: Integers, values: Integers, should_repla
     return np.flatnonzero(is_new)
 
 
-@numba.njit((_ROWS, _WORDS), cache=IS_CACHE_WRITABLE)
+@numba.njit((_ROWS, KEY_WORDS), cache=IS_CACHE_WRITABLE)
 def _remove_keys(rows: Integers, words: Integers) -> int:
     """Return the number of removed keys."""
-    removed_count, mask = 0, len(rows) - 1
+    removed_count = 0
     for index in range(len(words)):
-        gap = _find_row(rows, words[index, 0], words[index, 1])
-        if rows[gap, 2] == ABSENT:
-            continue
-        # Each later row of the run moves into the gap, unless its probe starts after the gap.
-        later = gap + 1 & mask
-        while rows[later, 2] != ABSENT:
-            if later - _hash_key(rows[later, 0], rows[later, 1]) & mask >= later - gap & mask:
-                _copy_row(rows[gap], rows[later])
-                gap = later
-            later = later + 1 & mask
-        rows[gap, 2:] = ABSENT
-        removed_count += 1
+        row = find_row(rows, words[index, 0], words[index, 1])
+        if rows[row, 2] != ABSENT:
+            remove_row(rows, row)
+            removed_count += 1
     return removed_count
 
 
@@ -148,5 +153,5 @@ def _resize_rows(rows: Integers, row_count: int) -> Integers:
     resized = np.full((row_count, rows.shape[1]), ABSENT)
     for row in rows:
         if row[2] != ABSENT:
-            _copy_row(resized[_find_row(resized, row[0], row[1])], row)
+            _copy_row(resized[find_row(resized, row[0], row[1])], row)
     return resized

@@ -59,7 +59,13 @@ class RecordBatch:
 
     def __init__(self, keys: Keys, sizes: Integers) -> None:
         self.keys, self.sizes = keys, sizes
-        self.buffer, self.addresses = _allocate_records(len(keys), sizes)
+        buffer, self.addresses = _allocate_records(len(keys), sizes)
+        self.buffers: list[Bytes] = [buffer]
+        """The records in order. Each buffer is aligned, and padded with zeros to whole blocks."""
+
+    @property
+    def size_bytes(self) -> int:
+        return sum(map(len, self.buffers))
 
     def compute_checksums(self) -> None:
         """Write the headers, except for their own checksums."""
@@ -67,11 +73,21 @@ class RecordBatch:
 
     def assign_position(self, segment: Segment, offset: int) -> Entries:
         """Complete the records for a write at `offset`, and return their entries."""
-        words = _seal_headers(
-            self.buffer.view(np.uint32), self.addresses, segment.number, segment.salt, offset
-        )
+        sizes = np.array(list(map(len, self.buffers)))
+        starts = np.array(list(map(get_address, self.buffers)))
+        words = _seal_headers(starts, sizes, self.addresses, segment.number, segment.salt, offset)
         entries: Entries = np.frombuffer(words, ENTRY_DTYPE)
         return entries
+
+
+class ChecksummedBatch(RecordBatch):
+    """Records in several buffers, for which the caller has called `write_header`."""
+
+    def __init__(self, keys: Keys, sizes: Integers, addresses: Integers, buffers: list[Bytes]) -> None:
+        self.keys, self.sizes, self.addresses, self.buffers = keys, sizes, addresses, buffers
+
+    def compute_checksums(self) -> None:
+        pass
 
 
 def allocate_fragments(offsets: Integers, sizes: Integers) -> Fragments:
@@ -111,31 +127,47 @@ def _allocate_records(key_count: int, sizes: Integers) -> tuple[Bytes, Integers]
     return buffer, np.intp(buffer.ctypes.data) + ends - sizes
 
 
+@numba.njit(types.void(types.intp, types.intp, types.intp), nogil=True, cache=IS_CACHE_WRITABLE)
+def write_header(address: int, key_address: int, size: int) -> None:
+    """Write the header before the fragment at `address`, except for the header's own checksum."""
+    words = view_memory(address - HEADER_BYTES, 0, HEADER_BYTES // 4, np.uint32)
+    words[:] = 0
+    words[0], words[1], words[_SIZE_WORD] = _MAGIC_WORD, FORMAT_VERSION, size
+    for index in range(4):
+        words[_KEY_WORD + index] = load_scalar(key_address + 4 * index, np.uint32)
+    checksum = compute_checksum(address, size, 0)
+    view_memory(address - HEADER_BYTES, _FRAGMENT_CHECKSUM_OFFSET, 1, np.uint64)[0] = checksum
+
+
 @numba.njit(
     (INTEGERS, types.Array(types.uint8, 1, "C", readonly=True), INTEGERS), nogil=True, cache=IS_CACHE_WRITABLE
 )
 def _write_headers(addresses: Integers, key_bytes: Bytes, sizes: Integers) -> None:
     for index, address in enumerate(addresses):
-        header = view_memory(address - HEADER_BYTES, 0, HEADER_BYTES, np.uint8)
-        header[:] = 0
-        words = header.view(np.uint32)
-        words[0], words[1], words[_SIZE_WORD] = _MAGIC_WORD, FORMAT_VERSION, sizes[index]
-        header[4 * _KEY_WORD : _FRAGMENT_CHECKSUM_OFFSET] = key_bytes[16 * index :][:16]
-        checksum = compute_checksum(address, sizes[index], 0)
-        view_memory(address - HEADER_BYTES, _FRAGMENT_CHECKSUM_OFFSET, 1, np.uint64)[0] = checksum
+        write_header(address, key_bytes[16 * index :].ctypes.data, sizes[index])
 
 
-@numba.njit((types.uint32[::1], INTEGERS, types.int64, types.int64, types.int64), cache=IS_CACHE_WRITABLE)
-def _seal_headers(words: Any, addresses: Integers, number: int, salt: int, position: int) -> Any:
+@numba.njit((INTEGERS, INTEGERS, INTEGERS, types.int64, types.int64, types.int64), cache=IS_CACHE_WRITABLE)
+def _seal_headers(
+    buffer_addresses: Integers,
+    buffer_sizes: Integers,
+    addresses: Integers,
+    number: int,
+    salt: int,
+    position: int,
+) -> Any:
     """Store each header's checksum, and return the words of the entries."""
-    entries = np.empty((len(addresses), 7), np.uint32)
+    entries, buffer = np.empty((len(addresses), 7), np.uint32), 0
     for index, address in enumerate(addresses):
-        offset = address - HEADER_BYTES - np.intp(words.ctypes.data)
-        checksum = compute_checksum(address - HEADER_BYTES, _CHECKED_HEADER_BYTES, salt + position + offset)
+        if not 0 <= address - buffer_addresses[buffer] < buffer_sizes[buffer]:
+            position, buffer = position + buffer_sizes[buffer], buffer + 1
+        offset = position + address - HEADER_BYTES - buffer_addresses[buffer]
+        checksum = compute_checksum(address - HEADER_BYTES, _CHECKED_HEADER_BYTES, salt + offset)
         view_memory(address - HEADER_BYTES, _CHECKED_HEADER_BYTES, 1, np.uint64)[0] = checksum
-        header, entry = words[offset // 4 :], entries[index]
-        entry[:4] = header[_KEY_WORD : _KEY_WORD + 4]
-        entry[4], entry[5], entry[6] = number, position + offset, header[_SIZE_WORD]
+        header, entry = view_memory(address - HEADER_BYTES, 0, HEADER_BYTES // 4, np.uint32), entries[index]
+        for word in range(4):
+            entry[word] = header[_KEY_WORD + word]
+        entry[4], entry[5], entry[6] = number, offset, header[_SIZE_WORD]
     return entries
 
 

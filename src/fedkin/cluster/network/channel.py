@@ -116,10 +116,17 @@ class Channel:
         self._chain = BioChain(connection.fileno(), context, host)
         self._use_lock, self._close_lock = threading.Lock(), threading.Lock()
         self._key_usage_bytes = 0
+        self._reply = np.zeros(1, np.uint64)
+        self._reply_extents = get_extents(self._reply)
 
     def transfer(self, sent: Extents, received: Extents) -> None:
         """Send all of `sent`, then fill all of `received`, with one release of the GIL."""
         self._run_operation(transfer_extents, sent, received)
+
+    def request_integer(self, sent: Extents) -> int:
+        """Send all of `sent`, and return the 8 bytes of the reply."""
+        self._run_operation(transfer_extents, sent, self._reply_extents)
+        return int(self._reply.item())
 
     def run_kernel(self, kernel: Callable[..., int], *arguments: Any, record_count: int) -> None:
         """Run a compiled loop of `transfer_extents` that sends at most `record_count` small records.

@@ -1,206 +1,255 @@
-"""One slice of a federation's uploads, in memory. Every cached slice is also on this node's disk.
+"""This node's slices in memory, for all federations and layouts. See journal/rounds.md.
 
-No timer decides what stays. When slots are needed, the ledger's state tells which slices are *live*: each
-client's latest upload, and later attempts that can still commit. See journal/grid.md.
+One hash table maps tagged keys to allocations of any size. Its kernels hold a mutex of their own, so the
+thread that receives a frame caches it without the GIL. `fedkin.server.holder.caches` decides what stays.
 """
 
-import itertools
-import mmap
-import threading
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+import weakref
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any
 
 import numba
 import numpy as np
 from numba import types
 from numpy.typing import NDArray
 
+from fedkin.compiled import libc
 from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
-from fedkin.compiled.memory import INTEGERS, Integers, copy_ranges, get_address, round_up
-from fedkin.server.holder.frames import MAX_ROUND_ROWS, UPLOAD_DTYPE, Uploads
-from fedkin.storage.key_table import ABSENT, Keys, KeyTable
+from fedkin.compiled.memory import INTEGERS, Integers, view_memory
+from fedkin.compiled.vectors import CACHE_LINE_SIZE
+from fedkin.storage.key_table import ABSENT, KEY_DTYPE, KEY_WORDS, Keys, find_row, remove_row, view_words
 
-_MAX_SLOT_COUNT = 2**21
-_HUGE_PAGE_BYTES = 2**21
-_SPARE_FRACTION = 0.25
-"""Slots beyond the latest uploads, for rounds in progress and for retries of recent syncs."""
+ENTRY_DTYPE = np.dtype(
+    [("key", KEY_DTYPE)]
+    + [(name, "<i8") for name in ("memory", "size", "federation_id", "client_index", "use_tick", "pin_count")]
+)
+"""A row of the table, which is one cache line."""
+_MEMORY, _SIZE, _FEDERATION_ID, _CLIENT_INDEX, _USE_TICK, _PIN_COUNT, _ROW_WORDS = range(2, 9)
+# The words of the state. A `pthread_mutex_t` of zeros is unlocked.
+_ROWS, _ROW_COUNT, _ENTRY_COUNT, _SIZE_BYTES, _MAX_BYTES, _TICK, _PUT_COUNT, _MUTEX = range(8)
+_MUTEX_WORDS = 8
+_SAMPLE_COUNT = 32
+"""A full cache evicts the least recently used of this many slices."""
 
-
-def get_target_count(latest_count: int) -> int:
-    """Return the slots that a federation needs. Beyond these, a new upload reuses a displaced one's."""
-    return latest_count + max(int(_SPARE_FRACTION * latest_count), 4 * MAX_ROUND_ROWS)
+CACHE_STATE: Any = types.int64[::1]
+_word: Any = types.int64
 
 
 class SliceCache:
-    """Thread-safe. Slots are mapped in growing extents, and never move. Memory is used as they fill."""
+    """Thread-safe. A slice never moves, and a pinned one is never evicted."""
 
-    def __init__(
-        self, slice_size: int, max_bytes: int, find_live: Callable[[Uploads], NDArray[np.bool_]]
-    ) -> None:
-        self.slice_size = slice_size
-        self._find_live = find_live
-        self._max_count = self._capacity = min(max_bytes // slice_size, _MAX_SLOT_COUNT)
-        self._extents: dict[int, mmap.mmap] = {}
-        """By the first slot of each."""
-        self._uploads: Uploads = np.zeros(0, UPLOAD_DTYPE)
-        # By mapped slot, its address, and the tick of its last use or 0. The last elements are for `ABSENT`.
-        self._addresses: Integers = np.zeros(1, np.int64)
-        self._use_ticks: Integers = np.zeros(1, np.int64)
-        self._ticks = itertools.count(1)
-        self._slot_count = 0
-        self._free_slots: list[int] = []
-        self._pinned_slots: dict[int, Integers] = {}
-        self._table = KeyTable(1)
-        self._lock = threading.Lock()
+    def __init__(self, max_bytes: int) -> None:
+        self.state = np.zeros(_MUTEX + _MUTEX_WORDS, np.int64)
+        """The first argument of the kernels."""
+        self.state[_MAX_BYTES] = max_bytes
+        if not _grow_table(self.state):
+            raise MemoryError("cannot allocate the table of the slice cache")
+        weakref.finalize(self, _free_table, self.state).atexit = False  # A daemon thread may still use it.
 
     @property
     def size_bytes(self) -> int:
-        return self._slot_count * self.slice_size
+        return int(self.state[_SIZE_BYTES])
 
     @property
-    def free_count(self) -> int:
-        return self._max_count - len(self._table)
+    def put_count(self) -> int:
+        """The number of slices that were ever added."""
+        return int(self.state[_PUT_COUNT])
 
-    def contains_keys(self, keys: Keys) -> NDArray[np.bool_]:
-        with self._lock:
-            is_cached: NDArray[np.bool_] = self._table.get_values(keys)[:, 0] != ABSENT
+    def contains_keys(self, keys: Keys, slice_size: int) -> NDArray[np.bool_]:
+        is_cached: NDArray[np.bool_] = _contains_keys(self.state, view_words(keys), slice_size)
         return is_cached
 
-    def find_uncached(self, keys: Keys) -> Integers:
-        """Return the indexes of the keys that are not cached."""
-        with self._lock:
-            return self._table.find_absent(keys)
-
     @contextmanager
-    def pin_slices(self, keys: Keys) -> Iterator[Integers]:
+    def pin_slices(self, keys: Keys, slice_size: int) -> Iterator[Integers]:
         """Yield the address of each slice, or 0 if it is not cached."""
-        with self._lock:
-            tick, slots = next(self._ticks), self._table.get_values(keys)[:, 0]
-            addresses, self._pinned_slots[tick] = self._use_slots(slots, tick), slots
+        addresses = np.empty(len(keys), np.int64)
+        pin_keys(self.state, view_words(keys), slice_size, addresses)
         try:
-            yield addresses
+            yield addresses.copy()
         finally:
-            del self._pinned_slots[tick]
+            unpin_keys(self.state, view_words(keys), addresses)
 
-    def put_slices(self, uploads: Uploads, addresses: Integers, target_count: int | None = None) -> bool:
-        """Copy the slices, and return whether all fit. Past `target_count`, slots are reused."""
-        with self._lock:
-            slots = self._take_slots(len(uploads), min(target_count or self._max_count, self._max_count))
-            tick = next(self._ticks)
-            targets, self._pinned_slots[tick] = self._use_slots(slots, tick), slots
-        copy_ranges(targets, addresses, np.array([self.slice_size] * len(slots), np.int64))
-        with self._lock:
-            del self._pinned_slots[tick]
-            new_uploads = uploads[: len(slots)]
-            if len(new_indexes := self._table.add_absent(new_uploads["key"], slots[:, None])) < len(slots):
-                self._release_slots(np.delete(slots, new_indexes))
-                new_uploads, slots = new_uploads[new_indexes], slots[new_indexes]
-            self._uploads.put(slots, new_uploads)
-        return len(targets) == len(uploads)
+    def put_slices(
+        self, keys: Keys, federation_id: int, client_indexes: Integers, addresses: Integers, slice_size: int
+    ) -> None:
+        """Copy the slices at `addresses`, as far as they fit."""
+        _put_slices(self.state, view_words(keys), federation_id, client_indexes, addresses, slice_size)
 
-    def add_spare_slots(self, latest_count: int) -> None:
-        """Touch the memory of the spare slots, which would otherwise delay the rounds of the first burst."""
-        with self._lock:
-            first, tick = self._slot_count, next(self._ticks)
-            self._add_slots(min(int((1 + _SPARE_FRACTION) * latest_count), self._max_count))
-            end, extents = self._slot_count, self._extents.copy()
-            self._pinned_slots[tick] = np.arange(first, end)
-        for base, memory in extents.items():
-            start, stop = (max(0, slot - base) * self.slice_size for slot in (first, end))
-            np.frombuffer(memory, np.uint8)[start : stop : mmap.PAGESIZE] = 0
-        with self._lock:
-            self._free_slots += self._pinned_slots.pop(tick).tolist()
+    def evict_keys(self, keys: Keys) -> None:
+        _evict_keys(self.state, view_words(keys))
 
-    def set_limit(self, max_bytes: int) -> None:
-        """Change the share of the node's memory. While a slot above it is in use, nothing changes."""
-        with self._lock:
-            count = min(max_bytes // self.slice_size, self._capacity)
-            if count < self._slot_count:
-                if any(slots.max(initial=0) >= count for slots in list(self._pinned_slots.values())):
-                    return
-                self._evict_slots(count + np.flatnonzero(self._use_ticks[count : self._slot_count]))
-                self._slot_count, self._free_slots = (
-                    count,
-                    [slot for slot in self._free_slots if slot < count],
-                )
-                self._free_unused_memory()
-            self._max_count = count
+    def copy_entries(self) -> NDArray[np.void]:
+        entries: NDArray[np.void] = _copy_entries(self.state).reshape(-1).view(ENTRY_DTYPE)
+        return entries
 
-    def _add_slots(self, slot_count: int) -> None:
-        """Raise the number of slots to `slot_count`, as far as the process can map them."""
-        if slot_count > (mapped_count := len(self._uploads)):
-            growth_count = max(int(_SPARE_FRACTION * mapped_count), _HUGE_PAGE_BYTES // self.slice_size)
-            with suppress(OSError, MemoryError):  # Then slots are reused, and inputs come from the disk.
-                self._map_extent(max(slot_count, min(mapped_count + growth_count, self._max_count)))
-        self._slot_count = max(self._slot_count, min(slot_count, len(self._uploads)))
 
-    def _map_extent(self, mapped_count: int) -> None:
-        base = len(self._uploads)
-        count = mapped_count - base
-        memory = mmap.mmap(-1, round_up(count * self.slice_size, _HUGE_PAGE_BYTES), mmap.MAP_PRIVATE)
-        with suppress(OSError):  # The kernel may lack transparent huge pages.
-            memory.madvise(mmap.MADV_HUGEPAGE)
-        addresses = get_address(np.frombuffer(memory, np.uint8)) + np.arange(count) * self.slice_size
-        self._uploads, self._addresses, self._use_ticks = (
-            np.concatenate([self._uploads, np.zeros(count, UPLOAD_DTYPE)]),
-            np.concatenate([self._addresses[:base], addresses, [0]]),
-            np.concatenate([self._use_ticks[:base], np.zeros(count + 1, np.int64)]),
-        )
-        self._extents[base] = memory
+@numba.njit(inline="always")
+def _lock_rows(state: Integers) -> Any:
+    libc.pthread_mutex_lock(state.ctypes.data + 8 * _MUTEX)
+    return _view_rows(state[_ROWS], state[_ROW_COUNT])
 
-    def _free_unused_memory(self) -> None:
-        for base, memory in reversed(list(self._extents.items())):
-            if base < self._slot_count:
-                if (start := round_up((self._slot_count - base) * self.slice_size, mmap.PAGESIZE)) < len(
-                    memory
-                ):
-                    memory.madvise(mmap.MADV_DONTNEED, start)
-                return
-            del self._extents[base]
-            self._uploads, self._addresses = self._uploads[:base], np.append(self._addresses[:base], 0)
-            self._use_ticks = self._use_ticks[: base + 1]
 
-    def _use_slots(self, slots: Integers, tick: int) -> Integers:
-        addresses: Integers = _mark_slots(self._use_ticks, slots, tick, self._addresses)
-        return addresses
+@numba.njit(inline="always")
+def _unlock_rows(state: Integers) -> None:
+    libc.pthread_mutex_unlock(state.ctypes.data + 8 * _MUTEX)
 
-    def _take_slots(self, count: int, target_count: int) -> Integers:
-        """Prefer new slots up to `target_count`, slices that are not live, new slots, and live slices."""
-        free_slots = self._free_slots
-        for max_count, may_evict_live in ((target_count, False), (self._max_count, True)):
-            if len(free_slots) >= count:
+
+@numba.njit()
+def _view_rows(address: int, row_count: int) -> Any:
+    return view_memory(_align_address(address), 0, row_count * _ROW_WORDS, np.int64).reshape(-1, _ROW_WORDS)
+
+
+@numba.njit(inline="always")
+def _align_address(address: int) -> int:
+    return address + -address % CACHE_LINE_SIZE
+
+
+@numba.njit((CACHE_STATE,), cache=IS_CACHE_WRITABLE)
+def _grow_table(state: Integers) -> bool:
+    row_count = max(64, 2 * state[_ROW_COUNT])
+    address = libc.malloc(row_count * 8 * _ROW_WORDS + CACHE_LINE_SIZE)
+    if not address:
+        return False
+    rows = _view_rows(address, row_count)
+    rows[:, _MEMORY] = ABSENT
+    if state[_ROWS]:
+        for row in _view_rows(state[_ROWS], state[_ROW_COUNT]):
+            if row[_MEMORY] != ABSENT:
+                libc.memmove(rows[find_row(rows, row[0], row[1])].ctypes.data, row.ctypes.data, row.nbytes)
+    libc.free(state[_ROWS])
+    state[_ROWS], state[_ROW_COUNT] = address, row_count
+    return True
+
+
+@numba.njit((CACHE_STATE,), cache=IS_CACHE_WRITABLE)
+def _free_table(state: Integers) -> None:
+    for row in _view_rows(state[_ROWS], state[_ROW_COUNT]):
+        if row[_MEMORY] != ABSENT:
+            libc.free(row[_MEMORY])
+    libc.free(state[_ROWS])
+
+
+@numba.njit()
+def _evict_row(state: Integers, rows: Integers, index: int) -> None:
+    libc.free(rows[index, _MEMORY])
+    state[_SIZE_BYTES] -= rows[index, _SIZE]
+    state[_ENTRY_COUNT] -= 1
+    remove_row(rows, index)
+
+
+@numba.njit()
+def _evict_sampled_row(state: Integers, rows: Integers) -> bool:
+    """Return False if every slice is pinned."""
+    start, victim, sample_count = np.random.randint(len(rows)), ABSENT, 0
+    for offset in range(len(rows)):
+        index = start + offset & len(rows) - 1
+        if rows[index, _MEMORY] != ABSENT and not rows[index, _PIN_COUNT]:
+            if victim == ABSENT or rows[index, _USE_TICK] < rows[victim, _USE_TICK]:
+                victim = index
+            sample_count += 1
+            if sample_count == _SAMPLE_COUNT:
                 break
-            first = self._slot_count
-            self._add_slots(min(first + count - len(free_slots), max_count))
-            free_slots += range(first, self._slot_count)
-            if len(free_slots) < count:
-                self._evict_slots(self._choose_victims(count, may_evict_live))
-        return np.array([free_slots.pop() for _ in range(min(count, len(free_slots)))], np.int64)
-
-    def _choose_victims(self, count: int, may_evict_live: bool) -> Integers:
-        """Return the least recently used slots. A scan of all slots frees many, so that it is rare."""
-        ticks = self._use_ticks[: self._slot_count]
-        is_victim = np.append(ticks > 0, False)
-        for slots in list(self._pinned_slots.values()):
-            is_victim[slots] = False
-        if not may_evict_live:
-            is_victim[:-1] &= ~self._find_live(self._uploads[: self._slot_count])
-        slots = np.flatnonzero(is_victim)
-        count = max(count, int(_SPARE_FRACTION**2 * self._slot_count))
-        return slots[np.argpartition(ticks[slots], count)[:count]] if count < len(slots) else slots
-
-    def _evict_slots(self, slots: Integers) -> None:
-        self._table.remove_keys(self._uploads["key"][slots])
-        self._release_slots(slots)
-
-    def _release_slots(self, slots: Integers) -> None:
-        self._use_ticks[slots] = 0
-        self._free_slots += slots.tolist()
+    if victim != ABSENT:
+        _evict_row(state, rows, victim)
+    return victim != ABSENT
 
 
-@numba.njit((types.int64[::1], INTEGERS, types.int64, INTEGERS), cache=IS_CACHE_WRITABLE)
-def _mark_slots(use_ticks: Integers, slots: Integers, tick: int, slot_addresses: Integers) -> Integers:
-    """Record the use of `slots` and return their addresses. NumPy would release the GIL at each step."""
-    use_ticks[slots] = tick
-    addresses: Integers = slot_addresses[slots]
-    return addresses
+@numba.njit((CACHE_STATE, _word, _word, _word, _word, _word, _word), nogil=True, cache=IS_CACHE_WRITABLE)
+def put_slice(
+    state: Integers, low: int, high: int, federation_id: int, client_index: int, address: int, size: int
+) -> None:
+    """`low` and `high` are the words of the key. The mutex is not held during the copy."""
+    if size > state[_MAX_BYTES]:
+        return
+    memory = libc.malloc(size + CACHE_LINE_SIZE)
+    while not memory:
+        has_evicted = _evict_sampled_row(state, _lock_rows(state))
+        _unlock_rows(state)
+        if not has_evicted:
+            return
+        memory = libc.malloc(size + CACHE_LINE_SIZE)
+    libc.memmove(_align_address(memory), address, size)
+    rows = _lock_rows(state)
+    is_added = rows[find_row(rows, low, high), _MEMORY] == ABSENT
+    while is_added and state[_SIZE_BYTES] + size > state[_MAX_BYTES]:
+        is_added = _evict_sampled_row(state, rows)
+    if is_added and (3 * state[_ENTRY_COUNT] < 2 * state[_ROW_COUNT] or _grow_table(state)):
+        rows = _view_rows(state[_ROWS], state[_ROW_COUNT])
+        row = rows[find_row(rows, low, high)]
+        state[_TICK] += 1
+        state[_PUT_COUNT] += 1
+        state[_ENTRY_COUNT] += 1
+        state[_SIZE_BYTES] += size
+        row[0], row[1], row[_MEMORY], row[_SIZE] = low, high, memory, size
+        row[_FEDERATION_ID], row[_CLIENT_INDEX] = federation_id, client_index
+        row[_USE_TICK], row[_PIN_COUNT] = state[_TICK], 0
+    else:
+        libc.free(memory)
+    _unlock_rows(state)
+
+
+@numba.njit((CACHE_STATE, KEY_WORDS, _word, INTEGERS, INTEGERS, _word), nogil=True, cache=IS_CACHE_WRITABLE)
+def _put_slices(
+    state: Integers, words: Integers, federation_id: int, clients: Integers, addresses: Integers, size: int
+) -> None:
+    for index in range(len(words)):
+        key = words[index]
+        put_slice(state, key[0], key[1], federation_id, clients[index], addresses[index], size)
+
+
+@numba.njit((CACHE_STATE, KEY_WORDS, _word, types.int64[::1]), nogil=True, cache=IS_CACHE_WRITABLE)
+def pin_keys(state: Integers, words: Integers, size: int, addresses: Integers) -> None:
+    """Store the address of each slice of `size` bytes, or 0. They are valid until `unpin_keys`."""
+    rows = _lock_rows(state)
+    state[_TICK] += 1
+    for position in range(len(words)):
+        index, addresses[position] = find_row(rows, words[position, 0], words[position, 1]), 0
+        if rows[index, _MEMORY] != ABSENT and rows[index, _SIZE] == size:
+            addresses[position], rows[index, _USE_TICK] = _align_address(rows[index, _MEMORY]), state[_TICK]
+            rows[index, _PIN_COUNT] += 1
+    _unlock_rows(state)
+
+
+@numba.njit((CACHE_STATE, KEY_WORDS, types.int64[::1]), nogil=True, cache=IS_CACHE_WRITABLE)
+def unpin_keys(state: Integers, words: Integers, addresses: Integers) -> None:
+    rows = _lock_rows(state)
+    for position in range(len(words)):
+        if addresses[position]:
+            rows[find_row(rows, words[position, 0], words[position, 1]), _PIN_COUNT] -= 1
+    _unlock_rows(state)
+
+
+@numba.njit((CACHE_STATE, KEY_WORDS, _word), nogil=True, cache=IS_CACHE_WRITABLE)
+def _contains_keys(state: Integers, words: Integers, size: int) -> NDArray[np.bool_]:
+    is_cached = np.empty(len(words), np.bool_)
+    for position in range(len(words)):
+        rows = _lock_rows(state)
+        index = find_row(rows, words[position, 0], words[position, 1])
+        is_cached[position] = rows[index, _MEMORY] != ABSENT and rows[index, _SIZE] == size
+        _unlock_rows(state)
+    return is_cached
+
+
+@numba.njit((CACHE_STATE, KEY_WORDS), nogil=True, cache=IS_CACHE_WRITABLE)
+def _evict_keys(state: Integers, words: Integers) -> None:
+    for position in range(len(words)):
+        rows = _lock_rows(state)
+        index = find_row(rows, words[position, 0], words[position, 1])
+        if rows[index, _MEMORY] != ABSENT and not rows[index, _PIN_COUNT]:
+            _evict_row(state, rows, index)
+        _unlock_rows(state)
+
+
+@numba.njit((CACHE_STATE,), nogil=True, cache=IS_CACHE_WRITABLE)
+def _copy_entries(state: Integers) -> Integers:
+    """Slices that are added meanwhile may be missing: an allocation must not fail under the mutex."""
+    entries, count = np.empty((state[_ENTRY_COUNT] + 1024, _ROW_WORDS), np.int64), 0
+    rows = _lock_rows(state)
+    for index in range(len(rows)):
+        if rows[index, _MEMORY] != ABSENT and count < len(entries):
+            for word in range(_ROW_WORDS):
+                entries[count, word] = rows[index, word]
+            count += 1
+    _unlock_rows(state)
+    return entries[:count]

@@ -1,31 +1,53 @@
-"""The node's slice caches: their shares of `cache_bytes`, and their loads from the node's own disk."""
+"""What the slice cache holds: the latest uploads of all federations, as far as `cache_bytes` allows.
+
+No timer decides what stays. The ledger's state tells which slices are *live*: each client's latest upload,
+and later attempts that can still commit. The others stay for retries until the cache exceeds its target.
+"""
 
 import asyncio
 import resource
-import threading
+from typing import NamedTuple
+from weakref import WeakKeyDictionary
 
 import numpy as np
 import psutil
 from numpy.typing import NDArray
 from prometheus_client import Counter
 
+from fedkin.attention.blend import create_blend_program
+from fedkin.cluster.network.peers import DEAD_TICK_COUNT, HEARTBEAT_INTERVAL_S
 from fedkin.compiled.memory import Integers
 from fedkin.ledger.placement.configuration import Configuration
+from fedkin.ledger.placement.keys import create_keys, get_attempt_ids, get_tags
+from fedkin.ledger.records import ATTEMPT_ID_DTYPE
 from fedkin.protocol.schema import Bytes
-from fedkin.server.holder.cache import SliceCache, get_target_count
-from fedkin.server.holder.frames import Uploads
+from fedkin.server.holder.cache import SliceCache
+from fedkin.server.holder.codec import FragmentCodec
+from fedkin.server.holder.frames import MAX_ROUND_ROWS, Uploads
 from fedkin.server.state.context import NodeContext
-from fedkin.server.state.federations import FederationRuntime, get_start_positions
+from fedkin.server.state.federations import FederationRuntime
 from fedkin.server.timeouts import FAILURE_TIMEOUT_S
+from fedkin.storage.key_table import KEY_DTYPE, Keys
 
 _WARM_BATCH_BYTES = 16 * 2**20
+_SPARE_FRACTION = 0.25
+"""Memory beyond the latest uploads, for rounds in progress and for retries of recent syncs."""
+_EVICTED_FRACTION = 1 / 16
+"""A scan of all slices frees this much of the target, so that it is rare."""
 
 _LOADS = Counter("fedkin_slice_loads", "Slices that were read from this node's disk into its cache.")
 
 
-class SliceCaches:
-    """One cache for each federation."""
+class SliceFormat(NamedTuple):
+    """This node's slice of one federation in one layout."""
 
+    program_address: int
+    slice_size: int
+    layout_tag: int
+    program: Integers
+
+
+class SliceCaches:
     def __init__(self, context: NodeContext) -> None:
         memory_bytes = psutil.virtual_memory().total
         self.max_bytes = min(context.config.cache_bytes or memory_bytes // 2, memory_bytes)
@@ -33,96 +55,157 @@ class SliceCaches:
             # Threads and requests need address space too.
             free_bytes = max(0, address_limit - psutil.Process().memory_info().vms)
             self.max_bytes = min(self.max_bytes, free_bytes // 2)
+        self.cache = SliceCache(self.max_bytes)
         self.needs_warming = True
-        """Whether latest uploads may have reached the disk without passing through the caches."""
+        """Whether latest uploads may have reached the disk without passing through the cache."""
+        self.shortfall_bytes = 0
         self._context = context
-        self._own_slice = context.grid.get_slice_index(context.config.node_index)
-        self._caches: dict[tuple[int, int], SliceCache] = {}
-        self._lock = threading.Lock()
+        self._formats = WeakKeyDictionary[FederationRuntime, dict[tuple[int, int, int], SliceFormat]]()
+        self._target_bytes = self.max_bytes
+        self._deleted_count = 0
+        self._owners: set[tuple[int, int]] = set()
+        """The federation id and the layout tag of everything that the cache may hold."""
 
     @property
     def size_bytes(self) -> int:
-        return sum(cache.size_bytes for cache in list(self._caches.values()))
+        return self.cache.size_bytes
 
-    @property
-    def shortfall_bytes(self) -> int:
-        runtimes = self._context.registry.runtimes.values()
-        return max(0, sum(each.latest_count * each.codec.slice_size for each in runtimes) - self.max_bytes)
+    def list_configurations(self) -> list[Configuration]:
+        """Return one configuration for each layout in which this node holds a slice."""
+        node, configurations = (
+            self._context.config.node_index,
+            self._context.state.cluster.list_configurations(),
+        )
+        return list({each.layout_tag: each for each in configurations if node < each.node_count}.values())
 
-    def get_cache(self, runtime: FederationRuntime, slice_index: int) -> SliceCache:
-        key = runtime.federation_id, slice_index
-        if (cache := self._caches.get(key)) is None:
-            with self._lock:
-                cache = SliceCache(
-                    runtime.codec.slice_size, self.max_bytes, lambda uploads: self._find_live(key[0], uploads)
-                )
-                cache = self._caches.setdefault(key, cache)
-            self._divide_memory()
-        return cache
+    def get_format(self, runtime: FederationRuntime, configuration: Configuration) -> SliceFormat:
+        slice_index = configuration.slice_by_node[self._context.config.node_index]
+        key = configuration.layout_tag, len(configuration.slice_by_node), slice_index
+        formats = self._formats.get(runtime) or self._formats.setdefault(runtime, {})
+        if key not in formats:
+            size = FragmentCodec(configuration.grid, runtime.schema.size_bytes).slice_size
+            program = create_blend_program(runtime.schema, slice_index * size, size)
+            formats.setdefault(key, SliceFormat(program.ctypes.data, size, configuration.layout_tag, program))
+        return formats[key]
 
     def load_slices(
-        self, runtime: FederationRuntime, slice_index: int, uploads: Uploads, **options: int
+        self, federation_id: int, slice_format: SliceFormat, uploads: Uploads, **options: int
     ) -> tuple[Bytes, Integers]:
         """Read slices from the disk and cache them. Return a buffer, and each one's address in it, or 0."""
-        keys, indexes, inverse = np.unique(uploads["key"], return_index=True, return_inverse=True)
+        size, keys = slice_format.slice_size, create_keys(uploads["key"], slice_format.layout_tag)
+        keys, indexes, inverse = np.unique(keys, return_index=True, return_inverse=True)
         fragments = self._context.fragments.read_fragments(keys, **options)
-        is_loaded = fragments.sizes >= runtime.codec.slice_size
-        addresses = fragments.addresses * is_loaded
-        self.get_cache(runtime, slice_index).put_slices(uploads[indexes[is_loaded]], addresses[is_loaded])
+        is_loaded = fragments.sizes >= size
+        addresses, client_indexes = (
+            fragments.addresses * is_loaded,
+            uploads["client_index"][indexes[is_loaded]],
+        )
+        self.cache.put_slices(keys[is_loaded], federation_id, client_indexes, addresses[is_loaded], size)
         _LOADS.inc(int(is_loaded.sum()))
         return fragments.buffer, addresses[inverse]
 
     async def run(self) -> None:
-        """Keep the latest uploads in memory, as far as they fit."""
-        while True:
-            for federation_id, slice_index in list(self._caches):
-                if not self._context.registry.find_runtime(federation_id):
-                    del self._caches[federation_id, slice_index]
-            await asyncio.to_thread(self._divide_memory)
-            if self.needs_warming:
-                self.needs_warming = False
-                await self._warm_caches()
-            await asyncio.to_thread(self._add_spare_slots)
-            await asyncio.sleep(2 * FAILURE_TIMEOUT_S)
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._limit_size())
+            while True:
+                if self.needs_warming:
+                    self.needs_warming = False
+                    for configuration in self.list_configurations():
+                        await self.warm_layout(configuration)
+                await asyncio.sleep(FAILURE_TIMEOUT_S)
 
     async def warm_layout(self, configuration: Configuration) -> None:
-        if configuration == self._context.state.cluster.configuration:
-            await self._warm_caches()
+        """Load this node's slice of all latest uploads, as far as they fit."""
+        for runtime, uploads in await asyncio.to_thread(self._list_uncached, configuration):
+            await asyncio.to_thread(self._warm_slices, runtime, configuration, uploads)
 
-    async def _warm_caches(self) -> None:
+    def update_target(self) -> bool:
+        """Derive the target size from the latest uploads. Return whether a federation or layout has ended."""
+        latest_bytes, max_slice_size, owners = 0, 0, set()
+        for configuration in self.list_configurations():
+            for runtime in list(self._context.registry.runtimes.values()):
+                if runtime.latest_count:
+                    size = self.get_format(runtime, configuration).slice_size
+                    latest_bytes += runtime.latest_count * size
+                    max_slice_size = max(max_slice_size, size)
+                    owners.add((runtime.federation_id, configuration.layout_tag))
+        spare_bytes = max(int(_SPARE_FRACTION * latest_bytes), MAX_ROUND_ROWS * max_slice_size)
+        # A full cache also evicts live slices, so the others must leave before it is full.
+        self._target_bytes = min(latest_bytes + spare_bytes, (latest_bytes + self.max_bytes) // 2)
+        self._target_bytes = min(self._target_bytes, int((1 - _EVICTED_FRACTION) * self.max_bytes))
+        self.shortfall_bytes = max(0, latest_bytes - self.max_bytes)
+        deleted_count = len(self._context.state.cluster.deleted_federations)
+        has_ended = not self._owners <= owners or deleted_count != self._deleted_count
+        self._owners, self._deleted_count = owners, deleted_count
+        return has_ended
+
+    def evict_displaced_slices(self) -> None:
+        """Evict the slices of unknown federations and layouts, and displaced ones above the target."""
+        entries = self.cache.copy_entries()
+        is_known, is_live = self._classify_entries(entries)
+        displaced = entries[is_known & ~is_live]
+        displaced = displaced[np.argsort(displaced["use_tick"])]
+        excess_bytes = entries["size"][is_known].sum() - (1 - _EVICTED_FRACTION) * self._target_bytes
+        self.cache.evict_keys(entries["key"][~is_known])
+        self.cache.evict_keys(displaced["key"][displaced["size"].cumsum() - displaced["size"] < excess_bytes])
+
+    async def _limit_size(self) -> None:
+        scanned_put_count = 0
+        while True:
+            has_ended = self.update_target()
+            for _ in range(2 * DEAD_TICK_COUNT):
+                has_grown = self.cache.put_count > scanned_put_count
+                if has_ended or (has_grown and self.size_bytes > self._target_bytes):
+                    has_ended, scanned_put_count = False, self.cache.put_count
+                    await asyncio.to_thread(self.evict_displaced_slices)
+                    # Live slices above the target, as in a first burst, must not cause a scan at each tick.
+                    next_bytes = min(int((1 + _EVICTED_FRACTION) * self.size_bytes), self.max_bytes)
+                    self._target_bytes = max(self._target_bytes, next_bytes)
+                await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+
+    def _classify_entries(self, entries: NDArray[np.void]) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
+        """Return whether each entry's federation and layout exist, and whether it is live if they do."""
+        runtimes = list(self._context.registry.runtimes.values())
+        # Federation id -1 has one client without an upload, for the entries of unknown federations.
+        tables = {-1: bytes(KEY_DTYPE.itemsize)}
+        tables |= sorted((each.federation_id, each.latest_uploads["key"].tobytes()) for each in runtimes)
+        ids, counts = (
+            np.array(list(tables)),
+            np.array(list(map(len, tables.values()))) // KEY_DTYPE.itemsize,
+        )
+        groups = np.searchsorted(ids, entries["federation_id"]) % len(ids)
+        has_client = (entries["client_index"] >= 0) & (entries["client_index"] < counts[groups])
+        rows = ((counts.cumsum() - counts)[groups] + entries["client_index"]) * has_client
+        latest = _get_start_positions(np.frombuffer(b"".join(tables.values()), KEY_DTYPE)[rows])
+        positions, horizon = _get_start_positions(entries["key"]), self._context.state.cluster.attempt_horizon
+        is_known = np.isin(get_tags(entries["key"]), [each.layout_tag for each in self.list_configurations()])
+        is_known &= ids[groups] == entries["federation_id"]
+        return is_known, (positions == latest) | (positions > latest) & (positions >= horizon)
+
+    def _list_uncached(self, configuration: Configuration) -> list[tuple[FederationRuntime, Uploads]]:
+        batches = []
         for runtime in list(self._context.registry.runtimes.values()):
-            for uploads in await asyncio.to_thread(self._list_uncached, runtime):
-                await asyncio.to_thread(self._warm_cache, runtime, uploads)
+            if runtime.latest_count and self.size_bytes < self.max_bytes:
+                uploads = self._select_uncached(runtime, configuration, runtime.copy_latest_uploads())
+                count = max(1, _WARM_BATCH_BYTES // self.get_format(runtime, configuration).slice_size)
+                batches += [(runtime, uploads[start:][:count]) for start in range(0, len(uploads), count)]
+        return batches
 
-    def _list_uncached(self, runtime: FederationRuntime) -> list[Uploads]:
-        cache, uploads = self.get_cache(runtime, self._own_slice), runtime.copy_latest_uploads()
-        uploads = uploads[~cache.contains_keys(uploads["key"])][: max(0, cache.free_count)]
-        count = max(1, _WARM_BATCH_BYTES // cache.slice_size)
-        return [uploads[start : start + count] for start in range(0, len(uploads), count)]
+    def _warm_slices(
+        self, runtime: FederationRuntime, configuration: Configuration, uploads: Uploads
+    ) -> None:
+        if len(uploads := self._select_uncached(runtime, configuration, uploads)):
+            slice_format = self.get_format(runtime, configuration)
+            self.load_slices(runtime.federation_id, slice_format, uploads, thread_count=2)
 
-    def _warm_cache(self, runtime: FederationRuntime, uploads: Uploads) -> None:
-        is_cached = self.get_cache(runtime, self._own_slice).contains_keys(uploads["key"])
-        self.load_slices(runtime, self._own_slice, uploads[~is_cached], thread_count=2)
+    def _select_uncached(
+        self, runtime: FederationRuntime, configuration: Configuration, uploads: Uploads
+    ) -> Uploads:
+        """Return as many as fit without an eviction."""
+        size = self.get_format(runtime, configuration).slice_size
+        is_cached = self.cache.contains_keys(create_keys(uploads["key"], configuration.layout_tag), size)
+        return uploads[~is_cached][: max(0, self.max_bytes - self.size_bytes) // size]
 
-    def _add_spare_slots(self) -> None:
-        for runtime in list(self._context.registry.runtimes.values()):
-            self.get_cache(runtime, self._own_slice).add_spare_slots(runtime.latest_count)
 
-    def _divide_memory(self) -> None:
-        """Each cache gets a share in proportion to its federation's needs."""
-        needs = {
-            cache: get_target_count(runtime.latest_count) * cache.slice_size
-            for (federation_id, _), cache in list(self._caches.items())
-            if (runtime := self._context.registry.find_runtime(federation_id))
-        }
-        total_bytes = sum(needs.values())
-        for cache, size_bytes in needs.items():
-            cache.set_limit(self.max_bytes * size_bytes // total_bytes)
-
-    def _find_live(self, federation_id: int, uploads: Uploads) -> NDArray[np.bool_]:
-        if not (runtime := self._context.registry.find_runtime(federation_id)):
-            return np.zeros(len(uploads), bool)
-        latest = get_start_positions(runtime.latest_uploads).take(uploads["client_index"], mode="clip")
-        positions, horizon = get_start_positions(uploads), self._context.state.cluster.attempt_horizon
-        is_live: NDArray[np.bool_] = (positions == latest) | (positions > latest) & (positions >= horizon)
-        return is_live
+def _get_start_positions(keys: Keys) -> Integers:
+    return get_attempt_ids(keys).view(ATTEMPT_ID_DTYPE)["start_position"].astype(np.int64)

@@ -22,11 +22,19 @@ class EncodedFragments(NamedTuple):
     """The memory of `extents`."""
 
 
+def get_symbol_size(grid: Grid, payload_size: int) -> int:
+    return round_up(-(-payload_size // grid.data_count), SYMBOL_ALIGNMENT_BYTES)
+
+
+def get_slice_size(grid: Grid, payload_size: int) -> int:
+    return SYMBOLS_PER_SLICE * get_symbol_size(grid, payload_size)
+
+
 class FragmentCodec:
     def __init__(self, grid: Grid, payload_size: int) -> None:
         self.grid = grid
         self.payload_size = payload_size
-        self.symbol_size: int = round_up(-(-payload_size // grid.data_count), SYMBOL_ALIGNMENT_BYTES)
+        self.symbol_size = get_symbol_size(grid, payload_size)
         self.slice_size = SYMBOLS_PER_SLICE * self.symbol_size
         self.padded_size = grid.slice_count * self.slice_size
         self._data_symbols = tuple(range(grid.data_count))

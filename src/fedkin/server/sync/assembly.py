@@ -1,26 +1,28 @@
 """The one path for a blend: a holder of each slice blends it for several models, and this node joins them."""
 
 import functools
+import itertools
 import math
 import random
 import threading
 import time
-from collections.abc import Collection, Mapping
+from collections.abc import Collection
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from prometheus_client import Counter
 
 from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S, PeerStatus
-from fedkin.compiled.memory import Integers, copy_ranges, get_row_addresses
+from fedkin.compiled.memory import Integers, copy_ranges, get_address, get_row_addresses
 from fedkin.protocol.errors import FedkinError, UnavailableError
 from fedkin.protocol.schema import Bytes, compute_digest
-from fedkin.server.holder.frames import BlendReply, BlendRequest, InputState
+from fedkin.server.holder.codec import get_slice_size
+from fedkin.server.holder.frames import BlendReply, BlendRequest, BlendRows, InputState, allocate_outputs
 from fedkin.server.holder.reader import UploadLostError
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRuntime
-from fedkin.server.sync.links import Call, Links
+from fedkin.server.sync.links import SHARED_QUEUE_KEY, Call, Links
 from fedkin.server.sync.plan import BlendPlan, create_rows
 from fedkin.server.timeouts import (
     BLEND_TIMEOUT_S,
@@ -33,7 +35,7 @@ from fedkin.server.timeouts import (
 )
 
 _STAND_INS = -1
-"""In place of a node index, all stand-ins of a slice together."""
+"""The stand-ins of a slice count as one more node."""
 
 _BLEND_RETRIES = Counter(
     "fedkin_blend_retries", "Further requests for a blend, after a holder declined or was late.", ["cause"]
@@ -45,88 +47,123 @@ class ModelBytes(NamedTuple):
     digest: str
 
 
-@dataclass
+class BlendRow(NamedTuple):
+    runtime: FederationRuntime
+    plan: BlendPlan
+    waiter: Any
+    """The upload or the read that gets the model."""
+    own_payload: Bytes | None = None
+    """That of an upload of this round."""
+
+
+@dataclass(slots=True)
 class _Slice:
     index: int
-    addresses: Integers
+    addresses: list[int]
     """By row, the address of the blended slice, or 0."""
     requested_nodes: set[int] = field(default_factory=set)
     pending_nodes: set[int] = field(default_factory=set)
-    failed_nodes: set[int] = field(default_factory=set)
-    """The nodes whose call has failed, and the holders that lacked a committed input."""
     replied_at: dict[int, float] = field(default_factory=dict)
     """By node that is not pending, the time of its incomplete reply, the oldest first."""
     late_at: float = 0.0
+    stand_in_call_count: int = 0
 
 
 class Assembly:
-    """The constructor sends the requests. `nodes` are those that were sent the round's own uploads."""
+    """The rows of one federation are adjacent. `nodes` are those that were sent the round's own uploads.
+
+    An assembly of several federations is *shared*. Its holders use only their memory, so that no federation
+    waits for the disk reads of another. `split_open_rows` continues what remains.
+    """
 
     def __init__(
-        self,
-        context: NodeContext,
-        links: Links,
-        runtime: FederationRuntime,
-        plans: list[BlendPlan],
-        nodes: Collection[int],
-        own_payloads: Mapping[bytes, Bytes],
+        self, context: NodeContext, links: Links, rows: list[BlendRow], nodes: Collection[int]
     ) -> None:
-        self._own_payloads = own_payloads
+        self.rows = rows
+        self.is_shared = rows[0].runtime is not rows[-1].runtime
+        self.is_finished = False
         self._context = context
         self._links = links
-        self._runtime = runtime
-        self._plans = plans
         self._nodes = nodes
-        self._rows = create_rows(plans)
-        self._started_at = self._blended_at = time.monotonic()
-        self._slices = [
-            _Slice(index, np.zeros(len(plans), np.int64)) for index in range(context.grid.slice_count)
-        ]
-        self._open_indexes = set(range(len(self._slices)))
-        self._replies: list[BlendReply] = []
+        self._configuration = context.state.cluster.configuration
+        self._grid = grid = self._configuration.grid
+        self._queue_key = SHARED_QUEUE_KEY if self.is_shared else rows[0].runtime.federation_id
+        self._arrays = create_rows([row.plan for row in rows])
+        self._federation_ids = np.array([row.runtime.federation_id for row in rows])
+        self._slice_sizes = np.array([get_slice_size(grid, row.runtime.schema.size_bytes) for row in rows])
+        self._slices = [_Slice(index, [0] * len(rows)) for index in range(grid.slice_count)]
+        self._open_indexes = set(range(grid.slice_count))
+        # A response can wait long for its client, so no model shares its memory with another one.
+        self._payloads: list[Bytes] = []
+        self._reply_buffers: list[Any] = []
         self._lagging_at = math.inf
         self._lost_ids: set[int] = set()
         self._has_reply = threading.Event()
         self._lock = threading.Lock()
-        self.is_finished = False
-        self.models: list[ModelBytes | FedkinError] = []
-        self._request_open_slices()
 
-    def wait_for_models(self, late_at: float = math.inf) -> None:
-        """Set `models` to each plan's complete model, or its error once every holder of a slice has declined.
+    def send_requests(self) -> None:
+        if not self._payloads:
+            sizes = (self._slice_sizes * len(self._slices)).tolist()
+            self._payloads = [np.empty(size, np.uint8) for size in sizes]
+            self._payload_addresses = np.array(list(map(get_address, self._payloads)), np.int64)
+            self._started_at = self._blended_at = time.monotonic()
+            self._request_open_slices()
 
-        If the blend is unfinished at `late_at`, or is declined before, `models` stays
-        empty, and a call without `late_at` continues it.
-        """
+    def wait_for_replies(self, deadline: float = math.inf) -> bool:
+        """Return False if a reply is still expected at `deadline`. A later call continues the blend."""
+        self.send_requests()
         while (timeout_s := self._request_open_slices()) is not None:
             if (now := time.monotonic()) >= self._started_at + self._get_timeout_s():
                 break
-            if now >= late_at or (late_at < math.inf and self._is_declined()):
-                return
-            self._has_reply.wait(min(timeout_s, late_at - now))
+            if now >= deadline:
+                return False
+            self._has_reply.wait(min(timeout_s, deadline - now))
             self._has_reply.clear()
+        self._links.record_blend(self._queue_key, self._blended_at - self._started_at)
+        return True
+
+    def join_slices(self) -> list[tuple[BlendRow, ModelBytes | FedkinError]]:
+        """End the blend. Return each row's model or error, except for the open rows of a shared assembly."""
         with self._lock:
             self.is_finished = True
-        self._links.record_blend(self._runtime.federation_id, self._blended_at - self._started_at)
-        self.models = self._join_slices()
+        models: list[tuple[BlendRow, ModelBytes | FedkinError]] = []
+        sources = zip(*(each.addresses for each in self._slices), strict=True)
+        for row, payload, start, addresses in zip(
+            self.rows, self._payloads, self._payload_addresses.tolist(), sources, strict=True
+        ):
+            if not all(addresses):
+                models += [] if self.is_shared else [(row, self._explain_failure(row))]
+                continue
+            size = len(payload) // len(addresses)
+            if addresses != tuple(range(start, start + len(payload), size)):
+                # The first holder of a slice may still write to `payload`.
+                payload = np.empty_like(payload)
+                targets = get_row_addresses(payload.reshape(-1, size))
+                copy_ranges(targets, np.array(addresses), np.array([size] * len(addresses)))
+            payload = payload[: row.runtime.schema.size_bytes]
+            models.append((row, ModelBytes(payload, compute_digest(payload))))
+        return models
+
+    def split_open_rows(self) -> list["Assembly"]:
+        """Call it after `join_slices`."""
+        sources = zip(*(each.addresses for each in self._slices), strict=True)
+        rows = [row for row, addresses in zip(self.rows, sources, strict=True) if not all(addresses)]
+        return separate_rows(self._context, self._links, rows, self._nodes) if self.is_shared else []
 
     def set_upload_ids(self, upload_ids: dict[bytes, int]) -> None:
         """Name the round's uploads, by attempt id, after their commit. A holder needs that to copy one."""
-        inputs = self._rows.inputs
+        inputs = self._arrays.inputs
         for index in np.flatnonzero(inputs["upload_id"] == 0):
             inputs["upload_id"][index] = upload_ids.get(inputs["key"][index].tobytes(), 0)
 
-    def _is_declined(self) -> bool:
-        return any(not each.pending_nodes and not each.addresses.all() for each in self._slices)
-
     def _get_timeout_s(self) -> float:
         """A holder gets the time to read all inputs, unless the blend is open because another declined."""
-        size_bytes = len(self._rows.inputs) * self._runtime.codec.slice_size
-        if not any(each.replied_at and not each.addresses.all() for each in self._slices):
+        size_bytes = len(self._arrays.inputs) * int(self._slice_sizes[0])
+        if not any(each.replied_at and not all(each.addresses) for each in self._slices):
             return extend_timeout_s(BLEND_TIMEOUT_S, size_bytes)
-        if np.stack([each.addresses for each in self._slices]).all(axis=0).any():
+        if any(map(all, zip(*(each.addresses for each in self._slices), strict=True))):
             return TRANSFER_TIMEOUT_S  # Complete models do not wait for the declined ones.
-        return extend_timeout_s(BLEND_TIMEOUT_S, size_bytes // len(self._plans))
+        return extend_timeout_s(BLEND_TIMEOUT_S, size_bytes // len(self.rows))
 
     def _request_open_slices(self) -> float | None:
         """Ask the next holder of each slice that no holder is expected to return in time.
@@ -139,142 +176,166 @@ class Assembly:
         timeouts_s = []
         with self._lock:
             for each in map(self._slices.__getitem__, self._open_indexes):
-                each.pending_nodes.intersection_update([*statuses, _STAND_INS])
-                is_due = not each.pending_nodes or now >= min(each.late_at, self._lagging_at)
-                if is_due and (nodes := self._list_candidates(each, statuses, now)):
-                    self._send_request(each, nodes[0], statuses, now)
-                if each.pending_nodes or self._awaits_stand_in(each, now):
+                each.pending_nodes &= {*statuses, _STAND_INS}
+                if not each.pending_nodes or now >= min(each.late_at, self._lagging_at):
+                    if nodes := self._list_candidates(each, statuses, now):
+                        self._send_request(each, nodes[0], statuses[nodes[0]], now)
+                    elif self._needs_stand_ins(each, statuses, now):
+                        self._call_stand_ins(each)
+                if each.pending_nodes or self._awaits_stand_ins(each, now):
                     timeouts_s.append(each.late_at - now if now < each.late_at else HEARTBEAT_INTERVAL_S)
         return min([*timeouts_s, HEARTBEAT_INTERVAL_S]) if timeouts_s else None
 
     def _list_candidates(self, each: _Slice, statuses: dict[int, PeerStatus], now: float) -> list[int]:
-        """Return the nodes to ask next for a slice, the best one first."""
-        grid = self._context.grid
-        holders = [node for node in grid.list_holders(each.index) if node in statuses]
-        if nodes := [node for node in holders if node not in each.requested_nodes]:
-            return sorted(
-                nodes, key=lambda node: (node not in self._nodes, self._rank_node(node, statuses[node]))
-            )
-        if _STAND_INS not in each.requested_nodes and self._needs_stand_ins(each, statuses, now):
-            return [_STAND_INS]
-        if not each.pending_nodes and not self._awaits_stand_in(each, now):
+        """Return the holders to ask next for a slice, the best one first."""
+        if nodes := [
+            node
+            for node, index in enumerate(self._configuration.slice_by_node)
+            if index == each.index
+            and node in statuses
+            and node in self._nodes
+            and node not in each.requested_nodes
+        ]:
+            return sorted(nodes, key=lambda node: self._rank_node(node, statuses[node]))
+        if self.is_shared or not (each.pending_nodes or self._awaits_stand_ins(each, now)):
             return []
         # The pending nodes may hang, and a node that has declined may have caught up since.
-        return [
-            node
-            for node, replied_at in each.replied_at.items()
-            if node in (*statuses, _STAND_INS)
-            and now >= replied_at + min(replied_at - self._started_at, FAILURE_TIMEOUT_S)
-        ]
+        return [node for node in each.replied_at if node in statuses and self._may_repeat(each, node, now)]
 
-    def _awaits_stand_in(self, each: _Slice, now: float) -> bool:
-        """Whether the stand-ins are asked again. A new blend would repeat the other slices."""
-        return (
-            _STAND_INS in each.replied_at
-            and not self._lost_ids
-            and now < self._started_at + TRANSFER_TIMEOUT_S
-        )
+    def _may_repeat(self, each: _Slice, node: int, now: float) -> bool:
+        replied_at = each.replied_at[node]
+        return now >= replied_at + min(replied_at - self._started_at, FAILURE_TIMEOUT_S)
 
     def _needs_stand_ins(self, each: _Slice, statuses: dict[int, PeerStatus], now: float) -> bool:
-        """Whether all holders have failed, are full, hang or are cut off from the ledger.
+        """Whether every holder has declined or hangs. If another slice was blended long ago, one hangs."""
+        if (
+            len(self._slices) == 1
+            or _STAND_INS in each.pending_nodes
+            or (self.is_shared and each.requested_nodes)
+        ):
+            return False
+        if _STAND_INS in each.requested_nodes:
+            is_awaited = bool(each.pending_nodes) or self._awaits_stand_ins(each, now)
+            return is_awaited and self._may_repeat(each, _STAND_INS, now)
+        return now >= self._lagging_at or all(statuses[node].is_read_stalled for node in each.pending_nodes)
 
-        If another slice was blended long ago, a read hangs unreported.
-        """
-        storing_nodes = [node for node, status in statuses.items() if not status.is_disk_full]
-        current_nodes = [node for node in storing_nodes if statuses[node].has_quorum] or storing_nodes
-        nodes = set(self._links.list_timely_nodes(current_nodes)) - each.failed_nodes
-        holders = nodes.intersection(self._context.grid.list_holders(each.index))
-        is_unusable = now >= self._lagging_at or all(statuses[node].is_read_stalled for node in holders)
-        return is_unusable and len(self._slices) > 1
+    def _awaits_stand_ins(self, each: _Slice, now: float) -> bool:
+        """Whether the stand-ins get another request. A new blend would repeat the other slices meanwhile."""
+        is_early = now < self._started_at + TRANSFER_TIMEOUT_S
+        return is_early and _STAND_INS in each.requested_nodes and not self._lost_ids and not self.is_shared
 
     def _rank_node(self, node: int, status: PeerStatus) -> tuple[bool, bool, float]:
         """A blend on this node saves a transfer. The random factor spreads the others over equal holders."""
-        delay_s = self._links.estimate_blend_delay_s(node)
+        delay_s = self._links.estimate_blend_delay_s(node, self._queue_key)
         is_local = node == self._context.config.node_index
         delay_s = delay_s - MIN_HEDGE_DELAY_S if is_local else delay_s * random.uniform(1, 2)
         if node in self._context.peers.cross_zone_nodes:
             delay_s = 2 * delay_s + MIN_HEDGE_DELAY_S  # It ranks after every equal holder in this zone.
         return status.is_read_stalled, not status.is_in_sync, delay_s
 
-    def _send_request(self, each: _Slice, node: int, statuses: dict[int, PeerStatus], now: float) -> None:
+    def _send_request(self, each: _Slice, node: int, status: PeerStatus, now: float) -> None:
+        outputs: tuple[Integers, Any]
         if each.requested_nodes:
             _BLEND_RETRIES.labels("late" if each.pending_nodes else "declined").inc()
+            outputs = allocate_outputs(self._slice_sizes)
+        else:
+            outputs = self._payload_addresses + each.index * self._slice_sizes, self._payloads
         for late_node in each.pending_nodes - {_STAND_INS}:
             self._links.record_late_blend(late_node)
-        each.requested_nodes.add(node)
-        each.pending_nodes.add(node)
-        each.replied_at.pop(node, None)
-        on_reply = functools.partial(self._record_reply, each, node)
-        if node == _STAND_INS:
-            each.late_at, configuration = now + FAILURE_TIMEOUT_S, self._context.state.cluster.configuration
-            self._links.stand_ins.start_blend(
-                configuration, each.index, self._runtime, self._rows, self._own_payloads, on_reply
-            )
-            return
-        typical_latency_s = self._links.get_typical_blend_latency_s(self._runtime.federation_id)
+        _add_request(each, node)
+        typical_latency_s = self._links.get_typical_blend_latency_s(self._queue_key)
         typical_latency_s = max(typical_latency_s, self._context.peers.round_trips_s[node])
         # A node whose reads hang answers at once if it has the inputs in memory, and otherwise never.
-        each.late_at = now + get_hedge_delay_s(0.0 if statuses[node].is_read_stalled else typical_latency_s)
-        request = BlendRequest(
-            self._runtime.federation_id, each.index, self._runtime.codec.slice_size, self._rows
-        )
+        each.late_at = now + get_hedge_delay_s(0.0 if status.is_read_stalled else typical_latency_s)
+        prefix = self._configuration.layout_tag, each.index, not self.is_shared
+        request = BlendRequest(*prefix, self._federation_ids, self._slice_sizes, self._arrays, *outputs)
+        on_reply = functools.partial(self._record_reply, each, node, request)
         call = Call(request, on_reply, lambda: self.is_finished or each.index not in self._open_indexes, now)
-        self._links.blends[node].submit_call(call, self._runtime.federation_id)
+        self._links.blends[node].submit_call(call, self._queue_key)
 
-    def _record_reply(self, each: _Slice, node: int, reply: BlendReply | None) -> None:
+    def _call_stand_ins(self, each: _Slice) -> None:
+        _add_request(each, _STAND_INS)
+        (counts, inputs, weights), first_row = self._arrays, 0
+        for rows in _group_rows(self.rows):
+            span = slice(counts[:first_row].sum(), counts[: first_row + len(rows)].sum())
+            arrays = BlendRows(counts[first_row:][: len(rows)], inputs[span], weights[span])
+            payloads = {row.plan.own_input[0]: row.own_payload for row in rows if row.own_payload is not None}
+            on_reply = functools.partial(self._record_stand_in_reply, each, first_row, arrays)
+            each.stand_in_call_count += 1
+            self._links.stand_ins.start_blend(
+                self._configuration, each.index, rows[0].runtime, arrays, payloads, on_reply
+            )
+            first_row += len(rows)
+
+    def _record_reply(self, each: _Slice, node: int, request: BlendRequest, states: Bytes | None) -> None:
         with self._lock:
-            each.pending_nodes.discard(node)
-            each.replied_at[node] = time.monotonic()
             if self.is_finished or each.index not in self._open_indexes:
                 return
-            rows = self._rows.list_complete_rows(reply.states) if reply else []
-            if reply and not each.addresses[rows].all():
-                self._replies.append(reply)
-                each.addresses[rows] = get_row_addresses(reply.slices)[rows]
-            if each.addresses.all():
-                self._open_indexes.remove(each.index)
-                self._blended_at = time.monotonic()
-                delay_s = UPLOAD_TIMEOUT_S + get_hedge_delay_s(self._blended_at - self._started_at)
-                self._lagging_at = min(self._lagging_at, self._started_at + delay_s)
-            else:
-                self._record_decline(each, node, reply)
-            if not self._open_indexes or each.index in self._open_indexes:
-                self._has_reply.set()
+            if states is not None:
+                rows = self._arrays.list_complete_rows(states)
+                self._record_slices(each, 0, rows, request.outputs, request.buffers)
+                if len(rows) < len(self.rows):
+                    self._lost_ids.update(
+                        self._arrays.inputs["upload_id"][states == InputState.LOST].tolist()
+                    )
+            self._finish_request(each, node)
+            if each.index in self._open_indexes:
+                self._links.record_late_blend(node)
 
-    def _record_decline(self, each: _Slice, node: int, reply: BlendReply | None) -> None:
-        """An input without an upload id is uncommitted: it may be in flight, which is no reason to decode."""
-        if node == _STAND_INS:
-            return
-        self._links.record_late_blend(node)
-        upload_ids = self._rows.inputs["upload_id"]
-        if reply:
-            self._lost_ids.update(upload_ids[reply.states == InputState.LOST].tolist())
-        if not reply or upload_ids[reply.states == InputState.MISSING].any():
-            each.failed_nodes.add(node)
+    def _record_stand_in_reply(
+        self, each: _Slice, first_row: int, arrays: BlendRows, reply: BlendReply | None
+    ) -> None:
+        with self._lock:
+            if self.is_finished or each.index not in self._open_indexes:
+                return
+            if reply:
+                rows = arrays.list_complete_rows(reply.states)
+                self._record_slices(each, first_row, rows, get_row_addresses(reply.slices), reply)
+            each.stand_in_call_count -= 1
+            if not each.stand_in_call_count:
+                self._finish_request(each, _STAND_INS)
 
-    def _join_slices(self) -> list[ModelBytes | FedkinError]:
-        codec = self._runtime.codec
-        sources = np.stack([each.addresses for each in self._slices], axis=1)
-        is_complete = sources.min(axis=1) > 0
-        if len(self._replies) == len(self._slices) == 1:
-            padded = self._replies[0].slices
-        else:
-            padded = np.empty((len(sources), codec.padded_size), np.uint8)
-            targets = get_row_addresses(padded.reshape(-1, codec.slice_size))
-            copy_ranges(
-                targets, sources.reshape(-1), is_complete.repeat(len(self._slices)) * codec.slice_size
-            )
-        # A response can wait long for its client, and a view would keep the whole round in memory.
-        payloads = [row.copy() if len(padded) > 1 else row for row in padded[:, : codec.payload_size]]
-        return [
-            ModelBytes(payloads[row], compute_digest(payloads[row]))
-            if is_blended
-            else self._explain_failure(plan)
-            for row, (plan, is_blended) in enumerate(zip(self._plans, is_complete.tolist(), strict=True))
-        ]
+    def _record_slices(
+        self, each: _Slice, first_row: int, rows: list[int], outputs: Integers, buffers: Any
+    ) -> None:
+        if rows := [row for row in rows if not each.addresses[first_row + row]]:
+            self._reply_buffers.append(buffers)
+            addresses = outputs.tolist()
+            for row in rows:
+                each.addresses[first_row + row] = addresses[row]
 
-    def _explain_failure(self, plan: BlendPlan) -> FedkinError:
+    def _finish_request(self, each: _Slice, node: int) -> None:
+        """A shared assembly asks another holder only if most of its rows are open."""
+        each.pending_nodes.discard(node)
+        each.replied_at[node] = now = time.monotonic()
+        if each.addresses.count(0) <= self.is_shared * len(self.rows) // 2:
+            self._open_indexes.remove(each.index)
+            self._blended_at = now
+            delay_s = UPLOAD_TIMEOUT_S + get_hedge_delay_s(now - self._started_at)
+            self._lagging_at = min(self._lagging_at, self._started_at + delay_s)
+        if not self._open_indexes or each.index in self._open_indexes:
+            self._has_reply.set()
+
+    def _explain_failure(self, row: BlendRow) -> FedkinError:
+        plan = row.plan
         if lost_ids := self._lost_ids & {plan.own_input[1], *(upload.upload_id for upload in plan.neighbors)}:
-            self._runtime.exclude_uploads(upload for upload in plan.neighbors if upload.upload_id in lost_ids)
+            row.runtime.exclude_uploads(upload for upload in plan.neighbors if upload.upload_id in lost_ids)
             return UploadLostError(sorted(lost_ids))
         return UnavailableError("the nodes that hold its inputs are catching up or unreachable")
+
+
+def separate_rows(
+    context: NodeContext, links: Links, rows: list[BlendRow], nodes: Collection[int]
+) -> list[Assembly]:
+    """Return one assembly for each federation."""
+    return [Assembly(context, links, group, nodes) for group in _group_rows(rows)]
+
+
+def _group_rows(rows: list[BlendRow]) -> list[list[BlendRow]]:
+    return [list(group) for _, group in itertools.groupby(rows, lambda row: row.runtime)]
+
+
+def _add_request(each: _Slice, node: int) -> None:
+    each.requested_nodes.add(node)
+    each.pending_nodes.add(node)
+    each.replied_at.pop(node, None)

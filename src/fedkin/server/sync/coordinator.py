@@ -1,32 +1,29 @@
-"""Groups uploads and reads into rounds, and commits them. See journal/grid.md."""
+"""Runs rounds with the uploads and reads of all federations, and commits them. See journal/rounds.md."""
 
 import asyncio
 import time
-from collections import defaultdict, deque
-from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, field
 from typing import Any
 
-import numpy as np
 from prometheus_client import Counter, Histogram
 
 from fedkin.ledger.outcomes import Outcome
 from fedkin.ledger.records import create_attempt_id
 from fedkin.protocol.errors import FedkinError, UnavailableError, UploadRefusedError
 from fedkin.protocol.schema import Bytes
-from fedkin.server.holder.frames import MAX_ROUND_ROWS, UPLOAD_DTYPE
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRuntime
-from fedkin.server.sync.assembly import Assembly, ModelBytes
+from fedkin.server.sync.assembly import Assembly, BlendRow, ModelBytes
 from fedkin.server.sync.deadlines import UploadDeadlines
 from fedkin.server.sync.distribution import Distribution, Placement
 from fedkin.server.sync.links import Links
 from fedkin.server.sync.pending import PendingUpload
 from fedkin.server.sync.plan import BlendPlan, ModelDraft
 from fedkin.server.sync.round import RoundResult, record_phase, run_round
+from fedkin.server.sync.round_queue import RoundQueue, RoundRows, get_row_cost
 from fedkin.server.sync.round_record import commit_round
 from fedkin.server.sync.shared_blends import PendingBlend, SharedBlends
+from fedkin.server.sync.store_frames import StoredValue
 from fedkin.server.timeouts import (
     BLEND_TIMEOUT_S,
     MAX_ROUND_INTERVAL_S,
@@ -36,87 +33,104 @@ from fedkin.server.timeouts import (
 
 MAX_RUNNING_ROUNDS = 3
 """Rounds with uploads, between their start and their commit. The uploads that arrive meanwhile form the next
-round. A round without uploads starts while its federation has fewer blends than this."""
-MAX_RUNNING_BLENDS = 2 * MAX_RUNNING_ROUNDS
-"""Rounds of one federation with an unfinished blend. Its further rounds only store, and their models wait."""
-_MAX_THREAD_COUNT = 2048
-"""Above `MAX_RUNNING_BLENDS` for each of 256 federations. Threads start on demand."""
-MAX_ROUND_BYTES = 8 * 2**20
+round."""
+_MAX_THREAD_COUNT = 128
+"""Of the rounds, and again of the separate blends. Threads start on demand."""
 
 _ROUND_SIZE = Histogram(
     "fedkin_round_uploads", "Uploads in each round of this node.", buckets=(1, 2, 4, 8, 16)
+)
+_SEPARATE_BLENDS = Counter(
+    "fedkin_separate_blends",
+    "Blends that continued outside their round, since they were slow or needed the disk.",
 )
 _LATE_BLENDS = Counter(
     "fedkin_late_blends", "Rounds of this node that did not wait for the end of their blend."
 )
 
 
-@dataclass
-class _Queue:
-    uploads: deque[PendingUpload] = field(default_factory=deque)
-    blends: deque[PendingBlend] = field(default_factory=deque)
-
-    def __len__(self) -> int:
-        return len(self.uploads) + len(self.blends)
-
-
 class Coordinator:
     def __init__(self, context: NodeContext, links: Links) -> None:
+        self.blends = SharedBlends()
         self._context = context
         self._links = links
-        self._queues: dict[FederationRuntime, _Queue] = {}
+        self._queue = RoundQueue(self._drop_read)
+        self._deadlines = UploadDeadlines(context, self._add_row)
         self._has_change = asyncio.Event()
         self._has_full_round = asyncio.Future[bool]()
         self._tasks = asyncio.TaskGroup()
         self._round_count = 0
-        self._blend_counts = defaultdict[int, int](int)
-        self._executor = ThreadPoolExecutor(_MAX_THREAD_COUNT, "round")
-        self._deadlines = UploadDeadlines(context, self._enqueue_upload)
-        self.blends = SharedBlends()
+        self._round_executor = ThreadPoolExecutor(_MAX_THREAD_COUNT, "round")
+        self._blend_executor = ThreadPoolExecutor(_MAX_THREAD_COUNT, "separate-blend")
 
     async def run(self) -> None:
-        """Start rounds while rows wait. The federations take turns."""
+        """Start rounds while rows wait."""
         async with self._tasks:
             self._tasks.create_task(self._deadlines.run())
             while await self._has_change.wait():
                 if not (task := self._start_round()):
                     self._has_change.clear()
-                elif not self._queues:
+                elif not self._queue.has_rows(includes_uploads=True):
                     await self._collect_rows(task)
 
-    def _start_round(self) -> asyncio.Task[None] | None:
-        """Return None if every queue waits for a running round or blend."""
-        has_slot = self._round_count < MAX_RUNNING_ROUNDS
-        for runtime, queue in self._queues.items():
-            blend_count = self._blend_counts[runtime.federation_id]
-            if (queue.uploads and has_slot) or (queue.blends and blend_count < MAX_RUNNING_ROUNDS):
-                break
-        else:
-            return None
-        capacity, upload_count = _get_round_capacity(runtime), len(queue.uploads) * has_slot
-        can_blend = blend_count < MAX_RUNNING_BLENDS
-        # Reads get a quarter of a round, and whatever the uploads leave.
-        blends = self._take_blends(queue.blends, max(capacity // 4, capacity - upload_count, 1) * can_blend)
-        uploads = _take_uploads(queue.uploads, max(capacity - len(blends), 1) * has_slot)
-        for upload in uploads:
-            upload.should_blend &= can_blend
-        del self._queues[runtime]
-        if queue:
-            self._queues[runtime] = queue
-        has_blend = bool(blends) or any(upload.should_blend for upload in uploads)
-        self._round_count += bool(uploads)
-        self._blend_counts[runtime.federation_id] += has_blend
-        return self._tasks.create_task(self._finish_round(runtime, uploads, blends, has_blend=has_blend))
+    def submit_upload(self, upload: PendingUpload) -> None:
+        """Put `upload` into the next round. `upload.result` gets its outcome or error by its deadline."""
+        self._deadlines.add_upload(upload)
 
-    def _take_blends(self, queue: deque[PendingBlend], count: int) -> list[PendingBlend]:
-        """Blends for which nobody waits any more are dropped, which loses no work."""
-        blends: list[PendingBlend] = []
-        while queue and (len(blends) < count or not queue[0].waiter_count):
-            if (blend := queue.popleft()).waiter_count:
-                blends.append(blend)
-            else:
-                self.blends.finish_blend(blend, UnavailableError("no request waits for it"), is_late=False)
-        return blends
+    async def commit_upload(self, upload: PendingUpload) -> Outcome:
+        """The upload continues if the caller is cancelled."""
+        self.submit_upload(upload)
+        return await asyncio.shield(upload.result)
+
+    async def blend_model(
+        self, runtime: FederationRuntime, plan: BlendPlan, draft: ModelDraft | None = None
+    ) -> ModelBytes:
+        """Blend committed uploads in the next round, or join a blend with the same result.
+
+        Raises `UnavailableError` or `UploadLostError`.
+        """
+        blend = self.blends.find_blend(plan.own_input[0])
+        if not blend or not blend.plan.has_same_result(plan):
+            self._add_row(blend := self.blends.add_blend(PendingBlend(runtime, plan, draft)))
+        size_bytes = len(plan.weights) * runtime.schema.size_bytes // self._context.grid.slice_count
+        return await blend.wait_for_model(extend_timeout_s(BLEND_TIMEOUT_S, size_bytes))
+
+    async def store_payloads(self, runtime: FederationRuntime, payloads: list[Bytes]) -> list[dict[str, Any]]:
+        """Make payloads durable outside a round, and return those fields of their `UploadRecord`.
+
+        Raises `UploadRefusedError`.
+        """
+
+        def distribute_values(values: list[StoredValue]) -> Placement:
+            return Distribution(self._context, self._links, values).wait_until_durable()[0]
+
+        fields, count = [], max(1, int(1 / get_row_cost(runtime)))
+        for group in (payloads[start : start + count] for start in range(0, len(payloads), count)):
+            position = self._context.state.cluster.position
+            values = [
+                StoredValue(create_attempt_id(position), runtime.federation_id, -1, each) for each in group
+            ]
+            _, holders, parity_count = await asyncio.to_thread(distribute_values, values)
+            fields += [
+                {"attempt_id": value.key, "holder_incarnations": holders, "parity_count": parity_count}
+                for value in values
+            ]
+        return fields
+
+    def _add_row(self, row: PendingUpload | PendingBlend) -> None:
+        self._queue.add_row(row)
+        self._has_change.set()
+        if self._queue.has_full_round and not self._has_full_round.done():
+            self._has_full_round.set_result(True)
+
+    def _drop_read(self, read: PendingBlend) -> None:
+        self.blends.finish_blend(read, UnavailableError("no request waits for it"), is_late=False)
+
+    def _start_round(self) -> asyncio.Task[None] | None:
+        """Return None if every row waits for a running round or blend."""
+        rows = self._queue.take_rows(includes_uploads=self._round_count < MAX_RUNNING_ROUNDS)
+        self._round_count += bool(rows.uploads)
+        return self._tasks.create_task(self._finish_round(rows)) if rows.cost else None
 
     async def _collect_rows(self, previous_round: asyncio.Task[None]) -> None:
         """Return once the next round is full, or else after the interval and the previous round.
@@ -135,164 +149,103 @@ class Coordinator:
                 return_when=asyncio.FIRST_COMPLETED,
             )
 
-    def submit_upload(self, upload: PendingUpload) -> None:
-        """Put `upload` into the next round. `upload.result` gets its outcome or error by its deadline."""
-        self._deadlines.add_upload(upload)
-
-    async def commit_upload(self, upload: PendingUpload) -> Outcome:
-        """The upload continues if the caller is cancelled."""
-        self.submit_upload(upload)
-        return await asyncio.shield(upload.result)
-
-    def _enqueue_upload(self, upload: PendingUpload) -> None:
-        self._get_queue(upload.runtime).uploads.append(upload)
-
-    async def blend_model(
-        self, runtime: FederationRuntime, plan: BlendPlan, draft: ModelDraft | None = None
-    ) -> ModelBytes:
-        """Blend committed uploads in the next round, or join a blend with the same result.
-
-        Raises `UnavailableError` or `UploadLostError`.
-        """
-        blend = self.blends.find_blend(plan.own_input[0])
-        if not blend or not blend.plan.has_same_result(plan):
-            self._get_queue(runtime).blends.append(blend := self.blends.add_blend(PendingBlend(plan, draft)))
-        size_bytes = len(plan.weights) * runtime.codec.slice_size
-        return await blend.wait_for_model(extend_timeout_s(BLEND_TIMEOUT_S, size_bytes))
-
-    async def store_payloads(self, runtime: FederationRuntime, payloads: list[Bytes]) -> list[dict[str, Any]]:
-        """Make payloads durable outside a round, and return those fields of their `UploadRecord`.
-
-        Raises `UploadRefusedError`.
-        """
-
-        def distribute_payloads(attempt_ids: list[bytes], group: list[Bytes]) -> Placement:
-            uploads = np.array([(attempt_id, 0, -1) for attempt_id in attempt_ids], UPLOAD_DTYPE)
-            return Distribution(self._context, self._links, runtime, uploads, group).wait_until_durable()
-
-        fields, count = [], _get_round_capacity(runtime)
-        for group in (payloads[start : start + count] for start in range(0, len(payloads), count)):
-            attempt_ids = [create_attempt_id(self._context.state.cluster.position) for _ in group]
-            _, holders, parity_count = await asyncio.to_thread(distribute_payloads, attempt_ids, group)
-            fields += [
-                {"attempt_id": attempt_id, "holder_incarnations": holders, "parity_count": parity_count}
-                for attempt_id in attempt_ids
-            ]
-        return fields
-
-    def _get_queue(self, runtime: FederationRuntime) -> _Queue:
-        self._has_change.set()
-        if runtime not in self._queues:
-            self._queues[runtime] = _Queue()
-        if len(self._queues[runtime]) + 1 >= _get_round_capacity(runtime) and not self._has_full_round.done():
-            self._has_full_round.set_result(True)
-        return self._queues[runtime]
-
-    async def _finish_round(
-        self,
-        runtime: FederationRuntime,
-        uploads: list[PendingUpload],
-        blends: list[PendingBlend],
-        *,
-        has_blend: bool,
-    ) -> None:
-        _ROUND_SIZE.observe(len(uploads))
-        assembly = placements = None
+    async def _finish_round(self, rows: RoundRows) -> None:
+        _ROUND_SIZE.observe(len(rows.uploads))
         try:
-            assembly, placements, _ = await self._run_on_thread(runtime, uploads, blends)
+            result = await asyncio.get_running_loop().run_in_executor(
+                self._round_executor, run_round, self._context, self._links, rows.uploads, rows.reads
+            )
         except Exception as error:
-            _fail_uploads(uploads, error)
-            self._finish_blends(blends, [UnavailableError(str(error))] * len(blends))
-        if assembly and not assembly.models:
-            drafts = [upload.draft for upload in uploads if upload.draft]
-            own_blends = [self.blends.add_blend(PendingBlend(draft.plan, draft)) for draft in drafts]
-            self._tasks.create_task(self._finish_late_blends(runtime, assembly, own_blends + blends))
-        else:
-            self._blend_counts[runtime.federation_id] -= has_blend
-            if assembly and blends:
-                self._finish_blends(blends, assembly.models[-len(blends) :])
-            assembly = None  # It has the replies of the holders.
+            result = RoundResult([], [])
+            _fail_uploads(rows.uploads, error)
+            for read in rows.reads:
+                self.blends.finish_blend(read, UnavailableError(str(error)), is_late=False)
+        self._round_count -= bool(rows.uploads)
+        self._deadlines.durable_at = max(self._deadlines.durable_at, result.durable_at)
+        self._deliver_models(result.models)
+        separate_waiters = set()
+        for assembly in result.separate_blends:
+            rows.blending_runtimes.remove(assembly.rows[0].runtime)
+            separate_waiters |= {row.waiter for row in assembly.rows}
+            self._tasks.create_task(self._finish_separate_blend(assembly, result.placements, result.late_at))
+        self._queue.finish_blends(rows.blending_runtimes)
+        self._has_change.set()
+        await self._commit_uploads(
+            [each for each in rows.uploads if each not in separate_waiters], result.placements
+        )
+
+    async def _finish_separate_blend(
+        self, assembly: Assembly, placements: list[Placement] | None, late_at: float
+    ) -> None:
+        """Continue one federation's blend outside its round. After `late_at`, commit without the models."""
+        _SEPARATE_BLENDS.inc()
+        runtime, loop = assembly.rows[0].runtime, asyncio.get_running_loop()
+        uploads = [row.waiter for row in assembly.rows if isinstance(row.waiter, PendingUpload)]
+        models = loop.run_in_executor(self._blend_executor, _complete_blend, assembly)
+        await asyncio.wait([models], timeout=late_at - time.monotonic())
+        self._has_change.set()
+        if models.done():
+            self._deliver_models(models.result())
+            self._queue.finish_blends([runtime])
+            await self._commit_uploads(uploads, placements)
+            return
+        _LATE_BLENDS.inc()
+        self._queue.record_late_blend(runtime)
+        own_blends = {
+            upload: self.blends.add_blend(PendingBlend(runtime, upload.draft.plan, upload.draft))
+            for upload in uploads
+            if upload.draft
+        }
+        self._tasks.create_task(self._commit_late_uploads(assembly, uploads, placements))
+        for row, model in await models:
+            self.blends.finish_blend(own_blends.get(row.waiter, row.waiter), model, is_late=True)
+        self._queue.finish_blends([runtime], is_late=True)
+        self._has_change.set()
+
+    def _deliver_models(self, models: list[tuple[BlendRow, ModelBytes | FedkinError]]) -> None:
+        for row, model in models:
+            if isinstance(row.waiter, PendingUpload):
+                row.waiter.model = model
+            else:
+                self.blends.finish_blend(row.waiter, model, is_late=False)
+
+    async def _commit_late_uploads(
+        self, assembly: Assembly, uploads: list[PendingUpload], placements: list[Placement] | None
+    ) -> None:
+        committed = (each.upload for each in await self._commit_uploads(uploads, placements) if each.upload)
+        assembly.set_upload_ids({upload.attempt_id: upload.upload_id for upload in committed})
+
+    async def _commit_uploads(
+        self, uploads: list[PendingUpload], placements: list[Placement] | None
+    ) -> list[Outcome]:
+        """Answer all of `uploads`, and return the outcomes of those that reached the ledger."""
         for upload in uploads:
             if upload.rejection:
                 upload.set_result(upload.rejection)
-        try:
-            waiting = [upload for upload in uploads if not upload.result.done()]
-            outcomes = await self._commit_uploads(waiting, placements) if waiting and placements else []
-            if assembly:
-                committed = (outcome.upload for outcome in outcomes if outcome.upload)
-                assembly.set_upload_ids({upload.attempt_id: upload.upload_id for upload in committed})
-        except Exception as error:
-            _fail_uploads(uploads, error)
+            upload.is_sent_to_ledger = not upload.result.done()
+        sent_uploads, outcomes = [upload for upload in uploads if upload.is_sent_to_ledger], []
+        if sent_uploads and placements:
+            started_at = time.monotonic()
+            try:
+                outcomes = await commit_round(self._context.ledger, sent_uploads, placements)
+            except UnavailableError as error:
+                _fail_uploads(sent_uploads, UploadRefusedError(str(error)))
+            except Exception as error:
+                _fail_uploads(sent_uploads, error)
+            else:
+                record_phase("commit", started_at)
+                for upload, outcome in zip(sent_uploads, outcomes, strict=True):
+                    upload.set_result(outcome)
         self._deadlines.remove_uploads(uploads)
-
-    async def _finish_late_blends(
-        self, runtime: FederationRuntime, assembly: Assembly, blends: list[PendingBlend]
-    ) -> None:
-        """Continue a round's blend outside its slot, while its uploads are committed."""
-        _LATE_BLENDS.inc()
-        try:
-            await asyncio.get_running_loop().run_in_executor(self._executor, assembly.wait_for_models)
-            models = assembly.models
-        except Exception as error:
-            models = [UnavailableError(str(error))] * len(blends)
-        self._finish_blends(blends, models, is_late=True)
-        self._blend_counts[runtime.federation_id] -= 1
-        self._has_change.set()
-
-    def _finish_blends(
-        self, blends: list[PendingBlend], models: Sequence[ModelBytes | FedkinError], *, is_late: bool = False
-    ) -> None:
-        for blend, model in zip(blends, models, strict=True):
-            self.blends.finish_blend(blend, model, is_late=is_late)
-
-    async def _run_on_thread(
-        self, runtime: FederationRuntime, uploads: list[PendingUpload], blends: list[PendingBlend]
-    ) -> RoundResult:
-        loop = asyncio.get_running_loop()
-
-        def refuse_uploads(error: UploadRefusedError) -> None:
-            for upload in uploads:
-                upload.rejection = upload.rejection or error
-                loop.call_soon_threadsafe(upload.set_result, upload.rejection)
-
-        plans = [blend.plan for blend in blends]
-        try:
-            result = await loop.run_in_executor(
-                self._executor, run_round, self._context, self._links, runtime, uploads, plans, refuse_uploads
-            )
-        finally:
-            self._round_count -= bool(uploads)
-            self._has_change.set()
-        self._deadlines.durable_at = max(self._deadlines.durable_at, result.durable_at)
-        return result
-
-    async def _commit_uploads(
-        self, uploads: list[PendingUpload], placements: list[Placement]
-    ) -> list[Outcome]:
-        for upload in uploads:
-            upload.is_sent_to_ledger = True
-        started_at = time.monotonic()
-        try:
-            outcomes = await commit_round(self._context.ledger, uploads, placements)
-        except UnavailableError as error:
-            raise UploadRefusedError(str(error)) from error
-        record_phase("commit", started_at)
-        for upload, outcome in zip(uploads, outcomes, strict=True):
-            upload.set_result(outcome)
         return outcomes
 
 
-def _get_round_capacity(runtime: FederationRuntime) -> int:
-    return min(MAX_ROUND_ROWS, max(1, MAX_ROUND_BYTES // runtime.schema.size_bytes))
-
-
-def _take_uploads(queue: deque[PendingUpload], count: int) -> list[PendingUpload]:
-    """Uploads for which nobody waits any more are dropped."""
-    uploads: list[PendingUpload] = []
-    while queue and len(uploads) < count:
-        if not (upload := queue.popleft()).result.done():
-            uploads.append(upload)
-    return uploads
+def _complete_blend(assembly: Assembly) -> list[tuple[BlendRow, ModelBytes | FedkinError]]:
+    try:
+        assembly.wait_for_replies()
+        return assembly.join_slices()
+    except Exception as error:
+        return [(row, UnavailableError(str(error))) for row in assembly.rows]
 
 
 def _fail_uploads(uploads: list[PendingUpload], error: Exception) -> None:

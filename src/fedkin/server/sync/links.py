@@ -15,7 +15,7 @@ import structlog
 
 from fedkin.cluster.network.channel import Channel
 from fedkin.cluster.network.peers import Peers
-from fedkin.ledger.placement.durability import get_quorum_size
+from fedkin.protocol.messages import MAX_NODE_COUNT
 from fedkin.server.holder.frames import BlendRequest, FrameHandler, StoreRequest
 from fedkin.server.stand_ins.stand_ins import StandIns
 from fedkin.server.timeouts import FAILURE_TIMEOUT_S
@@ -25,6 +25,8 @@ STORE_CHANNEL_COUNT = 2
 _CHANNEL_ROUND_TRIP_S = 0.02
 """A channel has one call in flight, so each multiple of this in a round trip adds `thread_count` channels."""
 _SMOOTHING_COUNT = 8
+SHARED_QUEUE_KEY = -1
+"""The queue of the requests for several federations. That of one federation's blends has its id."""
 
 _logger = structlog.get_logger()
 
@@ -43,6 +45,7 @@ class _CallQueue:
     key: int
     calls: deque[Call] = field(default_factory=deque)
     thread_count: int = 0
+    running_start_times: list[float] = field(default_factory=list)
 
 
 class Link:
@@ -61,23 +64,25 @@ class Link:
         self._queues: dict[int, _CallQueue] = {}
         self._max_thread_count = thread_count
         self._idle_thread_count = 0
-        self._running_start_times: list[float] = []
         self._wakeups: queue.SimpleQueue[_CallQueue] = queue.SimpleQueue()
         self._lock = threading.Lock()
 
-    def get_waiting_time_s(self) -> float:
-        """Return the age of the oldest call that is being answered."""
+    def get_waiting_time_s(self, queue_key: int = SHARED_QUEUE_KEY) -> float:
+        """Return the age of the queue's oldest call that is being answered."""
+        if not (call_queue := self._queues.get(queue_key)):
+            return 0.0
         now = time.monotonic()
-        return now - min(self._running_start_times, default=now)
+        return now - min(call_queue.running_start_times.copy(), default=now)
 
-    def submit_call(self, call: Call, queue_key: int = 0) -> None:
+    def submit_call(self, call: Call, queue_key: int = SHARED_QUEUE_KEY) -> None:
         with self._lock:
             if not (call_queue := self._queues.get(queue_key)):
                 call_queue = self._queues[queue_key] = _CallQueue(queue_key)
             while call_queue.calls and call_queue.calls[0].is_obsolete():
                 call_queue.calls.popleft()
             call_queue.calls.append(call)
-            factor = 1 + self._peers.round_trips_s[self._node] // _CHANNEL_ROUND_TRIP_S
+            # A node that a resize adds has no round trip yet.
+            factor = 1 + sum(self._peers.round_trips_s[self._node : self._node + 1]) // _CHANNEL_ROUND_TRIP_S
             if call_queue.thread_count >= factor * self._max_thread_count:
                 return
             call_queue.thread_count += 1
@@ -103,9 +108,9 @@ class Link:
                 return False
             call = call_queue.calls.popleft()
         if not call.is_obsolete():
-            self._running_start_times.append(call.started_at)
+            call_queue.running_start_times.append(call.started_at)
             reply = self._send_request(call.request)
-            self._running_start_times.remove(call.started_at)
+            call_queue.running_start_times.remove(call.started_at)
             latency_s = min(time.monotonic() - call.started_at, self.latency_s + FAILURE_TIMEOUT_S)
             self.latency_s += (latency_s - self.latency_s) / _SMOOTHING_COUNT
             call.on_reply(reply)
@@ -143,48 +148,53 @@ class Links:
     ) -> None:
         self.stand_ins = stand_ins
         self._peers = peers
-        nodes = range(peers.node_count)
+        nodes = range(MAX_NODE_COUNT)  # A link has no thread and no channel before its first call.
         self.stores = [Link(peers, holder, node, "store", STORE_CHANNEL_COUNT) for node in nodes]
         self.blends = [
             Link(peers, holder, node, "blend", local_thread_count if node == peers.node_index else 1)
             for node in nodes
         ]
         self._blend_latencies_s: dict[int, float] = {}
-        self._blended_late_at = [-math.inf] * peers.node_count
+        self._blended_late_at = [-math.inf] * MAX_NODE_COUNT
 
     def get_store_latencies_s(self) -> tuple[float, ...]:
         """Return 0 for a node that has not been called yet."""
-        return tuple(max(link.latency_s, link.get_waiting_time_s()) for link in self.stores)
+        return tuple(
+            max(link.latency_s, link.get_waiting_time_s()) for link in self.stores[: self._peers.node_count]
+        )
 
-    def list_timely_nodes(self, nodes: list[int]) -> list[int]:
+    def list_timely_nodes(self, nodes: list[int], quorum_size: int) -> list[int]:
         """Leave out the nodes whose stores hang, unless the others are no quorum."""
         timely = [node for node in nodes if self.stores[node].get_waiting_time_s() < FAILURE_TIMEOUT_S]
-        return timely if len(timely) >= get_quorum_size(len(self.stores)) else nodes
+        return timely if len(timely) >= quorum_size else nodes
 
     def get_typical_store_latency_s(self) -> float:
         """Durability can need the farthest zone, of which the median says nothing."""
-        return max(statistics.median_low(link.latency_s for link in self.stores), *self._peers.round_trips_s)
+        return max(
+            statistics.median_low(link.latency_s for link in self.stores[: self._peers.node_count]),
+            *self._peers.round_trips_s,
+        )
 
-    def get_typical_blend_latency_s(self, federation_id: int) -> float:
+    def get_typical_blend_latency_s(self, queue_key: int) -> float:
         """Return the smoothed time in which all slices of a round are blended, at first the lowest one."""
         latencies_s = self._blend_latencies_s
-        return latencies_s.get(federation_id) or min(list(latencies_s.values()), default=0.0)
+        return latencies_s.get(queue_key) or min(list(latencies_s.values()), default=0.0)
 
-    def record_blend(self, federation_id: int, latency_s: float) -> None:
-        typical_s = self.get_typical_blend_latency_s(federation_id)
+    def record_blend(self, queue_key: int, latency_s: float) -> None:
+        typical_s = self.get_typical_blend_latency_s(queue_key)
         change_s = min(latency_s - typical_s, FAILURE_TIMEOUT_S)
-        self._blend_latencies_s[federation_id] = typical_s + change_s / _SMOOTHING_COUNT
+        self._blend_latencies_s[queue_key] = typical_s + change_s / _SMOOTHING_COUNT
 
     def record_late_blend(self, node: int) -> None:
         self._blended_late_at[node] = time.monotonic()
 
-    def estimate_blend_delay_s(self, node: int) -> float:
+    def estimate_blend_delay_s(self, node: int, queue_key: int = SHARED_QUEUE_KEY) -> float:
         """Every round measures the store links. A late or declined blend counts too, and less as it ages."""
         age_s = time.monotonic() - self._blended_late_at[node]
         store, blend = self.stores[node], self.blends[node]
         store_delay_s = max(store.latency_s, store.get_waiting_time_s())
         return (
             store_delay_s
-            + blend.get_waiting_time_s()
+            + blend.get_waiting_time_s(queue_key)
             + FAILURE_TIMEOUT_S * math.exp(-age_s / FAILURE_TIMEOUT_S)
         )

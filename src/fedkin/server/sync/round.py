@@ -1,12 +1,11 @@
-"""One round up to its commit. `run_round` is the sync path, and runs on a thread. See journal/grid.md."""
+"""One round up to its commit. `run_round` is the sync path, and runs on a thread. See journal/rounds.md."""
 
 import math
 import time
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections import defaultdict
+from collections.abc import Iterable
 from typing import NamedTuple
 
-import numpy as np
 from prometheus_client import Summary
 
 from fedkin.attention import Sketch
@@ -15,71 +14,62 @@ from fedkin.ledger.records import create_attempt_id
 from fedkin.ledger.sequences import contains_sequence
 from fedkin.protocol.errors import FedkinError, UploadRefusedError
 from fedkin.protocol.schema import compute_digest
-from fedkin.server.holder.frames import UPLOAD_DTYPE
+from fedkin.server.runtime.tracebacks import drop_traceback
 from fedkin.server.state.authentication import get_client
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRuntime
-from fedkin.server.sync.assembly import Assembly
+from fedkin.server.sync.assembly import Assembly, BlendRow, ModelBytes, separate_rows
 from fedkin.server.sync.distribution import Distribution, Placement
 from fedkin.server.sync.links import Links
 from fedkin.server.sync.pending import PendingUpload
-from fedkin.server.sync.plan import BlendPlan, ModelDraft, plan_blend
-from fedkin.server.timeouts import IN_FLIGHT_TIMEOUT_S, LATE_BLEND_DELAY_S
+from fedkin.server.sync.plan import ModelDraft, plan_blend
+from fedkin.server.sync.shared_blends import PendingBlend
+from fedkin.server.sync.store_frames import StoredValue
+from fedkin.server.timeouts import IN_FLIGHT_TIMEOUT_S, LATE_BLEND_DELAY_S, MIN_HEDGE_DELAY_S
 
 PHASE_DURATION = Summary("fedkin_round_phase_seconds", "Time of this node's rounds in each phase.", ["phase"])
 
 
 class RoundResult(NamedTuple):
-    assembly: Assembly | None = None
+    models: list[tuple[BlendRow, ModelBytes | FedkinError]]
+    separate_blends: list[Assembly]
+    """The unfinished rows, with one assembly for each of their federations."""
+    late_at: float = 0.0
+    """The monotonic time after which their uploads are committed without models."""
     placements: list[Placement] | None = None
     """None unless the uploads without a `rejection` are durable."""
     durable_at: float = -math.inf
 
 
 def run_round(
-    context: NodeContext,
-    links: Links,
-    runtime: FederationRuntime,
-    uploads: list[PendingUpload],
-    read_plans: list[BlendPlan],
-    on_refused: Callable[[UploadRefusedError], None],
+    context: NodeContext, links: Links, uploads: list[PendingUpload], reads: list[PendingBlend]
 ) -> RoundResult:
-    """Store and blend in one round trip.
-
-    Return the blend of the uploads that have a `draft`, followed by `read_plans`. It may be unfinished: an
-    upload whose blend is late or fails is committed nevertheless, and its model follows as its own record.
-    """
+    """Store and blend the rows of any federations in one round trip."""
     started_at, start_position = time.monotonic(), context.state.cluster.position
     late_at = started_at + LATE_BLEND_DELAY_S
-    sketches = _inspect_uploads(context, runtime, uploads)
-    uploads = list(sketches)
-    distribution = assembly = durability = None
-    settings_generation = runtime.settings_generation
-    if uploads:
-        keys = np.array([upload.own_input for upload in uploads], UPLOAD_DTYPE)
-        with _handle_refusal(on_refused):
-            distribution = Distribution(context, links, runtime, keys, [each.payload for each in uploads])
-            _choose_neighbors(runtime, sketches, settings_generation, start_position)
-    if plans := [*(upload.draft.plan for upload in uploads if upload.draft), *read_plans]:
-        nodes = distribution.targets if distribution else list(context.peers.get_serving_nodes())
-        assembly = Assembly(
-            context, links, runtime, plans, nodes, {each.own_input[0]: each.payload for each in uploads}
+    sketches = _inspect_uploads(context, uploads)
+    nodes, assembly = list(context.peers.get_serving_nodes()), None
+    try:
+        distribution = (
+            Distribution(context, links, list(map(_describe_payload, sketches))) if sketches else None
         )
-    started_at = record_phase("prepare", started_at)
-    with _handle_refusal(on_refused):
-        durability = distribution.wait_until_durable() if distribution else None
-    started_at = record_phase("store", started_at)
-    if assembly and not durability and not read_plans:
-        assembly.is_finished = True
-        return RoundResult()
-    if assembly:
-        assembly.wait_for_models(max(late_at, started_at + IN_FLIGHT_TIMEOUT_S))
-        for upload, model in zip(
-            (upload for upload in uploads if upload.draft), assembly.models, strict=False
-        ):
-            upload.model = model
-    record_phase("blend", started_at)
-    return RoundResult(assembly, [durability], started_at) if durability else RoundResult(assembly)
+        _choose_neighbors(sketches, start_position)
+        if rows := _list_blend_rows(sketches, reads):
+            assembly = Assembly(context, links, rows, distribution.targets if distribution else nodes)
+            assembly.send_requests()
+        started_at = record_phase("prepare", started_at)
+        placements = distribution.wait_until_durable() if distribution else None
+    except UploadRefusedError as error:
+        for upload in sketches:
+            upload.rejection = drop_traceback(error)
+        if assembly:
+            assembly.is_finished = True
+        return RoundResult([], separate_rows(context, links, _list_blend_rows([], reads), nodes), late_at)
+    durable_at = record_phase("store", started_at)
+    late_at = max(late_at, durable_at + IN_FLIGHT_TIMEOUT_S)
+    models, separate_blends = _collect_models(assembly, late_at) if assembly else ([], [])
+    record_phase("blend", durable_at)
+    return RoundResult(models, separate_blends, late_at, placements, durable_at if placements else -math.inf)
 
 
 def record_phase(phase: str, started_at: float) -> float:
@@ -88,48 +78,65 @@ def record_phase(phase: str, started_at: float) -> float:
     return now
 
 
-@contextmanager
-def _handle_refusal(on_refused: Callable[[UploadRefusedError], None]) -> Iterator[None]:
-    try:
-        yield
-    except UploadRefusedError as error:
-        on_refused(error)
-
-
-def _inspect_uploads(
-    context: NodeContext, runtime: FederationRuntime, uploads: list[PendingUpload]
-) -> dict[PendingUpload, Sketch]:
+def _inspect_uploads(context: NodeContext, uploads: list[PendingUpload]) -> dict[PendingUpload, Sketch]:
     """Validate, sketch and hash the uploads. Return the sketches of those that are not rejected."""
-    sketches = {}
-    results = runtime.attention.sketcher.validate_and_sketch_batch([upload.payload for upload in uploads])
-    for upload, result in zip(uploads, results, strict=True):
-        try:
-            _, client = get_client(context, upload.caller)
-        except FedkinError as error:
-            upload.rejection = error
-            continue
-        if isinstance(result, FedkinError):
-            upload.rejection = result
-        elif contains_sequence(client.used_sequences, upload.sequence):
-            upload.rejection = Outcome(Verdict.DUPLICATE)
-        else:
-            sketches[upload], upload.digest = result, compute_digest(upload.payload)
-            upload.own_input = create_attempt_id(context.state.cluster.position), 0, client.index
+    sketches, position = {}, context.state.cluster.position
+    for runtime, group in _group_uploads(uploads).items():
+        results = runtime.attention.sketcher.validate_and_sketch_batch([upload.payload for upload in group])
+        for upload, result in zip(group, results, strict=True):
+            try:
+                _, client = get_client(context, upload.caller)
+            except FedkinError as error:
+                upload.rejection = error
+                continue
+            if isinstance(result, FedkinError):
+                upload.rejection = result
+            elif contains_sequence(client.used_sequences, upload.sequence):
+                upload.rejection = Outcome(Verdict.DUPLICATE)
+            else:
+                sketches[upload], upload.digest = result, compute_digest(upload.payload)
+                upload.own_input = create_attempt_id(position), 0, client.index
     return sketches
 
 
-def _choose_neighbors(
-    runtime: FederationRuntime,
-    sketches: dict[PendingUpload, Sketch],
-    settings_generation: int,
-    start_position: int,
-) -> None:
-    client_indexes, flags = [each.own_input[2] for each in sketches], [each.should_blend for each in sketches]
-    traits = runtime.attention.sketcher.measure_traits([each.payload for each in sketches])
-    selections = runtime.attention.select_neighbors_batch(
-        client_indexes, list(sketches.values()), flags, traits
-    )
-    for upload, selection in zip(sketches, selections, strict=True):
-        upload.profile = selection.profile
-        if upload.should_blend and (plan := plan_blend(runtime.federation, upload.own_input, selection)):
-            upload.draft = ModelDraft(plan, selection.profile, settings_generation, start_position)
+def _describe_payload(upload: PendingUpload) -> StoredValue:
+    return StoredValue(upload.own_input[0], upload.runtime.federation_id, upload.own_input[2], upload.payload)
+
+
+def _choose_neighbors(sketches: dict[PendingUpload, Sketch], start_position: int) -> None:
+    for runtime, uploads in _group_uploads(sketches).items():
+        settings_generation = runtime.settings_generation
+        selections = runtime.attention.select_neighbors_batch(
+            [upload.own_input[2] for upload in uploads],
+            [sketches[upload] for upload in uploads],
+            [upload.should_blend for upload in uploads],
+            runtime.attention.sketcher.measure_traits([upload.payload for upload in uploads]),
+        )
+        for upload, selection in zip(uploads, selections, strict=True):
+            upload.profile = selection.profile
+            if upload.should_blend and (plan := plan_blend(runtime.federation, upload.own_input, selection)):
+                upload.draft = ModelDraft(plan, selection.profile, settings_generation, start_position)
+
+
+def _list_blend_rows(uploads: Iterable[PendingUpload], reads: list[PendingBlend]) -> list[BlendRow]:
+    rows = [BlendRow(each.runtime, each.draft.plan, each, each.payload) for each in uploads if each.draft]
+    rows += [BlendRow(read.runtime, read.plan, read) for read in reads]
+    return sorted(rows, key=lambda row: id(row.runtime))
+
+
+def _collect_models(
+    assembly: Assembly, late_at: float
+) -> tuple[list[tuple[BlendRow, ModelBytes | FedkinError]], list[Assembly]]:
+    """The blend of one federation may wait for a disk, so it soon leaves the round's slot to the others."""
+    if assembly.is_shared:
+        assembly.wait_for_replies(late_at)
+    elif not assembly.wait_for_replies(time.monotonic() + MIN_HEDGE_DELAY_S / 2):
+        return [], [assembly]
+    return assembly.join_slices(), assembly.split_open_rows()
+
+
+def _group_uploads(uploads: Iterable[PendingUpload]) -> dict[FederationRuntime, list[PendingUpload]]:
+    groups = defaultdict(list)
+    for upload in uploads:
+        groups[upload.runtime].append(upload)
+    return groups

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from fedkin.protocol.errors import FedkinError, UnavailableError
 from fedkin.protocol.schema import MAX_PAYLOAD_BYTES
 from fedkin.server.runtime.tracebacks import drop_traceback
+from fedkin.server.state.federations import FederationRuntime
 from fedkin.server.sync.assembly import ModelBytes
 from fedkin.server.sync.plan import BlendPlan, ModelDraft
 from fedkin.server.timeouts import LATE_MODEL_RETENTION_S
@@ -17,6 +18,7 @@ MAX_RETAINED_BYTES = 2 * MAX_PAYLOAD_BYTES
 class PendingBlend:
     """A row of a round's blend: for a read, a retry, or an upload that was committed without its model."""
 
+    runtime: FederationRuntime
     plan: BlendPlan
     draft: ModelDraft | None = None
     """Set while the model may be committed as a new version."""
